@@ -11,7 +11,7 @@ from typing import Any
 
 from layout import BARRIER_PORT, Layout
 
-PATIENCE_SECONDS = 300
+PATIENCE_SECONDS = 200
 CLOCK_PINGS = 20
 
 
@@ -89,6 +89,11 @@ class Barrier:
                 if time.monotonic() > deadline:
                     raise
                 time.sleep(0.5)
+        self.meet()
+        if self.server:
+            # Otherwise a machine that begins its next command early would join this one.
+            self.server.shutdown()
+            self.server.socket.close()
 
     def call(self, method: str, path: str, body: bytes | None = None) -> bytes:
         self.connection.request(method, path, body)
@@ -118,5 +123,4 @@ class Barrier:
     def close(self) -> None:
         self.connection.close()
         if self.server:
-            self.server.shutdown()
             self.server.server_close()

@@ -16,20 +16,29 @@ TOTALS = ("socket_writes_total", "sweep_seconds_total", "paced_seconds_total")
 GAUGES = ("streams", "capacity")
 
 
+def cpu_seconds(stat: str) -> float:
+    fields = stat.rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / TICKS
+
+
 def kernel(pid: int | None) -> Figures:
-    cpu = [int(word) / TICKS for word in Path("/proc/stat").read_text().split()[1:9]]
+    stat = Path("/proc/stat").read_text().split()
+    cpu = [int(word) / TICKS for word in stat[1:9]]
     tcp = [row.split() for row in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in row]
     devices = [row.split() for row in Path("/proc/net/dev").read_text().splitlines()[2:]]
     figures = {
         "busy_cores": sum(cpu[:3] + cpu[5:7]),
         "stolen_cores": cpu[7],
-        "segments_per_s": int(tcp[1][tcp[0].index("OutSegs")]),
+        "switches_per_s": int(stat[stat.index("ctxt") + 1]),
+        "received_per_s": int(tcp[1][tcp[0].index("InSegs")]),
+        "sent_per_s": int(tcp[1][tcp[0].index("OutSegs")]),
         "resent_per_s": int(tcp[1][tcp[0].index("RetransSegs")]),
         "dropped_per_s": sum(int(row[4]) + int(row[12]) for row in devices),
     }
     with suppress(OSError):
-        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-        figures["node_cores"] = (int(fields[11]) + int(fields[12])) / TICKS
+        figures["node_cores"] = cpu_seconds(Path(f"/proc/{pid}/stat").read_text())
+        threads = [file.read_text() for file in Path(f"/proc/{pid}/task").glob("*/stat")]
+        figures["compiler_cores"] = sum(cpu_seconds(t) for t in threads if "CompilerThre" in t)
     return figures
 
 

@@ -184,7 +184,7 @@ static void reader(const char *host, int port) {
   int control = dial();
   on_each_thread(dial_share);
   puts("connected");
-  for (int window; scanf("%d", &window) == 1; sleep(1)) {
+  for (int window; scanf("%d", &window) == 1;) {
     measure_clock(control);
     memset(waits, 0, sizeof waits);
     say(control, window);

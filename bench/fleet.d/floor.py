@@ -4,15 +4,19 @@ import argparse
 import json
 import statistics
 import subprocess
+import time
 from collections import Counter
 from itertools import accumulate
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
+import counters
 from barrier import Barrier
 from layout import FLOOR_PORT
 from machine import Machine
+
+STORM_SECONDS = 3
 
 
 def percentile(counts: Counter[int], share: float) -> int:
@@ -51,17 +55,21 @@ def floor(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
         else:
             barrier.meet()
         reader = program if machine.host in servers else None
-        results = {}
         if reader and reader.stdout:
             reader.stdout.readline()
-        for number, window in enumerate(args.windows):
+        storms = []
+        for window in args.windows:
+            time.sleep(1)
             barrier.meet()
-            line = "null"
             if reader and reader.stdin and reader.stdout:
                 print(window, file=reader.stdin, flush=True)
-                line = reader.stdout.readline()
-            if pairs := [pair for pair in barrier.meet(json.loads(line)).brought.values() if pair]:
-                results[number] = {"window_ms": window} | pooled(pairs)
+                mine = json.loads(reader.stdout.readline())
+            else:
+                mine = counters.rates(program.pid if program else None, time.time(), STORM_SECONDS)
+            if all := barrier.meet(mine).brought:
+                writers = counters.summary([all[host] for host in servers.values()])
+                readers = pooled([all[host] for host in servers])
+                storms.append({"window_ms": window} | readers | {"gateways": writers})
         if program:
             program.communicate()
-    return {"storms": list(results.values())} if results else {}
+    return {"storms": storms} if storms else {}

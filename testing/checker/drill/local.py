@@ -48,7 +48,7 @@ class _Network:
         return f"drill-{os.getpid()}-{node}"
 
     def address(self, node: str) -> str:
-        return f"10.77.0.{self._numbers[node]}"
+        return f"192.0.2.{self._numbers[node]}"
 
     def _hardware(self, node: str) -> str:
         return f"02:00:00:00:00:{self._numbers[node]:02x}"
