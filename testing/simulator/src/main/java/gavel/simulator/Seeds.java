@@ -15,7 +15,7 @@ public final class Seeds {
              simulate SEED          replay one seed, printing every message and fault""";
 
   /** The gate's seeds that show an open bug, and are expected to fail. Each is still reported. */
-  private static final Map<Long, Check> OPEN_BUGS = Map.of(2725L, Check.IN_TIME);
+  private static final Map<Long, Check> OPEN_BUGS = Map.of();
 
   private Seeds() {}
 
