@@ -17,7 +17,7 @@ final class Batch {
   /** More than TLS makes of its largest record. */
   private static final int RECORD_BYTES = 20 << 10;
 
-  private static final int MOST_WRITES = 16;
+  private static final int MOST_WRITES = 64;
 
   private final List<SendQueue> ready = new ArrayList<>();
   private final int[] ends = new int[MOST_WRITES];

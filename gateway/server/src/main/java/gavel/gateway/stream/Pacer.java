@@ -13,16 +13,16 @@ import java.util.List;
  * queue. That holds only roughly where flows are spread over several, so the window is kept small.
  */
 final class Pacer {
-  static final int SOCKETS_A_PROBE = 32;
+  static final int SOCKETS_A_PROBE = 64;
 
   /** A gateway's queue, in pings: enough to keep a link busy, and a few milliseconds long. */
-  private static final int QUEUED_A_GATEWAY = 6;
+  private static final int QUEUED_A_GATEWAY = 12;
 
   /** With fewer, each slow client would hold up the sweep. */
   private static final int LEAST_QUEUED = 2;
 
   /** A pong costs as much as several writes, so an empty queue earns this many probes a pass. */
-  private static final int PASSES = 7;
+  private static final int PASSES = 3;
 
   /** How long an overdue ping may hold the sweep up. */
   static final long TIMEOUT_NANOS = 50_000_000;
@@ -30,7 +30,7 @@ final class Pacer {
   /**
    * Until it is measured, a path is taken to carry 40,000 writes a second, and never under half.
    */
-  private static final long FIRST_NANOS_A_PING = 800_000;
+  private static final long FIRST_NANOS_A_PING = 25_000L * SOCKETS_A_PROBE;
 
   /** A ping that is later than this says more about its client than about the network. */
   private static final long ABANDONED_NANOS = 1_000_000_000;

@@ -21,7 +21,7 @@ final class Sweeper {
   }
 
   /** How long a slice of the sweep may keep input waiting. */
-  private static final long SLICE_NANOS = 400_000;
+  private static final long SLICE_NANOS = 1_000_000;
 
   /** After a long wait for its turn, a slice lasts for an eighth of that wait, up to this. */
   private static final long LONGEST_SLICE_NANOS = 50_000_000;
