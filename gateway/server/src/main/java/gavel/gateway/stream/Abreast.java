@@ -51,7 +51,10 @@ public final class Abreast {
       }
       lookedAt = now;
       double[] then = lapsAtLook;
-      lapsAtLook = runners.stream().mapToDouble(runner -> runner.laps).toArray();
+      lapsAtLook = new double[runners.size()];
+      for (int i = 0; i < lapsAtLook.length; i++) {
+        lapsAtLook[i] = runners.get(i).laps;
+      }
       if (then.length != lapsAtLook.length) {
         return false;
       }

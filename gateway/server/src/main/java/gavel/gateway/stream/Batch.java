@@ -44,27 +44,28 @@ final class Batch {
     return buffer.position();
   }
 
-  /** Ends the write in hand, which its socket gets at the next {@link #flush} at the latest. */
-  void seal(SendQueue to, @Nullable SSLEngine tls) throws SSLException {
+  /**
+   * Ends the write in hand, which its socket gets at the next {@link #flush} at the latest. Returns
+   * false if its TLS has ended.
+   */
+  boolean seal(SendQueue to, @Nullable SSLEngine tls) {
     buffer.flip();
     int start = sealed.position();
-    try {
-      if (tls != null) {
-        encrypt(tls);
-      } else if (sealed.remaining() < buffer.remaining()) {
-        sealed = grown(sealed, buffer.remaining()).put(buffer);
-      } else {
-        sealed.put(buffer);
+    if (tls == null) {
+      if (sealed.remaining() < buffer.remaining()) {
+        sealed = grown(sealed, buffer.remaining());
       }
-    } catch (SSLException e) {
+      sealed.put(buffer);
+    } else if (!encrypt(tls)) {
       sealed.position(start);
-      throw e;
+      return false;
     }
     ends[ready.size()] = sealed.position();
     ready.add(to);
     if (ready.size() == MOST_WRITES || sealed.position() > RECORD_BYTES) {
       flush();
     }
+    return true;
   }
 
   /** Sends the sealed writes. Call before the lane does anything else with their sockets. */
@@ -76,16 +77,21 @@ final class Batch {
     sealed.clear();
   }
 
-  private void encrypt(SSLEngine tls) throws SSLException {
+  private boolean encrypt(SSLEngine tls) {
     while (buffer.hasRemaining()) {
       if (sealed.remaining() < RECORD_BYTES) {
         sealed = grown(sealed, RECORD_BYTES);
       }
-      SSLEngineResult result = tls.wrap(source, 0, 1, sealed);
-      if (result.getStatus() != SSLEngineResult.Status.OK || result.bytesProduced() == 0) {
-        throw new SSLException("cannot write: " + result);
+      try {
+        SSLEngineResult result = tls.wrap(source, 0, 1, sealed);
+        if (result.getStatus() != SSLEngineResult.Status.OK || result.bytesProduced() == 0) {
+          return false;
+        }
+      } catch (SSLException broken) {
+        return false;
       }
     }
+    return true;
   }
 
   private static ByteBuffer grown(ByteBuffer full, int more) {

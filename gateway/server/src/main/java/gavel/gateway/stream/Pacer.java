@@ -128,7 +128,11 @@ final class Pacer {
   /** Whether more writes now would only queue behind those in flight. */
   boolean isFull(long now) {
     if (inFlight.size() > path + queued) {
-      inFlight.removeIf(probe -> probe.overdueBy(now) >= TIMEOUT_NANOS);
+      for (int i = inFlight.size() - 1; i >= 0; i--) {
+        if (inFlight.get(i).overdueBy(now) >= TIMEOUT_NANOS) {
+          inFlight.remove(i);
+        }
+      }
     }
     return (inFlight.size() > path + queued && inFlight.size() > leastPath(nearestTrip()) + queued)
         || (inFlight.size() > queued && spreadUntil - now > queued * spacing());
@@ -150,7 +154,11 @@ final class Pacer {
 
   /** No pong is due sooner, so a run of far or slow clients needs a window to match. */
   private double nearestTrip() {
-    return inFlight.stream().mapToDouble(probe -> (double) probe.shortestTrip).min().orElse(0);
+    long nearest = UNKNOWN;
+    for (Probe probe : inFlight) {
+      nearest = Math.min(nearest, probe.shortestTrip);
+    }
+    return (double) nearest;
   }
 
   /** On a long path, a whole window sent at once would overflow the queue by itself. */

@@ -107,9 +107,7 @@ final class SendQueue {
     }
     writes++;
     inBatch = true;
-    try {
-      batch.seal(this, tls);
-    } catch (IOException broken) {
+    if (!batch.seal(this, tls)) {
       fail();
     }
     if (socket == null) {
