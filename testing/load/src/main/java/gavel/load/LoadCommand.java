@@ -167,7 +167,11 @@ public final class LoadCommand implements Callable<Integer> {
         numbers.matches()
             && Integer.parseInt(numbers.group(1)) <= Integer.parseInt(numbers.group(2)),
         "--part must be I/N, with I from 1 to N");
-    run.part(Integer.parseInt(numbers.group(1)) - 1, Integer.parseInt(numbers.group(2)), role -> only == null || (role == Role.BIDDERS) == (only == Role.BIDDERS), startAt);
+    run.part(
+        Integer.parseInt(numbers.group(1)) - 1,
+        Integer.parseInt(numbers.group(2)),
+        role -> only == null || (role == Role.BIDDERS) == (only == Role.BIDDERS),
+        startAt);
   }
 
   private LocalCluster local() {

@@ -135,7 +135,8 @@ final class Run implements AutoCloseable {
   }
 
   /** One machine's share, counting from zero. The first gateway's clock is the reference. */
-  void part(int part, int parts, Predicate<Share.Role> played, Instant startAt) throws IOException, InterruptedException {
+  void part(int part, int parts, Predicate<Share.Role> played, Instant startAt)
+      throws IOException, InterruptedException {
     requireFuture(startAt);
     ServerClock reference = measureClock();
     console.note(
@@ -178,7 +179,8 @@ final class Run implements AutoCloseable {
     }
   }
 
-  private void launch(int part, int parts, Predicate<Share.Role> played, Duration offset, Duration uncertainty)
+  private void launch(
+      int part, int parts, Predicate<Share.Role> played, Duration offset, Duration uncertainty)
       throws IOException {
     Files.createDirectories(folder);
     for (Share share : Workers.shares(workload, target.secure(), part, parts)) {
