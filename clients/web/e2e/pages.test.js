@@ -34,6 +34,7 @@ import {
 import { warnOfUnclosedLots } from "./invoices.js";
 import { KEYS } from "./keys.js";
 import { PRINTING } from "./printing.js";
+import { outlastAProvidersToken, startProvider } from "./provider.js";
 import { intercept } from "./relay.js";
 import { SAVES } from "./saves.js";
 import { listLotsClosedOutOfSight, searchLargeSale } from "./searches.js";
@@ -63,6 +64,7 @@ import { WATCH_LISTS } from "./watch-lists.js";
 /** @typedef {{cluster: typeof cluster, browser: typeof browser}} World */
 
 const browser = await startBrowser();
+const issueToken = await startProvider();
 const cluster = await startCluster();
 const { staff, gateways } = cluster;
 afterEach(() => browser.reset());
@@ -427,6 +429,9 @@ test("a London sale typed as ending at 19:00 in July ends at 18:00 UTC", async (
 
 test("a bidder whom staff revoke is signed out, and can be signed in again", () =>
   revokeASignIn({ cluster, browser }));
+
+test("pages stay signed in after their provider's token has expired", () =>
+  outlastAProvidersToken({ cluster, browser }, issueToken));
 
 test("amounts typed for a new sale follow the ledger's decimal places", async () => {
   const page = await browser.device();

@@ -33,6 +33,17 @@ test("a token whose key the gateway lacks is sent again", (t) => {
   assert.equal(sockets[0].sent.filter(({ type }) => type === "auth").length, 1);
 });
 
+test("a renewed token is sent at once, and on the next connection", (t) => {
+  const { stream, sockets, pass } = connected(t);
+  sockets[0].say({ type: "error", status: 401, code: "token_expired" });
+  stream.renew("newer");
+  assert.deepEqual(sockets[0].sent.at(-1), { type: "auth", token: "newer" });
+  assert.ok(stream.isSignedInWith("newer"));
+  pass(3500);
+  sockets[1].accept();
+  assert.equal(sockets[1].sent[0].token, "newer");
+});
+
 test("a stale lot is so until it is sent again, or no longer watched", (t) => {
   const { stream, sockets } = connected(t);
   sockets[0].say({ type: "stale", lot: "1" });

@@ -138,7 +138,7 @@ async function signOutElsewhere(http) {
 export async function signInBidder(http, sale, demo) {
   let [storage, name] = [localStorage, TOKENS + sale];
   const earlier = savedTokens();
-  let fault = (await useLink(http, sale, name)) || (await useToken(http, storage, name));
+  let fault = (await useLink(http, sale, name)) || (await useToken(http, storage, name, sale));
   const saved = storage.getItem(name);
   let me = await signIn(http, storage, name);
   let { token } = http;

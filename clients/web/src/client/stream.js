@@ -131,6 +131,16 @@ export class Stream {
     this.#declare();
   }
 
+  /**
+   * Goes on under a newer token for the same bidder, without reconnecting.
+   * @param {string} token
+   */
+  renew(token) {
+    this.#token = token;
+    this.#signedOut = false;
+    if (this.#dialler.isOpen) this.#dialler.send({ type: "auth", token });
+  }
+
   close() {
     clearInterval(this.#beat);
     this.#dialler.close();

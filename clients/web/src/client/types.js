@@ -93,7 +93,8 @@
  * @typedef {{buyer: Registration, totals: Amounts,
  *   lines: (Amounts & {lot: string, number?: string, title: string, adjusted: boolean,
  *   closed_at: string, quantity?: number})[]}} Invoice
- * @typedef {{house: string, name: string, role: "bidder" | "viewer" | "clerk" | "admin"}} Me
+ * @typedef {{house: string, name: string, role: "bidder" | "viewer" | "clerk" | "admin",
+ *   sale: string | null, from_provider?: boolean}} Me
  */
 
 export {};

@@ -118,23 +118,38 @@ export function leave(http, title = "Signing in again") {
 }
 
 /**
+ * Checks a token, and returns the one to keep. An identity provider's may last only minutes.
+ * @param {Http} holder
+ * @param {string} [sale] the only one for which it is needed
+ * @returns {Promise<string>}
+ */
+async function lastingToken(holder, sale) {
+  /** @type {Me} */
+  const me = await holder.get("/v1/me");
+  // The caller turns away a token that is for the other kind of page.
+  const fits = (me.role === "bidder") === (sale !== undefined);
+  if (!me.from_provider || !fits) return `${holder.token}`;
+  return (await holder.write("POST", "/v1/sessions", { sale: me.sale ?? sale })).token;
+}
+
+/**
  * Saves the token of a `#token=` link if it is good, and otherwise returns why not.
  * @param {Http} http
  * @param {Storage} storage
  * @param {string} name under which the token is saved
+ * @param {string} [sale] for a bidder's page
  */
-export async function useToken(http, storage, name) {
+export async function useToken(http, storage, name, sale) {
   const linked = takeFragment("token");
   if (!linked) return "";
   const holder = new Http(http.gateways, linked);
   try {
-    await patiently(() => holder.get("/v1/me"));
+    storage.setItem(name, await patiently(() => lastingToken(holder, sale)));
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
     const ended = ["token_expired", "token_revoked"].includes(error.code);
     return `This sign-in link ${ended ? "has expired" : "is not valid"}.`;
   }
-  storage.setItem(name, linked);
   return "";
 }
 
@@ -175,6 +190,7 @@ export async function signInStaff(http) {
     const token = h("input", { type: "password", required: true, autocomplete: "off" });
     const submit = async () => {
       http.token = token.value.trim();
+      http.token = await lastingToken(http);
       const me = await http.get("/v1/me");
       if (me.role === "bidder") throw new Error("That token is a bidder's");
       sessionStorage.setItem(STAFF_TOKEN, http.token);

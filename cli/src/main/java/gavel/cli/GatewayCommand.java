@@ -104,6 +104,7 @@ final class GatewayCommand implements Callable<Integer> {
   @Option(
       names = "--identity-provider",
       paramLabel = IdentityProvider.SYNTAX,
+      defaultValue = "${env:GAVEL_IDENTITY_PROVIDER}",
       description =
           "Also accept a house's tokens from its own identity provider. Repeatable: "
               + "the ids of a house's later issuers begin with 'ISSUER|', or with ids=PREFIX. The other settings are audience-claim and claim-prefix.")

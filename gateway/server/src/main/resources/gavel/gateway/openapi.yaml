@@ -1178,6 +1178,19 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sessions:
+    post:
+      operationId: beginSession
+      tags: [Tokens]
+      summary: Exchange an identity provider's token for one that lasts a bidder 7 days, or staff 12 hours
+      security: [bearer: []]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/SessionRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/demo/tokens:
     post:
       operationId: signInAsGuest
@@ -2306,6 +2319,12 @@ components:
       properties:
         revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
         next: {type: [string, "null"]}
+    SessionRequest:
+      type: object
+      description: The session is for this sale alone. A bidder's must have one.
+      additionalProperties: false
+      properties:
+        sale: {$ref: "#/components/schemas/Id"}
     GuestRequest:
       type: object
       required: [sale]
@@ -2343,6 +2362,7 @@ components:
       required: [house, name, role, sale, expires_at]
       additionalProperties: false
       properties:
+        from_provider: {type: boolean, description: Present only for an identity provider's token.}
         house: {type: string}
         name: {type: string}
         role: {enum: [bidder, viewer, clerk, admin]}

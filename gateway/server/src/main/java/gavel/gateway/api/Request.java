@@ -115,11 +115,17 @@ final class Request {
     return caller == null ? "" : caller.name();
   }
 
-  private Caller bearer() {
+  /** As it was sent. */
+  String token() {
     String token = Tokens.bearer(headers.get(HttpHeaderNames.AUTHORIZATION));
     if (token == null) {
       throw Problem.unauthorized("send a token as Authorization: Bearer TOKEN");
     }
+    return token;
+  }
+
+  private Caller bearer() {
+    String token = token();
     if (tokens.revocations().isInDoubt()) {
       throw KeyWait.problem("the list of revoked tokens is being read again");
     }

@@ -114,6 +114,7 @@ final class Routes {
           Route.of(GET, "/v1/revocations", VIEWER, RevocationRoutes::history).paged(),
           Route.of(POST, SALE + "/links", ADMIN, TokenRoutes::link),
           Route.of(POST, SALE + "/sign-ins", ANYONE, TokenRoutes::useLink),
+          Route.of(POST, "/v1/sessions", ANYONE, TokenRoutes::session),
           Route.of(POST, "/v1/demo/tokens", ANYONE, TokenRoutes::demo),
           Route.of(GET, "/v1/me", ANYONE, TokenRoutes::me),
           Route.of(GET, "/v1/sales", VIEWER, SaleList::ofStaff).paged("finished", "order"),

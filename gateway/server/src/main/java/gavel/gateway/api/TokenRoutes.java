@@ -3,6 +3,7 @@ package gavel.gateway.api;
 import gavel.auction.state.Editions;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Lineage;
+import gavel.gateway.auth.ProviderSessions;
 import gavel.gateway.auth.Revocations;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.SignInLink;
@@ -144,6 +145,15 @@ final class TokenRoutes {
             }));
   }
 
+  static void session(ApiCall call) {
+    Request request = call.request();
+    Caller caller = request.caller();
+    Fields fields = request.fields().only("sale");
+    String sale = fields.has("sale") ? fields.id("sale") : null;
+    long now = call.lane().loop().wallMillis();
+    reply(call, ProviderSessions.begin(request.token(), caller, sale, now));
+  }
+
   /** Signs anyone in to a demo sale, as a new guest whose name they cannot choose. */
   static void demo(ApiCall call) {
     if (!call.lane().config().demo()) {
@@ -167,11 +177,15 @@ final class TokenRoutes {
     Caller caller = call.request().caller();
     call.reply(
         Responses.ok(
-            out ->
-                out.text("house", caller.house())
-                    .text("name", caller.name())
-                    .word("role", caller.role())
-                    .text("sale", caller.sale())
-                    .time("expires_at", caller.expiresAt())));
+            out -> {
+              out.text("house", caller.house())
+                  .text("name", caller.name())
+                  .word("role", caller.role())
+                  .text("sale", caller.sale())
+                  .time("expires_at", caller.expiresAt());
+              if (ProviderSessions.isProviders(call.request().token())) {
+                out.flag("from_provider", true);
+              }
+            }));
   }
 }

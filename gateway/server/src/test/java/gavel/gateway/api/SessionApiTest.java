@@ -1,0 +1,110 @@
+package gavel.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
+import gavel.gateway.auth.IdentityProvider;
+import gavel.gateway.auth.Tokens;
+import gavel.protocol.directory.Revocation;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Exchanging a provider's five-minute token. */
+@Timeout(120)
+class SessionApiTest extends ApiFixture {
+  private volatile Duration passed = Duration.ZERO;
+  private HttpServer provider;
+  private ECKey key;
+  private Tokens trusting;
+
+  @BeforeEach
+  void trustAProvider() throws Exception {
+    key = new ECKeyGenerator(Curve.P_256).generate();
+    provider = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    provider.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(new JWKSet(key).toString().getBytes(UTF_8));
+          exchange.close();
+        });
+    provider.start();
+    var named = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + provider.getAddress().getPort());
+    trusting =
+        new Tokens(
+            SECRETS, List.of(named), () -> Instant.ofEpochMilli(ledger.wallMillis()).plus(passed));
+    gateway = gateway(false, trusting);
+  }
+
+  @AfterEach
+  void stop() {
+    provider.stop(0);
+  }
+
+  @Test
+  void aBiddersSessionLastsAWeekInOneSaleAndCannotRenewItself() throws Exception {
+    String given = provided(new JWTClaimsSet.Builder());
+    get("/v1/me", given).is(200, "from_provider=true");
+    post("/v1/sessions", given, "{}").is(400);
+    String session = begin(given, "{'sale':'s'}");
+    post("/v1/sessions", session, "{'sale':'s'}").is(403);
+    passed = Duration.ofDays(6);
+    get("/v1/me", session).is(200, "house=h", "name=ada", "role=bidder", "sale=s");
+    post("/v1/sessions", given, "{'sale':'s'}").is(401, "code=token_expired");
+    passed = Duration.ofDays(7);
+    get("/v1/me", session).is(401, "code=token_expired");
+  }
+
+  @Test
+  void staffKeepTheirRoleAndSaleForTwelveHours() throws Exception {
+    String given =
+        provided(new JWTClaimsSet.Builder().claim("gavel_role", "clerk").claim("gavel_sale", "s"));
+    post("/v1/sessions", given, "{'sale':'other'}").is(403);
+    String session = begin(given, "{}");
+    passed = Duration.ofHours(11);
+    get("/v1/me", session).is(200, "role=clerk", "sale=s");
+    passed = Duration.ofHours(12);
+    get("/v1/me", session).is(401, "code=token_expired");
+  }
+
+  @Test
+  void aRevocationEndsIt() throws Exception {
+    String session = begin(provided(new JWTClaimsSet.Builder()), "{'sale':'s'}");
+    var revocation = Revocation.newBuilder().setHouse("h").setName("ada");
+    trusting.revocations().add(revocation.setAt(ledger.wallMillis() + 1).build());
+    get("/v1/me", session).is(401, "code=token_revoked");
+  }
+
+  private String begin(String token, String body) {
+    return post("/v1/sessions", token, body).is(200).json().get("token").asString();
+  }
+
+  /** Returns once the gateway has the key. */
+  private String provided(JWTClaimsSet.Builder claims) throws Exception {
+    long issued = ledger.wallMillis() / 1000;
+    long expiry = Math.max(issued, Instant.now().getEpochSecond()) + 300;
+    claims.issuer("i").audience("a").subject("ada").claim("iat", issued).claim("exp", expiry);
+    var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
+    jwt.sign(new ECDSASigner(key));
+    while (get("/v1/me", jwt.serialize()).status() == 503) {
+      Thread.sleep(5);
+    }
+    return jwt.serialize();
+  }
+}
