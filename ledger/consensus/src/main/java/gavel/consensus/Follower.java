@@ -6,6 +6,7 @@ import gavel.protocol.raft.Heartbeat;
 import gavel.protocol.raft.HeartbeatReply;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Survey;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the leader's log, and decides when the leader has been gone for long enough. */
@@ -21,6 +22,7 @@ final class Follower implements RoleState {
   private final RaftLog log;
   private @Nullable String leader;
   private long leaderIncarnation;
+  private long heardAt;
   private String successor = "";
   // The leader, or the candidate just voted for. Until the lease ends, others' pre-votes fail.
   private @Nullable String backed;
@@ -171,15 +173,31 @@ final class Follower implements RoleState {
     }
   }
 
-  private void hear(String from, RaftMessage message) {
+  @Override
+  public void pulse(Consumer<String> to) {
+    if (leader != null && state.now() - heardAt < state.settings.pulseTicks()) {
+      to.accept(leader);
+    }
+  }
+
+  /** A pulse keeps a leader, but makes none. */
+  @Override
+  public void pulsed(String from, long incarnation) {
+    if (from.equals(leader) && incarnation == leaderIncarnation) {
+      hear(from, incarnation);
+    }
+  }
+
+  private void hear(String from, long incarnation) {
     leader = from;
-    leaderIncarnation = message.getIncarnation();
+    leaderIncarnation = incarnation;
+    heardAt = state.now();
     refused = null;
     back(from);
   }
 
   private void append(String from, RaftMessage message) {
-    hear(from, message);
+    hear(from, message.getIncarnation());
     Append append = message.getAppend();
     long previous = append.getPreviousIndex();
     // What is compacted here was committed, so it matches the leader's log.
@@ -203,7 +221,7 @@ final class Follower implements RoleState {
   private void heartbeat(String from, RaftMessage message) {
     Heartbeat heartbeat = message.getHeartbeat();
     successor = heartbeat.getSuccessor();
-    hear(from, message);
+    hear(from, message.getIncarnation());
     if (state.isForThisStart(message)) {
       log.commitThrough(heartbeat.getCommit());
       if (heartbeat.getReadmitted() && !state.proven()) {

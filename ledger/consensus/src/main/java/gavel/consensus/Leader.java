@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ final class Leader implements RoleState {
   private final Map<String, Peer> peers = new TreeMap<>();
   private final Deque<Read> reads = new ArrayDeque<>();
   private long round;
+  // The round that a read or a new nominee needs. Heartbeats go on until a peer has answered it.
+  private long neededRound = 1;
   private long nextHeartbeat;
   private boolean progressed;
   private long countedSynced;
@@ -122,6 +125,28 @@ final class Leader implements RoleState {
   }
 
   @Override
+  public void pulse(Consumer<String> to) {
+    peers.keySet().forEach(to);
+  }
+
+  @Override
+  public void pulsed(String from, long incarnation) {
+    Peer peer = peers.get(from);
+    if (peer != null) {
+      peer.pulsed(incarnation);
+    }
+  }
+
+  /** If that follower saw the link break too, only a heartbeat will win it back. */
+  @Override
+  public void peerLost(String name) {
+    Peer peer = peers.get(name);
+    if (peer != null) {
+      peer.forgetPulse();
+    }
+  }
+
+  @Override
   public void flush() {
     if (progressed || countedSynced != log.synced()) {
       advanceCommit();
@@ -161,11 +186,14 @@ final class Leader implements RoleState {
       recentCommit = log.commit();
     }
     for (Peer peer : peers.values()) {
-      peer.sendHeartbeat(round, nominee);
+      if (!peer.isQuiet(neededRound)) {
+        peer.sendHeartbeat(round, nominee);
+      }
     }
   }
 
   void read(long id) {
+    neededRound = round + 1;
     reads.addLast(new Read(id, round + 1, Math.max(log.commit(), firstIndex)));
   }
 
@@ -184,7 +212,10 @@ final class Leader implements RoleState {
   }
 
   void nominate(String voter) {
-    nominee = voter;
+    if (!voter.equals(nominee)) {
+      nominee = voter;
+      neededRound = round + 1;
+    }
   }
 
   Change transfer(String to) {

@@ -37,6 +37,7 @@ final class Peer {
   private long applied;
   private long round;
   private long readmitIndex;
+  private long pulsedAt = NEVER;
 
   Peer(RaftState state, String name, long next) {
     this.state = state;
@@ -80,6 +81,7 @@ final class Peer {
       applied = 0;
       round = 0;
       readmitIndex = 0;
+      forgetPulse();
     }
     proven |= reply.getProven();
     heardAt = state.now();
@@ -92,6 +94,24 @@ final class Peer {
     } else {
       refused(reply.getAppendReply());
     }
+  }
+
+  void pulsed(long itsIncarnation) {
+    if (itsIncarnation == incarnation) {
+      pulsedAt = state.now();
+      heardAt = state.now();
+    }
+  }
+
+  void forgetPulse() {
+    pulsedAt = NEVER;
+  }
+
+  /** Whether pulses will do for it, since it has answered this round and applied everything. */
+  boolean isQuiet(long neededRound) {
+    return state.now() - pulsedAt < state.settings.pulseTicks()
+        && provenRound() >= neededRound
+        && Math.min(match, applied) == log.lastIndex();
   }
 
   /** Logs this incarnation's readmission, once. It does not count toward committing that. */

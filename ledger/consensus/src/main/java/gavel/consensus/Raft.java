@@ -10,6 +10,7 @@ import gavel.protocol.raft.Save;
 import gavel.protocol.raft.Waiver;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,24 @@ public final class Raft {
 
   public void tick() {
     state.tick();
+  }
+
+  /**
+   * Names the members that are due a pulse: this replica's {@link #term} and {@link #incarnation}.
+   * A host may send them each heartbeat, those of all its groups in one message. A leader sends no
+   * heartbeats to a follower that has nothing to learn, for as long as that follower's pulses come.
+   */
+  public void pulse(Consumer<String> to) {
+    if (state.proven() && state.output.isHardStateSynced()) {
+      state.roleState().pulse(to);
+    }
+  }
+
+  /** Takes a pulse. It moves only timeouts, and leaves nothing to poll. */
+  public void pulsed(String from, long term, long incarnation) {
+    if (term == term()) {
+      state.roleState().pulsed(from, incarnation);
+    }
   }
 
   /** Returns the work that has built up. Allocates nothing when there is none. */
@@ -271,6 +290,10 @@ public final class Raft {
 
   public long term() {
     return state.term();
+  }
+
+  public long incarnation() {
+    return state.settings.incarnation();
   }
 
   /** The leader that this replica is, or is in touch with. */

@@ -30,6 +30,11 @@ public record RaftSettings(
     }
   }
 
+  /** For how long a pulse, or what it reports, counts as new. It allows for one that is late. */
+  int pulseTicks() {
+    return 2 * heartbeatTicks;
+  }
+
   RaftSettings withElectionTicks(int ticks) {
     return new RaftSettings(self, incarnation, ticks, heartbeatTicks, maxAppendBytes, maxInflight);
   }

@@ -1,6 +1,7 @@
 package gavel.consensus;
 
 import gavel.protocol.raft.RaftMessage;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,11 @@ sealed interface RoleState permits Recovering, Follower, Candidate, Leader, Remo
   default void termRaised() {}
 
   default void peerLost(String name) {}
+
+  default void pulse(Consumer<String> to) {}
+
+  /** Takes a pulse of the current term. */
+  default void pulsed(String from, long incarnation) {}
 
   /** Sends what has built up since the last poll. */
   default void flush() {}

@@ -21,6 +21,10 @@ final class Group {
       return from + to;
     }
 
+    boolean isPulse() {
+      return message.getBodyCase() == RaftMessage.BodyCase.BODY_NOT_SET;
+    }
+
     boolean between(String senders, String receivers) {
       return senders.contains(from) && receivers.contains(to);
     }
@@ -34,6 +38,9 @@ final class Group {
 
   /** These machines' saves stay unsynced during {@link #settle}. */
   String slowDisks = "";
+
+  /** Whether machines send pulses. One travels as a message with no body. */
+  boolean pulsing;
 
   int packetsSent;
   int snapshotsInstalled;
@@ -131,7 +138,10 @@ final class Group {
     if (target == null || !target.isUp() || cuts.contains(packet.link())) {
       return;
     }
-    if (!packet.message().hasSnapshot()) {
+    if (packet.isPulse()) {
+      RaftMessage pulse = packet.message();
+      target.raft().pulsed(packet.from(), pulse.getTerm(), pulse.getIncarnation());
+    } else if (!packet.message().hasSnapshot()) {
       target.raft().step(packet.from(), packet.message());
     } else if (target.raft().install(packet.from(), packet.message())) {
       snapshotsInstalled++;
@@ -167,7 +177,7 @@ final class Group {
   void run(int ticks, String names) {
     settle();
     for (int i = 0; i < ticks; i++) {
-      running().stream().filter(m -> names.contains(m.name)).forEach(m -> m.raft().tick());
+      running().stream().filter(m -> names.contains(m.name)).forEach(Machine::tick);
       settle();
     }
   }

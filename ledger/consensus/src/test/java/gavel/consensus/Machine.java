@@ -1,6 +1,7 @@
 package gavel.consensus;
 
 import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.raft.Save;
 import java.util.ArrayDeque;
@@ -32,6 +33,7 @@ final class Machine {
   private @Nullable Raft raft;
   private boolean witnessed;
   private long appliedOnDisk;
+  private long ticks;
 
   Machine(String name, Group group, RandomGenerator random) {
     this.name = name;
@@ -112,6 +114,15 @@ final class Machine {
   /** Whether the disk, as vouched for by the witness, has made up for whatever it lost. */
   boolean isProvenOnDisk() {
     return witnessed && saved().proven();
+  }
+
+  void tick() {
+    raft().tick();
+    if (group.pulsing && ++ticks % HEARTBEAT_TICKS == 0) {
+      var pulse =
+          RaftMessage.newBuilder().setTerm(raft().term()).setIncarnation(raft().incarnation());
+      raft().pulse(to -> group.network.add(new Group.Packet(name, to, pulse.build())));
+    }
   }
 
   /** Does the replica's work, and returns whether there was any. */

@@ -65,6 +65,7 @@ final class Storm {
     names = Group.names("ABCDEFG".substring(0, size + 2));
     founders = names.subList(0, founderCount);
     group = new Group(String.join("", founders), random);
+    group.pulsing = seed % 4 != 0;
     if (founderCount < size) {
       group.await(group::isLevel);
       names.subList(founderCount, size).forEach(group::join);
@@ -74,7 +75,7 @@ final class Storm {
     always(3000, _ -> deliver());
     always(1200, Machine::poll);
     always(200 << random.nextInt(3), this::sync);
-    always(100 << random.nextInt(3), machine -> machine.raft().tick());
+    always(100 << random.nextInt(3), Machine::tick);
     always(100, this::propose);
     always(40, machine -> group.read(machine.name));
     always(8, _ -> group.heal());

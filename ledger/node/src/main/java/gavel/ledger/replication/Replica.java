@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /** One shard on one node: does the saving, sending and applying that its Raft core asks for. */
 public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final int HEARTBEAT_TICKS = 2;
+  static final int HEARTBEAT_TICKS = 2;
   private static final int MAX_APPEND_BYTES = 256 << 10;
   private static final int MAX_INFLIGHT = 64;
 
@@ -387,7 +387,7 @@ public final class Replica {
     return shard;
   }
 
-  /** For questions only; anything else goes through {@link #drive}. */
+  /** For questions and pulses only; anything else goes through {@link #drive}. */
   public Raft raft() {
     return raft;
   }

@@ -45,6 +45,8 @@ public final class Replicas {
   public void start(LongConsumer stalled) {
     byShard.values().forEach(this::wake);
     new Ticker(services.loop(), stalled, this::tick).start();
+    long heartbeatMillis = (long) Replica.HEARTBEAT_TICKS * TICK_MILLIS;
+    services.loop().every(heartbeatMillis, () -> Pulses.send(this, services.peers()));
   }
 
   public Collection<Replica> all() {
