@@ -174,6 +174,11 @@ final class Follower implements RoleState {
   }
 
   @Override
+  public boolean isQuiet() {
+    return leader != null;
+  }
+
+  @Override
   public void pulse(Consumer<String> to) {
     if (leader != null && state.now() - heardAt < state.settings.pulseTicks()) {
       to.accept(leader);

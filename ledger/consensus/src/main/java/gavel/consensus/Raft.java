@@ -56,6 +56,11 @@ public final class Raft {
     state.tick();
   }
 
+  /** Whether a tick needs no poll after it. */
+  public boolean isQuiet() {
+    return state.roleState().isQuiet() && !log.hasUnapplied();
+  }
+
   /**
    * Names the members that are due a pulse: this replica's {@link #term} and {@link #incarnation}.
    * A host may send them each heartbeat, those of all its groups in one message. A leader sends no
@@ -245,7 +250,9 @@ public final class Raft {
   }
 
   public void setElectionTicks(int ticks) {
-    state.settings = state.settings.withElectionTicks(ticks);
+    if (ticks != state.settings.electionTicks()) {
+      state.settings = state.settings.withElectionTicks(ticks);
+    }
   }
 
   /**

@@ -24,6 +24,11 @@ sealed interface RoleState permits Recovering, Follower, Candidate, Leader, Remo
 
   default void peerLost(String name) {}
 
+  /** Whether ticks have left {@link #flush} nothing to do. */
+  default boolean isQuiet() {
+    return false;
+  }
+
   default void pulse(Consumer<String> to) {}
 
   /** Takes a pulse of the current term. */

@@ -48,6 +48,7 @@ import gavel.ports.SettlementSink;
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.wire.Message;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -321,8 +322,9 @@ public final class LedgerNode implements Link.Listener {
   /** Shares wall clocks with every fellow member, which also keeps links ready for an election. */
   private void peerHeartbeat() {
     followPolicy();
+    OptionalLong majority = wallClocks.majority();
     for (Replica replica : replicas.all()) {
-      replica.adjustClock();
+      replica.adjustClock(majority);
       replica.setAbandoned(agent.isAbandoned(replica.shard()));
     }
     agent.setSuspectDisk(replicas.diskHealth().isSuspect());

@@ -3,6 +3,7 @@ package gavel.ledger;
 import gavel.consensus.Raft;
 import gavel.directory.Agent;
 import gavel.ledger.closing.WallClocks;
+import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.ElectionTimeout;
 import gavel.ledger.peers.Namesakes;
 import gavel.ledger.peers.Peers;
@@ -25,6 +26,7 @@ final class PeerMessages {
   private final SnapshotSender snapshots;
   private final WallClocks wallClocks;
   private final ElectionTimeout electionTimeout;
+  private final CpuContention contention;
   private final Replicas replicas;
   private final Agent agent;
   private final Vetting vetting;
@@ -43,6 +45,7 @@ final class PeerMessages {
     snapshots = services.snapshots();
     wallClocks = services.wallClocks();
     electionTimeout = services.electionTimeout();
+    contention = services.contention();
     this.replicas = replicas;
     this.agent = agent;
     this.vetting = vetting;
@@ -106,6 +109,7 @@ final class PeerMessages {
       }
       case PEER_HEARTBEAT -> {
         peers.heard(link, message.getPeerHeartbeat());
+        contention.heard(peer, message.getPeerHeartbeat());
         replicas.diskHealth().heard(peer, message.getPeerHeartbeat());
         long silence = wallClocks.heard(peer, message.getPeerHeartbeat().getWallTime());
         if (!isWarmingUpAside(peer, message.getPeerHeartbeat().getCold())) {

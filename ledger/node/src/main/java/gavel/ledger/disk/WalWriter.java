@@ -117,9 +117,9 @@ public final class WalWriter {
   }
 
   /** Gives an idle WAL writer an empty batch to sync, so that the disk can be timed. */
-  public void probe() {
+  public void probe(Runnable synced) {
     if (!syncing && waiting.isEmpty()) {
-      waiting.add(() -> {});
+      waiting.add(synced);
     }
   }
 

@@ -2,7 +2,9 @@ package gavel.ledger.health;
 
 import gavel.ports.Deadlines;
 import gavel.protocol.wire.PeerHeartbeat;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ public final class CpuContention {
 
   private final String self;
   private final Function<String, @Nullable PeerHeartbeat> lastPeerHeartbeat;
+  private final Set<String> asking = new HashSet<>();
   private int seconds;
 
   public CpuContention(String self, Function<String, @Nullable PeerHeartbeat> lastPeerHeartbeat) {
@@ -33,6 +36,19 @@ public final class CpuContention {
 
   public void secondPassed(boolean crowded) {
     seconds = Math.clamp(seconds + (crowded ? 1 : -RECOVERY_MULTIPLE), 0, MOST_SECONDS);
+  }
+
+  public void heard(String peer, PeerHeartbeat heartbeat) {
+    if (heartbeat.getGraceMillis() > 0) {
+      asking.add(peer);
+    } else {
+      asking.remove(peer);
+    }
+  }
+
+  /** If not, {@link #graceFor} is 0 in every shard. */
+  public boolean isAnyAsked() {
+    return graceMillis() > 0 || !asking.isEmpty();
   }
 
   /** What this node asks for. */

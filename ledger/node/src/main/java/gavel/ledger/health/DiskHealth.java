@@ -70,6 +70,11 @@ public final class DiskHealth {
     return reports.containsKey(peer) && now - lastBehind.getOrDefault(peer, 0L) >= BEHIND_TICKS;
   }
 
+  /** If not, no shard has a reason to do without this node. */
+  public boolean isInTrouble() {
+    return isStalled() || outrun || ticksBehind == BEHIND_TICKS;
+  }
+
   private boolean isStalled() {
     return hasBeenInOneSyncFor(STALL_TICKS);
   }

@@ -23,6 +23,7 @@ final class LogMemory {
 
   private final long limit;
   private final SnapshotSender snapshots;
+  private boolean crammed;
 
   LogMemory(long limit, SnapshotSender snapshots) {
     this.limit = limit;
@@ -30,14 +31,16 @@ final class LogMemory {
   }
 
   void trim(Collection<Replica> replicas) {
+    if (!crammed && bytes(replicas) <= limit) {
+      return;
+    }
     // Every log keeps a short tail, since any replica may be the next to lead.
     long tail = limit / (STEPS * Math.max(1L, replicas.size()));
     if (!trim(replicas, limit, tail, replica -> unneeded(replica, _ -> true))) {
       trim(replicas, limit, tail, replica -> unneeded(replica, PeerStatus::active));
     }
     trim(replicas, OVERRUN * limit, 0, replica -> replica.state().index());
-    boolean crammed =
-        bytes(replicas) > UNAPPLIED * limit && unapplied(replicas) > UNAPPLIED * limit;
+    crammed = bytes(replicas) > UNAPPLIED * limit && unapplied(replicas) > UNAPPLIED * limit;
     replicas.forEach(replica -> replica.setCrammed(crammed));
   }
 

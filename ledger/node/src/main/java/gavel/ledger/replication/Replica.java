@@ -10,6 +10,7 @@ import gavel.ledger.closing.ShardClock;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Keyspace;
 import gavel.ledger.disk.Recovered;
+import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.DiskHealth;
 import gavel.ledger.publishing.Watches;
 import gavel.ledger.requests.Owner;
@@ -24,6 +25,7 @@ import gavel.protocol.wire.Replication;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -170,23 +172,33 @@ public final class Replica {
       wake();
       return;
     }
-    int grace = services.contention().graceFor(raft.leader(), raft.membership().getVotersList());
+    CpuContention contention = services.contention();
+    int grace =
+        contention.isAnyAsked()
+            ? contention.graceFor(raft.leader(), raft.membership().getVotersList())
+            : 0;
     int withGrace = (services.settings().electionMillis() + grace) / Replicas.TICK_MILLIS;
     raft.setElectionTicks(Math.max(electionTicks, withGrace));
-    List<String> voters = raft.membership().getVotersList();
     leaderlessTicks = raft.leader() == null ? leaderlessTicks + 1 : 0;
     suspectWhenElected = raft.role() == RaftRole.LEADER ? suspectWhenElected : disk.isSuspect();
+    raft.setStalled(disk.isInTrouble() && shouldGiveWay(disk));
+    receiver.tick(!raft.isSurveying());
+    raft.tick();
+    if (!raft.isQuiet()) {
+      drive(_ -> {});
+    }
+  }
+
+  private boolean shouldGiveWay(DiskHealth disk) {
+    List<String> voters = raft.membership().getVotersList();
     // That it won shows that the voters which it cannot hear may be gone.
     boolean mayGuess = !suspectWhenElected || disk.hasBeenInOneSyncFor(DEFER_TICKS);
-    raft.setStalled(
-        (disk.isAloneStalled(voters.size(), this::votersNotKnownUnproven)
-                && leaderlessTicks < DEFER_TICKS)
-            || disk.isAloneBehind(voters.size(), this::countingVoters)
-            || (raft.role() == RaftRole.LEADER
-                && ((mayGuess && disk.mayBeAloneStalled(voters))
-                    || disk.yieldsTo(() -> rivalTicks(disk)))));
-    receiver.tick(!raft.isSurveying());
-    drive(Raft::tick);
+    return (disk.isAloneStalled(voters.size(), this::votersNotKnownUnproven)
+            && leaderlessTicks < DEFER_TICKS)
+        || disk.isAloneBehind(voters.size(), this::countingVoters)
+        || (raft.role() == RaftRole.LEADER
+            && ((mayGuess && disk.mayBeAloneStalled(voters))
+                || disk.yieldsTo(() -> rivalTicks(disk))));
   }
 
   /** How long a quorum takes to sync without this node. */
@@ -212,10 +224,9 @@ public final class Replica {
     return voters;
   }
 
-  public void adjustClock() {
+  public void adjustClock(OptionalLong majority) {
     List<String> voters = raft.membership().getVotersList();
-    clock.adjust(
-        services.wallClocks().offsets(voters), voters.size(), services.wallClocks().majority());
+    clock.adjust(services.wallClocks().offsets(voters), voters.size(), majority);
   }
 
   /** Whether the last owner handed straight over. A leader that never served may lie between. */
@@ -306,7 +317,7 @@ public final class Replica {
       resign();
     }
     if (owner == null && leads && appliedTerm == raft.term()) {
-      adjustClock();
+      adjustClock(services.wallClocks().majority());
       if (clock.isSet()) {
         clock.continueFrom(state.stamp());
         owner = new Owner(this, raft, state, services);

@@ -89,7 +89,7 @@ public final class Replicas {
         services.walWriter().isSyncing(), services.walWriter().syncs(), this::rivalTicks);
     diskHealth.tickDatabase(services.keyspaces().isBehind());
     if (diskHealth.wantsSync()) {
-      services.walWriter().probe();
+      services.walWriter().probe(this::queueTurn);
     }
     int electionTicks = services.electionTimeout().electionMillis() / TICK_MILLIS;
     for (int i = 0; i < ticks; i++) {
@@ -97,6 +97,7 @@ public final class Replicas {
     }
     services.snapshots().tick();
     logMemory.trim(byShard.values());
+    queueTurn();
   }
 
   private int rivalTicks() {
@@ -108,6 +109,11 @@ public final class Replicas {
 
   private void wake(Replica replica) {
     awake.add(replica);
+    queueTurn();
+  }
+
+  /** Only a turn starts a sync, so one must follow each sync. */
+  private void queueTurn() {
     if (!turnQueued) {
       turnQueued = true;
       services.loop().execute(this::turn);

@@ -79,6 +79,9 @@ public final class SnapshotSender {
 
   void tick() {
     ticks++;
+    if (streams.isEmpty() && delivered.isEmpty()) {
+      return;
+    }
     delivered.removeIf(done -> done.keptUntil() <= ticks);
     streams.forEach(SnapshotStream::tick);
     for (SnapshotStream over : streams.stream().filter(SnapshotStream::isOver).toList()) {

@@ -57,7 +57,7 @@ class WalWriterTest {
     var reopened =
         new WalWriter(
             NODE, disk.disk(), recovered, keyspaces, new SplittableRandom(1), 16 * MEBIBYTE);
-    reopened.probe();
+    reopened.probe(() -> {});
     reopened.sync(List::of);
     assertThat(disk.batches.getLast().getCheckpoint().getFormat()).isEqualTo(Recovered.FORMAT);
   }
