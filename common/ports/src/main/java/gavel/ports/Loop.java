@@ -22,10 +22,24 @@ public interface Loop {
     return Math.floorDiv(nanos(), 1_000_000);
   }
 
-  /** Runs a task for as long as the loop lives. Runs missed in a pause are not made up. */
+  /** The value of {@link #nanos} from which all periods are counted. */
+  default long phase() {
+    return 0;
+  }
+
+  /** The nanoseconds until the next whole period. */
+  default long untilNext(long periodMillis) {
+    long period = periodMillis * 1_000_000;
+    return period - Math.floorMod(nanos() - phase(), period);
+  }
+
+  /**
+   * Runs a task for as long as the loop lives. Runs missed in a pause are not made up. A run comes
+   * up to a quarter early until it falls on whole periods, so that tasks share their wake-ups.
+   */
   default void every(long periodMillis, Runnable task) {
     schedule(
-        periodMillis * 1_000_000,
+        Math.max(untilNext(periodMillis), periodMillis * 750_000),
         () -> {
           every(periodMillis, task);
           task.run();

@@ -12,6 +12,9 @@ public class NettyLoop implements Loop {
   /** The exit status after an uncaught exception: EX_SOFTWARE. */
   private static final int BROKEN = 70;
 
+  /** Processes on one machine share its clock, and should not all wake at once. */
+  private static final long PHASE = System.nanoTime();
+
   private final EventLoop eventLoop;
   private final Consumer<Throwable> onFailure;
 
@@ -33,6 +36,11 @@ public class NettyLoop implements Loop {
   @Override
   public long nanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long phase() {
+    return PHASE;
   }
 
   @Override

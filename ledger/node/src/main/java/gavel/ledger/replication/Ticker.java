@@ -26,17 +26,17 @@ final class Ticker {
   }
 
   void start() {
-    due = loop.millis();
-    await(1);
+    due = loop.nanos() + loop.untilNext(TICK_MILLIS);
+    await(0);
   }
 
   private void await(long ticks) {
-    due += ticks * TICK_MILLIS;
-    loop.schedule((due - loop.millis()) * 1_000_000, this::ring);
+    due += ticks * TICK_MILLIS * 1_000_000;
+    loop.schedule(due - loop.nanos(), this::ring);
   }
 
   private void ring() {
-    long millis = Math.max(0, loop.millis() - due);
+    long millis = Math.max(0, loop.nanos() - due) / 1_000_000;
     long owed = 1 + millis / TICK_MILLIS;
     await(owed);
     late.accept(millis);
