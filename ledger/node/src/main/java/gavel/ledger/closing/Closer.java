@@ -59,7 +59,13 @@ public final class Closer {
       long ask = deadline - Deadlines.SLACK;
       wakeIn((ask > now ? ask : deadline) - now);
     }
-    return auction.needsTicks() && now - lastStamp >= Deadlines.IDLE_ENTRY;
+    return auction.needsTicks() && isIdleEntryDue(now - lastStamp);
+  }
+
+  /** They come early until they fall on the node's whole seconds, where all shards share a sync. */
+  private boolean isIdleEntryDue(long idleMillis) {
+    return idleMillis >= Deadlines.IDLE_ENTRY / 2
+        && idleMillis > Math.floorMod(loop.millis(), Deadlines.IDLE_ENTRY);
   }
 
   private void wakeIn(long millis) {
