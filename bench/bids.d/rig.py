@@ -81,6 +81,9 @@ class Rig:
         children = self._children.items()
         return [Path(f"/proc/{child.pid}") for name, child in children if name.startswith(prefix)]
 
+    def pid(self, name: str) -> int:
+        return self._children[name].pid
+
     def cpu_seconds(self, prefix: str) -> float:
         return sum(map(cpu_seconds, self._processes(prefix)))
 
