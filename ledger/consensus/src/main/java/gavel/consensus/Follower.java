@@ -16,7 +16,7 @@ final class Follower implements RoleState {
   /** A winner is heard from by then. After a split vote, the next one may need this replica. */
   private static final int VOTE_LEASE_HEARTBEATS = 3;
 
-  private record Refused(String from, RaftMessage preVote) {}
+  private record Refused(String from, RaftMessage preVote, long at) {}
 
   private final RaftState state;
   private final RaftLog log;
@@ -134,8 +134,9 @@ final class Follower implements RoleState {
       return;
     }
     hurry();
-    // Another follower may have seen the same break a moment sooner.
-    if (refused != null && state.roleState() == this) {
+    // Another follower may have seen the same break a moment sooner, even before the leader's last
+    // messages came here.
+    if (refused != null && state.now() - refused.at() <= state.settings.heartbeatTicks() && state.roleState() == this) {
       state.answerVote(refused.from(), refused.preVote());
     }
   }
@@ -164,7 +165,7 @@ final class Follower implements RoleState {
       return;
     }
     if (objectsTo(from)) {
-      refused = new Refused(from, request);
+      refused = new Refused(from, request, state.now());
     } else if (state.now() >= leaseEnd
         && state.mayStand()
         && state.compareWithOwnLog(request.getVoteRequest()) < 0) {
@@ -197,7 +198,6 @@ final class Follower implements RoleState {
     leader = from;
     leaderIncarnation = incarnation;
     heardAt = state.now();
-    refused = null;
     back(from);
   }
 

@@ -32,6 +32,20 @@ class PulseTest {
   }
 
   @Test
+  void aDeadLeadersLastPulseDoesNotLoseThePreVoteThatOvertookIt() {
+    Raft dead = group.raft("A");
+    group.machine("A").crash();
+    group.raft("B").peerLost("A");
+    group.settle();
+
+    group.raft("C").pulsed("A", dead.term(), dead.incarnation());
+    group.raft("C").peerLost("A");
+    group.settle();
+
+    assertThat(group.leaders()).isEqualTo("B");
+  }
+
+  @Test
   void followersLearnOfACommitBeforeTheGroupGoesQuietAgain() {
     group.propose("A", "bid");
 
