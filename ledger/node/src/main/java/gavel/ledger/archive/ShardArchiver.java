@@ -76,7 +76,7 @@ final class ShardArchiver {
     this.stream = stream;
     this.database = database;
     this.loop = loop;
-    succession = new Succession(replica, owner, stream);
+    succession = new Succession(replica, owner, stream, logged.getRun());
     note = logged.toBuilder().clearRun();
     currentAt = loop.millis();
     notedAt = currentAt;

@@ -23,12 +23,17 @@ final class Succession {
   private final Owner owner;
   private final LogStream stream;
   private final ShardHistory history;
+
+  /** The run that this owner's will follow, or "". A later one may have gone without a note. */
+  private final String notedRun;
+
   private boolean asking;
   private boolean checked;
   private boolean contradicted;
   private boolean damage;
 
-  Succession(Replica replica, Owner owner, LogStream stream) {
+  Succession(Replica replica, Owner owner, LogStream stream, String notedRun) {
+    this.notedRun = notedRun;
     this.replica = replica;
     this.owner = owner;
     this.stream = stream;
@@ -87,7 +92,8 @@ final class Succession {
               }
               Controls controls = Controls.read(store, stream.names);
               Optional<ShardHistory.Tail> tail = history.tail();
-              return new Found(controls, tail, tail.isEmpty() || isReadable(tail.get()));
+              boolean readable = (tail.isEmpty() || isReadable(tail.get().name())) && (notedRun.isEmpty() || isReadable(notedRun));
+ return new Found(controls, tail, readable);
             },
             found -> {
               asking = false;
@@ -108,9 +114,9 @@ final class Succession {
   }
 
   /** A run and its objects share a secret, which a rotation may since have dropped. */
-  private boolean isReadable(ShardHistory.Tail tail) throws IOException {
+  private boolean isReadable(String run) throws IOException {
     try {
-      return !history.chain(tail.name(), Run::hasSnapshot).isEmpty();
+      return !history.chain(run, Run::hasSnapshot).isEmpty();
     } catch (ObjectStore.DamagedException _) {
       return false;
     }
