@@ -136,7 +136,9 @@ final class Follower implements RoleState {
     hurry();
     // Another follower may have seen the same break a moment sooner, even before the leader's last
     // messages came here.
-    if (refused != null && state.now() - refused.at() <= state.settings.heartbeatTicks() && state.roleState() == this) {
+    if (refused != null
+        && state.now() - refused.at() <= state.settings.heartbeatTicks()
+        && state.roleState() == this) {
       state.answerVote(refused.from(), refused.preVote());
     }
   }

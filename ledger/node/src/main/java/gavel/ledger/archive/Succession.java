@@ -92,8 +92,10 @@ final class Succession {
               }
               Controls controls = Controls.read(store, stream.names);
               Optional<ShardHistory.Tail> tail = history.tail();
-              boolean readable = (tail.isEmpty() || isReadable(tail.get().name())) && (notedRun.isEmpty() || isReadable(notedRun));
- return new Found(controls, tail, readable);
+              boolean readable =
+                  (tail.isEmpty() || isReadable(tail.get().name()))
+                      && (notedRun.isEmpty() || isReadable(notedRun));
+              return new Found(controls, tail, readable);
             },
             found -> {
               asking = false;
