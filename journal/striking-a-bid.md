@@ -3,7 +3,7 @@
 **Problem.** Ada has left a maximum of 300, and the clerk types 1,100 for 110. The only cure was to void the lot and offer it again with no bids.
 Played over HTTP against 0.4.0, that sold the lot to someone else for 110. A price may not fall, so the cure cannot be made on the same lot.
 
-**Design.** One entry voids the lot and replays its other bids on a new one, through the step that accepts an ordinary bid. Each lot still only rises and closes once,
+**Design.** One command voids the lot and replays its other bids on a new one, through the step that accepts an ordinary bid. Each lot still only rises and closes once,
 and old receipts keep their bytes. The new lot's history is complete, so a second strike reads only that.
 
 ## Finding the bids
@@ -18,7 +18,7 @@ A hot lot's history is mostly refusals, and an ordinary bid was not to cost more
 | Each accepted bid names the one before it (chosen) | No read and no write. The event and the lot each gain a number of three to five bytes |
 
 The first three were not built. `Moves` is the only code that follows the links. It loads only the chunks of history that hold a bid, an ask or a cut, and decodes no
-refusal but the first event of such a chunk. Events from before format 4 have no links, so they are scanned, under the same ceiling.
+refusal but the first event of such a chunk. Events from before format 4 have no links, so each of them is read.
 
 One strike on a lot with 20,000 bids from 2,000 bidders took this much of a thread's CPU time. These are five runs in one JVM, on a store in memory and a busy machine, so they are hints.
 
@@ -31,7 +31,37 @@ One strike on a lot with 20,000 bids from 2,000 bidders took this much of a thre
 
 With a whole cluster and its load on three shared cores, `gavel load hot-lot --fault slip --bids 3000 --watchers 50` carried 2,000 bids in 83, 118 and 80 ms, as staff saw it.
 A separately run test struck a lot with 20,000 accepted bids on real processes. A bid on another lot waited up to 170 ms if they came from 200 bidders, and 345 ms if from 20,000.
-So the time does grow with accepted bids, and 25,000 is the ceiling. A replay in several entries would lift it, but the lot would be neither old nor new in between.
+So one entry's time grew with the accepted bids, and a lot with 25,000 was refused.
+
+## A replay in steps
+
+At 3 to 5 µs a bid, no tuning gives a bound. The work has to be spread over entries, or not done.
+
+| Option | Verdict |
+|---|---|
+| Replay only the bids after the struck one, and link to the old history for the rest | Every bid must be checked again against approvals and limits, and the struck one may be the first |
+| Replay only the bids that can still matter | A limit or a bar can make any of them matter, and each bidder's own list must name the new lot |
+| Build the new lot in hiding while the old one takes bids | A later cut bounds an earlier maximum, so the replay could never be sure of what it had placed |
+| **Void the lot at once, replay on the sale's timer, and show nothing until the end** | Chosen. The timer is how an import already outlasts its owner |
+
+`Replay` reads the old lot backwards, 2,000 moves to an entry, into rows of 500. It then places one row an entry, oldest first. A lot with fewer than 500 takes one entry and no rows, through the same code.
+The step's size is in the command. So an entry that was logged without one replays as it was answered, refusal included, and the simulator's strikes take steps of one to four bids.
+
+The difficulty is that the lot is neither old nor new in between.
+
+| Who could tell | What happens |
+|---|---|
+| Watchers, who would see the price climb again and be told of every lead | They keep the views from before, which are in the strike's record |
+| Bids on either lot, and staff's commands | Nothing is recorded. The owner keeps them, and logs them again after the last step with their first time of arrival. The strike itself gets its answer that way |
+| A bidder with a limit, who leads for a moment part-way through, or not yet | Their bids on the sale's other lots wait too. Other bidders' go on |
+| The sale's closes | They wait, so the new lot cannot close with half of its bids |
+| A recovery's booking | The rest is replayed in that one entry, while the shard is held anyway |
+
+Three strikes in turn on a lot with 30,000 accepted bids took 1,019, 707 and 637 ms as staff saw them. About 35 bids on another lot of the same sale were answered during each, the slowest in 134, 45 and 55 ms.
+That was three ledgers, a gateway and the client on three cores of a busy machine, with the quick compiler, so the times are only hints. The strike as a whole is slower than it was, by about 75 commits.
+
+**What is left.** A strike that outlasts the gateway's patience is answered 503 `outcome_unknown`, and a retry gets the result. The house's feed shows the replay's events as they are logged.
+`LongStrikeTest` has the bound and the waits, and `StrikeTest` runs every rule in steps of one bid too.
 
 ## What a replay keeps
 

@@ -6,6 +6,7 @@ import gavel.auction.bidding.BidRequest;
 import gavel.auction.bidding.FlatBids;
 import gavel.auction.bidding.OnlineBids;
 import gavel.auction.bidding.Outcome;
+import gavel.auction.bidding.Strikes;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Installer;
 import gavel.auction.catalogue.Registry;
@@ -126,7 +127,14 @@ public final class AuctionMachine implements StateMachine {
     houses = new HouseDesk(workingSet);
     ownerDuties =
         new OwnerDuties(
-            workingSet, timers, pendingSettlements, settlements, reconciliation, installer, houses);
+            workingSet,
+            timers,
+            pendingSettlements,
+            settlements,
+            reconciliation,
+            installer,
+            commands,
+            houses);
   }
 
   /** Applies an entry for which nothing was delayed. */
@@ -365,6 +373,13 @@ public final class AuctionMachine implements StateMachine {
     boolean found = workingSet.findSale(id) != null;
     workingSet.trim();
     return found;
+  }
+
+  /** Whether commands that got {@link Strikes#WAIT} in this sale would get it again. */
+  public boolean isStriking(String id) {
+    Sale sale = workingSet.findSale(id);
+    workingSet.trim();
+    return sale != null && sale.isStriking();
   }
 
   /** How many gaps there have been. */

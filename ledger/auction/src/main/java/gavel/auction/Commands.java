@@ -9,6 +9,7 @@ import gavel.auction.bidding.EndOfSale;
 import gavel.auction.bidding.OnCommission;
 import gavel.auction.bidding.OnlineBids;
 import gavel.auction.bidding.Outcome;
+import gavel.auction.bidding.Strikes;
 import gavel.auction.bidding.WatchLists;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Drafts;
@@ -148,6 +149,9 @@ public final class Commands {
     if (!bid.house.equals(sale.record().getHouse())) {
       return new Outcome().whole(Access.otherHouse(Role.BIDDER, sale));
     }
+    if (Strikes.holdUp(workingSet, sale, bid)) {
+      return new Outcome().whole(Strikes.WAIT);
+    }
     installer.prepareForBid(sale, bid.lot, bid.bidder);
     if (sale.isInstalling() && workingSet.shard.rules().cutsMaximums()) {
       prepareOthers(sale, bid.lot);
@@ -161,6 +165,31 @@ public final class Commands {
     return wellFormed && sale != null && bid.house.equals(sale.record().getHouse())
         ? onlineBids.answered(sale, bid)
         : null;
+  }
+
+  /**
+   * Takes the next step of a command that needs several entries, and returns whether there is one.
+   */
+  boolean advance(Sale sale) {
+    if (!sale.isStriking()) {
+      return endOfSale.advance(sale);
+    }
+    corrections.carryOn(
+        sale,
+        (command, result) -> {
+          revisions.note(sale, command, sale.terms(), result);
+          remember(command, result);
+        });
+    return true;
+  }
+
+  /** Takes all the steps that are left of a sale's strike, since a booking may close either lot. */
+  void finishStrike(String id) {
+    Sale sale = workingSet.findSale(id);
+    while (sale != null && sale.isStriking()) {
+      advance(workingSet.saleToChange(id));
+      timers.reindex(sale);
+    }
   }
 
   /** Call after an entry's last command. */
@@ -242,6 +271,9 @@ public final class Commands {
     if (command.hasRegister() && onlineBids.isBidKey(sale, command)) {
       return KEY_REUSED;
     }
+    if (sale.isStriking()) {
+      return Strikes.WAIT;
+    }
     boolean urgent = command.hasPause() && workingSet.shard.rules().runsDuringImports();
     if ((sale.isInstalling() && !urgent)
         || sale.isBeingEnded()
@@ -272,6 +304,9 @@ public final class Commands {
     }
     Result result = run(sale, command);
     timers.reindex(sale);
+    if (sale.isStriking()) {
+      return Strikes.WAIT;
+    }
     return dryRun || result.hasProgress() ? result.toByteString() : remember(command, result);
   }
 
@@ -286,7 +321,9 @@ public final class Commands {
     }
     SaleTerms before = sale.terms();
     Result result = carryOut(sale, command);
-    revisions.note(sale, command, before, result);
+    if (!sale.isStriking()) {
+      revisions.note(sale, command, before, result);
+    }
     return result;
   }
 

@@ -1,6 +1,5 @@
 package gavel.auction;
 
-import gavel.auction.bidding.EndOfSale;
 import gavel.auction.catalogue.Installer;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.settlement.BooksPositions;
@@ -28,6 +27,7 @@ final class OwnerDuties {
   private final Settlements settlements;
   private final Reconciliation reconciliation;
   private final Installer installer;
+  private final Commands commands;
   private final HouseDesk houses;
   private final Disputes disputes;
   private final BooksPositions positions;
@@ -39,7 +39,9 @@ final class OwnerDuties {
       Settlements settlements,
       Reconciliation reconciliation,
       Installer installer,
+      Commands commands,
       HouseDesk houses) {
+    this.commands = commands;
     this.workingSet = workingSet;
     this.timers = timers;
     this.pendingSettlements = pendingSettlements;
@@ -61,10 +63,7 @@ final class OwnerDuties {
       }
       case CLOSE_DUE ->
           timers.closeDue(
-              command.getCloseDue(),
-              settlements::closeOnTime,
-              installer,
-              new EndOfSale(workingSet, settlements));
+              command.getCloseDue(), settlements::closeOnTime, installer, commands::advance);
       case SETTLED -> {
         pendingSettlements.delivered(command.getSettled().getSequencesList());
         positions.note(command.getSettled());
@@ -87,6 +86,7 @@ final class OwnerDuties {
         }
       }
       case BOOKED -> {
+        commands.finishStrike(command.getBooked().getSale());
         if (shard.rules().holdsDisputedCharges()) {
           return new Comparison(workingSet, reconciliation).booked(command.getBooked(), installer);
         }

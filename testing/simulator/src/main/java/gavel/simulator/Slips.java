@@ -58,6 +58,8 @@ final class Slips {
   private void reoffer(Lot lot, boolean live, List<Event> bids) {
     var reoffer = Reoffer.newBuilder().setLot(lot.id()).setCarryBids(true);
     reoffer.setEndsAt(live ? 0 : world.time() + world.between(1000, 4000));
+    // Most then take several entries, as a hot lot's would.
+    reoffer.setBidsAStep(1 + bids.size() % 4);
     if (!bids.isEmpty() && world.chance(0.8)) {
       reoffer.addStrike(world.pick(bids).getSequence());
     }

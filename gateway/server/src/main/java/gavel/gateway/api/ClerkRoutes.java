@@ -1,5 +1,6 @@
 package gavel.gateway.api;
 
+import gavel.auction.bidding.Moves;
 import gavel.gateway.json.BidderJson;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.SaleJson;
@@ -95,6 +96,7 @@ final class ClerkRoutes {
             .setNewLot(fields.optionalId("new_lot"))
             .setOpening(fields.optionalMoney("opening"))
             .setCarryBids(fields.flag("carry_bids"))
+            .setBidsAStep(fields.flag("carry_bids") ? Moves.A_STEP : 0)
             .addAllStrike(fields.counts("strike", MAX_NAMED_BIDS));
     for (Fields paddle : fields.objects("paddles", MAX_NAMED_BIDS)) {
       paddle.only("sequence", "paddle");

@@ -10,7 +10,9 @@ import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
+import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Command;
@@ -22,6 +24,9 @@ import gavel.protocol.auction.LowerMaximum;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.store.StrikeRecord;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What staff do to a lot where a room would undo something. */
@@ -60,6 +65,9 @@ public final class Corrections {
     return views.forStaff(sale, lot);
   }
 
+  /**
+   * If this leaves the sale striking, the result is empty, and {@link #carryOn} gives the real one.
+   */
   public Result reoffer(Sale sale, Lot lot, Command command) {
     Reoffer reoffer = command.getReoffer();
     var refusal =
@@ -82,10 +90,16 @@ public final class Corrections {
     if (problems.any()) {
       return problems.refusal();
     }
-    var replay = new Replay(workingSet, bidding, sale, lot, command);
+    var progress = StrikeRecord.newBuilder();
+    var replay = new Replay(workingSet, bidding, sale, lot, command, progress);
     refusal = replay.prepare(registry);
     if (refusal != null) {
       return Code.result(refusal);
+    }
+    if (replay.isLong()) {
+      progress.setCommand(command.toByteString());
+      Optional.ofNullable(views.watched(sale, lot.id())).ifPresent(progress::setLotBefore);
+      Optional.ofNullable(views.watched(sale, "")).ifPresent(progress::setCurrentBefore);
     }
     // Time that is given for answering a correction extends the lot. A new end from staff does not.
     boolean extended =
@@ -98,7 +112,40 @@ public final class Corrections {
     if (!reoffer.getCarryBids() || next.isClosed()) {
       return views.forStaff(sale, next);
     }
-    LotEntry.Carried carried = replay.onto(next);
+    return advance(sale, lot, next, replay, progress);
+  }
+
+  /**
+   * Takes the next step of the sale's strike. After the last, {@code done} gets the command's
+   * result.
+   */
+  public void carryOn(Sale sale, BiConsumer<Command, Result> done) {
+    var progress = workingSet.records.get(Keys.strike(sale.id), StrikeRecord.parser()).toBuilder();
+    Command command = Records.parse(progress.getCommand().toByteArray(), Command.parser());
+    Lot lot = workingSet.lot(sale, sale.state.getStriking(0));
+    Lot next = workingSet.lot(sale, sale.state.getStriking(1));
+    var replay = new Replay(workingSet, bidding, sale, lot, command, progress);
+    Result result = advance(sale, lot, next, replay, progress);
+    if (!sale.isStriking()) {
+      workingSet.records.delete(Keys.strike(sale.id));
+      lot.changedVisibly = true;
+      next.changedVisibly = true;
+      done.accept(command, result);
+    }
+  }
+
+  private Result advance(
+      Sale sale, Lot lot, Lot next, Replay replay, StrikeRecord.Builder progress) {
+    // Watchers must hear of the old lot first, and a step may change the new one with no event.
+    sale.changed(lot);
+    sale.changed(next);
+    LotEntry.Carried carried = replay.advance(next);
+    sale.state.clearStriking();
+    if (carried == null) {
+      sale.state.addStriking(lot.id()).addStriking(next.id());
+      workingSet.records.put(Keys.strike(sale.id), progress.build());
+      return Result.getDefaultInstance();
+    }
     return Result.newBuilder().setLot(views.entry(sale, next, true).setCarried(carried)).build();
   }
 

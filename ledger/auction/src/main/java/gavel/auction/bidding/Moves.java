@@ -1,13 +1,9 @@
 package gavel.auction.bidding;
 
-import gavel.auction.state.History;
 import gavel.auction.state.Lot;
-import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.auction.state.Timeline;
 import gavel.protocol.auction.Event;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -17,7 +13,10 @@ import java.util.function.Predicate;
  */
 public final class Moves {
   /** The most events that one walk decodes. See journal/striking-a-bid.md for what they cost. */
-  static final int MAX_READ = 25_000;
+  public static final int MAX_READ = 25_000;
+
+  /** So many are replayed in about 2 ms. */
+  public static final int A_STEP = 500;
 
   private Moves() {}
 
@@ -29,36 +28,29 @@ public final class Moves {
     }
   }
 
+  /** Where a walk over all of a lot's moves begins. */
+  public static long newest(Lot lot) {
+    return lot.state.getLastMove() == 0 ? lot.state.getEvents() : lot.state.getLastMove();
+  }
+
   /**
-   * Visits a lot's moves, newest first, for as long as the visitor returns true.
+   * Visits the moves from an event backwards, for as long as the visitor returns true. Events from
+   * before format 4 have no links, so each of those is read.
    *
-   * @return false if that would take more than {@link #MAX_READ} events
+   * @param most how many events to read
+   * @return where to go on if that was too few, or else 0
    */
-  public static boolean walk(History history, Sale sale, Lot lot, Predicate<Event> visitor) {
-    Timeline timeline = history.of(sale, lot);
-    int allowance = MAX_READ;
-    long oldest = Long.MAX_VALUE;
-    for (long next = lot.state.getLastMove(); next != 0; ) {
-      if (allowance-- == 0) {
-        return false;
+  public static long walk(Timeline timeline, long from, int most, Predicate<Event> visitor) {
+    long next = from;
+    for (int read = 0; next != 0 && read < most; read++) {
+      Event event = timeline.back(next);
+      if (isMove(event.getType())
+          && (!visitor.test(event) || event.getType() == Event.Type.LOT_CREATED)) {
+        return 0;
       }
-      Event move = timeline.back(next);
-      if (!visitor.test(move) || move.getType() == Event.Type.LOT_CREATED) {
-        return true;
-      }
-      oldest = next;
-      next = move.getPreviousMove();
+      next = event.getPreviousMove() == 0 ? timeline.previous() : event.getPreviousMove();
     }
-    List<Event> unlinked = eventsBefore(timeline, oldest, allowance);
-    if (unlinked.size() > allowance) {
-      return false;
-    }
-    for (Event event : unlinked.reversed()) {
-      if (isMove(event.getType()) && !visitor.test(event)) {
-        break;
-      }
-    }
-    return true;
+    return next;
   }
 
   /** A lot's creation counts, so that a walk knows when it has seen them all. */
@@ -67,13 +59,5 @@ public final class Moves {
       case LOT_CREATED, BID_ACCEPTED, ASK_SET, MAXIMUM_CUT, MAXIMUM_LOWERED -> true;
       default -> false;
     };
-  }
-
-  /** Those from before format 4, which have no links. It stops once it has too many. */
-  private static List<Event> eventsBefore(Timeline timeline, long sequence, int most) {
-    List<Event> events = new ArrayList<>();
-    timeline.read(
-        0, event -> event.getSequence() < sequence && events.add(event) && events.size() <= most);
-    return events;
   }
 }

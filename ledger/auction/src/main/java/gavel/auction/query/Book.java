@@ -72,16 +72,15 @@ final class Book {
     }
     // Bids from before format 4 are not linked, and finding one would read the whole history.
     if (lot.state.getLastMove() != 0) {
-      int[] read = {0};
       Moves.walk(
-          workingSet.history,
-          sale,
-          lot,
+          workingSet.history.of(sale, lot),
+          Moves.newest(lot),
+          MAX_MOVES_READ,
           move -> {
             if (move.getLeading()) {
               line.setSource(move.getSource());
             }
-            return !move.getLeading() && move.getPreviousMove() != 0 && ++read[0] < MAX_MOVES_READ;
+            return !move.getLeading() && move.getPreviousMove() != 0;
           });
     }
     return line.build();

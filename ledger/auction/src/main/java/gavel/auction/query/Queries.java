@@ -19,6 +19,7 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Timeline;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Actor.Role;
@@ -94,7 +95,7 @@ public final class Queries {
     if (isHidden(sale, query)) {
       return Access.hidden(sale);
     }
-    if ((sale.isInstalling() || sale.isBeingEnded())
+    if ((sale.isInstalling() || sale.isBeingEnded() || sale.isStriking())
         && query.getKind() != Query.Kind.IMPORT
         && query.getKind() != Query.Kind.BID_ANSWER) {
       return ImportSteps.WAITING;
@@ -268,7 +269,9 @@ public final class Queries {
             (move.getType() != Event.Type.BID_ACCEPTED && move.getType() != Event.Type.ASK_SET)
                 || (before != 0 && move.getSequence() >= before)
                 || page.add(Long.toString(move.getSequence()), move);
-    if (!Moves.walk(workingSet.history, sale, lot, add)) {
+    Timeline timeline = workingSet.history.of(sale, lot);
+    long from = timeline.find(before) == null ? Moves.newest(lot) : before;
+    if (Moves.walk(timeline, from, Moves.MAX_READ, add) != 0) {
       return Code.TOO_LARGE.result("the lot has too many bids to list; read its history");
     }
     return Result.newBuilder()

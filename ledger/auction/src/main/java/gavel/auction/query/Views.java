@@ -1,6 +1,7 @@
 package gavel.auction.query;
 
 import gavel.auction.bidding.Eligibility;
+import gavel.auction.bidding.Strikes;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.settlement.Money;
 import gavel.auction.settlement.Settlements;
@@ -83,6 +84,9 @@ public final class Views {
     Lot lot = topic(sale, id);
     if (lot == null) {
       return null;
+    }
+    if (Strikes.concerns(sale, lot.id())) {
+      return Strikes.before(workingSet.records, sale, id);
     }
     var view = lotWithLeader(sale, lot).setTurn(turn(sale, id));
     view.addAllDroppedBids(lot.state.getDroppedBidsList());

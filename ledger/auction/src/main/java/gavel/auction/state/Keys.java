@@ -211,6 +211,16 @@ public final class Keys {
     return new Keys('u').text(sale).number(number);
   }
 
+  /** The StrikeRecord of a replay that is under way. */
+  public static Keys strike(String sale) {
+    return strikePart(sale, 0);
+  }
+
+  /** One of its Parts, which are numbered from 1. */
+  public static Keys strikePart(String sale, int number) {
+    return new Keys('o').text(sale).number(number);
+  }
+
   /** The id of the bidder whose ImportRow names this paddle. */
   public static Keys importPaddle(String sale, int paddle) {
     return new Keys('V').text(sale).number(paddle);

@@ -139,6 +139,11 @@ public final class Sale extends Cached {
     return state.hasEnding();
   }
 
+  /** Whether a lot's bids are being carried over to its re-offer, a part in each entry. */
+  public boolean isStriking() {
+    return state.getStrikingCount() > 0;
+  }
+
   public boolean isPaused() {
     return state.hasPausedAt();
   }

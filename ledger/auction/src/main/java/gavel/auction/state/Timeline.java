@@ -1,5 +1,7 @@
 package gavel.auction.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventPage;
@@ -84,6 +86,39 @@ public final class Timeline {
       event = run.apply(--unread);
     } while (event.getSequence() != sequence);
     return event;
+  }
+
+  /** The sequence before that of the event which {@link #back} gave last, or 0. */
+  public long previous() {
+    if (unread > 0) {
+      return run.apply(unread - 1).getSequence();
+    }
+    if (find(firstOfRun - 1) != null) {
+      return firstOfRun - 1;
+    }
+    // A recovery made them jump, and the store is read only forwards.
+    long low = 0;
+    for (long high = firstOfRun - 1; low < high; ) {
+      long middle = low + (high - low) / 2;
+      Event next = firstAfter(middle);
+      if (next != null && next.getSequence() < firstOfRun) {
+        low = next.getSequence();
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  public @Nullable Event find(long sequence) {
+    Event first = sequence < 1 || sequence > lastSequence ? null : firstAfter(sequence - 1);
+    return first != null && first.getSequence() == sequence ? first : null;
+  }
+
+  private @Nullable Event firstAfter(long sequence) {
+    List<Event> first = new ArrayList<>();
+    read(sequence, event -> !first.add(event));
+    return first.isEmpty() ? null : first.getFirst();
   }
 
   private static boolean visit(List<Event> events, long after, Predicate<Event> visitor) {

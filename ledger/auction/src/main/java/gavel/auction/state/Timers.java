@@ -1,12 +1,12 @@
 package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.EndOfSale;
 import gavel.auction.catalogue.Installer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * The index of deadlines, in two levels. Each sale files its lots by sale time, so a pause moves
@@ -58,10 +58,10 @@ public final class Timers {
    * That entry is committed, so no gap recorded later can give them their time back.
    *
    * @param installer takes a step of a sale's import if one is due, which fills the batch
-   * @param endOfSale likewise passes some more lots of a sale that staff have ended
+   * @param longCommand likewise takes a step of a command that needs several entries
    */
   public void closeDue(
-      int max, BiConsumer<Sale, Lot> close, Installer installer, EndOfSale endOfSale) {
+      int max, BiConsumer<Sale, Lot> close, Installer installer, Predicate<Sale> longCommand) {
     long cutoff = shard.previousHeard();
     Keys wakes = Keys.wakes();
     List<String> sales = new ArrayList<>();
@@ -79,9 +79,9 @@ public final class Timers {
           && shard.rules().runsDuringImports()) {
         sweepDuringImport(sale, cutoff, left, close, installer);
       }
-      boolean held = sale.isPaused() || sale.isDraft() || sale.isInstalling();
+      boolean held = sale.isPaused() || sale.isDraft() || sale.isInstalling() || sale.isStriking();
       left -= held ? 1 : Math.max(1, sweep(sale, cutoff, left, close));
-      if (installer.advance(sale) || endOfSale.advance(sale)) {
+      if (installer.advance(sale) || longCommand.test(sale)) {
         left = 0;
       }
       // A sale with a backlog goes to the back of the queue, so that others close on time.
@@ -166,6 +166,10 @@ public final class Timers {
   }
 
   private void reindex(Sale sale, long notBefore) {
+    if (sale.isStriking()) {
+      wakeAt(sale, Math.max(shard.previousHeard(), notBefore));
+      return;
+    }
     long due = sale.isInstalling() ? Long.MAX_VALUE : findFirst(sale);
     due = Math.min(due, sale.isBeingEnded() ? shard.previousHeard() : sale.importDue(shard));
     if (due == Long.MAX_VALUE) {

@@ -42,9 +42,16 @@ import gavel.protocol.auction.Withdraw;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Re-offers that carry a lot's bids over, less any that are struck. */
+@ParameterizedClass
+@ValueSource(ints = {0, 1, Moves.A_STEP})
 class StrikeTest {
+  @Parameter int bidsAStep;
+
   private Saleroom room = Saleroom.of(premium(10), lot("1"), lot("2"));
 
   private static SaleTerms.Builder premium(int percent) {
@@ -81,7 +88,13 @@ class StrikeTest {
   }
 
   private Result send(Reoffer.Builder reoffer) {
-    return room.send(room.staff().setReoffer(reoffer));
+    Command.Builder command = room.staff().setReoffer(reoffer.setBidsAStep(bidsAStep));
+    Result result = room.send(command);
+    while (room.machine.isStriking(Saleroom.SALE)) {
+      room.entry(OwnerCommands.closeDue(1));
+      result = room.send(command);
+    }
+    return result;
   }
 
   private static String lead(Result result) {
@@ -364,12 +377,14 @@ class StrikeTest {
             .toArray(ByteString[]::new));
     room.exact("B", "1", 900);
     store.reset();
+    bidsAStep = Moves.A_STEP;
     assertThat(lead(send(without("1", 900)))).isEqualTo("A at 100");
     assertThat(store.reads + store.writes).isLessThan(50);
   }
 
   @Test
-  void aLotWithTooManyAcceptedBidsIsLeftAsItWas() {
+  void aCommandThatWasLoggedWithoutStepsLeavesALotWithTooManyBidsAsItWas() {
+    bidsAStep = 0;
     room =
         Saleroom.of(terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)), lot("1"));
     room.entry(

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.Formats;
 import gavel.auction.OwnerCommands;
+import gavel.auction.bidding.Strikes;
 import gavel.auction.settlement.SettlementCommands;
 import gavel.consensus.Raft;
 import gavel.consensus.RaftRole;
@@ -404,6 +405,8 @@ public final class Owner {
       CommandQueue.Waiting command = oldest.commands().get(i);
       if (undecided != null && AuctionMachine.isUndecided(results.get(i))) {
         undecided.add(command, results.get(i));
+      } else if (undecided != null && Strikes.WAIT.equals(results.get(i))) {
+        undecided.addBehindStrike(command);
       } else {
         command.answer().give(Status.OK, results.get(i));
       }

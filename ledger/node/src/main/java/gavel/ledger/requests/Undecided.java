@@ -3,6 +3,7 @@ package gavel.ledger.requests;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.auction.bidding.Strikes;
 import gavel.ledger.closing.Finality;
 import gavel.ledger.closing.ShardClock;
 import gavel.ledger.replication.Replicas;
@@ -14,12 +15,16 @@ import gavel.protocol.bids.FlatBid;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
  * Commands that came after an end which may yet move. They are logged again once that is known, or
  * else told to try again. That must come from here: a gateway that gave up on a bid would report it
  * as turned away, and so a late bid could move the end.
+ *
+ * <p>Commands that wait for a strike are logged again when that has ended, however long it takes.
  */
 public final class Undecided {
   private static final int MAX_HELD = 50_000;
@@ -47,6 +52,10 @@ public final class Undecided {
   private final ShardClock clock;
   private final Loop loop;
   private final List<Held> held = new ArrayList<>();
+
+  /** By sale. */
+  private final Map<String, List<CommandQueue.Waiting>> behindStrikes = new TreeMap<>();
+
   private long until;
   private long gaps;
   private long expiredAt;
@@ -89,6 +98,17 @@ public final class Undecided {
     }
   }
 
+  void addBehindStrike(CommandQueue.Waiting command) {
+    String sale = commandOf(command).getSale();
+    if (!auction.isStriking(sale)) {
+      requeue(new Held(command, Strikes.WAIT));
+    } else if (behindStrikes.getOrDefault(sale, List.of()).size() < MAX_HELD) {
+      behindStrikes.computeIfAbsent(sale, _ -> new ArrayList<>()).add(command);
+    } else {
+      turnAway(new Held(command, Strikes.WAIT), ByteString.EMPTY);
+    }
+  }
+
   /** Whether another entry would release the commands, after one that is final this far. */
   boolean wantsEntry(long lastHeard) {
     return !held.isEmpty()
@@ -96,8 +116,18 @@ public final class Undecided {
         && until <= Math.min(finality.through(), clock.now());
   }
 
-  /** Queues the commands again if an end has become final, or time has been given back. */
+  /**
+   * Queues the commands again if an end has become final, time has been given back, or their strike
+   * has ended.
+   */
   void release() {
+    for (var sales = behindStrikes.entrySet().iterator(); sales.hasNext(); ) {
+      var sale = sales.next();
+      if (!auction.isStriking(sale.getKey())) {
+        sale.getValue().forEach(command -> requeue(new Held(command, Strikes.WAIT)));
+        sales.remove();
+      }
+    }
     if (!held.isEmpty() && (auction.heard() >= until || auction.gaps() != gaps)) {
       held.forEach(this::requeue);
       held.clear();
@@ -120,6 +150,9 @@ public final class Undecided {
 
   void abandon() {
     held.forEach(each -> each.waiting.answer().fail(Status.NOT_OWNER));
+    behindStrikes
+        .values()
+        .forEach(all -> all.forEach(each -> each.answer().fail(Status.UNKNOWN)));
   }
 
   private void giveUp(Held each) {
@@ -137,12 +170,24 @@ public final class Undecided {
         each.waiting.readAt(),
         new CommandQueue.Sender(null, Deadlines.QUEUE, each.waiting.sender().barred()),
         (status, result) -> {
-          if (status == Status.OVERLOADED && !isNowInTime(each)) {
-            answer.give(Status.OK, each.tryAgain);
+          if (status == Status.OVERLOADED) {
+            turnAway(each, result);
+          } else if (status != Status.OK && each.tryAgain.equals(Strikes.WAIT)) {
+            // It may be the strike itself, which has been applied.
+            answer.fail(Status.UNKNOWN);
           } else {
             answer.give(status, result);
           }
         });
+  }
+
+  /** Only a bid that is in time may be called overloaded, since that moves the end. */
+  private void turnAway(Held each, ByteString result) {
+    if (isNowInTime(each)) {
+      each.waiting.answer().give(Status.OVERLOADED, result);
+    } else {
+      each.waiting.answer().give(Status.OK, each.tryAgain);
+    }
   }
 
   private boolean isNowInTime(Held each) {

@@ -1,0 +1,47 @@
+package gavel.auction.bidding;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.state.Code;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Records;
+import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.store.StrikeRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a {@link Replay} that takes several entries look like one step. Until its last, the sale is
+ * shown as it was before, and whatever could see or change the outcome waits. Other bids go on.
+ */
+public final class Strikes {
+  /** The owner keeps a command that gets this, and logs it again once the replay has ended. */
+  public static final ByteString WAIT =
+      Code.OUTCOME_UNKNOWN
+          .result("a lot's bids are being carried over; retry with the same key")
+          .toByteString();
+
+  private Strikes() {}
+
+  /** Part-way through, the wrong bidder has the lot counted against their limit. */
+  public static boolean holdUp(WorkingSet workingSet, Sale sale, BidRequest bid) {
+    return sale.isStriking()
+        && (concerns(sale, bid.lot)
+            || sale.terms().hasDefaultLimit()
+            || workingSet.bidder(sale, bid.bidder).state.hasLimit());
+  }
+
+  /** Whether this is the old lot or the new one of a replay that is under way. */
+  public static boolean concerns(Sale sale, String lot) {
+    return sale.isStriking() && sale.state.getStrikingList().contains(lot);
+  }
+
+  /** What a topic that leads to either lot showed before. The new lot's own had nothing. */
+  public static @Nullable LotView before(Records records, Sale sale, String topic) {
+    StrikeRecord strike = records.get(Keys.strike(sale.id), StrikeRecord.parser());
+    if (topic.isEmpty()) {
+      return strike.hasCurrentBefore() ? strike.getCurrentBefore() : null;
+    }
+    return topic.equals(strike.getLotBefore().getLot()) ? strike.getLotBefore() : null;
+  }
+}

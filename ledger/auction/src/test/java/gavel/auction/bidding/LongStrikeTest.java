@@ -1,0 +1,142 @@
+package gavel.auction.bidding;
+
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.at;
+import static gavel.auction.Saleroom.code;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.pounds;
+import static gavel.auction.Saleroom.query;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.auction.CountingStore;
+import gavel.auction.OwnerCommands;
+import gavel.auction.Saleroom;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.SaleTerms;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A strike that takes many entries. */
+class LongStrikeTest {
+  private static final int BIDS = 30_000;
+
+  private final CountingStore store = new CountingStore();
+  private Saleroom room = new Saleroom(store, AuctionMachine.Listener.NONE);
+
+  private void open() {
+    room.open(
+        terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)), lot("1"), lot("2"));
+  }
+
+  private void bid(int from, int to) {
+    room.entry(
+        IntStream.range(from, to)
+            .mapToObj(n -> room.bid("b" + n % 100, "1", pounds(100) + n, BidKind.EXACT))
+            .map(bid -> bid.build().toByteString())
+            .toArray(ByteString[]::new));
+  }
+
+  private Command.Builder strike(long... sequences) {
+    var reoffer = Reoffer.newBuilder().setLot("1").setCarryBids(true).setBidsAStep(Moves.A_STEP);
+    for (long sequence : sequences) {
+      reoffer.addStrike(sequence);
+    }
+    return room.staff().setReoffer(reoffer);
+  }
+
+  @Test
+  void noEntryReplaysMoreThanAStepAndNothingShowsUntilTheLast() {
+    open();
+    bid(0, BIDS);
+    List<LotView> before = List.of(room.view("1"), room.view(""));
+    Command.Builder strike = strike(2, BIDS + 1);
+    int entries = 0;
+    while (room.send(strike).toByteString().equals(Strikes.WAIT)) {
+      assertThat(List.of(room.view("1"), room.view(""))).isEqualTo(before);
+      assertThat(room.machine.view(Saleroom.SALE, "1-R")).isNull();
+      room.entry(OwnerCommands.closeDue(200));
+      entries++;
+    }
+    assertThat(entries).isBetween(BIDS / Moves.A_STEP, 2 * BIDS / Moves.A_STEP);
+    assertThat(room.send(strike).getLot().getCarried().getBids()).isEqualTo(BIDS - 2);
+    assertThat(room.view("1-R").getPrice()).isEqualTo(pounds(100) + BIDS - 2);
+    assertThat(room.view("1").getDroppedBidsList()).hasSize(2);
+  }
+
+  @Test
+  void onlyWhatCouldSeeOrChangeTheOutcomeWaits() {
+    open();
+    accepted(room.put(BidderSpec.newBuilder().setBidder("limited").setLimit(pounds(500))));
+    bid(0, 2000);
+    room.send(strike());
+    accepted(room.exact("free", "2", 100));
+    assertThat(
+            List.of(
+                room.exact("free", "1", 900),
+                room.exact("free", "1-R", 900),
+                room.exact("limited", "2", 200),
+                room.pause()))
+        .allMatch(result -> result.toByteString().equals(Strikes.WAIT));
+    assertThat(code(room.ask(query(Query.Kind.LOT).setLot("1-R")))).isEqualTo("importing");
+    room.closeDue();
+    accepted(room.exact("limited", "2", 200));
+    accepted(room.exact("free", "1-R", 900));
+  }
+
+  @Test
+  void theNewLotClosesOnlyOnceItHasEveryBid() {
+    open();
+    bid(0, 2000);
+    room.send(strike());
+    room.runUntil(at("20:00:01"));
+    assertThat(room.settlement("1-R").getBuyer()).isEqualTo("b99");
+    assertThat(room.settlement("1-R").getAmounts().getHammer()).isEqualTo(pounds(100) + 1999);
+  }
+
+  @Test
+  void aBadSequenceFarBackChangesNothing() {
+    open();
+    room.exact("low", "1", 1);
+    bid(0, 2000);
+    LotView before = room.view("1");
+    for (long sequence : new long[] {-1, 0, 1, 2, 9999}) {
+      assertThat(code(room.send(strike(sequence)))).isEqualTo("invalid");
+    }
+    assertThat(room.view("1")).isEqualTo(before);
+    assertThat(room.machine.isStriking(Saleroom.SALE)).isFalse();
+  }
+
+  @Test
+  void unlinkedBidsAreFoundAcrossARecoverysJumpInSequences() {
+    room = Saleroom.inFormat(3);
+    open();
+    bid(0, 700);
+    room.entry(OwnerCommands.restored(5), OwnerCommands.booksRead(5));
+    accepted(room.resume());
+    bid(700, 1400);
+    room.upgrade();
+    bid(1400, 2100);
+    Command.Builder strike = strike(2);
+    room.send(strike);
+    room.closeDue();
+    assertThat(room.send(strike).getLot().getCarried().getBids()).isEqualTo(2099);
+  }
+
+  @Test
+  void theOldestOfManyBidsCanBeListed() {
+    open();
+    bid(0, BIDS);
+    var page = accepted(room.ask(query(Query.Kind.BIDS).setLot("1").setAfter("4"))).getHistory();
+    assertThat(page.getEventsList()).map(Event::getSequence).containsExactly(3L, 2L);
+  }
+}
