@@ -1,14 +1,14 @@
 package gavel.auction.state;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventPage;
 import gavel.protocol.auction.store.EncodedEvents;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the history of one lot, or a sale's own. Its first events may be in rows of their own, from

@@ -150,9 +150,7 @@ public final class Undecided {
 
   void abandon() {
     held.forEach(each -> each.waiting.answer().fail(Status.NOT_OWNER));
-    behindStrikes
-        .values()
-        .forEach(all -> all.forEach(each -> each.answer().fail(Status.UNKNOWN)));
+    behindStrikes.values().forEach(all -> all.forEach(each -> each.answer().fail(Status.UNKNOWN)));
   }
 
   private void giveUp(Held each) {
