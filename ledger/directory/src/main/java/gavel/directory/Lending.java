@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Says where a cell's clients should go: to its own gateways, and to as few others as will do. It
@@ -15,11 +16,14 @@ import java.util.TreeMap;
  * journal/large-clusters.md.
  */
 final class Lending {
-  /** A cell keeps one part in this many of its capacity free, for those who are about to come. */
-  private static final int RESERVE = 3;
+  /**
+   * A cell that is less full than this never borrows. It is low, because a price takes time in
+   * proportion to a gateway's watchers long before that is full.
+   */
+  private static final double LIGHT = 0.25;
 
-  /** A cell borrows only if it is fuller than the cluster by this share of its capacity. */
-  private static final double MARGIN = 1.0 / 8;
+  /** A cell borrows only if it is this many times as full as the cluster. */
+  private static final double MARGIN = 1.125;
 
   /** A cell with no gateway of its own borrows enough for its clients to outlive one. */
   private static final int LEAST_BORROWED = 2;
@@ -33,55 +37,57 @@ final class Lending {
    * @param coming the clients that it can expect before a list that is made now takes effect
    */
   record Gateway(GatewayOffer offer, long coming) {
-    long expected() {
-      return offer.getClients() + coming;
+    long present() {
+      return offer.getClients();
     }
 
-    /** How many more would fill it to this share, or to its reserve. It may be negative. */
+    long expected() {
+      return present() + coming;
+    }
+
+    /** How many more would fill it to this share. It may be negative. */
     long roomUpTo(double fill) {
-      long capacity = offer.getCapacity();
-      return Math.max(capacity - capacity / RESERVE, Math.round(fill * capacity)) - expected();
+      return Math.round(fill * offer.getCapacity()) - expected();
     }
   }
 
   private Lending() {}
 
   static Targets targets(String cell, List<Gateway> open) {
-    double mean =
-        (double) open.stream().mapToLong(Gateway::expected).sum()
-            / open.stream().mapToLong(it -> it.offer.getCapacity()).sum();
-    Map<String, Long> weights = new TreeMap<>();
+    double mean = fill(open, Gateway::expected);
+    double borrowAbove = Math.max(LIGHT, mean) * MARGIN;
+    List<Gateway> home = new ArrayList<>();
     List<Gateway> lenders = new ArrayList<>();
-    long lacking = 0;
-    for (Gateway gateway : open) {
-      GatewayOffer offer = gateway.offer;
-      if (CellNames.meet(cell, offer.getCell())) {
-        add(
-            weights,
-            offer,
-            Math.round(Math.max(1, mean + MARGIN) * offer.getCapacity()) - offer.getClients());
-        lacking -= gateway.roomUpTo(mean + MARGIN);
-      } else {
-        lenders.add(gateway);
-      }
-    }
-    if (lacking > 0) {
+    open.forEach(it -> (CellNames.meet(cell, it.offer.getCell()) ? home : lenders).add(it));
+    long lacking = -home.stream().mapToLong(it -> it.roomUpTo(borrowAbove)).sum();
+    // A cell that has just lent to a crowd grows fast too, but is not yet fuller than the rest.
+    boolean borrows =
+        lacking > 0 && fill(home, Gateway::present) > MARGIN * fill(open, Gateway::present);
+    Map<String, Long> weights = new TreeMap<>();
+    home.forEach(
+        it ->
+            add(weights, it.offer, it.roomUpTo(borrows ? borrowAbove : Math.max(1, borrowAbove))));
+    int wanted = home.isEmpty() ? LEAST_BORROWED : 0;
+    if (borrows) {
       // Those who are coming to other cells may all be this one's.
       lacking += lenders.stream().mapToLong(Gateway::coming).sum();
+      // A gateway lets clients in only so fast, so the crowd needs as many doors as it had.
+      wanted = mean > 1 ? lenders.size() : home.size();
     }
-    // In a cluster that is past its capacity, no gateway is left half idle.
-    boolean needsAll = lacking > 0 && mean > 1;
-    int wanted = weights.isEmpty() ? LEAST_BORROWED : 0;
+    // If the lenders cannot take that many and stay at the mean, they all rise together.
+    double share = (double) Math.max(0, lacking) / capacity(lenders);
+    double lendUpTo = Math.max(Math.max(LIGHT, mean), fill(lenders, Gateway::expected) + share);
     // Each cell has its own order of lenders, so that two crowds seldom meet.
     lenders.sort(
-        Comparator.<Gateway, Boolean>comparing(it -> it.roomUpTo(mean) <= 0)
+        Comparator.<Gateway, Boolean>comparing(it -> it.roomUpTo(lendUpTo) <= 0)
             .thenComparing(it -> it.offer.getCell().compareTo(cell) < 0)
             .thenComparing(it -> it.offer.getCell()));
     for (Gateway lender : lenders) {
-      long spare = lender.roomUpTo(mean);
-      if (wanted-- > 0 || ((lacking > 0 || needsAll) && spare > 0)) {
+      long spare = lender.roomUpTo(lendUpTo);
+      if ((wanted > 0 || lacking > 0) && (spare > 0 || home.isEmpty())) {
         add(weights, lender.offer, spare);
-        lacking -= spare;
+        lacking -= Math.max(0, spare);
+        wanted--;
       }
     }
     Targets.Builder targets = Targets.newBuilder();
@@ -89,6 +95,14 @@ final class Lending {
         (url, weight) ->
             targets.addTargetsBuilder().setUrl(url).setWeight(Math.clamp(weight, 1, 1 << 30)));
     return targets.build();
+  }
+
+  private static double fill(List<Gateway> gateways, ToLongFunction<Gateway> clients) {
+    return (double) gateways.stream().mapToLong(clients).sum() / capacity(gateways);
+  }
+
+  private static long capacity(List<Gateway> gateways) {
+    return gateways.stream().mapToLong(it -> it.offer.getCapacity()).sum();
   }
 
   private static void add(Map<String, Long> weights, GatewayOffer offer, long room) {

@@ -53,13 +53,13 @@ class GatewaysTest {
 
   @Test
   void aCrowdSpreadsOnlyAsFarAsItMustAndDrawsBack() {
-    arrive("b", 18_000);
+    arrive("b", 7000);
     assertThat(used()).containsExactly("b1", "b2", "b3");
-    arrive("b", 15_000);
+    arrive("b", 7000);
     assertThat(used()).containsExactly("b1", "b2", "b3", "c1", "c2", "c3");
     assertThat(offers.values()).allMatch(offer -> offer.getClients() < offer.getCapacity());
     assertThat(weights("c").keySet())
-        .as("the lender has kept its reserve")
+        .as("the lender need not borrow")
         .allMatch(it -> it.startsWith("c"));
 
     offers.values().forEach(offer -> offer.setClients(offer.getClients() / 2));
@@ -84,5 +84,13 @@ class GatewaysTest {
   void aCellWithNoGatewayBorrowsTwoAndAShardWithNoCellHasAll() {
     assertThat(weights("e")).hasSize(2);
     assertThat(weights("")).hasSize(12);
+  }
+
+  @Test
+  void twoCrowdsInOneCellFillAnIdleCellThoughNoGatewayIsNearItsCapacity() {
+    for (int wave = 0; wave < 9; wave++) {
+      List.of("a", "b", "b", "d").forEach(cell -> arrive(cell, 1000));
+    }
+    assertThat(offers.values()).allMatch(it -> it.getClients() > 2000 && it.getClients() < 3700);
   }
 }
