@@ -14,6 +14,7 @@ LONG_MS = 2000
 NOTICEABLE_MS = 300
 WAIT_MS = 50
 STAMP_MS = 100  # A bid may be stamped this long before a gap that it follows has ended.
+FINAL_MS = 80  # Ends become final up to this long after the oldest bid that has no answer.
 MAX_GRACE_MS = 120_000
 SLACK_MS = 500
 RECONNECT_MS = 1500  # Gateways may reach a new owner this long after its first entry.
@@ -142,11 +143,12 @@ def end_after(gap: Silence, end: int) -> int:
     return max(end + gap.length, gap.ended + min(gap.length, MAX_GRACE_MS))
 
 
-def _across(silence: Silence, moves: list[Move]) -> list[Move]:
+def _across(silence: Silence, moves: list[Move], reach: int = 0) -> list[Move]:
     return [
         move
         for move in moves
-        if 0 <= silence.began - move.since < SLACK_MS and 0 <= move.until - silence.ended < SLACK_MS
+        if 0 <= silence.began - move.since < SLACK_MS + reach
+        and 0 <= move.until - silence.ended < SLACK_MS
     ]
 
 
@@ -223,7 +225,10 @@ def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
                 min(silence.began - sum(before), _first_shed(record, silence)) - NOTICEABLE_MS
             )
             ended = max([silence.ended, *(t.ended for t in troubles if t.began < silence.ended)])
-            widest = Silence(silence.began - NOTICEABLE_MS - sum(before), ended)
+            # A gap reaches back to the last final end, which no waiting bid lets pass.
+            final = _first_shed(record, silence) + FINAL_MS
+            widest = Silence(min(silence.began - NOTICEABLE_MS - sum(before), final), ended)
+            near = _across(silence, slow, max(0, silence.began - final))
             yield from _long_gap(silence, near, single, earliest, widest)
         elif owners and not before and not followed:
             yield from _short_gap(shard, silence, near)

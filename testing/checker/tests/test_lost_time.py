@@ -68,6 +68,10 @@ class LostTime(unittest.TestCase):
         self.assertIn("the end should be", found(20, 30.6, 32.6, failed=(15, 25, 503)))
         self.assertIn("the end should be", found(20, 30.6, 32.6, failed=(9.4, 11, 503)))
 
+    def test_a_long_gap_reaches_back_to_a_bid_that_was_already_waiting(self) -> None:
+        self.assertEqual("", found(20, 31.9, 33.9, failed=(8, 11, 503)))
+        self.assertIn("the end should be", found(20, 32, 34, failed=(8, 11, 503)))
+
     def test_a_long_gap_lasts_until_the_new_owner_took_over(self) -> None:
         waiting = (10.01, 0, 503)
         self.assertFalse(cut_short(29.7, [20], waiting))
