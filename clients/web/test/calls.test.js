@@ -135,3 +135,13 @@ test("pages of one gateway try each of the others first, and then its neighbours
   });
   assert.deepEqual(orders, ["bacd", "bcda", "bdac"]);
 });
+
+test("after an answer that says to reconnect, requests go to the next gateway", async (t) => {
+  t.mock.method(globalThis, "fetch", async (/** @type {string} */ url) => {
+    const { host } = new URL(url);
+    return Response.json({ host }, { headers: host === "one" ? { reconnect: "true" } : {} });
+  });
+  const http = new Http(["http://one", "https://two"], "token");
+  const answers = [await http.get("/v1/me"), await http.get("/v1/me")];
+  assert.deepEqual(answers, [{ host: "one" }, { host: "two" }]);
+});

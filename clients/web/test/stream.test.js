@@ -297,6 +297,16 @@ test("a gateway that has lost a lot is left, but only for one that has it", (t) 
   assert.deepEqual(lotsAsked(scout), [["1"], undefined, ["1", "2"]]);
 });
 
+test("a bidder whose lot is about to end scouts before its gap has run out", (t) => {
+  const { stream, sockets, passAnswered } = connected(t);
+  const ends_at = new Date(stream.clock.now() + 3000).toISOString();
+  sockets[0].say({ type: "lot", lot: "1", version: 8, status: "open", ends_at });
+  sockets[0].say({ type: "stale", lot: "1" });
+  passAnswered(2);
+  t.mock.timers.tick(100);
+  assert.equal(sockets.length, 2);
+});
+
 test("a gateway that is still sending the lots that it owes is kept", (t) => {
   const { stream, sockets, passAnswered } = connected(t);
   const lots = Array.from({ length: 10 }, (_, n) => `${n + 2}`);

@@ -85,12 +85,13 @@ export class Dialler {
   /**
    * Called often, for as long as the gateway answers but is out of touch with a lot.
    * @param {object} watch the message that asks for the lot
+   * @param {boolean} urgent whether a bidder's lot is about to end
    */
-  scout(watch) {
+  scout(watch, urgent) {
     const at = this.#gateways.indexOf(this.gateway);
     const others = [...this.#gateways.slice(at + 1), ...this.#gateways.slice(0, Math.max(0, at))];
     // A lone address may be a balancer's, with other gateways behind it.
-    this.#scout.look(others.length ? others : this.#gateways, watch);
+    this.#scout.look(others.length ? others : this.#gateways, watch, urgent);
   }
 
   stopScouting() {

@@ -272,11 +272,10 @@ export class Http {
     // A crowd's reads are never copied. Those of staff, whose stream is a stranger's, are few.
     const urgent = copies > 0 || !shared;
     const made = new Attempts(async (turn, signal) => {
-      const gateway = this.gateways[turn % this.gateways.length];
       const streamed = stream && shared && turn === first && onStream?.(stream, signal);
       let answer = streamed && answerOf(await streamed);
       if (!streamed || answer.code === "use_http")
-        answer = await this.#attempt(method, gateway + target, request, signal);
+        answer = await this.#attempt(method, turn, target, request, signal);
       if (!isPassing(answer)) return { turn, answer, kind: "final" };
       if (answer.code === "overloaded") this.#busyUntil = performance.now() + BUSY_MS;
       return { turn, answer, kind: answer.status === 0 ? "none" : "passing" };
@@ -308,15 +307,16 @@ export class Http {
 
   /**
    * @param {string} method
-   * @param {string} url
+   * @param {number} turn
+   * @param {string} target
    * @param {{headers?: () => Record<string, string>, body?: () => string}} request
    * @param {AbortSignal} signal
    * @returns {Promise<any>} the body, or a `Problem`
    */
-  async #attempt(method, url, { headers, body }, signal) {
+  async #attempt(method, turn, target, { headers, body }, signal) {
     let response, answer;
     try {
-      response = await fetch(url, {
+      response = await fetch(this.gateways[turn % this.gateways.length] + target, {
         method,
         body: body?.(),
         headers: {
@@ -327,6 +327,7 @@ export class Http {
         },
         signal,
       });
+      if (response.headers.get("reconnect")) this.#turn = Math.max(this.#turn, turn + 1);
       const isCsv = response.headers.get("content-type")?.startsWith("text/csv");
       // Anything else that is not JSON came from a proxy or a captive portal, and is no answer.
       answer = isCsv ? await response.blob() : JSON.parse(await response.text(), exactSums);

@@ -45,10 +45,11 @@ export class Scout {
    * Called often, for as long as a lot is out of touch.
    * @param {string[]} gateways to try in turn
    * @param {object} watch the message that asks for the lot
+   * @param {boolean} urgent
    */
-  look(gateways, watch) {
+  look(gateways, watch, urgent) {
     const now = performance.now();
-    this.#dueAt ??= now + patience(0);
+    this.#dueAt ??= now + patience(0) / (urgent ? 2 : 1);
     if (now < this.#dueAt) return;
     if (this.#socket) hangUp(this.#socket);
     const gateway = gateways[this.#tries++ % gateways.length];

@@ -6,6 +6,7 @@ import { gatewaysOf, reorder } from "./gateways.js";
 import { exactSums } from "./http.js";
 import { Pulse } from "./pulse.js";
 import { Updates } from "./updates.js";
+import { ENDING_MS } from "./waits.js";
 import { REQUEST_MS } from "./waits.js";
 import { CURRENT, Watches } from "./watches.js";
 
@@ -228,7 +229,17 @@ export class Stream {
     if (this.#watches.chase()) this.board.onchange();
     const { lost } = this.#watches;
     if (lost === undefined || !this.connected) this.#dialler.stopScouting();
-    else this.#dialler.scout({ type: "join", sale: this.#sale, lots: [lost] });
+    else this.#dialler.scout({ type: "join", sale: this.#sale, lots: [lost] }, this.#isAtRisk());
+  }
+
+  /** Whether a lot that is out of touch could close on this bidder. A live one can at any moment. */
+  #isAtRisk() {
+    const ending = (/** @type {string} */ lot) => {
+      const state = this.board.state(lot);
+      if (state?.status !== "open") return false;
+      return state.ends_at === null || Date.parse(state.ends_at) - this.clock.now() < ENDING_MS;
+    };
+    return this.#token !== null && this.#watches.someStale(ending);
   }
 
   /**

@@ -17,3 +17,5 @@ export const BUSY_COPY_AFTER_MS = QUEUE_MS + ROUND_TRIP_MS;
 /** The wait before each scout is longer than a failover, and grows in a real outage. */
 export const FIRST_SCOUT_MS = 2 * FAILOVER_MS;
 export const LONGEST_SCOUT_MS = 8 * FAILOVER_MS;
+/** A lot that ends so soon may close before the first scout is back, so its bidders wait half. */
+export const ENDING_MS = FIRST_SCOUT_MS + FAILOVER_MS;

@@ -77,6 +77,11 @@ export class Watches {
     return [...this.#stale].find((lot) => this.#started.has(lot));
   }
 
+  /** @param {(lot: string) => boolean} test */
+  someStale(test) {
+    return [...this.#stale].some(test);
+  }
+
   /** @param {string} lot */
   has(lot) {
     return this.#watched.has(lot);

@@ -38,6 +38,9 @@ final class Dialler implements Connection.Events {
 
     /** A {@code watch} of a lot that the gateway cannot keep current, if there is one. */
     @Nullable Map<String, Object> outOfTouch();
+
+    /** Whether such a lot could soon close on this bidder. */
+    boolean isAtRisk();
   }
 
   private final HttpClient http;
@@ -199,9 +202,10 @@ final class Dialler implements Connection.Events {
     }
     listener.check(connection);
     Map<String, Object> watch = listener.outOfTouch();
+    checksToScout -= scouts == 0 && listener.isAtRisk() ? 2 : 1;
     if (watch == null) {
       stopScouting();
-    } else if (--checksToScout <= 0) {
+    } else if (checksToScout <= 0) {
       recallScout();
       // A lone address may be a balancer's, with other gateways behind it.
       int other = (gateway + 1 + scouts++ % Math.max(1, gateways.size() - 1)) % gateways.size();

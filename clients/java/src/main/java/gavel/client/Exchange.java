@@ -29,9 +29,13 @@ final class Exchange {
       List.of(
           "no_quorum", "overloaded", "keys_unavailable", "importing", "upgrading", "recovering");
 
-  /** Either an answer, with the seconds in its {@code Retry-After}, or a failure. */
+  /**
+   * Either an answer, with the seconds in its {@code Retry-After}, or a failure.
+   *
+   * @param saysReconnect whether the gateway advises sending the next request elsewhere
+   */
   record Ending(
-      int gateway, @Nullable Answer answer, long retryAfter, @Nullable Throwable failure) {
+      int gateway, @Nullable Answer answer, long retryAfter, boolean saysReconnect, @Nullable Throwable failure) {
     boolean isFinal() {
       return answer != null && (!Answer.isTemporary(answer.status()) || says("too_many_keys"));
     }
@@ -107,11 +111,11 @@ final class Exchange {
             .map(Long::parseLong)
             .orElse(0L);
     ending.complete(
-        new Ending(gateway, new Answer(head.statusCode(), body.toString(UTF_8)), retryAfter, null));
+        new Ending(gateway, new Answer(head.statusCode(), body.toString(UTF_8)), retryAfter, head.headers().firstValue("Reconnect").isPresent(), null));
   }
 
   private @Nullable Void fail(Throwable failure) {
-    ending.complete(new Ending(gateway, null, 0, failure));
+    ending.complete(new Ending(gateway, null, 0, false, failure));
     return null;
   }
 }

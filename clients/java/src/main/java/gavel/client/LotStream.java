@@ -478,6 +478,21 @@ public final class LotStream implements AutoCloseable {
     }
 
     @Override
+    public boolean isAtRisk() {
+      return token != null
+          && unheard.stream()
+              .map(watches::get)
+              .anyMatch(watch -> watch != null && watch.shown != null && isEnding(watch.shown));
+    }
+
+    /** A live lot may end at any moment. */
+    private boolean isEnding(LotState lot) {
+      Instant end = lot.endsAt();
+      return lot.status().equals("open")
+          && (end == null || end.isBefore(clock.now().plus(Waits.ENDING)));
+    }
+
+    @Override
     public void chosen(Connection connection) {
       // A new connection's prompt pongs say nothing of what came behind the old one's backlog.
       watches.values().forEach(watch -> watch.stale |= watch.warned);

@@ -24,5 +24,8 @@ final class Waits {
   /** The wait before each scout. It is longer than a failover, and grows in a real outage. */
   static final Backoff SCOUTING = new Backoff(FAILOVER.multipliedBy(2), FAILOVER.multipliedBy(8));
 
+  /** A lot that ends so soon may close before the first scout is back, so its bidders wait half. */
+  static final Duration ENDING = SCOUTING.first().plus(FAILOVER);
+
   private Waits() {}
 }

@@ -43,6 +43,7 @@ class GavelClientTest {
   private static final int WITHHOLD = 3;
   private static final int NO_QUORUM = 4;
   private static final int OVERLOADED = 5;
+  private static final int RECONNECT = 6;
   private static final long HOUR = 3_600_000;
   private static final long SERVER_TIME = 100 * HOUR;
   private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
@@ -103,6 +104,9 @@ class GavelClientTest {
           } else if (status == OVERLOADED) {
             exchange.sendResponseHeaders(503, 0);
             exchange.getResponseBody().write("{\"code\":\"overloaded\"}".getBytes(UTF_8));
+          } else if (status == RECONNECT) {
+            exchange.getResponseHeaders().set("Reconnect", "true");
+            exchange.sendResponseHeaders(201, -1);
           } else if (status != HANG_UP) {
             exchange.sendResponseHeaders(status, -1);
           }
@@ -160,6 +164,15 @@ class GavelClientTest {
     for (Future<Answer> answer : answers) {
       assertThat(answer.get().status()).isEqualTo(201);
     }
+  }
+
+  @Test
+  void movesOnAfterAnAnswerThatSaysToReconnect() throws Exception {
+    script.addAll(List.of(RECONNECT, 201));
+    GavelClient client = client(Duration.ofMinutes(1));
+    client.bid("token", BID);
+    client.bid("token", BID);
+    assertThat(received).map(Received::port).hasSize(2).doesNotHaveDuplicates();
   }
 
   @Test

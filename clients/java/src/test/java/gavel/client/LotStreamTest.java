@@ -347,6 +347,19 @@ class LotStreamTest implements LotStream.Listener {
   }
 
   @Test
+  void aBidderWhoseLotMayEndScoutsBeforeItsGapHasRunOut() throws Exception {
+    stream.signIn("token");
+    send(first, state("1", 1).replace("2030", "2020"));
+    assertThat(heard.take()).isEqualTo("version 1");
+    send(first, "{\"type\":\"stale\",\"sale\":\"s\",\"lot\":\"1\"}");
+    assertThat(heard.take()).startsWith("stale");
+    thread.advance(Waits.SCOUTING.first().dividedBy(2));
+    try (Socket scout = upgrade(gateway.accept())) {
+      assertThat(next(scout, "lot")).isEqualTo("1");
+    }
+  }
+
+  @Test
   void keepsAGatewayThatIsStillSendingTheLotsThatItOwes() throws Exception {
     List<String> lots = List.of("2", "3", "4", "5", "6", "7");
     lots.forEach(lot -> stream.watch("s", lot));
