@@ -750,7 +750,7 @@ Its 1,489,350 requests broke neither check of receipts or retries, and the storm
 |---|---|
 | 972 lots not closed, 166 closes never shown, 962 states and 9 bookings not in the history | So much time was given back that the record ended with lots still open. The nine were booked while it was being collected |
 | 620 decisions without a quorum | All came in three bursts, within 2.5 s of a phase's start. In the burst that was traced, the two sound ledgers elected each other before the damaged one had read its disk, so the cut between them was late |
-| 6 ends moved 1.0 to 3.9 s further than an outage explains | **Not explained.** Overloaded gateways were turning bids away, which also gives time back |
+| 6 ends moved 1.0 to 3.9 s further than an outage explains | [Since reproduced](bugs/gap-reaches-back.md), as a mistake of the judge's |
 
 It still has to be run on enough cores. Three shorter drills then had the four cores to themselves:
 

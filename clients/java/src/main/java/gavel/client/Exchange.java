@@ -35,7 +35,11 @@ final class Exchange {
    * @param saysReconnect whether the gateway advises sending the next request elsewhere
    */
   record Ending(
-      int gateway, @Nullable Answer answer, long retryAfter, boolean saysReconnect, @Nullable Throwable failure) {
+      int gateway,
+      @Nullable Answer answer,
+      long retryAfter,
+      boolean saysReconnect,
+      @Nullable Throwable failure) {
     boolean isFinal() {
       return answer != null && (!Answer.isTemporary(answer.status()) || says("too_many_keys"));
     }
@@ -111,7 +115,12 @@ final class Exchange {
             .map(Long::parseLong)
             .orElse(0L);
     ending.complete(
-        new Ending(gateway, new Answer(head.statusCode(), body.toString(UTF_8)), retryAfter, head.headers().firstValue("Reconnect").isPresent(), null));
+        new Ending(
+            gateway,
+            new Answer(head.statusCode(), body.toString(UTF_8)),
+            retryAfter,
+            head.headers().firstValue("Reconnect").isPresent(),
+            null));
   }
 
   private @Nullable Void fail(Throwable failure) {

@@ -256,7 +256,8 @@ public final class GavelClient implements AutoCloseable {
       }
       Ending ending = attempts.race(first, copies, copyAfter);
       if (ending.isFinal()) {
-        preferred.compareAndSet(first, (ending.gateway() + (ending.saysReconnect() ? 1 : 0)) % gateways.size());
+        preferred.compareAndSet(
+            first, (ending.gateway() + (ending.saysReconnect() ? 1 : 0)) % gateways.size());
         return ending;
       }
       if (ending.isOverloaded()) {
