@@ -122,7 +122,7 @@ public final class Gateway implements AutoCloseable {
                     new Streams(
                         timing.forStreams(loop),
                         router,
-                        turnstile::lowerRanksNanos,
+                        turnstile,
                         tokens,
                         bidRates,
                         limits,

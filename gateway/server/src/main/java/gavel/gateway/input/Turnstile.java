@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
  * the ledgers' answers and writes to its watchers, so no amount of input can keep it from those.
  * Input beyond the bound waits in its {@link Inlet}, and the inlets take turns.
  */
-public final class Turnstile {
+public final class Turnstile implements Pressure {
   /** Each rank has its own time in every turn, so none can starve another. */
   public enum Rank {
     /** Signed-in streams within their rates, and HTTP connections that have shown a token. */
@@ -53,6 +53,9 @@ public final class Turnstile {
   /** While earlier arrivals wait, and so hold closes back. */
   private static final int ASSURED_NEWCOMERS_A_TURN = 2;
 
+  /** So many take about half a second to let in. */
+  private static final int CROWD = 400;
+
   private record Waiter(Inlet inlet, long since, long serial) implements Comparable<Waiter> {
     @Override
     public int compareTo(Waiter other) {
@@ -82,6 +85,7 @@ public final class Turnstile {
   private long serials;
   private long lowerRanksNanos;
   private long chatterNanos;
+  private boolean crowdArriving;
   private boolean planned;
 
   public Turnstile(Loop loop, Intake intake) {
@@ -94,9 +98,14 @@ public final class Turnstile {
     shut = condition;
   }
 
-  /** All the time so far taken by the ranks below bidders, which the sweep outranks. */
+  @Override
   public long lowerRanksNanos() {
     return lowerRanksNanos;
+  }
+
+  @Override
+  public boolean isCrowdArriving() {
+    return crowdArriving;
   }
 
   /**
@@ -206,6 +215,7 @@ public final class Turnstile {
         newcomers.pollFirstEntry().getValue().run();
       }
     }
+    crowdArriving = newcomers.size() >= (crowdArriving ? 1 : CROWD);
   }
 
   private void count(Rank rank, long nanos) {

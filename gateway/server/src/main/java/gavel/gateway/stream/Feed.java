@@ -168,7 +168,7 @@ final class Feed implements Watcher {
   }
 
   private void wakeOnlookers() {
-    onlookers.wake(watches > SMALL_AUDIENCE ? Turn.IN_ORDER : Turn.BESIDE_CROWDS);
+    onlookers.wake(watches > SMALL_AUDIENCE ? Turn.UPDATE : Turn.BESIDE_CROWDS);
     if (watches > SMALL_AUDIENCE) {
       long shown = states;
       resting = true;

@@ -69,6 +69,10 @@ final class Screen {
   boolean queuedFirst;
   boolean queuedInOrder;
   boolean queuedBesideCrowds;
+  boolean queuedAsNewcomer;
+
+  /** Counts the lane's screens in the order in which they came. */
+  long number;
 
   /** Set on the few screens by which the sweep is paced. */
   Pacer.@Nullable Probe probe;

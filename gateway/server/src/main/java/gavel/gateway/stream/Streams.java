@@ -1,5 +1,6 @@
 package gavel.gateway.stream;
 
+import gavel.gateway.input.Pressure;
 import gavel.gateway.Limits;
 import gavel.gateway.Places;
 import gavel.gateway.RollCall;
@@ -78,7 +79,7 @@ public final class Streams {
   public Streams(
       Loop loop,
       Router router,
-      LongSupplier lowerRanksNanos,
+      Pressure input,
       Tokens tokens,
       BidRates bidRates,
       Limits limits,
@@ -91,7 +92,7 @@ public final class Streams {
     this.bidRates = bidRates;
     this.limits = limits;
     this.metrics = metrics;
-    sweeper = new Sweeper(loop, lowerRanksNanos, runner, batch, metrics);
+    sweeper = new Sweeper(loop, input, runner, batch, metrics);
     suspends = new Suspends(loop, router::serverTimeHeardAt);
     decoding =
         WebSocketDecoderConfig.newBuilder()

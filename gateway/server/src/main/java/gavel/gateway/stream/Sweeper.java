@@ -1,5 +1,6 @@
 package gavel.gateway.stream;
 
+import gavel.gateway.input.Pressure;
 import gavel.ports.Loop;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
@@ -16,6 +17,8 @@ final class Sweeper {
     FIRST,
     /** After those that fell behind earlier. */
     IN_ORDER,
+    /** In order, unless it belongs to a crowd that is still arriving. */
+    UPDATE,
     /** In order among small audiences, which take turns with the rest, however slow those are. */
     BESIDE_CROWDS
   }
@@ -45,14 +48,11 @@ final class Sweeper {
   private final Loop loop;
   private final Abreast.Runner runner;
   private final Batch batch;
-  private final LongSupplier lowerRanksNanos;
+  private final Pressure input;
   private final StreamMetrics metrics;
   private final ArrayDeque<Screen> first = new ArrayDeque<>();
-  private final ArrayDeque<Screen> inOrder = new ArrayDeque<>();
-  private final ArrayDeque<Screen> besideCrowds = new ArrayDeque<>();
+  private final Behind behind = new Behind();
   private final Pacer pacer;
-  private boolean crowdsTurn;
-  private long welcomed;
   private boolean firstPlanned;
   private boolean slicePlanned;
   private boolean recheckPlanned;
@@ -64,13 +64,13 @@ final class Sweeper {
 
   Sweeper(
       Loop loop,
-      LongSupplier lowerRanksNanos,
+      Pressure input,
       Abreast.Runner runner,
       Batch batch,
       StreamMetrics metrics) {
     this.runner = runner;
     this.batch = batch;
-    this.lowerRanksNanos = lowerRanksNanos;
+    this.input = input;
     pacer = new Pacer(runner.lanes());
     this.loop = loop;
     this.metrics = metrics;
@@ -83,15 +83,7 @@ final class Sweeper {
         first.add(screen);
         planFirst();
       }
-    } else if (turn == Turn.BESIDE_CROWDS) {
-      if (!screen.queuedBesideCrowds) {
-        screen.queuedBesideCrowds = true;
-        besideCrowds.add(screen);
-        planSlice();
-      }
-    } else if (!screen.queuedInOrder) {
-      screen.queuedInOrder = true;
-      inOrder.add(screen);
+    } else if (behind.add(screen, turn)) {
       planSlice();
     }
   }
@@ -103,7 +95,9 @@ final class Sweeper {
 
   /** Takes some new screens as probes. */
   void welcome(Screen screen) {
-    if (++welcomed % Pacer.SOCKETS_A_PROBE == 0) {
+    behind.setCrowdArriving(input.isCrowdArriving());
+    behind.welcome(screen);
+    if (screen.number % Pacer.SOCKETS_A_PROBE == 0) {
       screen.probe = new Pacer.Probe();
       for (long millis : TIMING_MILLIS) {
         loop.schedule(millis * 1_000_000, () -> time(screen));
@@ -151,10 +145,10 @@ final class Sweeper {
   }
 
   private void planSlice() {
-    if (!slicePlanned && anyBehind()) {
+    if (!slicePlanned && behind.any()) {
       slicePlanned = true;
       slicePlannedAt = loop.nanos();
-      lowerRanksAtPlan = lowerRanksNanos.getAsLong();
+      lowerRanksAtPlan = input.lowerRanksNanos();
       loop.schedule(0, this::writeSlice);
     }
   }
@@ -162,23 +156,6 @@ final class Sweeper {
   private void planNextSlice() {
     slicePlanned = false;
     planSlice();
-  }
-
-  private boolean anyBehind() {
-    return !inOrder.isEmpty() || !besideCrowds.isEmpty();
-  }
-
-  private Screen nextBehind() {
-    crowdsTurn = besideCrowds.isEmpty() || (!crowdsTurn && !inOrder.isEmpty());
-    Screen screen;
-    if (crowdsTurn) {
-      screen = inOrder.remove();
-      screen.queuedInOrder = false;
-    } else {
-      screen = besideCrowds.remove();
-      screen.queuedBesideCrowds = false;
-    }
-    return screen;
   }
 
   private void writeFirst() {
@@ -202,7 +179,7 @@ final class Sweeper {
    * get no more time than the sweep does.
    */
   private long sliceNanos(long waited) {
-    long lowerRanks = lowerRanksNanos.getAsLong() - lowerRanksAtPlan;
+    long lowerRanks = input.lowerRanksNanos() - lowerRanksAtPlan;
     return Math.clamp(Math.max(waited / 8, lowerRanks), SLICE_NANOS, LONGEST_SLICE_NANOS);
   }
 
@@ -210,14 +187,15 @@ final class Sweeper {
     long start = loop.nanos();
     long paced = held ? start - heldSince : 0;
     metrics.pacedSeconds.inc(paced / 1e9);
-    boolean isCrowd = inOrder.size() > Pacer.SOCKETS_A_PROBE;
+    behind.setCrowdArriving(input.isCrowdArriving());
+    boolean isCrowd = behind.inCrowds() > Pacer.SOCKETS_A_PROBE;
     long length = sliceNanos(start - slicePlannedAt);
     held = pacer.isFull(start);
     int writes = 0;
     long now = start;
-    for (; !held && anyBehind() && now - start < length; now = loop.nanos()) {
+    for (; !held && behind.any() && now - start < length; now = loop.nanos()) {
       writingAt = now;
-      Screen screen = nextBehind();
+      Screen screen = behind.next();
       if (screen.probe != null && pacer.wantsPing() && screen.ping(now)) {
         pacer.sent(screen.probe);
         held = pacer.isFull(now);
@@ -226,7 +204,7 @@ final class Sweeper {
     }
     batch.flush();
     now = loop.nanos();
-    boolean isAhead = runner.isAheadAfter(writes, inOrder.size(), now);
+    boolean isAhead = runner.isAheadAfter(writes, behind.inCrowds(), now);
     if (held) {
       slicePlanned = false;
       hold(now);

@@ -2,6 +2,8 @@ package gavel.gateway.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.input.Pressure;
+import java.util.stream.Stream;
 import gavel.gateway.Limits;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.stream.Sweeper.Turn;
@@ -20,7 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Screens on a lane whose time stands still, and whose sweep runs only when a test says. */
-class ScreenTest {
+class ScreenTest implements Pressure {
   private final class StoppedLoop implements Loop {
     @Override
     public long nanos() {
@@ -60,7 +62,7 @@ class ScreenTest {
       new Streams(
           loop,
           new Router(loop, (_, _) -> NEVER_OPEN, List.of("nowhere:1")),
-          () -> this.lowerRanksNanos,
+          this,
           new Tokens(List.of("a secret of more than thirty-two bytes")),
           new BidRates(1, loop::nanos),
           Limits.DEFAULT,
@@ -69,6 +71,17 @@ class ScreenTest {
 
   private long nanos;
   private long lowerRanksNanos;
+  private boolean crowdArriving;
+
+  @Override
+  public long lowerRanksNanos() {
+    return lowerRanksNanos;
+  }
+
+  @Override
+  public boolean isCrowdArriving() {
+    return crowdArriving;
+  }
 
   private Screen screen() {
     return new Screen(lane, new SendQueue(new EmbeddedChannel(), () -> {}));
@@ -102,6 +115,34 @@ class ScreenTest {
     List.copyOf(soon).forEach(Runnable::run);
     assertThat(written)
         .containsExactly(Turn.IN_ORDER, Turn.BESIDE_CROWDS, Turn.IN_ORDER, Turn.BESIDE_CROWDS);
+  }
+
+  @Test
+  void anArrivingCrowdGetsAThirdOfTheUpdatesUntilItIsAllIn() {
+    var behind = new Behind();
+    List<Screen> earlier = Stream.generate(this::screen).limit(4).toList();
+    List<Screen> crowd = Stream.generate(this::screen).limit(20).toList();
+    earlier.forEach(behind::welcome);
+    behind.setCrowdArriving(true);
+    crowd.forEach(behind::welcome);
+    crowd.forEach(screen -> behind.add(screen, Turn.UPDATE));
+    earlier.forEach(screen -> behind.add(screen, Turn.UPDATE));
+
+    assertThat(sweep(behind, 60)).filteredOn(crowd::contains).isEqualTo(crowd);
+    behind.add(crowd.getLast(), Turn.IN_ORDER);
+    assertThat(sweep(behind, 8)).as("a first state or a close").contains(crowd.getLast());
+    behind.setCrowdArriving(false);
+    assertThat(sweep(behind, 24)).containsAll(crowd).containsAll(earlier);
+  }
+
+  /** Of a lot that changes all the time. */
+  private static List<Screen> sweep(Behind behind, int writes) {
+    List<Screen> written = new ArrayList<>();
+    while (written.size() < writes) {
+      written.add(behind.next());
+      behind.add(written.getLast(), Turn.UPDATE);
+    }
+    return written;
   }
 
   @Test
