@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.gateway.Handshakes;
 import gavel.transport.Authority;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -51,7 +52,7 @@ final class HttpOptions {
         .atInfo()
         .addKeyValue("names", String.join(",", all))
         .log("serving HTTPS under the cluster's own authority, which 'gavel ca' prints");
-    return Authority.of(secrets.cluster().getFirst()).server(all).build();
+    return Handshakes.build(Authority.of(secrets.cluster().getFirst()).server(all));
   }
 
   static SSLContext jdk(SslContextBuilder tls) throws IOException {

@@ -83,9 +83,8 @@ public final class CertificateFiles implements Supplier<SslContext> {
     }
     try {
       SslContext context =
-          SslContextBuilder.forServer(
-                  new ByteArrayInputStream(pem[0]), new ByteArrayInputStream(pem[1]))
-              .build();
+          Handshakes.build(SslContextBuilder.forServer(
+                  new ByteArrayInputStream(pem[0]), new ByteArrayInputStream(pem[1])));
       requireHandshake(context);
       return context;
     } catch (IOException | RuntimeException e) {
