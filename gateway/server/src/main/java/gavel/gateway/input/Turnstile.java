@@ -207,12 +207,16 @@ public final class Turnstile implements Pressure {
     chatterNanos = 0;
   }
 
+  /**
+   * The oldest goes, so that each gets in, and then the newest. Those are the least likely to give
+   * up half-way, and a bid on a new connection need not wait for a whole crowd that came before it.
+   */
   private void admitNewcomers() {
     if (line(Rank.HELLOS).waiting.isEmpty()) {
-      int left =
+      int most =
           line(Rank.ARRIVALS).waiting.isEmpty() ? NEWCOMERS_A_TURN : ASSURED_NEWCOMERS_A_TURN;
-      for (; left > 0 && !newcomers.isEmpty(); left--) {
-        newcomers.pollFirstEntry().getValue().run();
+      for (int i = 0; i < most && !newcomers.isEmpty(); i++) {
+        (i == 0 ? newcomers.pollFirstEntry() : newcomers.pollLastEntry()).getValue().run();
       }
     }
     crowdArriving = newcomers.size() >= (crowdArriving ? 1 : CROWD);

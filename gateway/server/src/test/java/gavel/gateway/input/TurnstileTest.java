@@ -175,15 +175,15 @@ class TurnstileTest implements Loop {
   }
 
   @Test
-  void strangersRequestsCannotKeepNewcomersOutAndOneThatHasGivenUpIsSkipped() {
+  void theOldestAndNewestWhoStillWaitGetInDespiteStrangersRequests() {
     crowd(Rank.ARRIVALS, 500, 2048);
     turn();
-    List<EmbeddedChannel> newcomers = Stream.generate(EmbeddedChannel::new).limit(3).toList();
+    List<EmbeddedChannel> newcomers = Stream.generate(EmbeddedChannel::new).limit(30).toList();
     List<EmbeddedChannel> admitted = new ArrayList<>();
     newcomers.forEach(each -> turnstile.whenThereIsTimeFor(each, () -> admitted.add(each)));
     newcomers.getFirst().close();
     turn();
-    assertThat(admitted).isEqualTo(newcomers.subList(1, 3));
+    assertThat(admitted).containsExactly(newcomers.get(1), newcomers.getLast());
   }
 
   @Test
