@@ -5,6 +5,6 @@ public interface Pressure {
   /** All the time so far taken by the ranks below bidders. */
   long lowerRanksNanos();
 
-  /** True from when very many newcomers wait until none does. */
+  /** Whether very many newcomers are waiting, or have only just been. */
   boolean isCrowdArriving();
 }

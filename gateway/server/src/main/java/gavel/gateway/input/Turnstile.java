@@ -56,6 +56,9 @@ public final class Turnstile implements Pressure {
   /** So many take about half a second to let in. */
   private static final int CROWD = 400;
 
+  /** Time for the last of them, and for those who had given up and dial again. */
+  private static final long CROWDS_TAIL_MILLIS = 1_000;
+
   private record Waiter(Inlet inlet, long since, long serial) implements Comparable<Waiter> {
     @Override
     public int compareTo(Waiter other) {
@@ -85,7 +88,7 @@ public final class Turnstile implements Pressure {
   private long serials;
   private long lowerRanksNanos;
   private long chatterNanos;
-  private boolean crowdArriving;
+  private long crowdUntil = Long.MIN_VALUE;
   private boolean planned;
 
   public Turnstile(Loop loop, Intake intake) {
@@ -105,7 +108,7 @@ public final class Turnstile implements Pressure {
 
   @Override
   public boolean isCrowdArriving() {
-    return crowdArriving;
+    return loop.millis() < crowdUntil;
   }
 
   /**
@@ -219,7 +222,9 @@ public final class Turnstile implements Pressure {
         (i == 0 ? newcomers.pollFirstEntry() : newcomers.pollLastEntry()).getValue().run();
       }
     }
-    crowdArriving = newcomers.size() >= (crowdArriving ? 1 : CROWD);
+    if (newcomers.size() >= CROWD) {
+      crowdUntil = loop.millis() + CROWDS_TAIL_MILLIS;
+    }
   }
 
   private void count(Rank rank, long nanos) {
