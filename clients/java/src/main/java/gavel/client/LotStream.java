@@ -93,23 +93,11 @@ public final class LotStream implements AutoCloseable {
     /** How often in a row this connection has had no room for it. */
     int refusals;
 
-    /** The bidder who was last said to lead, until the listener is told of their being outbid. */
-    @Nullable String leader;
+    final Lead lead;
 
-    /** Whether that was said since the last sign-in, so that the gateway sends {@code outbid}. */
-    boolean leadsHere;
-
-    /** Up to this version, a standing has taken the place of the gateway's {@code outbid}. */
-    long outbidBy = -1;
-
-    /** The version of the last {@code outbid} that the listener got. */
-    long toldOutbid = -1;
-
-    /** The latest version at which a receipt for this stream's token said "leading". */
-    long ledAt = -1;
-
-    /** The latest version and price at which this sign-in's bidder is known not to lead. */
-    @Nullable ObjectNode trailing;
+    Watch(Listener listener) {
+      lead = new Lead(listener);
+    }
   }
 
   // Only this thread changes the state below.
@@ -179,7 +167,7 @@ public final class LotStream implements AutoCloseable {
     thread.execute(
         () -> {
           if (!newToken.equals(token)) {
-            watches.values().forEach(watch -> watch.ledAt = -1);
+            watches.values().forEach(watch -> watch.lead.forgetReceipts());
           }
           token = newToken;
           Connection connection = dialler.connection();
@@ -220,7 +208,7 @@ public final class LotStream implements AutoCloseable {
   private Watch start(LotId id) {
     Watch watch = watches.get(id);
     if (watch == null) {
-      watch = new Watch();
+      watch = new Watch(listener);
       watches.put(id, watch);
       send(watchMessage(id, -1));
     }
@@ -265,20 +253,9 @@ public final class LotStream implements AutoCloseable {
           if (watch != null
               && biddersToken.equals(token)
               && receipt.path("standing").asString("").equals("leading")) {
-            watch.ledAt = Math.max(watch.ledAt, receipt.path("version").asLong());
-            reportUnseenLead(id, watch);
+            watch.lead.takeLeadingReceipt(receipt.path("version").asLong());
           }
         });
-  }
-
-  private void reportUnseenLead(LotId id, Watch watch) {
-    ObjectNode trailing = watch.trailing;
-    if (trailing != null
-        && watch.leader == null
-        && watch.toldOutbid < watch.ledAt
-        && watch.ledAt < trailing.path("version").asLong(0)) {
-      standInForOutbid(id, watch, trailing.deepCopy());
-    }
   }
 
   boolean isClosed() {
@@ -294,8 +271,7 @@ public final class LotStream implements AutoCloseable {
   }
 
   private void sendToken(Connection connection) {
-    watches.values().forEach(watch -> watch.leadsHere = false);
-    endStandings();
+    watches.values().forEach(watch -> watch.lead.signingIn());
     if (token != null) {
       connection.send(Map.of("type", "auth", "token", token));
       connection.send(Map.of("type", "explicit"));
@@ -303,7 +279,7 @@ public final class LotStream implements AutoCloseable {
   }
 
   private void endStandings() {
-    watches.values().forEach(watch -> watch.trailing = null);
+    watches.values().forEach(watch -> watch.lead.forgetStanding());
   }
 
   private static Map<String, Object> watchMessage(LotId id, long since) {
@@ -333,10 +309,7 @@ public final class LotStream implements AutoCloseable {
       if (lagging) {
         warn(id, watch);
       }
-      if (watch.trailing != null) {
-        watch.trailing.put("version", state.version()).put("price", state.price());
-        reportUnseenLead(id, watch);
-      }
+      watch.lead.takeState(state);
     }
   }
 
@@ -389,42 +362,20 @@ public final class LotStream implements AutoCloseable {
     return watches.remove(id) != null;
   }
 
-  /** After a reconnect or a refused token, no {@code outbid} comes for a lead lost before. */
   private void takeStanding(LotId id, ObjectNode standing) {
     Watch watch = watches.get(id);
-    if (watch == null) {
-      return;
+    if (watch != null) {
+      watch.lead.takeStanding(standing);
     }
-    String bidder = standing.path("bidder").asString();
-    boolean leads = standing.path("leads").asBoolean();
-    watch.trailing = leads ? null : standing.deepCopy();
-    if (leads) {
-      watch.leader = bidder;
-      watch.leadsHere = true;
-    } else if (!bidder.equals(watch.leader)) {
-      watch.leader = null;
-    } else if (!watch.leadsHere) {
-      standInForOutbid(id, watch, standing);
-    }
-    reportUnseenLead(id, watch);
-  }
-
-  private void standInForOutbid(LotId id, Watch watch, ObjectNode standing) {
-    takeOutbid(
-        id, standing.retain("sale", "lot", "version", "price", "reason").put("type", "outbid"));
-    watch.outbidBy = standing.path("version").asLong(-1);
   }
 
   private void takeOutbid(LotId id, JsonNode notice) {
     Watch watch = watches.get(id);
-    if (watch != null) {
-      if (watch.leader == null && notice.path("version").asLong(0) <= watch.outbidBy) {
-        return;
-      }
-      watch.leader = null;
-      watch.toldOutbid = notice.path("version").asLong(0);
+    if (watch == null) {
+      listener.notice(notice);
+    } else {
+      watch.lead.takeOutbid(notice);
     }
-    listener.notice(notice);
   }
 
   /** Only a watch that can never work is given up. Any other is stale, and is asked for again. */
