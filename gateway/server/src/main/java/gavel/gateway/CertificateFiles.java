@@ -83,7 +83,8 @@ public final class CertificateFiles implements Supplier<SslContext> {
     }
     try {
       SslContext context =
-          Handshakes.build(SslContextBuilder.forServer(
+          Handshakes.build(
+              SslContextBuilder.forServer(
                   new ByteArrayInputStream(pem[0]), new ByteArrayInputStream(pem[1])));
       requireHandshake(context);
       return context;

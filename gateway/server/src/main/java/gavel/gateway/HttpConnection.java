@@ -9,7 +9,6 @@ import gavel.gateway.input.Inlet;
 import gavel.gateway.input.Turnstile.Rank;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.ConnectionErrors;
-import gavel.gateway.stream.Streams;
 import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -32,14 +31,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
-import java.net.InetAddress;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +64,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   private static final ByteBuf POST = Unpooled.wrappedBuffer("POST ".getBytes(US_ASCII));
 
-  private static final Set<String> CHECKS = Set.of("/healthz", "/readyz", "/metrics");
-
   final Inlet inlet;
   final BidShortcut shortcut;
   final ServerHello hello = new ServerHello();
@@ -78,6 +71,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private final Lane lane;
   private final SocketChannel channel;
   private final UnsentBytes unsent;
+  private final HeldBody held;
   private final Places.Place place;
   private final Peer peer;
   private final EarlyRequests early = new EarlyRequests();
@@ -88,8 +82,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   /** The request that is being read or answered. */
   private @Nullable HttpRequest current;
 
-  private @Nullable Semaphore heldIn;
-  private int heldBytes;
   private boolean answering;
 
   private boolean hasPosted;
@@ -125,6 +117,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     this.lane = lane;
     this.channel = channel;
     unsent = new UnsentBytes(channel);
+    held = new HeldBody(lane, channel);
     inlet = new Inlet(lane.turnstile(), this);
     shortcut = new BidShortcut(this, lane.plainPosts);
   }
@@ -164,7 +157,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   public void handlerRemoved(ChannelHandlerContext context) {
     lane.closed(this);
     closing = true;
-    giveBack();
+    held.giveBack();
     cancelDeadline();
     early.clear();
     if (channel.isActive()) {
@@ -302,7 +295,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private void begin(HttpRequest request) {
     current = request;
     firstPost = false;
-    requirePlace(request);
+    Entrance.require(place, request, channel, lane.api().tokens());
     lane.api().requireFit(request, HttpUtil.getContentLength(request, 0L));
     head = request;
     body = Unpooled.buffer(0);
@@ -312,46 +305,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     }
   }
 
-  private void requirePlace(HttpRequest request) {
-    if (place.isPersonal() || isCheck(request) || (!place.isHeld() && isSmallBid(request))) {
-      return;
-    }
-    InetAddress address = channel.remoteAddress().getAddress();
-    Client client = Client.of(request.headers(), address, lane.api().tokens());
-    place.countAgainst(client);
-    if (!place.isHeld()) {
-      place.claim(client);
-    }
-    if (!place.isHeld() && !(isHandshake(request) && place.becomeGuest(client))) {
-      throw new Problem(503, "overloaded", "this gateway has no room for another connection");
-    }
-  }
-
-  private static boolean isHandshake(HttpRequest request) {
-    return request.headers().contains(HttpHeaderNames.UPGRADE)
-        && new QueryStringDecoder(request.uri()).rawPath().equals(Streams.PATH)
-        && hasNoBody(request);
-  }
-
-  private static boolean hasNoBody(HttpRequest request) {
-    return HttpUtil.getContentLength(request, 0L) == 0
-        && !HttpUtil.isTransferEncodingChunked(request);
-  }
-
-  /** A full gateway answers these, or its balancer would drop it and the clients that it has. */
-  private static boolean isCheck(HttpRequest request) {
-    return CHECKS.contains(new QueryStringDecoder(request.uri()).rawPath()) && hasNoBody(request);
-  }
-
-  /** It takes one of these too, since no owner would hear of the refusal and give time back. */
-  private static boolean isSmallBid(HttpRequest request) {
-    return Api.isBid(request) && HttpUtil.getContentLength(request, 0L) <= SMALL_BYTES;
-  }
-
   private void gather(HttpRequest request, HttpContent content) {
     lane.api().requireFit(request, (long) body.readableBytes() + content.content().readableBytes());
-    if (!hold(body.readableBytes() + content.content().readableBytes(), false)) {
-      throw noRoom();
+    if (!held.growTo(body.readableBytes() + content.content().readableBytes(), current, false)) {
+      throw HeldBody.noRoom();
     }
     body.writeBytes(content.content());
     if (!(content instanceof LastHttpContent)) {
@@ -400,36 +357,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     }
   }
 
-  /** Takes room for a body that has grown to this size; false if there is none. */
-  private boolean hold(int bodyBytes, boolean isAnswer) {
-    int more = bodyBytes - SMALL_BYTES - heldBytes;
-    if (more <= 0) {
-      return true;
-    }
-    if (heldIn == null) {
-      heldIn = lane.bodyRoom().of(current != null && lane.api().isStaff(current), isAnswer);
-    }
-    Semaphore room = heldIn;
-    boolean forPublic = room.equals(lane.bodyRoom().publicAnswers());
-    while (!room.tryAcquire(more)) {
-      if (!forPublic || !lane.dropSlowestReader()) {
-        return false;
-      }
-    }
-    heldBytes += more;
-    lane.sending(this, forPublic);
-    return true;
-  }
-
-  private void giveBack() {
-    if (heldIn != null) {
-      heldIn.release(heldBytes);
-      lane.sending(this, false);
-      heldIn = null;
-      heldBytes = 0;
-    }
-  }
-
   /** It has lost its place, and is now like a connection that never had one. */
   void ousted() {
     if (!answering && !closing) {
@@ -437,25 +364,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     }
   }
 
-  /** Frees its room at once, for someone who will read their answer. */
-  void drop() {
-    giveBack();
-    channel.close();
-  }
-
-  private static Problem noRoom() {
-    return new Problem(503, "overloaded", "this gateway is holding too many large bodies");
-  }
-
   private void respond(FullHttpResponse response, boolean keepAlive) {
-    giveBack();
+    held.giveBack();
     // A command has been carried out by now, so its answer is sent whatever the room.
     boolean isRead = current != null && current.method().equals(HttpMethod.GET);
-    boolean fits = hold(response.content().readableBytes(), true);
+    boolean fits = held.growTo(response.content().readableBytes(), current, true);
     noteAnswer(response.status().code(), !HttpUtil.isKeepAlive(response));
     if (!fits && isRead) {
       response.release();
-      respond(Api.response(noRoom()), keepAlive);
+      respond(Api.response(HeldBody.noRoom()), keepAlive);
       return;
     }
     boolean stay = decideToStay(keepAlive);
@@ -484,7 +401,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private void carryOnAfter(ChannelFuture write, boolean stay) {
     write.addListener(
         written -> {
-          giveBack();
+          held.giveBack();
           channel.config().setAllowHalfClosure(false);
           if (!written.isSuccess() || (channel.isInputShutdown() && early.isEmpty())) {
             channel.close();

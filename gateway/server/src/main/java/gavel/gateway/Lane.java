@@ -48,7 +48,7 @@ final class Lane {
   private final RequestRates rates;
   private final Turnstile turnstile;
   private final Set<HttpConnection> connections = new HashSet<>();
-  private final SequencedMap<HttpConnection, Long> sendingSince = new LinkedHashMap<>();
+  private final SequencedMap<HeldBody, Long> sendingSince = new LinkedHashMap<>();
   private boolean stopping;
 
   Lane(
@@ -93,11 +93,11 @@ final class Lane {
   }
 
   /** Notes whether a connection holds a large answer for the public. */
-  void sending(HttpConnection connection, boolean holds) {
+  void sending(HeldBody body, boolean holds) {
     if (holds) {
-      sendingSince.put(connection, api.loop().millis());
+      sendingSince.put(body, api.loop().millis());
     } else {
-      sendingSince.remove(connection);
+      sendingSince.remove(body);
     }
   }
 

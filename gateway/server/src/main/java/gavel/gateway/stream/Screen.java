@@ -20,12 +20,9 @@ import org.jspecify.annotations.Nullable;
  * queued: they are worked out from each feed's newest state at the moment of writing. This is where
  * versions are kept from going back on a connection.
  */
-final class Screen {
+final class Screen extends Swept {
   /** Past this, the rest of a screen's lots wait for the next lap. */
   private static final int BYTES_A_WRITE = 32 << 10;
-
-  /** Lots with a floor, for each sale whose current lot is followed. */
-  private static final int MAX_FLOORS = 256;
 
   /** What a screen may watch even when others have filled the lane. */
   private static final int ASSURED_WATCHES = 16;
@@ -39,14 +36,7 @@ final class Screen {
   private final SendQueue sendQueue;
   private final Map<Topic, Watch> watches = new HashMap<>(2);
 
-  /** A current-lot watch may come to show any lot of its sale, so it has a floor for each. */
-  private @Nullable Map<Watch, Map<String, Long>> saleFloors;
-
-  // An emptied list keeps its last watch. Storing references in every screen on every lap would
-  // make each young collection scan them all.
-  private @Nullable Watch firstDue;
-  private @Nullable Watch lastDue;
-  private int dueCount;
+  private @Nullable SaleFloors saleFloors;
   private int visible;
   private Bidders.@Nullable Id bidder;
   private int bidderHash;
@@ -65,17 +55,6 @@ final class Screen {
   private int quietRounds;
 
   private boolean ended;
-
-  boolean queuedFirst;
-  boolean queuedInOrder;
-  boolean queuedBesideCrowds;
-  boolean queuedAsNewcomer;
-
-  /** Counts the lane's screens in the order in which they came. */
-  long number;
-
-  /** Set on the few screens by which the sweep is paced. */
-  Pacer.@Nullable Probe probe;
 
   Screen(Streams lane, SendQueue sendQueue) {
     this.lane = lane;
@@ -259,7 +238,8 @@ final class Screen {
       watch.floor = Math.max(watch.floor, version);
       expect(watch);
     }
-    Watch current = raiseSaleFloor(lot.getSale(), lot.getLot(), version);
+    Watch current =
+        saleFloors == null ? null : saleFloors.raise(lot.getSale(), lot.getLot(), version);
     if (current != null) {
       wake(current, Turn.FIRST);
     }
@@ -284,37 +264,18 @@ final class Screen {
 
   /** Takes a watch that is no longer parked. */
   void due(Watch watch, Turn turn) {
-    if (dueCount++ > 0) {
-      Objects.requireNonNull(lastDue).nextDue = watch;
-      lastDue = watch;
-    } else if (!watch.equals(lastDue)) {
-      firstDue = watch;
-      lastDue = watch;
-    }
+    addDue(watch);
     lane.sweeper.add(this, turn);
-  }
-
-  private Watch nextDue() {
-    Watch watch = Objects.requireNonNull(firstDue);
-    if (--dueCount > 0) {
-      firstDue = watch.nextDue;
-      watch.nextDue = null;
-    }
-    return watch;
   }
 
   /** A client that does not read is never written, so nothing else would let go of these. */
   private void dropEndedDue() {
-    for (int left = dueCount; left > 0; left--) {
+    for (int left = dueCount(); left > 0; left--) {
       Watch watch = nextDue();
       if (!watch.ended) {
         due(watch, Turn.IN_ORDER);
       }
     }
-  }
-
-  int dueCount() {
-    return dueCount;
   }
 
   /** Brings the client up to date in one write, unless its socket is full. */
@@ -327,13 +288,13 @@ final class Screen {
     }
     sendQueue.begin(lane.batch);
     int queued = lane.batch.size();
-    while (dueCount > 0 && lane.batch.size() < queued + BYTES_A_WRITE) {
+    while (dueCount() > 0 && lane.batch.size() < queued + BYTES_A_WRITE) {
       Watch watch = nextDue();
       if (!watch.ended) {
         catchUp(watch);
       }
     }
-    if (dueCount > 0) {
+    if (dueCount() > 0) {
       lane.sweeper.add(this, Turn.IN_ORDER);
     }
     if (joined != null) {
@@ -470,7 +431,7 @@ final class Screen {
         twin.floor = Math.max(twin.floor, view.getVersion());
       }
     } else {
-      raiseSaleFloor(view.getSale(), view.getLot(), view.getVersion());
+      saleFloors.raise(view.getSale(), view.getLot(), view.getVersion());
     }
   }
 
@@ -489,24 +450,9 @@ final class Screen {
   }
 
   private long floor(Watch watch, LotView view) {
-    Map<String, Long> floors = saleFloors == null ? null : saleFloors.get(watch);
-    return floors == null ? watch.floor : floors.getOrDefault(view.getLot(), 0L);
-  }
-
-  /** Returns the watch of the sale's current lot, if there is one. */
-  private @Nullable Watch raiseSaleFloor(String sale, String lot, long version) {
-    Watch current = saleFloors == null ? null : watches.get(Messages.topic(sale, ""));
-    Map<String, Long> floors = saleFloors == null ? null : saleFloors.get(current);
-    if (current != null && floors != null) {
-      floors.merge(lot, version, Math::max);
-      if (floors.size() > MAX_FLOORS) {
-        // A fresh confirmation is at least as high as all of them.
-        floors.clear();
-        current.confirmation = current.feed.confirmAfresh();
-        wake(current, Turn.IN_ORDER);
-      }
-    }
-    return current;
+    return saleFloors != null && watch.feed.followsSale()
+        ? saleFloors.of(watch, view)
+        : watch.floor;
   }
 
   /**
@@ -533,7 +479,7 @@ final class Screen {
   }
 
   private Watch start(Topic topic) {
-    if (dueCount > 2 * watches.size()) {
+    if (dueCount() > 2 * watches.size()) {
       dropEndedDue();
     }
     var watch = new Watch(this, lane.feeds.acquire(topic));
@@ -541,9 +487,9 @@ final class Screen {
     sales = null;
     if (watch.feed.followsSale()) {
       if (saleFloors == null) {
-        saleFloors = new HashMap<>(2);
+        saleFloors = new SaleFloors();
       }
-      saleFloors.put(watch, new HashMap<>(2));
+      saleFloors.add(watch);
     }
     watch.feed.park(watch);
     return watch;
@@ -554,7 +500,7 @@ final class Screen {
     watch.unpark();
     watches.remove(watch.feed.topic);
     sales = null;
-    if (saleFloors != null) {
+    if (saleFloors != null && watch.feed.followsSale()) {
       saleFloors.remove(watch);
     }
     lane.feeds.release(watch.feed);

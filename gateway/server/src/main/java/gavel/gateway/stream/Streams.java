@@ -1,10 +1,10 @@
 package gavel.gateway.stream;
 
-import gavel.gateway.input.Pressure;
 import gavel.gateway.Limits;
 import gavel.gateway.Places;
 import gavel.gateway.RollCall;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.input.Pressure;
 import gavel.gateway.json.PlainBids;
 import gavel.gateway.json.Problem;
 import gavel.ports.Deadlines;
@@ -27,7 +27,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.Semaphore;
-import java.util.function.LongSupplier;
 
 /** One lane's WebSockets, and all that they share. Used only on the lane's loop. */
 public final class Streams {

@@ -3,7 +3,6 @@ package gavel.gateway.stream;
 import gavel.gateway.input.Pressure;
 import gavel.ports.Loop;
 import java.util.ArrayDeque;
-import java.util.function.LongSupplier;
 
 /**
  * Decides which of a lane's sockets is written next. A screen joins the queue when it falls behind
@@ -62,12 +61,7 @@ final class Sweeper {
   private long slicePlannedAt;
   private long lowerRanksAtPlan;
 
-  Sweeper(
-      Loop loop,
-      Pressure input,
-      Abreast.Runner runner,
-      Batch batch,
-      StreamMetrics metrics) {
+  Sweeper(Loop loop, Pressure input, Abreast.Runner runner, Batch batch, StreamMetrics metrics) {
     this.runner = runner;
     this.batch = batch;
     this.input = input;

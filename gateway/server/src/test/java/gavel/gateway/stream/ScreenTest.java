@@ -2,10 +2,9 @@ package gavel.gateway.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.gateway.input.Pressure;
-import java.util.stream.Stream;
 import gavel.gateway.Limits;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.input.Pressure;
 import gavel.gateway.stream.Sweeper.Turn;
 import gavel.ports.Link;
 import gavel.ports.Loop;
@@ -19,6 +18,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Screens on a lane whose time stands still, and whose sweep runs only when a test says. */
