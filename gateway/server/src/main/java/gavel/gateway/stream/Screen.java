@@ -178,12 +178,23 @@ final class Screen extends Swept {
     }
   }
 
-  /** Has a beat sent, if the client watches and has long gone without the time. False if ended. */
+  /** Has a beat sent, and says so, if the client watches and has long gone without the time. */
   boolean beat() {
-    if (visible > 0 && ++quietRounds >= Beats.QUIET_ROUNDS) {
+    boolean owed = visible > 0 && ++quietRounds >= Beats.QUIET_ROUNDS;
+    if (owed) {
       lane.sweeper.add(this, Turn.IN_ORDER);
     }
-    return !ended;
+    return owed;
+  }
+
+  void hurryBeat() {
+    if (quietRounds >= Beats.QUIET_ROUNDS) {
+      lane.sweeper.add(this, Turn.FIRST);
+    }
+  }
+
+  boolean isEnded() {
+    return ended;
   }
 
   void watch(Topic topic, long since) {

@@ -56,7 +56,7 @@ public final class Streams {
   final PlainBids plainBids = new PlainBids();
   final Feeds feeds = new Feeds(this);
   final Batch batch = new Batch();
-  final Beats beats = new Beats();
+  final Beats beats;
 
   /** The lots that the write in hand has found to be as its client holds them. */
   final List<String> unchanged = new ArrayList<>();
@@ -92,6 +92,7 @@ public final class Streams {
     this.limits = limits;
     this.metrics = metrics;
     sweeper = new Sweeper(loop, input, runner, batch, metrics);
+    beats = new Beats(loop.millis());
     suspends = new Suspends(loop, router::serverTimeHeardAt);
     decoding =
         WebSocketDecoderConfig.newBuilder()
@@ -182,7 +183,7 @@ public final class Streams {
   private void tick() {
     suspends.look();
     feeds.dropUnused();
-    beats.tick();
+    beats.tick(loop.millis());
     long revocations = tokens.revocations().version();
     if (revocations != revocationsTold) {
       revocationsTold = revocations;

@@ -118,6 +118,18 @@ class ScreenTest implements Pressure {
   }
 
   @Test
+  void aBeatGoesOutBeforeItsClientWouldPingThoughTicksAreLateAndTheSweepIsHeldUp() {
+    Screen screen = screen();
+    screen.join("s");
+    screen.watchOnce(Messages.topic("s", "1"), 0, Turn.IN_ORDER);
+    while (!screen.queuedFirst && loop.millis() < 10_000) {
+      nanos += 120 * MILLISECOND;
+      lane.beats.tick(loop.millis());
+    }
+    assertThat(loop.millis()).isBetween(1500L, 2400L);
+  }
+
+  @Test
   void anArrivingCrowdGetsAThirdOfTheUpdatesUntilItIsAllIn() {
     var behind = new Behind();
     List<Screen> earlier = Stream.generate(this::screen).limit(4).toList();
