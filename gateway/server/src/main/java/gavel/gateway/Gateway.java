@@ -117,6 +117,7 @@ public final class Gateway implements AutoCloseable {
                         Cell.named(config.cell()));
                 var turnstile = new Turnstile(timing.forInput(loop), router.intake());
                 turnstile.shutWhile(tokens.revocations()::isInDoubt);
+                turnstile.fullWhile(places::isTrulyFull);
                 router.setStarting(true);
                 var streams =
                     new Streams(

@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import io.netty.channel.epoll.EpollSocketChannel;
 import gavel.gateway.input.Turnstile;
 import gavel.gateway.stream.ConnectionErrors;
 import io.netty.channel.ChannelHandlerContext;
@@ -7,6 +8,9 @@ import io.netty.channel.SimpleChannelInboundHandler;
 
 /** The only handler of a connection with TLS, until its lane has time for it. */
 final class Newcomer extends SimpleChannelInboundHandler<Object> {
+  /** Linux's number for that state of TCP. */
+  private static final int ESTABLISHED = 1;
+
   private final Turnstile turnstile;
   private final Runnable admit;
 
@@ -21,6 +25,11 @@ final class Newcomer extends SimpleChannelInboundHandler<Object> {
   }
 
   private void enter(ChannelHandlerContext context) {
+    if (context.channel() instanceof EpollSocketChannel socket && socket.tcpInfo().state() != ESTABLISHED) {
+      // It gave up before it was accepted, and the lane has yet to hear so.
+      context.close();
+      return;
+    }
     try {
       context.pipeline().remove(this);
       admit.run();

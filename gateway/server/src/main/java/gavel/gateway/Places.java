@@ -47,7 +47,7 @@ public final class Places {
   /** The guests who were there when the roll call began. */
   private List<Place> due = List.of();
 
-  private boolean trulyFull;
+  private volatile boolean trulyFull;
   private int free;
   private long serials;
 
@@ -65,11 +65,12 @@ public final class Places {
     due = List.copyOf(guests.keySet());
   }
 
-  /** Gives the guests the places of the absent, and closes those who have had their chance. */
-  void endRollCall() {
+  /** Gives the guests the places of the absent, and closes those who have had their chance. Returns whether any stream was absent. */
+  boolean endRollCall() {
+    boolean anyAbsent;
     List<Place> closing = new ArrayList<>();
     synchronized (this) {
-      absent.addAll(unanswered);
+      anyAbsent = absent.addAll(unanswered);
       unanswered.clear();
       new LinkedHashMap<>(guests).forEach((guest, client) -> guest.seat(client, closing));
       List<Place> unseated = due.stream().filter(guests::containsKey).toList();
@@ -79,6 +80,12 @@ public final class Places {
       due = List.of();
     }
     closing.forEach(place -> place.close.run());
+    return anyAbsent;
+  }
+
+  /** Whether the last roll call left guests without a place. */
+  boolean isTrulyFull() {
+    return trulyFull;
   }
 
   synchronized void noLongerFull() {

@@ -15,8 +15,11 @@ public final class RollCall {
   /** From the first ping until a stream that has said nothing counts as absent. */
   static final Duration LENGTH = ASKING.plusSeconds(2);
 
-  /** Between roll calls, so that a gateway which stays full spends little on them. */
+  /** Between roll calls. */
   static final Duration REST = Duration.ofSeconds(2);
+
+  /** After one that found nobody absent, so that a gateway which stays full spends little on them. */
+  static final Duration LONG_REST = Duration.ofSeconds(15);
 
   private final Loop loop;
   private final Places places;
@@ -51,8 +54,8 @@ public final class RollCall {
   }
 
   private void end() {
-    places.endRollCall();
-    loop.schedule(REST.toNanos(), this::rested);
+    boolean wasInVain = !places.endRollCall() && places.isTrulyFull();
+    loop.schedule((wasInVain ? LONG_REST : REST).toNanos(), this::rested);
   }
 
   private void rested() {

@@ -25,7 +25,7 @@ public final class Turnstile implements Pressure {
     /** Quiet anonymous streams and other HTTP connections, any of which may yet bring a bid. */
     ARRIVALS(4),
     /** The first step of TLS, which is most of a newcomer's cost. No close waits for these. */
-    HELLOS(4),
+    HELLOS(2),
     /** Uploads, and streams that are ahead of their rate. No close waits for these. */
     BACKGROUND(2);
 
@@ -48,10 +48,13 @@ public final class Turnstile implements Pressure {
 
   private static final long SHUT_TURN_NANOS = 5_000_000;
 
-  private static final int NEWCOMERS_A_TURN = 8;
+  private static final int NEWCOMERS_A_TURN = 4;
 
   /** While earlier arrivals wait, and so hold closes back. */
   private static final int ASSURED_NEWCOMERS_A_TURN = 2;
+
+  /** Those of a full gateway are mostly refused, so its own clients get the turns between. */
+  private static final int TURNS_AN_ENTRY_WHEN_FULL = 16;
 
   /** So many take about half a second to let in. */
   private static final int CROWD = 400;
@@ -84,6 +87,7 @@ public final class Turnstile implements Pressure {
   private final SequencedMap<Channel, Runnable> newcomers = new LinkedHashMap<>();
   private final Runnable endOfTurn = this::endTurn;
   private BooleanSupplier shut = () -> false;
+  private BooleanSupplier full = () -> false;
   private long turns;
   private long serials;
   private long lowerRanksNanos;
@@ -101,6 +105,11 @@ public final class Turnstile implements Pressure {
     shut = condition;
   }
 
+  /** Sets how to tell that the gateway is turning newcomers away. */
+  public void fullWhile(BooleanSupplier condition) {
+    full = condition;
+  }
+
   @Override
   public long lowerRanksNanos() {
     return lowerRanksNanos;
@@ -108,7 +117,7 @@ public final class Turnstile implements Pressure {
 
   @Override
   public boolean isCrowdArriving() {
-    return loop.millis() < crowdUntil;
+    return loop.millis() < crowdUntil && !full.getAsBoolean();
   }
 
   /**
@@ -215,7 +224,7 @@ public final class Turnstile implements Pressure {
    * up half-way, and a bid on a new connection need not wait for a whole crowd that came before it.
    */
   private void admitNewcomers() {
-    if (line(Rank.HELLOS).waiting.isEmpty()) {
+    if (line(Rank.HELLOS).waiting.isEmpty() && (!full.getAsBoolean() || turns % TURNS_AN_ENTRY_WHEN_FULL == 0)) {
       int most =
           line(Rank.ARRIVALS).waiting.isEmpty() ? NEWCOMERS_A_TURN : ASSURED_NEWCOMERS_A_TURN;
       for (int i = 0; i < most && !newcomers.isEmpty(); i++) {

@@ -118,7 +118,7 @@ class TurnstileTest implements Loop {
   @Test
   void eachRankKeepsItsShareWhenAllAreFlooded() {
     List<List<Client>> crowds = Stream.of(Rank.values()).map(it -> crowd(it, 500, 2048)).toList();
-    while (millis() < 900) {
+    while (millis() < 800) {
       turn();
     }
     assertThat(crowds)
@@ -126,7 +126,7 @@ class TurnstileTest implements Loop {
             crowd ->
                 Math.round(
                     crowd.stream().mapToInt(it -> it.got.size() - it.refused).sum() / 100_000f))
-        .containsExactly(4, 2, 2, 1);
+        .containsExactly(4, 2, 1, 1);
   }
 
   @Test
