@@ -7,16 +7,19 @@ import java.util.Queue;
 /** The screens that wait for the sweep, and the order in which it takes them. */
 final class Behind {
   /**
-   * While a crowd is arriving, those of it who are already in share one update in so many. They
+   * While a crowd is arriving, those of it who are already in get this share of the updates. They
    * would otherwise lengthen the lap of everyone who was there before them.
    */
-  private static final int WRITES_A_NEWCOMER = 3;
+  private static final double NEWCOMERS_SHARE = 0.25;
+
+  /** They get more if their lap would take longer than so many of the others'. */
+  private static final int MOST_LAPS = 6;
 
   private final Queue<Screen> inOrder = new ArrayDeque<>();
   private final Queue<Screen> besideCrowds = new ArrayDeque<>();
   private final Queue<Screen> newcomers = new ArrayDeque<>();
   private boolean crowdsTurn;
-  private long crowdsWrites;
+  private double owedToNewcomers;
   private long welcomed;
 
   /** The number of the first screen of the crowd that is arriving, if one is. */
@@ -69,12 +72,18 @@ final class Behind {
       screen.queuedBesideCrowds = false;
       return screen;
     }
-    if (!newcomers.isEmpty() && (inOrder.isEmpty() || ++crowdsWrites % WRITES_A_NEWCOMER == 0)) {
+    if (!newcomers.isEmpty() && isNewcomersTurn()) {
       return nextNewcomer();
     }
     Screen screen = inOrder.remove();
     screen.queuedInOrder = false;
     return screen;
+  }
+
+  private boolean isNewcomersTurn() {
+    double least = (double) newcomers.size() / (newcomers.size() + MOST_LAPS * inOrder.size());
+    owedToNewcomers = owedToNewcomers % 1 + Math.max(NEWCOMERS_SHARE, least);
+    return owedToNewcomers >= 1;
   }
 
   private Screen nextNewcomer() {

@@ -130,9 +130,9 @@ class ScreenTest implements Pressure {
   }
 
   @Test
-  void anArrivingCrowdGetsAThirdOfTheUpdatesUntilItIsAllIn() {
+  void anArrivingCrowdGetsAQuarterOfTheUpdatesUntilItIsAllIn() {
     var behind = new Behind();
-    List<Screen> earlier = Stream.generate(this::screen).limit(4).toList();
+    List<Screen> earlier = Stream.generate(this::screen).limit(12).toList();
     List<Screen> crowd = Stream.generate(this::screen).limit(20).toList();
     earlier.forEach(behind::welcome);
     behind.setCrowdArriving(true);
@@ -140,11 +140,11 @@ class ScreenTest implements Pressure {
     crowd.forEach(screen -> behind.add(screen, Turn.UPDATE));
     earlier.forEach(screen -> behind.add(screen, Turn.UPDATE));
 
-    assertThat(sweep(behind, 60)).filteredOn(crowd::contains).isEqualTo(crowd);
+    assertThat(sweep(behind, 80)).filteredOn(crowd::contains).isEqualTo(crowd);
     behind.add(crowd.getLast(), Turn.IN_ORDER);
-    assertThat(sweep(behind, 8)).as("a first state or a close").contains(crowd.getLast());
+    assertThat(sweep(behind, 18)).as("a first state or a close").contains(crowd.getLast());
     behind.setCrowdArriving(false);
-    assertThat(sweep(behind, 24)).containsAll(crowd).containsAll(earlier);
+    assertThat(sweep(behind, 32)).containsAll(crowd).containsAll(earlier);
   }
 
   /** Of a lot that changes all the time. */
