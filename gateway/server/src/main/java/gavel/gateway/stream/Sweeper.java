@@ -170,12 +170,11 @@ final class Sweeper {
 
   /**
    * Bids come first, but a lane that is full of them must not leave its watchers behind. Arrivals
-   * get no more time than the sweep does, or twice as much for a crowd that has no prices at all.
+   * get no more time than the sweep does.
    */
   private long sliceNanos(long waited) {
     long lowerRanks = input.lowerRanksNanos() - lowerRanksAtPlan;
-    long share = input.isCrowdArriving() ? lowerRanks / 2 : lowerRanks;
-    return Math.clamp(Math.max(waited / 8, share), SLICE_NANOS, LONGEST_SLICE_NANOS);
+    return Math.clamp(Math.max(waited / 8, lowerRanks), SLICE_NANOS, LONGEST_SLICE_NANOS);
   }
 
   private void writeSlice() {
