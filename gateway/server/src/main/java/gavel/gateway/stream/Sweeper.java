@@ -59,7 +59,10 @@ final class Sweeper {
   private long heldSince;
   private long writingAt;
   private long slicePlannedAt;
-  private long lowerRanksAtPlan;
+  private boolean caughtUp = true;
+
+  /** How much of the lower ranks' time the sweep has had its share for, or did not need. */
+  private long lowerRanksMatched;
 
   Sweeper(Loop loop, Pressure input, Abreast.Runner runner, Batch batch, StreamMetrics metrics) {
     this.runner = runner;
@@ -142,7 +145,9 @@ final class Sweeper {
     if (!slicePlanned && behind.any()) {
       slicePlanned = true;
       slicePlannedAt = loop.nanos();
-      lowerRanksAtPlan = input.lowerRanksNanos();
+      if (caughtUp) {
+        lowerRanksMatched = input.lowerRanksNanos();
+      }
       loop.schedule(0, this::writeSlice);
     }
   }
@@ -173,7 +178,7 @@ final class Sweeper {
    * get no more time than the sweep does.
    */
   private long sliceNanos(long waited) {
-    long lowerRanks = input.lowerRanksNanos() - lowerRanksAtPlan;
+    long lowerRanks = input.lowerRanksNanos() - lowerRanksMatched;
     return Math.clamp(Math.max(waited / 8, lowerRanks), SLICE_NANOS, LONGEST_SLICE_NANOS);
   }
 
@@ -198,6 +203,8 @@ final class Sweeper {
     }
     batch.flush();
     now = loop.nanos();
+    caughtUp = !behind.any();
+    lowerRanksMatched = input.lowerRanksNanos();
     boolean isAhead = runner.isAheadAfter(writes, behind.inCrowds(), now);
     if (held) {
       slicePlanned = false;
