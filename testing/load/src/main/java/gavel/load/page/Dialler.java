@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Dialler {
   private static final long HEAD_START_MICROS = LotStream.HEAD_START.toNanos() / 1000;
   private static final long OPEN_MICROS = LotStream.DIAL_TIMEOUT.toNanos() / 1000;
+  private static final long FIRST_BACKOFF_MICROS = 200_000;
+  private static final long LONGEST_BACKOFF_MICROS = 5_000_000;
   private static final int MOST_DIALS = 3;
   private static final int NEAR = 4;
   private static final long FIRST_SCOUT_MICROS = 4_000_000;
@@ -92,7 +94,8 @@ final class Dialler {
             dial();
           }
         };
-    network.reactor().at(least + network.backoff(failures + 1), again);
+    long most = Math.min(LONGEST_BACKOFF_MICROS, FIRST_BACKOFF_MICROS << Math.min(failures, 30));
+    network.reactor().at(network.reactor().now() + least + network.random().nextLong(most), again);
   }
 
   /** Leaves the stream open and unread for good. The next dial is to the same gateway. */
