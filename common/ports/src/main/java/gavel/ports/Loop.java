@@ -45,4 +45,21 @@ public interface Loop {
           task.run();
         });
   }
+
+  /** As {@link #every}, but a busy loop makes up for its lateness, by up to 100 runs at a time. */
+  default void steadily(long periodMillis, Runnable task) {
+    steadilyFrom(millis() + periodMillis, periodMillis, task);
+  }
+
+  private void steadilyFrom(long due, long periodMillis, Runnable task) {
+    schedule(
+        Math.max(0, due - millis()) * 1_000_000,
+        () -> {
+          long runs = 1 + Math.max(0, millis() - due) / periodMillis;
+          steadilyFrom(due + runs * periodMillis, periodMillis, task);
+          for (int run = 0; run < Math.min(runs, 100); run++) {
+            task.run();
+          }
+        });
+  }
 }

@@ -157,6 +157,11 @@ final class ScriptedTiming implements Timing {
             });
       }
 
+      @Override
+      public void steadily(long periodMillis, Runnable task) {
+        every(periodMillis, task);
+      }
+
       private void hold(long delayNanos, Runnable task) {
         streamTimers.add(new Timer(streams.nanoTime() + delayNanos, eventLoop(), task));
       }

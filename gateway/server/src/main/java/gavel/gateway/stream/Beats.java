@@ -18,38 +18,20 @@ final class Beats {
   private static final int TICKS_A_ROUND = (int) (500 / Streams.TICK_MILLIS);
 
   /** A beat that the sweep has not reached by then goes ahead of it. */
-  private static final long PATIENCE_MILLIS = 200;
-
-  private record Owed(long hurryAt, List<Screen> screens) {}
+  private static final long PATIENCE_TICKS = 200 / Streams.TICK_MILLIS;
 
   private final List<List<Screen>> byTick =
       Stream.<List<Screen>>generate(ArrayList::new).limit(TICKS_A_ROUND).toList();
-  private final Queue<Owed> owed = new ArrayDeque<>();
+  private final Queue<List<Screen>> owed = new ArrayDeque<>();
   private long added;
   private long ticks;
-  private long lookedAt;
-
-  Beats(long now) {
-    lookedAt = now;
-  }
 
   void add(Screen screen) {
     byTick.get((int) (added++ % TICKS_A_ROUND)).add(screen);
   }
 
-  /** Makes up for ticks that came late. */
-  void tick(long now) {
-    lookedAt = Math.max(lookedAt, now - Streams.TICK_MILLIS * TICKS_A_ROUND * QUIET_ROUNDS);
-    while (now - lookedAt >= Streams.TICK_MILLIS) {
-      lookedAt += Streams.TICK_MILLIS;
-      look(byTick.get((int) (ticks++ % TICKS_A_ROUND)));
-    }
-    while (!owed.isEmpty() && owed.element().hurryAt() <= now) {
-      owed.remove().screens().forEach(Screen::hurryBeat);
-    }
-  }
-
-  private void look(List<Screen> screens) {
+  void tick() {
+    List<Screen> screens = byTick.get((int) (ticks++ % TICKS_A_ROUND));
     screens.removeIf(Screen::isEnded);
     List<Screen> quiet = new ArrayList<>();
     for (Screen screen : screens) {
@@ -57,6 +39,9 @@ final class Beats {
         quiet.add(screen);
       }
     }
-    owed.add(new Owed(lookedAt + PATIENCE_MILLIS, quiet));
+    owed.add(quiet);
+    if (owed.size() > PATIENCE_TICKS) {
+      owed.remove().forEach(Screen::hurryBeat);
+    }
   }
 }

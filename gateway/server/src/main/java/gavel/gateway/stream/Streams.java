@@ -56,7 +56,7 @@ public final class Streams {
   final PlainBids plainBids = new PlainBids();
   final Feeds feeds = new Feeds(this);
   final Batch batch = new Batch();
-  final Beats beats;
+  final Beats beats = new Beats();
 
   /** The lots that the write in hand has found to be as its client holds them. */
   final List<String> unchanged = new ArrayList<>();
@@ -92,7 +92,6 @@ public final class Streams {
     this.limits = limits;
     this.metrics = metrics;
     sweeper = new Sweeper(loop, input, runner, batch, metrics);
-    beats = new Beats(loop.millis());
     suspends = new Suspends(loop, router::serverTimeHeardAt);
     decoding =
         WebSocketDecoderConfig.newBuilder()
@@ -100,6 +99,7 @@ public final class Streams {
             .closeOnProtocolViolation(false)
             .build();
     loop.every(TICK_MILLIS, this::tick);
+    loop.steadily(TICK_MILLIS, beats::tick);
     if (router.hasCell()) {
       loop.every(Deadlines.REVISIT, () -> sockets.forEach(Socket::visitSales));
     }
@@ -183,7 +183,6 @@ public final class Streams {
   private void tick() {
     suspends.look();
     feeds.dropUnused();
-    beats.tick(loop.millis());
     long revocations = tokens.revocations().version();
     if (revocations != revocationsTold) {
       revocationsTold = revocations;

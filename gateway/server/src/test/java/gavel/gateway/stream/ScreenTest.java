@@ -41,6 +41,8 @@ class ScreenTest implements Pressure {
     public void schedule(long delayNanos, Runnable task) {
       if (delayNanos == 0) {
         soon.add(task);
+      } else if (delayNanos <= Streams.TICK_MILLIS * MILLISECOND) {
+        ticks.add(task);
       }
     }
   }
@@ -56,6 +58,7 @@ class ScreenTest implements Pressure {
                 throw new UnsupportedOperationException(method.getName());
               });
 
+  private final List<Runnable> ticks = new ArrayList<>();
   private final List<Runnable> soon = new ArrayList<>();
   private final Loop loop = new StoppedLoop();
   private final Streams lane =
@@ -124,7 +127,9 @@ class ScreenTest implements Pressure {
     screen.watchOnce(Messages.topic("s", "1"), 0, Turn.IN_ORDER);
     while (!screen.queuedFirst && loop.millis() < 10_000) {
       nanos += 120 * MILLISECOND;
-      lane.beats.tick(loop.millis());
+      List<Runnable> due = List.copyOf(ticks);
+      ticks.clear();
+      due.forEach(Runnable::run);
     }
     assertThat(loop.millis()).isBetween(1500L, 2400L);
   }
