@@ -1,10 +1,10 @@
 package gavel.gateway;
 
-import io.netty.channel.epoll.EpollSocketChannel;
 import gavel.gateway.input.Turnstile;
 import gavel.gateway.stream.ConnectionErrors;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 
 /** The only handler of a connection with TLS, until its lane has time for it. */
 final class Newcomer extends SimpleChannelInboundHandler<Object> {
@@ -25,7 +25,8 @@ final class Newcomer extends SimpleChannelInboundHandler<Object> {
   }
 
   private void enter(ChannelHandlerContext context) {
-    if (context.channel() instanceof EpollSocketChannel socket && socket.tcpInfo().state() != ESTABLISHED) {
+    if (context.channel() instanceof EpollSocketChannel socket
+        && socket.tcpInfo().state() != ESTABLISHED) {
       // It gave up before it was accepted, and the lane has yet to hear so.
       context.close();
       return;

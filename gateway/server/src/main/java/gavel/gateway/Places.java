@@ -65,7 +65,10 @@ public final class Places {
     due = List.copyOf(guests.keySet());
   }
 
-  /** Gives the guests the places of the absent, and closes those who have had their chance. Returns whether any stream was absent. */
+  /**
+   * Gives the guests the places of the absent, and closes those who have had their chance. Returns
+   * whether any stream was absent.
+   */
   boolean endRollCall() {
     boolean anyAbsent;
     List<Place> closing = new ArrayList<>();

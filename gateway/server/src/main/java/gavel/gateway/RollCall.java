@@ -18,7 +18,9 @@ public final class RollCall {
   /** Between roll calls. */
   static final Duration REST = Duration.ofSeconds(2);
 
-  /** After one that found nobody absent, so that a gateway which stays full spends little on them. */
+  /**
+   * After one that found nobody absent, so that a gateway which stays full spends little on them.
+   */
   static final Duration LONG_REST = Duration.ofSeconds(15);
 
   private final Loop loop;

@@ -224,7 +224,8 @@ public final class Turnstile implements Pressure {
    * up half-way, and a bid on a new connection need not wait for a whole crowd that came before it.
    */
   private void admitNewcomers() {
-    if (line(Rank.HELLOS).waiting.isEmpty() && (!full.getAsBoolean() || turns % TURNS_AN_ENTRY_WHEN_FULL == 0)) {
+    if (line(Rank.HELLOS).waiting.isEmpty()
+        && (!full.getAsBoolean() || turns % TURNS_AN_ENTRY_WHEN_FULL == 0)) {
       int most =
           line(Rank.ARRIVALS).waiting.isEmpty() ? NEWCOMERS_A_TURN : ASSURED_NEWCOMERS_A_TURN;
       for (int i = 0; i < most && !newcomers.isEmpty(); i++) {

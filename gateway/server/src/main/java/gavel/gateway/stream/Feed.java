@@ -32,6 +32,7 @@ final class Feed implements Watcher {
   final Topic topic;
   final Renderings renderings;
   private final Streams lane;
+  private final Runnable afterRest = this::rested;
   private final Watch.Parked onlookers = new Watch.Parked();
   private final Watch.Parked bidders = new Watch.Parked();
   private final Watch.Parked unconfirmed = new Watch.Parked();
@@ -42,6 +43,7 @@ final class Feed implements Watcher {
   private int leaderHash;
   private Watch.Standing onlookersStanding = new Watch.Standing(false, "", 0, 0);
   private long states;
+  private long statesAtRest;
   private boolean stale;
   private boolean resting;
 
@@ -170,16 +172,16 @@ final class Feed implements Watcher {
   private void wakeOnlookers() {
     onlookers.wake(watches > SMALL_AUDIENCE ? Turn.UPDATE : Turn.BESIDE_CROWDS);
     if (watches > SMALL_AUDIENCE) {
-      long shown = states;
+      statesAtRest = states;
       resting = true;
-      lane.sweeper.rest(
-          watches,
-          () -> {
-            resting = false;
-            if (states != shown) {
-              wakeOnlookers();
-            }
-          });
+      lane.sweeper.rest(watches, afterRest);
+    }
+  }
+
+  private void rested() {
+    resting = false;
+    if (states != statesAtRest) {
+      wakeOnlookers();
     }
   }
 

@@ -52,6 +52,11 @@ final class Sweeper {
   private final ArrayDeque<Screen> first = new ArrayDeque<>();
   private final Behind behind = new Behind();
   private final Pacer pacer;
+
+  // A lambda that was first made in a storm would have the sweep compiled again just then.
+  private final Runnable afterPause = this::planNextSlice;
+  private final Runnable afterHold = this::recheck;
+
   private boolean firstPlanned;
   private boolean slicePlanned;
   private boolean recheckPlanned;
@@ -210,7 +215,7 @@ final class Sweeper {
       slicePlanned = false;
       hold(now);
     } else if (isAhead) {
-      loop.schedule(Abreast.PAUSE_NANOS, this::planNextSlice);
+      loop.schedule(Abreast.PAUSE_NANOS, afterPause);
     } else {
       planNextSlice();
     }
@@ -226,12 +231,12 @@ final class Sweeper {
     heldSince = now;
     if (!recheckPlanned) {
       recheckPlanned = true;
-      loop.schedule(
-          RECHECK_NANOS,
-          () -> {
-            recheckPlanned = false;
-            planSlice();
-          });
+      loop.schedule(RECHECK_NANOS, afterHold);
     }
+  }
+
+  private void recheck() {
+    recheckPlanned = false;
+    planSlice();
   }
 }
