@@ -36,12 +36,14 @@ export const TRAILS = {
     const { staff, gateways } = world.cluster;
     const { api } = await soldLot(world, "limited");
     await staff.write("PUT", `${api}/bidders/b`, { name: "Bob Birch", limit: 5000 });
+    await (await world.cluster.bidder("c")).write("PUT", `${api}/my/watchlist/1`);
     const page = await desk(world, "sales/limited/lots/1");
     await adjustToPaddle12(page);
     await sees(page, "dialog .fault", "This takes Bob Birch to £100, over their limit of £50");
     assert.deepEqual((await staff.get(`${api}/lots/1/settlement`)).adjustments, []);
     await page.keyboard.press("Enter");
     await sees(page, "tr", /adjusted.*Bob Birchb, paddle 12/);
+    assert.equal(await page.getByText("watched").count(), 0);
     await fits(page, "staff-trail");
 
     const { token } = await staff.write("POST", "/v1/tokens", { staff: "vic", role: "viewer" });

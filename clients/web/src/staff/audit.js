@@ -118,5 +118,11 @@ export async function historyView(desk) {
  */
 function history({ http }, of, draw) {
   const none = "Nothing has happened yet.";
-  return listing({ http, target: `${of}/history`, name: "events", none, draw }, 1000, "names=true");
+  /** A popular lot's watchers would bury its bids. @param {{type: string}} event */
+  const shows = ({ type }) => !["watched", "unwatched"].includes(type);
+  return listing(
+    { http, target: `${of}/history`, name: "events", none, shows, draw },
+    1000,
+    "names=true",
+  );
 }

@@ -10,6 +10,7 @@ import { explain, fill, h, select, setText } from "../common/dom.js";
  * @property {string} target
  * @property {string} name the member that holds a page's items
  * @property {string} none what to say if it is empty
+ * @property {(item: any) => boolean} [shows] whether an item belongs on the page
  * @property {(items: any[], complete: boolean) => Child | Child[]} draw
  */
 
@@ -26,7 +27,7 @@ const filters = new Map();
  * @param {() => boolean} wanted whether to go on reading
  */
 export async function listing(list, rows = ROWS, filter = "", wanted = () => true) {
-  const { http, target, name, none, draw } = list;
+  const { http, target, name, none, draw, shows = () => true } = list;
   const card = h("section", { class: "card stack" });
   const fault = h("p", { class: "fault", role: "alert" });
   const more = h("button", {}, "Show more");
@@ -37,7 +38,7 @@ export async function listing(list, rows = ROWS, filter = "", wanted = () => tru
   const read = async () => {
     for (const enough = items.length + rows; items.length < enough && next !== null && wanted();) {
       const page = await http.page(target, next, enough - items.length, filter);
-      items.push(...page[name]);
+      items.push(...page[name].filter(shows));
       next = page.next;
     }
     fault.textContent = "";

@@ -88,7 +88,7 @@ function duration(millis) {
  */
 function changeInWords(desk, { field, from, to }) {
   const name = FIELDS[field] ?? field.replace(/_ms$/, "").replaceAll("_", " ");
-  if (to === undefined) return name;
+  if (to === undefined) return `${name}: edited`;
   return `${name}: ${valueInWords(desk, field, from)} → ${valueInWords(desk, field, to)}`;
 }
 
