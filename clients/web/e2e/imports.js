@@ -31,7 +31,7 @@ async function createSale({ cluster }, sale, kind) {
 async function importPage({ cluster }, page, sale) {
   await page.goto(`${cluster.gateways[0]}/staff#token=${cluster.staff.token}`);
   await page.getByRole("link", { name: sale }).click();
-  await page.getByRole("link", { name: "Import" }).click();
+  await page.getByRole("link", { name: "Import", exact: true }).click();
   return page;
 }
 

@@ -412,7 +412,7 @@ test("a London sale typed as ending at 19:00 in July ends at 18:00 UTC", async (
   const page = await browser.device();
   await page.goto(`${gateways[0]}/staff#token=${staff.token}`);
   await page.getByRole("link", { name: "london" }).click();
-  await page.getByRole("link", { name: "Import" }).click();
+  await page.getByRole("link", { name: "Import", exact: true }).click();
   const buffer = Buffer.from("Lot,Title,Starting Bid\n2,Vase,100\n");
   await page
     .getByLabel("Catalogue file")

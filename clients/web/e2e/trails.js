@@ -16,18 +16,18 @@ export const TRAILS = {
     await staff.write("POST", `${api}/pause`);
     const page = await desk(world, "sales/taxed/terms");
     await page.getByLabel("Tax codes").fill("Import VAT 5");
-    await page.getByLabel("Title").fill("Imports");
+    await page.getByLabel("Title").fill("Ceramics");
     await press(page, "Save terms");
     await sees(page, ".fault", "“Import VAT 5” is not a tax code");
     await page.getByLabel("Tax codes").fill("Import VAT 5 17.5%");
     await press(page, "Save terms");
-    await sees(page, "h2", "Imports");
+    await sees(page, "h2", "Ceramics");
     const code = { code: "Import VAT", hammer_bps: 500, premium_bps: 1750 };
     assert.deepEqual((await staff.get(api)).tax_codes, [code]);
 
     await staff.write("POST", `${api}/resume`);
     await page.getByRole("link", { name: "History" }).click();
-    await sees(page, "td", "title: “Taxed” → “Imports”");
+    await sees(page, "td", "title: “Taxed” → “Ceramics”");
     await sees(page, "td", "tax codes: none → Import VAT (hammer 5%, premium 17.5%)");
     await sees(page, "td", /resumed open lots end [\d. m]+s later/);
   },
