@@ -70,3 +70,14 @@ tested on the same examples.
 **A button that cannot be pressed was drawn at half opacity**, which the contrast rules excuse. Once, an import ended in the middle of the browser
 test's accessibility scan, which then judged the enabled button by the opacity that it had read earlier. Holding the page still would have cured the
 test. Such buttons now have colours of their own instead, at 4.8 to 1, since the label often says why a bid is barred.
+
+## On a phone
+
+The lot on show stood above the list, so choosing a lot scrolled to the foot of its description, Back lost the place, and the search box was a screen or two down.
+
+- A chosen lot now hides the list, and the search box and tabs stay at the top. A dialog for the lot was rejected, since it would cover the notices and the banner. Back returns to a card and not to
+  an offset, because lots above it may have closed meanwhile.
+- Notices were newest first, which hid the two of five that would close soonest. They now go by closing time, and a phone shows one. Two would cover the maximum's box at 390 by 720.
+- A screenshot showed a search for "790" opening at lot 116. One card had survived from the search before, and the browser had scrolled to keep it still. Each search now gets new cards.
+- The photographs' swiping and panning are the browser's own scrolling, with no gesture code. They were tried in Chromium's emulation of a phone, and on no real one.
+- The page has a second copy of the saleroom ladder, to stop a maximum before it is confirmed. Asking the ledger would have put a round trip before every maximum.

@@ -1,0 +1,38 @@
+# Searching a large catalogue
+
+**Problem.** A separately run test of an 800-lot sale found that "mahogany clock", "sevres", "child's" and "#412" found nothing, and that "790" put lot 790 below every "circa 1790".
+The match was written twice, in the page for small sales and in the ledger for large ones. The ledger decoded 2,000 lots for each request, on the thread that orders bids, so a search of
+50,000 lots took 25 round trips for each key pressed.
+
+**Roofline.** 50,000 titles are 2.3 MB. A search need cost no more than one confirmed read and the entries that it returns.
+
+| Option | Verdict |
+|---|---|
+| Scan the stored lots on another thread | It spares bids, but still decodes every lot for every search |
+| Store an index of words | Every import would write about eight more rows for each lot, old sales would need a migration, and parts of words would no longer match, as they did in 0.4.0 |
+| Keep the titles in each gateway, or each page | Hundreds of gateways would each read the whole catalogue from one owner |
+| Lucene | It brings threads and files to a module that must have neither |
+| **Keep the titles in the owner's memory, and let searches build that** | Chosen. It alone was built |
+
+A block holds the folded titles of 250 lots in one string. A request builds at most eight blocks or passes over 4 million characters, and then returns a cursor, as it always could.
+So no request grows with the catalogue, and a cold index is only as slow as the old scan. A block is dropped, not mended, when one of its lots is added, retitled or closed. A bid drops nothing.
+The index shares the cache's budget. It also knows which lots have closed, so it replaced the marker by which lists of open lots skipped the closed ones.
+
+## What each step gained
+
+These are single runs with 50,000 lots, with the whole cluster unprepared on three cores of a busy machine, so they are hints.
+
+| | A rare word, ms | Searches a second from four clients | A bid's median beside them, ms |
+|---|---|---|---|
+| The old scan | 278 | 5 | 22.9 |
+| Blocks of titles | 6.2 | 211 | 13.4 |
+| And a filter of each block's trigrams | 3.5 | 1,068 | 4.2 |
+
+I had guessed that `indexOf` would pass all the titles in under a millisecond. It took about 4, on prepared nodes too. So each block has 8,192 bits for its runs of three letters, and a
+rare word reads only the blocks that may have it. Common words that share no title are the worst case, since every block has them.
+
+## Choices
+
+- **The lot that a number names comes first, in the ledger's answer,** so every page and program gets it from one request. Its cursor is `.`, which can be no lot's id. "#1" also matches titles, because of comics.
+- **The page no longer searches by itself.** That costs a small sale a round trip and the 120 ms for which the page waits for the next key. In return there is one matcher, and a page reads 99 entries as it opens, not 200.
+- **Descriptions are not searched.** They are ten to a hundred times as long as titles, which would need a stored index.
