@@ -113,6 +113,9 @@ These are simulated evenings of five minutes, on the same eight seeds:
 
 None of 48 one-minute evenings missed at 5% loss, nor at 20%. Nor did four five-minute evenings of each kind of freeze, lag, loss and starvation, a crash loop or a flapping link, with clients on the sick gateway. The slowest was a freeze of 0.3 s in each second, with hammers of 261 ms.
 
+Two [drills](sick-gateway-drills.md) ran once each on real processes, on four cores of a busy machine. From 15 to 30 s into `sick-losing-20`, closes were at most 31 ms late and hammers took 32 ms. Its one miss came before the sickness: a bid that was sent 105 ms before an end
+got `closed`, while the client stalled for up to 93 ms. In `sick-losing-5`, which loses packets one way only, the gateway kept its lease, and the figures were 232 and 111 ms. Neither moved an end or cost a healthy gateway its lease.
+
 At first I compared each round trip with the lane's quickest. A link that had become steadily slower, as a relayed one does, then looked lossy for good. `LiveHammerTest` noticed a lease that went sooner than before.
 Asking half the proof of a gateway that is just back from probation changed none of 24 evenings, and was not kept.
 
