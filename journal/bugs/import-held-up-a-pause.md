@@ -15,6 +15,6 @@ sale is overdue, or a new lot's end has passed.
 
 **Tests.** Two in `EditsDuringImportTest`.
 
-**Left.** Lists and other staff commands still wait for the move. They are delayed, and never wrong. With 150,000 new lots on a busy shared machine,
-a pause took 31 ms and the resume after it 4.7 s. A list would have to merge two orders of keys, and each command would have to move the rows that it
+**Left.** A resume is now let through as a pause is, and `ImportTwinTest` mixes both into its imports. Lists and other staff commands still wait for the move. They are delayed, and never wrong. With 150,000 new lots on a busy shared machine,
+a pause took 31 ms and the command after it 4.7 s. A list would have to merge two orders of keys, and each command would have to move the rows that it
 touches first. That was not tried. `EditsDuringImportTest` has it as an expected failure.

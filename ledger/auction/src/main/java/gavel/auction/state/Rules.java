@@ -25,7 +25,7 @@ public record Rules(
    * How far format 4 has grown. Its owners log this, so that entries from an earlier build of that
    * format replay as they were answered.
    */
-  public static final int LEVEL = 5;
+  public static final int LEVEL = 6;
 
   public static Rules of(ShardRecordOrBuilder shard) {
     boolean always = shard.getFormat() >= 4;
@@ -212,6 +212,11 @@ public record Rules(
   /** A failover extends even a lot that has had its three short gaps. */
   boolean extendsForEveryFailover() {
     return format >= 3;
+  }
+
+  /** A sale can be resumed while a long list is being imported. */
+  public boolean resumesDuringImports() {
+    return level >= 6;
   }
 
   /** A gap shifts a whole sale only for a lot that is known to be due. */

@@ -104,16 +104,31 @@ class EditsDuringImportTest {
     assertThat(room.end("3")).isEqualTo(room.end("4")).isEqualTo(at("20:05:00"));
   }
 
-  /** Expected to fail, for this bug is open: both should be answered as the rows move. */
+  /** Expected to fail, for this bug is open: it should be answered as the rows move. */
   @Test
   @Tag("known-limit")
-  void listsAndStaffsOtherCommandsStillWaitForTheRowsToMove() {
+  void listsStillWaitForTheRowsToMove() {
     accepted(importAround(room.staff().setPutLots(list(lot("3"), lot("4"))), () -> {}));
+    Result answer = room.ask(query(Query.Kind.LOTS));
+    assertThatThrownBy(() -> assertThat(code(answer)).isNotEqualTo("importing"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void aResumeDoesNotWaitAndMovesTheLotsThatHaveYetToBeInstalled() {
+    accepted(importAround(room.staff().setPutLots(list(lot("3"), lot("4"))), () -> {}));
+    long end = room.end("4");
     accepted(room.pause());
-    for (Result answer : List.of(room.ask(query(Query.Kind.LOTS)), room.resume())) {
-      assertThatThrownBy(() -> assertThat(code(answer)).isNotEqualTo("importing"))
-          .isInstanceOf(AssertionError.class);
-    }
+    room.now += 700;
+
+    accepted(room.resume());
+
+    assertThat(code(room.ask(query(Query.Kind.LOTS)))).isEqualTo("importing");
+    assertThat(room.end("4")).isEqualTo(end + 700);
+    room.runUntil(end + 699);
+    assertThat(room.machine.openLots()).isEqualTo(4);
+    room.runUntil(end + 701);
+    assertThat(room.machine.openLots()).isZero();
   }
 
   @Test

@@ -94,7 +94,7 @@ class ImportTest {
     assertThat(room.view("1").getAsk()).isEqualTo(pounds(50));
     assertThat(room.max("A", "5", 200).getReceipt().getVersion()).isEqualTo(2);
     assertThat(code(room.ask(query(Query.Kind.LOTS)))).isEqualTo("importing");
-    assertThat(code(room.resume())).isEqualTo("importing");
+    assertThat(code(room.send(room.staff().setPutLot(lot("6"))))).isEqualTo("importing");
 
     room.closeDue();
     assertThat(lotCount()).isEqualTo(5);

@@ -119,6 +119,9 @@ class ImportTwinTest {
         pass(random.nextBoolean() ? 500 : 5 * MINUTE + 17_000);
         both(OwnerCommands.takeOver(false));
       }
+      if (random.nextInt(15) == 0) {
+        pauseFor(random.nextBoolean() ? 300 : 3 * MINUTE);
+      }
       pass(random.nextInt(20));
       String lot = "" + (1 + random.nextInt(LOTS));
       if (random.nextInt(3) == 0) {
@@ -129,6 +132,22 @@ class ImportTwinTest {
         whole.entry();
       }
       assertThat(stepped.room.machine.view(SALE, lot)).isEqualTo(whole.machine.view(SALE, lot));
+    }
+
+    void pauseFor(long millis) {
+      Command.Builder pause = whole.staff();
+      pause.getPauseBuilder();
+      acceptedByBoth(pause.build());
+      pass(millis);
+      Command.Builder resume = whole.staff();
+      resume.getResumeBuilder();
+      acceptedByBoth(resume.build());
+    }
+
+    /** Their answers may differ in the current lot. */
+    void acceptedByBoth(Command command) {
+      Saleroom.accepted(parse(stepped.apply(List.of(command.toByteString())).getFirst()));
+      Saleroom.accepted(parse(whole.entry(command.toByteString()).getFirst()));
     }
 
     void pass(long millis) {
