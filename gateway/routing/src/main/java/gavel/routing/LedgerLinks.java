@@ -179,6 +179,10 @@ final class LedgerLinks {
     return !nodes.isEmpty() && 2 * heard <= nodes.size();
   }
 
+  boolean isHome(ShardRoute shard) {
+    return cell.isHome(shard.cell);
+  }
+
   boolean isLinking() {
     return byAddress.isEmpty() || byAddress.values().stream().anyMatch(ledger -> !ledger.tried);
   }

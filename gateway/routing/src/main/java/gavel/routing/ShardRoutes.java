@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardRoutes {
   private static final long IDLE_MILLIS = 300_000;
+
+  /** Instead of that, for another cell's shard with no bidder here, since it costs links. */
+  private static final long IDLE_ELSEWHERE_MILLIS = 30_000;
+
   private static final int MAX_SALES = 65_536;
 
   /** A sale that a vouch or a restore has lost may be entered again, in another shard. */
@@ -173,7 +177,8 @@ final class ShardRoutes {
   /** Renews the links that are needed, and looks for the shards that have no owner. */
   void sweep(Locator locator) {
     for (ShardRoute shard : List.copyOf(inUse)) {
-      if (shard.subscriptions.isEmpty() && loop.millis() - shard.usedAt > IDLE_MILLIS) {
+      long idle = shard.isVisited || ledgers.isHome(shard) ? IDLE_MILLIS : IDLE_ELSEWHERE_MILLIS;
+      if (shard.subscriptions.isEmpty() && loop.millis() - shard.usedAt > idle) {
         shard.sale = null;
         shard.stale = false;
         shard.isCutOff = false;
