@@ -20,6 +20,8 @@ Pacing at the owner alone was not built: it would still read and decode every me
 
 **Tests.** `WatchRoutingTest.aCrowdThatLeavesIsUnwatchedAFewAtATime` and the two after it, and `WatchesTest.aClosedLinksWatchesEndOverSeveralTurns`.
 
-**What remains.** The pace is each lane's own, so hundreds of lanes add up. An owner whose term ends still drops its watches in one
-turn. Neither was measured. In one run after the fix, on a machine with three times more work than cores, the owner was still deposed:
-that turn ran for 0.4 s and waited 0.9 s for a core.
+**A starved owner.** In one run after the fix, on a machine with three times more work than cores, the owner was still deposed:
+that turn ran for 0.4 s and waited 0.9 s for a core. Lanes keep their pace while an owner waits, and it then reads everything at once. So a lane now stops while its owner's
+heartbeat is late, for up to a second, and an owner whose term ends drops 2,048 watches in a turn. Both have unit tests. That run has not been repeated.
+
+**What remains.** A starved owner can still find about 640 messages from each lane, so hundreds of lanes add up.

@@ -226,10 +226,16 @@ final class Subscriptions {
   }
 
   private void endSome() {
-    while (endsLeft > 0 && !leaving.isEmpty()) {
+    while (endsLeft > 0 && !leaving.isEmpty() && !hasLateOwner(leaving.getFirst())) {
       endsLeft--;
       end(leaving.removeFirst());
     }
+  }
+
+  /** An owner that is behind would read all that its lanes had sent meanwhile in one turn. */
+  private boolean hasLateOwner(Subscription subscription) {
+    ShardRoute shard = subscription.shard;
+    return shard != null && shard.owner != null && loop.millis() - shard.claimedAt > Deadlines.LATE_HEARTBEAT;
   }
 
   private void end(Subscription subscription) {

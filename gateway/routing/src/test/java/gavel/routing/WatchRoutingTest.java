@@ -162,6 +162,18 @@ class WatchRoutingTest extends RouterFixture implements Watcher {
   }
 
   @Test
+  void aCrowdStopsLeavingWhileItsOwnerIsLate() {
+    List<Topic> topics = watchMany(2000);
+    a.silent = true;
+    topics.forEach(router::unwatch);
+    cluster.pass(700);
+    assertThat(unwatched()).hasSizeLessThan(1000);
+    a.silent = false;
+    cluster.pass(1000);
+    assertThat(unwatched()).hasSize(2000);
+  }
+
+  @Test
   void anUnwatchThatWaitsNeverEndsALaterWatch() {
     List<Topic> topics = watchMany(1000);
     topics.forEach(router::unwatch);

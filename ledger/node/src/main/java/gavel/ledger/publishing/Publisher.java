@@ -1,5 +1,6 @@
 package gavel.ledger.publishing;
 
+import java.util.Iterator;
 import gavel.ledger.closing.LaneLink;
 import gavel.ledger.closing.LaneLinks;
 import gavel.ledger.publishing.Watches.Watch;
@@ -113,6 +114,9 @@ public final class Publisher {
   /** Closed, with watches that have yet to end. */
   private final Deque<Gateway> departed = new ArrayDeque<>();
 
+  /** Each sale's watches that ended with an owner's token, and that gateways have yet to forget. */
+  private final Deque<Iterator<Watch>> dropping = new ArrayDeque<>();
+
   private long watchBytes;
 
   /** When the writes made so far will have been paid for. */
@@ -165,6 +169,27 @@ public final class Publisher {
     }
     if (!departed.isEmpty()) {
       loop.schedule(0, this::endSomeWatches);
+    }
+  }
+
+  void dropSoon(List<Iterator<Watch>> sales) {
+    boolean idle = dropping.isEmpty();
+    dropping.addAll(sales);
+    if (idle) {
+      dropSome();
+    }
+  }
+
+  private void dropSome() {
+    for (int ended = 0; ended < ENDED_A_TURN && !dropping.isEmpty(); ended++) {
+      if (dropping.element().hasNext()) {
+        ended += dropping.element().next().drop();
+      } else {
+        dropping.remove();
+      }
+    }
+    if (!dropping.isEmpty()) {
+      loop.schedule(0, this::dropSome);
     }
   }
 

@@ -1,5 +1,6 @@
 package gavel.ledger.publishing;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.protocol.wire.Message;
@@ -29,11 +30,13 @@ public final class Watches implements AuctionMachine.Listener {
   private @Nullable AuctionMachine auction;
   private Runnable onSettlement = () -> {};
   private long fencingToken;
+  private int clearings;
 
   /** One topic. Its update is encoded when a gateway is about to be sent it, once a version. */
   final class Watch {
     private final Topic topic;
     private final Set<Publisher.Gateway> gateways = new LinkedHashSet<>();
+    private final int madeAfter = clearings;
     private @Nullable Message update;
 
     private Watch(Topic topic) {
@@ -42,6 +45,9 @@ public final class Watches implements AuctionMachine.Listener {
 
     /** The newest state, or null if there is none to send. */
     @Nullable Message update() {
+      if (isEnded()) {
+        return null;
+      }
       if (update == null && !gateways.isEmpty()) {
         ByteString view = view(topic);
         if (!view.isEmpty()) {
@@ -52,6 +58,16 @@ public final class Watches implements AuctionMachine.Listener {
         }
       }
       return update;
+    }
+
+    private boolean isEnded() {
+      return madeAfter != clearings;
+    }
+
+    /** Has its gateways forget one that has ended, and returns how many they were. */
+    int drop() {
+      gateways.forEach(gateway -> gateway.forget(this));
+      return gateways.size();
     }
 
     void forgetUpdate() {
@@ -71,7 +87,7 @@ public final class Watches implements AuctionMachine.Listener {
 
     void remove(Publisher.Gateway gateway) {
       gateway.forget(this);
-      if (gateways.remove(gateway)) {
+      if (gateways.remove(gateway) && !isEnded()) {
         charge(topic.getSale(), -GATEWAY_BYTES - (gateways.isEmpty() ? ownBytes() : 0));
       }
       Map<String, Watch> lots = bySale.get(topic.getSale());
@@ -95,12 +111,8 @@ public final class Watches implements AuctionMachine.Listener {
 
   /** Ends every subscription, as the owner's token has ended. */
   public void clear() {
-    for (Map<String, Watch> lots : bySale.values()) {
-      for (Watch watch : lots.values()) {
-        watch.gateways.forEach(gateway -> gateway.forget(watch));
-        watch.gateways.clear();
-      }
-    }
+    publisher.dropSoon(List.copyOf(bySale.values()).stream().map(lots -> lots.values().iterator()).toList());
+    clearings++;
     bySale.clear();
     bytesBySale.values().forEach(bytes -> publisher.chargeWatches(-bytes));
     bytesBySale.clear();

@@ -95,6 +95,26 @@ class WatchesTest {
     }
   }
 
+  @Test
+  void aLinkThatClosesJustAfterATokenEndsFreesNoRoomTwice() {
+    Link link = link();
+    int room = fill(requireNonNull(publisher.gateway(link)));
+    watches.clear();
+    publisher.closed(link);
+    for (int turn = 0; turn < 1000; turn++) {
+      loop.lastScheduled.run();
+    }
+    assertThat(fill(gateway())).isEqualTo(room);
+  }
+
+  private int fill(Publisher.Gateway gateway) {
+    int lot = 0;
+    while (watches.add(Topic.newBuilder().setSale("s").setLot("" + lot).build(), gateway, false)) {
+      lot++;
+    }
+    return lot;
+  }
+
   private void name(int lot, String title) {
     var spec = LotSpec.newBuilder().setLot("" + lot).setTitle(title).setOpening(100);
     apply(staff().setPutLots(PutLots.newBuilder().addLots(spec)));
