@@ -73,8 +73,8 @@ Links are the median node's. CPU is the mean node's share of a core, in three su
 | 48, 96, 8 | 21 | 44.6, 16.6, 9.9 | 6 | 1.7, 1.5, 1.4 |
 | 48, 96, 1 | 105 | 27.5, 14.6, 14.0 | 48 | 6.9, 6.5, 6.5 |
 
-The ledger nodes in eight cells were still ending their rehearsals, so 9.9% is only an upper bound, and is 1.5 times that of the small cluster. It has not been measured again.
-Nor have receipts been timed with and without steering, which `bench/cells 48 96 8 steered steered unsteered` does, or the storm of one cell against the commit before cells.
+The ledger nodes in eight cells were still ending their rehearsals, so 9.9% is only an upper bound, and is 1.5 times that of the small cluster. [A later run](large-clusters.md#the-aims) gave 1.2 times, and timed receipts.
+The storm of one cell has not been timed against the commit before cells.
 
 With one gateway of the 96 frozen for 2 s in 3, none of 140 lots in the other seven cells moved, and the latest closed 7 ms after its end. In its own cell 19 of 20 moved, by 2.8 s at most, as they did with one cell of 12.
 
@@ -125,5 +125,5 @@ Reading found that **a bidder who only watched could lose the guest's lease.** A
 
 - A guest's first watermark goes only to the nodes that it can dial. Relays follow after a second, as for any link.
 - Sales are placed by their owners' load, not by their gateways', and a shard never changes cell. A cell cannot be retired.
-- A shard that awaits its bookings still stops new sales in every cell, and a new epoch still rewrites the directory in one entry.
+- [Large clusters](large-clusters.md) has the other costs that grew, a new rule for lending gateways, and later measurements.
 - The watchers of a lot still cost its owner a write for each lane, so a crowd that has spread costs what it did before.

@@ -13,5 +13,6 @@ after. Meanwhile a lost node's replicas were not rebuilt.
 
 **Test.** `PlacementTest.aMoveThatDoesNotEndHoldsUpNoRepair`.
 
-**What remains.** A repair still waits if its best target is the node that is not catching up, or if its own shard is the one moving, until that move is judged to have stalled. A voter
+**Two more cases.** A repair also waited if its own shard was the one moving, or if its best target was receiving a planned move. It now calls its shard's move off, prefers a
+target that is free, and shares one that is not (`aRepairCallsOffItsOwnShardsMove` and the test after it). A move that is called off loses what it had copied. A voter
 that reports but never catches up is [now replaced](voter-never-caught-up.md).

@@ -235,7 +235,9 @@ final class Subscriptions {
   /** An owner that is behind would read all that its lanes had sent meanwhile in one turn. */
   private boolean hasLateOwner(Subscription subscription) {
     ShardRoute shard = subscription.shard;
-    return shard != null && shard.owner != null && loop.millis() - shard.claimedAt > Deadlines.LATE_HEARTBEAT;
+    return shard != null
+        && shard.owner != null
+        && loop.millis() - shard.claimedAt > Deadlines.LATE_HEARTBEAT;
   }
 
   private void end(Subscription subscription) {

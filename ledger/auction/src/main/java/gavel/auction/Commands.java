@@ -274,7 +274,9 @@ public final class Commands {
     if (sale.isStriking()) {
       return Strikes.WAIT;
     }
-    boolean urgent = (command.hasPause() && workingSet.shard.rules().runsDuringImports()) || (command.hasResume() && workingSet.shard.rules().resumesDuringImports());
+    boolean urgent =
+        (command.hasPause() && workingSet.shard.rules().runsDuringImports())
+            || (command.hasResume() && workingSet.shard.rules().resumesDuringImports());
     if ((sale.isInstalling() && !urgent)
         || sale.isBeingEnded()
         || Drafts.mustWait(sale, command)

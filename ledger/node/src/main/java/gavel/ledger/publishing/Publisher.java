@@ -1,6 +1,5 @@
 package gavel.ledger.publishing;
 
-import java.util.Iterator;
 import gavel.ledger.closing.LaneLink;
 import gavel.ledger.closing.LaneLinks;
 import gavel.ledger.publishing.Watches.Watch;
@@ -13,6 +12,7 @@ import gavel.protocol.wire.Node;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package gavel.ledger.publishing;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.protocol.wire.Message;
@@ -9,6 +8,7 @@ import gavel.protocol.wire.Update;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +111,8 @@ public final class Watches implements AuctionMachine.Listener {
 
   /** Ends every subscription, as the owner's token has ended. */
   public void clear() {
-    publisher.dropSoon(List.copyOf(bySale.values()).stream().map(lots -> lots.values().iterator()).toList());
+    publisher.dropSoon(
+        List.copyOf(bySale.values()).stream().map(lots -> lots.values().iterator()).toList());
     clearings++;
     bySale.clear();
     bytesBySale.values().forEach(bytes -> publisher.chargeWatches(-bytes));
