@@ -124,6 +124,7 @@ public final class Replica {
       if (message.hasAppend() && raft.lastIndex() > before) {
         // The leader's log reaches this one after all.
         receiver.abandon();
+        services.groupCommit().peerProposed(from);
       }
     }
     receiver.heard(from, message.getIncarnation(), !raft.isSurveying(), this::install);

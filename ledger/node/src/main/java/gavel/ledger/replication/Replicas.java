@@ -144,7 +144,9 @@ public final class Replicas {
       // Those who had to wait go first next time.
       served.stream().filter(awake::remove).forEach(awake::add);
     }
-    services.walWriter().sync(() -> byShard.values().stream().map(Replica::checkpoint).toList());
+    if (!services.groupCommit().holdsSync(this::queueTurn)) {
+      services.walWriter().sync(() -> byShard.values().stream().map(Replica::checkpoint).toList());
+    }
     for (Ready ready : work) {
       ready.messages().forEach(message -> services.peers().flush(message.to()));
     }

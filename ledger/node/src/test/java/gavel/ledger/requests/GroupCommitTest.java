@@ -46,6 +46,50 @@ class GroupCommitTest {
     assertThat(groups.admits(b)).isTrue();
   }
 
+  @Test
+  void aGroupGoesWithOnePeersAndItsSyncWaitsForTheOthers() {
+    beginAGroupWithPeers();
+    loop.millis++;
+    assertThat(groups.admits(a)).isFalse();
+    Runnable timer = loop.lastScheduled;
+    loop.millis++;
+
+    groups.peerProposed("x");
+    assertThat(woken).containsExactly("a");
+    assertThat(groups.holdsSync(b)).isTrue();
+    groups.turnEnded();
+    groups.peerProposed("y");
+    assertThat(groups.holdsSync(b)).isFalse();
+
+    timer.run();
+    assertThat(groups.admits(a)).as("the overtaken timer opens no second group").isFalse();
+  }
+
+  @Test
+  void aSilentPeerHoldsOneSyncAndOnlyBriefly() {
+    beginAGroupWithPeers();
+    loop.millis += 2;
+    assertThat(groups.admits(a) && groups.holdsSync(b)).isTrue();
+    groups.turnEnded();
+
+    loop.millis++;
+    loop.lastScheduled.run();
+    assertThat(woken).containsExactly("b");
+    assertThat(groups.holdsSync(b)).isFalse();
+
+    loop.millis++;
+    assertThat(groups.admits(a)).isTrue();
+    assertThat(groups.holdsSync(b)).isFalse();
+  }
+
+  private void beginAGroupWithPeers() {
+    busy = true;
+    assertThat(groups.admits(a)).isTrue();
+    groups.turnEnded();
+    groups.peerProposed("x");
+    groups.peerProposed("y");
+  }
+
   private Runnable waker(String name) {
     return () -> woken.add(name);
   }
