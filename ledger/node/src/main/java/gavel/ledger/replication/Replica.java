@@ -42,6 +42,9 @@ public final class Replica {
   /** A backlog is applied this much at a time, with heartbeats answered in between. */
   private static final int APPLY_BYTES = 48 << 10;
 
+  /** A follower applies once a tick, or as soon as this much is waiting. */
+  private static final int GATHER_BYTES = 8 << 10;
+
   /** An owner serves every gateway's link between turns, so its turn must grow with them. */
   private static final int APPLY_BYTES_A_LINK = 512;
 
@@ -71,6 +74,7 @@ public final class Replica {
   private boolean suspectWhenElected;
   private boolean wasProven;
   private boolean crammed;
+  private boolean caughtUpInTick;
   private boolean abandoned;
 
   Replica(int shard, Recovered.Shard saved, Services services, Consumer<Replica> scheduler) {
@@ -169,6 +173,7 @@ public final class Replica {
   }
 
   void tick(DiskHealth disk, int electionTicks) {
+    caughtUpInTick = false;
     if (abandoned && raft.leader() == null) {
       wake();
       return;
@@ -244,13 +249,15 @@ public final class Replica {
     }
     boolean serves = owner != null || (raft.canPropose() && raft.hasCommittedInTerm());
     // While the database is behind, or an election needs short turns, applying waits for a tick.
-    boolean mayApply = !services.keyspaces().isBehind() && (serves || !electing);
+    boolean mayApply = !services.keyspaces().isBehind() && (serves || !electing) && !isGathering();
     int links = owner == null ? 0 : services.publisher().gatewayCount();
     int share =
         serves ? APPLY_BYTES + links * APPLY_BYTES_A_LINK : Math.clamp(roomBytes, 0, APPLY_BYTES);
     Ready ready = raft.poll(mayApply ? share : 0);
     if (mayApply && raft.hasUnapplied()) {
       wake();
+    } else if (!ready.committed().isEmpty()) {
+      caughtUpInTick = true;
     }
     if (ready.save() != null) {
       List<Keyspace> unused = List.copyOf(replaced);
@@ -273,6 +280,13 @@ public final class Replica {
       }
     }
     return ready;
+  }
+
+  /** Nobody waits for a follower to apply, and many small entries cost less in one go. */
+  private boolean isGathering() {
+    return caughtUpInTick
+        && raft.role() == RaftRole.FOLLOWER
+        && raft.unappliedBytes(raft.commitIndex(), GATHER_BYTES) < GATHER_BYTES;
   }
 
   /** The second half of a turn. */
