@@ -3,6 +3,8 @@ package gavel.storage;
 import gavel.files.Folders;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Database;
+import gavel.ledger.disk.ReadOnlyStore;
+import gavel.ports.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -31,6 +33,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -52,6 +55,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
   private final Worker writer;
   private final Worker flusher;
   private final Worker reader;
+  private final Worker querier;
   private final Worker loader;
   private final TableLoader tables;
 
@@ -76,6 +80,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
     this.writer = new Worker("state-write", onFailure);
     this.flusher = new Worker("state-flush", onFailure);
     this.reader = new Worker("state-read", onFailure);
+    this.querier = new Worker("state-query", onFailure);
     this.loader = new Worker("state-load", onFailure);
     this.tables = new TableLoader(db, options, folder.resolve("loading"));
   }
@@ -233,6 +238,32 @@ public final class RocksDatabase implements Database, AutoCloseable {
   }
 
   @Override
+  public void read(long keyspace, Consumer<Store> work, Runnable done) {
+    querier.submit(
+        () -> {
+          Snapshot moment = db.getSnapshot();
+          try (var then = new ReadOptions().setSnapshot(moment)) {
+            work.accept(
+                new ReadOnlyStore(
+                    key -> getWith(then, prefixed(keyspace, key)),
+                    (from, to) ->
+                        new RocksCursor(prefixed(keyspace, from), prefixed(keyspace, to), moment)));
+          } finally {
+            db.releaseSnapshot(moment);
+          }
+          loop.execute(done);
+        });
+  }
+
+  private byte @Nullable [] getWith(ReadOptions reading, byte[] key) {
+    try {
+      return db.get(reading, key);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
   public void clear(long keyspace) {
     Worker.Job delete = () -> db.deleteRange(unlogged, startOf(keyspace), startOf(keyspace + 1));
     if (loading.remove(keyspace)) {
@@ -246,6 +277,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
   @Override
   public void close() {
     reader.close();
+    querier.close();
     loader.close();
     tables.close();
     writer.close();
@@ -294,8 +326,12 @@ public final class RocksDatabase implements Database, AutoCloseable {
     private byte[] key = {};
 
     RocksCursor(byte[] from, byte[] to) {
+      this(from, to, null);
+    }
+
+    RocksCursor(byte[] from, byte[] to, @Nullable Snapshot moment) {
       end = new Slice(to);
-      bounded = new ReadOptions().setIterateUpperBound(end);
+      bounded = new ReadOptions().setIterateUpperBound(end).setSnapshot(moment);
       iterator = db.newIterator(bounded);
       iterator.seek(from);
     }

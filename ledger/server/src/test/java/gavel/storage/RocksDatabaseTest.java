@@ -9,6 +9,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +41,37 @@ class RocksDatabaseTest {
         }
         assertThat(folder.toFile().list((_, name) -> name.endsWith(".sst"))).hasSize(FLUSHES);
       }
+    }
+  }
+
+  @Test
+  void aReadSeesNoWriteThatComesWhileItRuns() throws Exception {
+    RocksDatabase.loadLibrary();
+    byte[] key = {1};
+    var written = new Semaphore(0);
+    var done = new CompletableFuture<Boolean>();
+    List<Byte> seen = new ArrayList<>();
+    try (var database = new RocksDatabase(folder, Runnable::run, done::completeExceptionally)) {
+      IntConsumer put =
+          value -> {
+            var pair = Map.entry(key, new byte[] {(byte) value});
+            database.write(List.of(new Database.Changes(1, List.of(pair))), false, written::release);
+            written.acquireUninterruptibly();
+          };
+      put.accept(1);
+
+      database.read(
+          1,
+          store -> {
+            put.accept(2);
+            seen.add(Objects.requireNonNull(store.get(key))[0]);
+            store.scan(key, new byte[] {2}, (_, value) -> seen.add(value[0]));
+          },
+          () -> done.complete(true));
+
+      done.get(1, TimeUnit.MINUTES);
+      assertThat(seen).containsExactly((byte) 1, (byte) 1);
+      assertThat(database.get(1, key)).containsExactly(2);
     }
   }
 

@@ -80,7 +80,7 @@ final class Audit {
   private void readHistory(
       Lot lot, LotView view, Settlement settlement, String after, List<Event> events) {
     clients.query(
-        Messages.query(Query.Kind.HISTORY, lot).setAfter(after),
+        Messages.query(Query.Kind.HISTORY, lot).setAfter(after).setLimit(250),
         result -> {
           events.addAll(result.getHistory().getEventsList());
           String next = result.getHistory().getNext();

@@ -1,7 +1,9 @@
 package gavel.ledger.disk;
 
+import gavel.ports.Store;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,16 @@ public interface Database {
    * order of the calls. Close such a cursor this way too, behind any read that is waiting.
    */
   void inBackground(Runnable work, Runnable done);
+
+  /**
+   * Runs work off the loop on a keyspace as it stands between two writes, and then {@code done} on
+   * the loop. A database whose writes can overlap background work must override this.
+   */
+  default void read(long keyspace, Consumer<Store> work, Runnable done) {
+    var store =
+        new ReadOnlyStore(key -> get(keyspace, key), (from, to) -> cursor(keyspace, from, to));
+    inBackground(() -> work.accept(store), done);
+  }
 
   /** Deletes a whole keyspace, after earlier writes. */
   void clear(long keyspace);

@@ -5,6 +5,7 @@ import gavel.ports.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One keyspace of the database, with the changes that have not reached it yet held in memory. */
@@ -85,6 +86,20 @@ public final class Keyspace implements Store {
     var changes = new TreeMap<>(writing.all());
     changes.putAll(fresh.all());
     return new OverlayCursor(database.cursor(id, new byte[0], null), changes);
+  }
+
+  /** Runs {@code done} once the database has every change so far, which may be at once. */
+  public void whenWritten(Runnable done) {
+    if (fresh.isEmpty() && writing.isEmpty()) {
+      done.run();
+    } else {
+      keyspaces.afterNextWrite(done);
+    }
+  }
+
+  /** Reads what the database has, as {@link Database#read} describes. */
+  public void readWritten(Consumer<Store> work, Runnable done) {
+    database.read(id, work, done);
   }
 
   Database.Changes startWrite() {

@@ -39,6 +39,8 @@ public final class Keyspaces {
   private final Database database;
   private List<Keyspace> changed = new ArrayList<>();
   private List<Runnable> awaitingDisk = new ArrayList<>();
+  private List<Runnable> awaitingWrite = new ArrayList<>();
+  private long wroteAt;
   private long lastId;
   private long waitingBytes;
   private long undurableBytes;
@@ -53,6 +55,7 @@ public final class Keyspaces {
   public Keyspaces(Loop loop, Database database, List<Long> inUse) {
     this.loop = loop;
     this.database = database;
+    wroteAt = loop.nanos();
     lastId = inUse.stream().reduce(LOCAL, Math::max);
     for (long id : database.keyspaces()) {
       lastId = Math.max(lastId, id);
@@ -106,6 +109,11 @@ public final class Keyspaces {
     writeSoon();
   }
 
+  void afterNextWrite(Runnable done) {
+    awaitingWrite.add(done);
+    writeSoon();
+  }
+
   /** Saves the local keyspace, which no log covers, and keeps a restart's replay short. */
   public void makeDurableIfWorthwhile() {
     if (localChanged || undurableBytes > REPLAY_BYTES) {
@@ -137,7 +145,7 @@ public final class Keyspaces {
   }
 
   private void writeSoon() {
-    boolean hurry = waitingBytes > BATCH_BYTES || !awaitingDisk.isEmpty();
+    boolean hurry = waitingBytes > BATCH_BYTES || isAwaited();
     if (writeUnderWay || hurried || (scheduled && !hurry)) {
       return;
     }
@@ -145,7 +153,7 @@ public final class Keyspaces {
     hurried = hurry;
     long next = writes;
     loop.schedule(
-        hurry ? HURRIED_NANOS : GATHER_NANOS,
+        hurry ? hurriedNanos() : GATHER_NANOS,
         () -> {
           if (writes == next) {
             writes++;
@@ -155,6 +163,17 @@ public final class Keyspaces {
             settleAndWrite(SETTLING_STEPS);
           }
         });
+  }
+
+  private boolean isAwaited() {
+    return !awaitingDisk.isEmpty() || !awaitingWrite.isEmpty();
+  }
+
+  /** A read waits only for what is left of that time since the last write. */
+  private long hurriedNanos() {
+    return awaitingWrite.isEmpty()
+        ? HURRIED_NANOS
+        : Math.max(0, wroteAt + HURRIED_NANOS - loop.nanos());
   }
 
   /** Rows that were put off are made a few at a time, so that no bid waits for them all. */
@@ -170,6 +189,9 @@ public final class Keyspaces {
     changed.forEach(Keyspace::settle);
     List<Keyspace> written = changed;
     List<Runnable> waiters = awaitingDisk;
+    List<Runnable> readers = awaitingWrite;
+    awaitingWrite = new ArrayList<>();
+    wroteAt = loop.nanos();
     changed = new ArrayList<>();
     awaitingDisk = new ArrayList<>();
     waitingBytes = 0;
@@ -179,9 +201,10 @@ public final class Keyspaces {
         () -> {
           written.forEach(Keyspace::finishWrite);
           writeUnderWay = false;
-          if (!changed.isEmpty() || !awaitingDisk.isEmpty()) {
+          if (!changed.isEmpty() || isAwaited()) {
             writeSoon();
           }
+          readers.forEach(Runnable::run);
         });
     if (!waiters.isEmpty()) {
       database.write(List.of(), true, () -> waiters.forEach(Runnable::run));

@@ -1,6 +1,8 @@
 package gavel.ledger.disk;
 
 import gavel.ports.Loop;
+import gavel.ports.Store;
+import java.util.function.Consumer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +118,11 @@ public final class Workspace {
     @Override
     public void inBackground(Runnable work, Runnable done) {
       shared.inBackground(work, () -> tasks.add(done));
+    }
+
+    @Override
+    public void read(long keyspace, Consumer<Store> work, Runnable done) {
+      shared.read(keyspace, work, () -> tasks.add(done));
     }
 
     @Override

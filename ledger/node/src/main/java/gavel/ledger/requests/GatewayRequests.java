@@ -3,6 +3,7 @@ package gavel.ledger.requests;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.auction.query.LongPages;
 import gavel.directory.Recoveries;
 import gavel.directory.Shards;
 import gavel.ledger.closing.LaneLinks;
@@ -13,6 +14,7 @@ import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import gavel.ports.StateMachine;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Refusal;
@@ -50,6 +52,7 @@ public final class GatewayRequests {
   private final Loop loop;
   private final Replicas replicas;
   private final Peers peers;
+  private final LongReads longReads;
   private final LaneLinks lanes;
   private final Supplier<@Nullable Policy> policy;
 
@@ -64,6 +67,7 @@ public final class GatewayRequests {
     this.lanes = lanes;
     this.replicas = replicas;
     this.peers = peers;
+    longReads = new LongReads(loop);
   }
 
   /** Returns how many requests it was. */
@@ -98,14 +102,7 @@ public final class GatewayRequests {
         new Submitter(gateway, owner, account)
             .submit(command, BidDate.of(request), timeout, answer);
       }
-      case QUERY, BODY_NOT_SET -> {
-        ByteString query = request.getQuery();
-        owner.read(
-            readerOf(query),
-            query.size(),
-            () -> query.isEmpty() ? query : replica.state().machine().query(query),
-            answer);
-      }
+      case QUERY, BODY_NOT_SET -> query(replica, owner, request.getQuery(), answer);
       case WATCH -> watch(replica.watches(), owner, request.getWatch(), gateway, answer);
     }
     return 1;
@@ -204,12 +201,33 @@ public final class GatewayRequests {
     return account;
   }
 
-  private static Reads.Reader readerOf(ByteString bytes) {
+  private void query(Replica replica, Owner owner, ByteString bytes, Completion answer) {
+    Query query = parseOrBlank(bytes);
+    var reader = Reads.Reader.of(query.getSale(), query.getActor(), AuctionMachine.isList(query));
+    StateMachine machine = replica.state().machine();
+    if (!LongPages.mayBeLong(query)) {
+      owner.read(
+          reader, bytes.size(), () -> bytes.isEmpty() ? bytes : machine.query(bytes), answer);
+      return;
+    }
+    owner.read(
+        reader,
+        bytes.size(),
+        () -> LongPages.ifShort(machine, query),
+        (status, page) -> {
+          if (status == Status.OK && page.isEmpty()) {
+            longReads.add(new LongReads.Read(reader, replica, owner, bytes, answer));
+          } else {
+            answer.give(status, page);
+          }
+        });
+  }
+
+  private static Query parseOrBlank(ByteString bytes) {
     try {
-      Query query = Query.parseFrom(bytes);
-      return Reads.Reader.of(query.getSale(), query.getActor(), AuctionMachine.isList(query));
+      return Query.parseFrom(bytes);
     } catch (InvalidProtocolBufferException _) {
-      return Reads.Reader.NODE;
+      return Query.getDefaultInstance();
     }
   }
 
