@@ -10,13 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Objects;
-import java.util.function.IntConsumer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.Env;
@@ -55,7 +55,8 @@ class RocksDatabaseTest {
       IntConsumer put =
           value -> {
             var pair = Map.entry(key, new byte[] {(byte) value});
-            database.write(List.of(new Database.Changes(1, List.of(pair))), false, written::release);
+            database.write(
+                List.of(new Database.Changes(1, List.of(pair))), false, written::release);
             written.acquireUninterruptibly();
           };
       put.accept(1);

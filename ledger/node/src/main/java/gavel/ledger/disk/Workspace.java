@@ -2,7 +2,6 @@ package gavel.ledger.disk;
 
 import gavel.ports.Loop;
 import gavel.ports.Store;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
