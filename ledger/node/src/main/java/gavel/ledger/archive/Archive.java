@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param keepMillis how far back a restore can go
  * @param segmentBytes the most entries in one segment
  * @param partBytes the size of each object of a snapshot
- * @param replayBytes how much log a restore may have to replay for a shard whose state is smaller
+ * @param replayBytes the most log that a restore replays for a shard whose state is smaller
  */
 public record Archive(
     ObjectStore store,
@@ -43,8 +43,18 @@ public record Archive(
     return keepMillis / 2;
   }
 
+  /**
+   * After how much log a shard takes a snapshot. A restore replays far more slowly than it loads,
+   * so a node that has time to spare takes one much sooner. See journal/archive.md.
+   */
+  long bytesBetweenSnapshots(long lastSnapshotBytes, boolean inALull) {
+    return inALull
+        ? Math.max(replayBytes / 32, lastSnapshotBytes / 8)
+        : Math.max(replayBytes, lastSnapshotBytes);
+  }
+
   /** Fetching a segment takes a restore about as long as replaying this much. */
   long segmentCostBytes() {
-    return replayBytes / 4096;
+    return replayBytes / 131_072;
   }
 }

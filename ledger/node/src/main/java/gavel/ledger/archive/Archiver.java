@@ -36,6 +36,9 @@ public final class Archiver {
   /** Between two attempts to log a policy. */
   private static final long POLICY_MILLIS = 500;
 
+  /** A node that has not been busy for this long has time for snapshots that could wait. */
+  private static final long LULL_MILLIS = 5000;
+
   private final @Nullable Archive archive;
   private final Services services;
   private final Loop loop;
@@ -49,6 +52,7 @@ public final class Archiver {
   private @Nullable LogStream stream;
   private long nextPolicy;
   private long nextExpiry;
+  private long busyAt;
   private boolean adopting;
   private String adoptionTrouble = "";
 
@@ -71,6 +75,7 @@ public final class Archiver {
     this.stop = stop;
     recall = new Recall(archive, this, services);
     nextPolicy = loop.millis();
+    busyAt = loop.millis();
     nextExpiry = loop.millis() + (archive == null ? 0 : archive.expiryMillis() / 16);
   }
 
@@ -185,9 +190,12 @@ public final class Archiver {
               + " this node, and start it only on an empty folder");
     } else if (open != null) {
       shards.values().forEach(ShardArchiver::tick);
+      if (services.publisher().isBusy()) {
+        busyAt = loop.millis();
+      }
       if (open.isOpen() && shards.values().stream().noneMatch(ShardArchiver::isUploading)) {
         shards.values().stream()
-            .filter(ShardArchiver::wantsSnapshot)
+            .filter(shard -> shard.wantsSnapshot(loop.millis() - busyAt >= LULL_MILLIS))
             .min(Comparator.comparing(ShardArchiver::hasRun))
             .ifPresent(ShardArchiver::beginSnapshot);
       }

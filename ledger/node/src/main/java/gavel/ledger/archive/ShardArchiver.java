@@ -209,12 +209,13 @@ final class ShardArchiver {
     return draft != null && draft.upload() != null && !draft.upload().isComplete();
   }
 
-  boolean wantsSnapshot() {
+  boolean wantsSnapshot(boolean inALull) {
     Archive archive = stream.archive;
     return draft == null
         && succession.mayArchive()
         && (!hasRun()
-            || note.getReplayBytes() >= Math.max(archive.replayBytes(), note.getSnapshotBytes())
+            || note.getReplayBytes()
+                >= archive.bytesBetweenSnapshots(note.getSnapshotBytes(), inALull)
             || time() - note.getSnapshotTime() >= archive.snapshotMillis());
   }
 
