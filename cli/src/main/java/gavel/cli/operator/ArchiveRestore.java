@@ -219,7 +219,9 @@ final class ArchiveRestore {
   private RestorePlan.Builder plan(Holdings holdings, List<NodeRecord> nodes, Optional<Claim> last)
       throws IOException {
     ExportedBooks books =
-        holdings.needsBookings() ? options.houses.readWith(bookings(holdings)) : null;
+        holdings.needsBookings() || options.bookings != null
+            ? options.houses.readWith(bookings(holdings))
+            : null;
     long known =
         Math.max(
             last.map(it -> it.plan().getEpoch()).orElse(0L), books == null ? 0 : books.lastEpoch());
