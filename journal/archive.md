@@ -75,7 +75,7 @@ All these times are the shards' own, so one wrong clock deletes nothing.
 
 ## Measured
 
-The cost has [since been measured](cost-of-a-bid.md#the-storm-with-pages). The restore's speed at full size is **not known yet**, and `bench/archive` measures it.
+The cost has [since been measured](cost-of-a-bid.md#the-storm-with-pages). So has [the restore at full size](#at-full-size). These were the first runs.
 
 | Run | Result |
 |---|---|
@@ -87,6 +87,35 @@ The cost has [since been measured](cost-of-a-bid.md#the-storm-with-pages). The r
 Running the three side by side was a mistake. Each needs a quiet machine.
 
 Part of the wait before settling is the bundled receiver's, which takes a new cluster only after 5 s of asking. After a restore, the first voter by name owns every shard that it is in, until owners are balanced a minute later.
+
+## At full size
+
+`GAVEL_CORES=2 bench/archive --running --cores 2` stored 2 million lots and 10 million bids on a quiet 32-core VM, which took six minutes and left 138 MB of archive. It then destroyed all six ledgers in a storm,
+and restored onto six with two cores each. There was time for **one run**.
+
+| Aim | Must | Goal | Result |
+|---|---|---|---|
+| Receipts lost | 2 s | 0.5 s | **Met.** The oldest was 67 ms old |
+| Lots booked twice, or settled and then missing | None | | **Met.** None of 29, and every open lot came back |
+| Serving again | 2 minutes | 30 s | **88 s**, from starting the empty nodes. Loading was 79 s of it, and settling had caught up at 93 s. The goal is missed |
+| Faster with more nodes | Yes | | **Not shown.** See below |
+| Cost to a ledger's CPU, and to the storm's receipt p99 | 10% | 3% | 2, 9 and 1%, and none that showed, [as measured earlier](cost-of-a-bid.md#the-storm-with-pages) |
+| A store that is slow, down or losing replies | | | `ArchiveTest`, and the drill on SeaweedFS 4.18 |
+| A damaged object | | | `ArchiveRestoreTest`, and the drill on a folder |
+| A restore that is killed | | | `ArchiveRestoreTest` at each step. On SeaweedFS the command was killed four times, ever later, with nodes |
+| The seal, a rival, a vouch, old disks and a power cut | | | The drills passed again on SeaweedFS. They use the runbook's commands |
+
+Two changes followed, and neither has been timed at that size.
+
+**The time is replay.** A shard's share of those bids is far below 128 MB of log, so each node presumably replayed all of its half: about 30 µs of a core for a bid. With every shard just short of 128 MB, that would miss the two minutes.
+Lowering the threshold outright would put a snapshot into every storm. So a node now takes one after 4 MB, or an eighth of the last, but only once it has not been busy for 5 s.
+For 300,000 bids and 160,000 lots, `gavel restore --check` on one core of a busy machine took 10.2, 11.2 and 11.3 s straight after the load, and 3.3, 3.2 and 3.7 s after a lull of 14 s. A node that never has a lull gains nothing.
+`bench/archive --lull 30` would show it at full size.
+
+**More nodes were no faster.** With one replica and one core each, 500,000 bids took 26.7 s onto one node and 27.3 s onto two. A plan kept each shard on its former voters whenever their names were all there, which left any added node idle.
+It now deals the shards afresh if any node is new. That was found by reading after the run, and the run was not repeated: `--onto 3 6 12` does so.
+
+A restore also ignored `--bookings` unless it needed them. It now reads them, which is the only cure for an archive whose newest objects were deleted.
 
 ## Tests
 
