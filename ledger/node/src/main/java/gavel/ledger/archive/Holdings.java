@@ -160,6 +160,13 @@ public final class Holdings {
         .forEach(change -> plan.putHouseRevisions(change.getHouse(), change.getRevision()));
     List<String> names = nodes.stream().map(NodeRecord::getName).toList();
     int copies = Math.min(plan.getReplicas(), names.size());
+    // Shards stay where they were, unless that would leave a new node with nothing to load.
+    boolean noNewNodes =
+        facts.stream()
+            .filter(Fact::hasNode)
+            .map(it -> it.getNode().getName())
+            .toList()
+            .containsAll(names);
     List<ShardRecord> records = Recoveries.shards(facts);
     for (int shard = 0; shard < shards; shard++) {
       ShardRecord was =
@@ -173,7 +180,7 @@ public final class Holdings {
       }
       int first = shard * copies;
       planned.addAllVoters(
-          was.getVotersCount() == copies && names.containsAll(was.getVotersList())
+          noNewNodes && was.getVotersCount() == copies && names.containsAll(was.getVotersList())
               ? was.getVotersList()
               : IntStream.range(first, first + copies)
                   .mapToObj(i -> names.get(i % names.size()))
