@@ -133,7 +133,7 @@ class Pod:
                 words += ["--ro-bind", str(self.cluster.folder / secret), mount["mountPath"]]
             else:
                 words += ["--bind", str(self.claim), mount["mountPath"]]
-        for name, value in (self.variables() | {"PATH": "/usr/bin"}).items():
+        for name, value in (self.variables() | {"PATH": "/usr/bin", "RESOLV_MULTI": "on"}).items():
             words += ["--setenv", name, value]
         words += f"""--setenv JAVA_HOME /opt/jdk --chdir / --remount-ro / setpriv --no-new-privs
             --reuid {user['runAsUser']} --regid {user['runAsGroup']} --clear-groups""".split()

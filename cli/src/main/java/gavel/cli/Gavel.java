@@ -68,6 +68,7 @@ public final class Gavel {
   private Gavel() {}
 
   public static void main(String[] args) {
+    Tether.watch();
     System.exit(run(args));
   }
 

@@ -82,8 +82,8 @@ final class PrepareCommand implements Callable<Integer> {
       storm.round();
       awaitCompilers(recorded);
     }
-    // A JVM writes its cache as it exits.
-    recorded.forEach(Process::destroy);
+    // A JVM writes its cache as it exits. Unlike the process, its handle leaves the tether open.
+    recorded.forEach(server -> server.toHandle().destroy());
     finish(recorded.getFirst(), "ledger");
     finish(recorded.getLast(), "gateway");
     return 0;
@@ -127,6 +127,7 @@ final class PrepareCommand implements Callable<Integer> {
     command.addFirst(Path.of(System.getProperty("gavel.home"), "gavel").toString());
     var builder = new ProcessBuilder(command).directory(folder.toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("GAVEL_"));
+    builder.environment().put("GAVEL_JAVA_OPTS", Tether.FLAG);
     builder.environment().put("GAVEL_CORES", "2");
     builder.environment().put("GAVEL_PREPARE", recorded ? "record" : "no");
     started.add(builder.redirectErrorStream(true).redirectOutput(Redirect.INHERIT).start());

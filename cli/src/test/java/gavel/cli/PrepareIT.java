@@ -1,5 +1,9 @@
 package gavel.cli;
 
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -25,8 +29,8 @@ class PrepareIT {
   void aCopyOfAnInstallationStartsBothServersFromTheirCaches() throws Exception {
     Path copy = copy();
     for (String role : List.of("ledger", "gateway")) {
-      Run run = run(copy, "-XX:AOTMode=on -Xlog:class+load", role, "--help");
-      assertThat(run.succeeded()).contains("gavel.cli.Gavel source: shared objects file");
+      Run run = run(copy, "-XX:AOTMode=on -Xlog:class+load,aot+codecache+init", role, "--help");
+      assertThat(run.succeeded()).contains("gavel.cli.Gavel source: shared objects file").doesNotContain("AOT code entries");
       assertThat(run.err()).isEmpty();
     }
   }
@@ -53,6 +57,33 @@ class PrepareIT {
     assertThat(run(copy, "", "gateway").err())
         .contains("failed before", "going on unprepared", "Missing required option")
         .doesNotContain("could not prepare");
+  }
+
+  @Test
+  void aCacheThatACopyLeftWithHolesIsNeverUsed() throws Exception {
+    Path copy = copy();
+    try (var cache = FileChannel.open(cacheIn(copy).resolve("ledger.aot"), StandardOpenOption.WRITE)) {
+      cache.write(ByteBuffer.allocate(20 << 20), 3 << 20);
+    }
+    // Only so that the test need not wait for a new one.
+    Files.writeString(copy.resolve("jvm/accounts.args"), "-XX:NoSuchFlag");
+
+    assertThat(run(copy, "", "ledger").err()).contains("preparing the servers", "Missing required option");
+  }
+
+  @Test
+  void aNodeOfTheTrainingRunEndsWithTheCommandThatStartedIt() throws Exception {
+    Secrets.generate(folder.resolve("secrets"));
+    ProcessBuilder node = Run.command(Run.GAVEL, "accounts", "--data=books", "--secrets=secrets", "--listen=127.0.0.1:0");
+    node.environment().put("GAVEL_JAVA_OPTS", Tether.FLAG);
+    Process process = node.directory(folder.toFile()).start();
+    try {
+      assertThat(process.errorReader().lines().anyMatch(line -> line.contains("started"))).isTrue();
+      process.getOutputStream().close();
+      assertThat(process.waitFor(Duration.ofMinutes(2))).isTrue();
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   private Path copy() throws Exception {
