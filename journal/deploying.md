@@ -25,7 +25,7 @@ Each row was tried with a real ledger or a real training run.
 | A read-only copy by `cp -r` | It warned, and ran unprepared | `gavel_prepared` also raises an alert |
 | Another JDK, 25.0.2 from conda-forge | Tried only afterwards | It prepared again, and used the new cache |
 | The whole process group is killed | The next start cleared up and prepared | The same |
-| Only the training command is killed | **Its five nodes went on running** | Each ends when the pipe from its parent does |
+| Only the launcher, or only the training command, is killed | **Its five nodes went on running** | Each ends when the pipe from its parent does |
 | A copy lacks the ledger's cache | **The node did not start,** and the launcher took the folder as prepared | A checksum finds it, so the node prepares again or runs unprepared |
 | A copy has holes | **The JVM crashed** | The same checksum, which takes 14 ms |
 | A copy is cut short | The JVM ran without it, under flags that assume one | The same checksum |
@@ -60,6 +60,15 @@ A pod's witness could be kept on the host, so that a replaced pod would vote at 
 | Sync time | On the log's thread, once for a batch, after the node has been told |
 | Late closes | Once for a batch of closes. A gauge alone would miss those between two scrapes |
 | Refusals by code | Only where there is no ledger's answer. `too_low` is most of a storm, and was already counted by its status |
+
+`bench/archive --cost --ledgers 3 --gateways 1` ran alternately before and after the metrics and the other fixes, on 12 cores. Nothing scraped the nodes, and the gateway's CPU was not measured.
+
+| Bids a second | Ledgers' µs a bid, before | After | Receipt p99 before, ms | After |
+|---|---|---|---|---|
+| 6,667 | 381, 401, 389 | 374, 367, 384 | 28, 57, 53 | 40, 30, 32 |
+| 30,000 | 122, 123, 123 | 119, 119, 120 | 201, 190, 173 | 467, 284, 160 |
+
+The CPU did not rise. The p99 at the higher rate was worse in two runs of three, and no cause was found.
 
 The test that every named metric is served found that the histogram of bids did not exist before the first bid, so a rate would have missed a first storm.
 

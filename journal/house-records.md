@@ -33,12 +33,12 @@ Each receiver has its own window over the one table of pending settlements, and 
 Names used to be looked up on the posting thread, where one house's slow DNS would have held up all, so look-ups now have their own threads.
 
 `bench/houses accounts` times a withdrawal until its settlement arrives, 100 times, in a shard where another house then has 1,600 settlements stuck at a socket that never answers.
-This is one run on three cores of a busy machine, with the archive on and the nodes unprepared, so the times are hints:
+These are three runs on eight cores of a 32-core machine, with the archive on:
 
 | | p50 | p99 | Slowest |
 |---|---|---|---|
-| Alone | 49 ms | 53 ms | 58 ms |
-| Beside the hung receiver | 49 ms | 51 ms | 63 ms |
+| Alone | 5.3, 5.0, 6.8 ms | 51, 53, 48 ms | 55, 53, 53 ms |
+| Beside the hung receiver | 2.9, 1.1, 5.4 ms | 50, 52, 53 ms | 50, 53, 64 ms |
 
 A recovery that goes back to before the switch learns of it from the books: see [hand-overs](hand-overs.md).
 

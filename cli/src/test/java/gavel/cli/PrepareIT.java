@@ -1,15 +1,15 @@
 package gavel.cli;
 
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,7 +30,9 @@ class PrepareIT {
     Path copy = copy();
     for (String role : List.of("ledger", "gateway")) {
       Run run = run(copy, "-XX:AOTMode=on -Xlog:class+load,aot+codecache+init", role, "--help");
-      assertThat(run.succeeded()).contains("gavel.cli.Gavel source: shared objects file").doesNotContain("AOT code entries");
+      assertThat(run.succeeded())
+          .contains("gavel.cli.Gavel source: shared objects file")
+          .doesNotContain("AOT code entries");
       assertThat(run.err()).isEmpty();
     }
   }
@@ -62,19 +64,23 @@ class PrepareIT {
   @Test
   void aCacheThatACopyLeftWithHolesIsNeverUsed() throws Exception {
     Path copy = copy();
-    try (var cache = FileChannel.open(cacheIn(copy).resolve("ledger.aot"), StandardOpenOption.WRITE)) {
+    try (var cache =
+        FileChannel.open(cacheIn(copy).resolve("ledger.aot"), StandardOpenOption.WRITE)) {
       cache.write(ByteBuffer.allocate(20 << 20), 3 << 20);
     }
     // Only so that the test need not wait for a new one.
     Files.writeString(copy.resolve("jvm/accounts.args"), "-XX:NoSuchFlag");
 
-    assertThat(run(copy, "", "ledger").err()).contains("preparing the servers", "Missing required option");
+    assertThat(run(copy, "", "ledger").err())
+        .contains("preparing the servers", "Missing required option");
   }
 
   @Test
   void aNodeOfTheTrainingRunEndsWithTheCommandThatStartedIt() throws Exception {
     Secrets.generate(folder.resolve("secrets"));
-    ProcessBuilder node = Run.command(Run.GAVEL, "accounts", "--data=books", "--secrets=secrets", "--listen=127.0.0.1:0");
+    ProcessBuilder node =
+        Run.command(
+            Run.GAVEL, "accounts", "--data=books", "--secrets=secrets", "--listen=127.0.0.1:0");
     node.environment().put("GAVEL_JAVA_OPTS", Tether.FLAG);
     Process process = node.directory(folder.toFile()).start();
     try {
