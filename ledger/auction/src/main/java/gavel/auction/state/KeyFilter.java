@@ -6,7 +6,6 @@ package gavel.auction.state;
  */
 final class KeyFilter {
   private static final int HASHES_A_WORD = 4;
-  private static final int BITS_A_HASH = 5;
 
   private final long[] words;
   private int room;
@@ -32,6 +31,12 @@ final class KeyFilter {
     room--;
   }
 
+  void addAll(int[] hashes) {
+    for (int hash : hashes) {
+      add(hash);
+    }
+  }
+
   boolean mayContain(int hash) {
     long mixed = mix(hash);
     return (~words[word(mixed)] & bits(mixed)) == 0;
@@ -41,12 +46,13 @@ final class KeyFilter {
     return (int) (((mixed >>> 32) * words.length) >>> 32);
   }
 
+  /** Five bits, each chosen by six of the hash's. */
   private static long bits(long mixed) {
-    long bits = 0;
-    for (int i = 0; i < BITS_A_HASH; i++) {
-      bits |= 1L << (mixed >>> (6 * i));
-    }
-    return bits;
+    return bit(mixed, 0) | bit(mixed, 6) | bit(mixed, 12) | bit(mixed, 18) | bit(mixed, 24);
+  }
+
+  private static long bit(long mixed, int from) {
+    return 1L << (mixed >>> from);
   }
 
   /** Spreads keys that count upward. */

@@ -1,6 +1,5 @@
 package gavel.auction.state;
 
-import gavel.protocol.auction.store.KeyPage;
 import java.util.function.Predicate;
 
 /**
@@ -15,14 +14,15 @@ public final class KeyIndex {
   public static final long UNUSED = -1;
   public static final long MAY_HAVE_A_ROW = 0;
 
-  private static final int PAGE = 128;
-
   /** It bounds the time that reading all of one bidder's pages takes. */
   private static final int MOST = 32_768;
 
   private final Records records;
   private final Shard shard;
   private final Cache cache;
+
+  /** Those of the page that {@link #readPages} is visiting. */
+  private final int[] hashes = new int[KeyPages.KEYS];
 
   KeyIndex(Records records, Shard shard, Cache cache) {
     this.records = records;
@@ -55,7 +55,7 @@ public final class KeyIndex {
     boolean free = lookUp(bidder, hash) == UNUSED;
     if (free) {
       filter(bidder).add(hash);
-      if (state.getKeyHashesCount() == PAGE) {
+      if (state.getKeyHashesCount() == KeyPages.KEYS) {
         seal(bidder);
       }
       state.addKeyHashes(hash).addKeyPositions(position);
@@ -66,12 +66,7 @@ public final class KeyIndex {
 
   private void seal(Bidder bidder) {
     var state = bidder.state;
-    var page = KeyPage.newBuilder();
-    for (int i = 0; i < PAGE; i++) {
-      long before = i == 0 ? 0 : state.getKeyPositions(i - 1);
-      page.addHashes(state.getKeyHashes(i)).addSteps(state.getKeyPositions(i) - before);
-    }
-    records.put(pages(bidder).number(state.getIndexedKeys()), page.build());
+    records.put(pages(bidder).number(state.getIndexedKeys()), KeyPages.of(state));
     state.clearKeyHashes().clearKeyPositions();
   }
 
@@ -88,14 +83,22 @@ public final class KeyIndex {
     readPages(
         bidder,
         page -> {
-          long position = 0;
-          for (int i = 0; i < PAGE && found[0] == UNUSED; i++) {
-            position += page.getSteps(i);
-            found[0] = page.getHashes(i) == hash ? position : UNUSED;
+          int index = indexOf(hash);
+          if (index >= 0) {
+            found[0] = KeyPages.position(page, index);
           }
-          return found[0] == UNUSED;
+          return index < 0;
         });
     return found[0];
+  }
+
+  private int indexOf(int hash) {
+    for (int i = 0; i < hashes.length; i++) {
+      if (hashes[i] == hash) {
+        return i;
+      }
+    }
+    return -1;
   }
 
   private KeyFilter filter(Bidder bidder) {
@@ -107,9 +110,7 @@ public final class KeyIndex {
     readPages(
         bidder,
         page -> {
-          for (int i = 0; i < PAGE; i++) {
-            filter.add(page.getHashes(i));
-          }
+          filter.addAll(hashes);
           return true;
         });
     for (int i = 0; i < bidder.state.getKeyHashesCount(); i++) {
@@ -120,12 +121,15 @@ public final class KeyIndex {
     return filter;
   }
 
-  private void readPages(Bidder bidder, Predicate<KeyPage> goOn) {
-    if (bidder.state.getIndexedKeys() > PAGE) {
+  private void readPages(Bidder bidder, Predicate<byte[]> goOn) {
+    if (bidder.state.getIndexedKeys() > KeyPages.KEYS) {
       records.scanAfter(
           pages(bidder),
           pages(bidder).number(0),
-          (_, page) -> goOn.test(Records.parse(page, KeyPage.parser())));
+          (_, page) -> {
+            KeyPages.readHashes(page, hashes);
+            return goOn.test(page);
+          });
     }
   }
 
