@@ -106,9 +106,9 @@ final class TrainingStorm {
   /** One bidder after another opens a page, bids for a while, and leaves. */
   private @Nullable Void visit(String sale) throws InterruptedException {
     for (int visit = 0; visit < VISITS; visit++) {
-      String token =
-          tokens.issue(
-              Demo.HOUSE, "bidder-" + bidders.incrementAndGet(), Role.BIDDER, Duration.ofHours(1));
+      // Only a bidder with many keys has them on pages.
+      String bidder = visit == VISITS - 1 ? "dealer" : "bidder-" + bidders.incrementAndGet();
+      String token = tokens.issue(Demo.HOUSE, bidder, Role.BIDDER, Duration.ofHours(1));
       var answers = new Answers();
       WebSocket stream =
           http.newWebSocketBuilder()
@@ -125,6 +125,8 @@ final class TrainingStorm {
         }
         send("POST", sale + "/lots/" + lot() + "/bids", token, "{" + offer() + "}");
       }
+      // The first refusal that names a sum initialises BigDecimal, which takes about 70 ms.
+      send("POST", sale + "/lots/1/bids", token, "{\"amount\":99999999,\"max_total\":1}");
       send("GET", sale + "/my/bids", token, "");
       stream.abort();
     }
