@@ -22,12 +22,16 @@ public final class Closer {
 
   private static final long LATE_MILLIS = 1000;
 
+  /** How long settlements wait for a backlog of closes. A delivery costs more than its close. */
+  private static final long PRECEDENCE_MILLIS = 1000;
+
   private final AuctionMachine auction;
   private final Finality finality;
   private final Replica replica;
   private final Loop loop;
   private int closing;
   private boolean backlog;
+  private long backlogSince;
   private boolean alarmSet;
 
   public Closer(AuctionMachine auction, Finality finality, Replica replica, Loop loop) {
@@ -68,6 +72,11 @@ public final class Closer {
         && idleMillis > Math.floorMod(loop.millis(), Deadlines.IDLE_ENTRY);
   }
 
+  /** Whether closes that watchers are waiting for should have the node to themselves. */
+  public boolean takesPrecedence() {
+    return backlog && closing > 0 && loop.millis() - backlogSince < PRECEDENCE_MILLIS;
+  }
+
   private void wakeIn(long millis) {
     if (millis > 0 && millis <= Replicas.TICK_MILLIS && !alarmSet) {
       alarmSet = true;
@@ -85,6 +94,9 @@ public final class Closer {
       replica.closedLate();
     }
     closing--;
+    if (!backlog) {
+      backlogSince = loop.millis();
+    }
     backlog = auction.nextDeadline() <= auction.heard();
   }
 }

@@ -285,7 +285,9 @@ public final class Owner {
     if (established) {
       if (closer != null && settler != null) {
         tickWanted = closer.drive(this, lastStamp, lastHeard);
-        settler.drive(this);
+        if (!closer.takesPrecedence()) {
+          settler.drive(this);
+        }
       }
       tickWanted |= undecided != null && undecided.wantsEntry(lastHeard);
       reads.ask(raft);
