@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The store, read and written as messages. A record that is lost or damaged stops the node. */
 public record Records(Store store) {
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Records::newSha256);
+
   public <T> @Nullable T find(Keys key, Parser<T> parser) {
     byte[] value = store.get(key.bytes());
     return value == null ? null : parse(value, parser);
@@ -88,8 +91,12 @@ public record Records(Store store) {
   }
 
   public static byte[] sha256(byte[] bytes) {
+    return SHA_256.get().digest(bytes);
+  }
+
+  private static MessageDigest newSha256() {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(bytes);
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +16,17 @@ import org.jspecify.annotations.Nullable;
 final class Unwritten {
   /** Comparable, so that keys chosen to collide still cost only a logarithm. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Key(byte[] bytes) implements Comparable<Key> {
+  private record Key(byte[] bytes, int hash) implements Comparable<Key> {
+    /** {@link Arrays#hashCode} gives about eight keys that count upward the same hash. */
+    static Key of(byte[] bytes) {
+      var crc = new CRC32C();
+      crc.update(bytes, 0, bytes.length);
+      return new Key(bytes, (int) crc.getValue());
+    }
+
     @Override
     public int hashCode() {
-      return Arrays.hashCode(bytes);
+      return hash;
     }
 
     @Override
@@ -45,12 +53,12 @@ final class Unwritten {
     if (scanned.get(table(key))) {
       sorted.put(key, value);
     }
-    byte[] replaced = rows.put(new Key(key), value);
+    byte[] replaced = rows.put(Key.of(key), value);
     return value.length + (replaced == null ? key.length : -replaced.length);
   }
 
   byte @Nullable [] get(byte[] key) {
-    return rows.isEmpty() ? null : rows.get(new Key(key));
+    return rows.isEmpty() ? null : rows.get(Key.of(key));
   }
 
   SortedMap<byte[], byte[]> between(byte[] from, byte[] to) {
