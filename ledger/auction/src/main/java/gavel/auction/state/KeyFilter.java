@@ -6,9 +6,13 @@ package gavel.auction.state;
  */
 final class KeyFilter {
   private static final int HASHES_A_WORD = 4;
+  private static final long NONE = Long.MAX_VALUE;
 
   private final long[] words;
   private int room;
+
+  /** The last hash that looked known and was not. One bid asks about its key up to three times. */
+  private long falseAlarm = NONE;
 
   /** With room for half as many again, or more while that is cheap: growing reads every page. */
   KeyFilter(int hashes) {
@@ -29,6 +33,9 @@ final class KeyFilter {
     long mixed = mix(hash);
     words[word(mixed)] |= bits(mixed);
     room--;
+    if (hash == falseAlarm) {
+      falseAlarm = NONE;
+    }
   }
 
   void addAll(int[] hashes) {
@@ -39,7 +46,11 @@ final class KeyFilter {
 
   boolean mayContain(int hash) {
     long mixed = mix(hash);
-    return (~words[word(mixed)] & bits(mixed)) == 0;
+    return (~words[word(mixed)] & bits(mixed)) == 0 && hash != falseAlarm;
+  }
+
+  void noteFalseAlarm(int hash) {
+    falseAlarm = hash;
   }
 
   private int word(long mixed) {

@@ -89,6 +89,9 @@ public final class KeyIndex {
           }
           return index < 0;
         });
+    if (found[0] == UNUSED) {
+      filter(bidder).noteFalseAlarm(hash);
+    }
     return found[0];
   }
 
