@@ -26,6 +26,7 @@ def measure(rig: Rig, single: str, stream: str, brief: bool) -> Iterator[tuple[s
         yield f"40 sales, {stream}", rig.capacity(Load(stream, sales=40), 12_000)
         if single != stream:
             yield f"hot lot, {single}", rig.capacity(Load(single), 8_000)
+    yield "warm, pipelined", rig.cost(Load(stream, burst=32), 30_000)
     yield "warm storm", rig.cost(Load(single), EVENING)
     before = rig.cpu_seconds("replica")
     time.sleep(3)
@@ -59,11 +60,12 @@ def grow(rig: Rig, bids: int) -> Iterator[tuple[str, str]]:
     yield "filled further", fill(rig.stored + bids // 5)
 
 
-def soak(rig: Rig, stream: str, minutes: int) -> Iterator[tuple[str, str]]:
-    loads = (Load(stream, sales=40), EVENING), (Load(stream, burst=32), 20_000)
+def soak(rig: Rig, minutes: int) -> Iterator[tuple[str, str]]:
+    loads = (Load("ws", sales=40), EVENING), (Load("ws", burst=32), 20_000)
     began = time.monotonic()
     for minute in range(1, minutes + 1):
         answered = failed = most = 0
+        systems.open_sale(rig.port, f"later-{minute}", 30_000)
         while time.monotonic() - began < 60 * minute:
             for load, rate in loads:
                 got = rig.drive(load, rate)
@@ -85,8 +87,8 @@ def main() -> None:
     kinds.add_argument("--soak", type=int, metavar="MINUTES", help="follow a replica's memory")
     parser.add_argument("--skip", type=int, default=0, help="how many of the lowest rates")
     given = parser.parse_args()
-    if given.stored and "valkey" in given.systems:
-        parser.error("--stored is only for gavel")
+    if (given.stored or given.soak) and "valkey" in given.systems:
+        parser.error("--stored and --soak are only for gavel")
     launcher = given.gavel.resolve()
     valkey = str(given.valkey.resolve()) if given.valkey else ""
     for system in given.systems:
@@ -103,7 +105,7 @@ def main() -> None:
             if given.stored:
                 lines = grow(rig, given.stored)
             elif given.soak:
-                lines = soak(rig, protocols[1], given.soak)
+                lines = soak(rig, given.soak)
             else:
                 lines = measure(rig, *protocols, given.brief)
             for what, figure in lines:

@@ -77,19 +77,27 @@ def gavel(rig: Rig, launcher: Path, witness: str) -> float:
     return ready
 
 
+def open_sale(port: int, sale: str, count: int) -> None:
+    staff = Path("staff").read_text()
+    ends = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 86_400))
+    lots = [
+        {"lot": str(n + 1), "title": "A lot", "opening": 1000, "ends_at": ends}
+        for n in range(count)
+    ]
+    call(port, "PUT", f"/v1/sales/{sale}", TERMS, staff)
+    for first in range(0, count, 500):
+        call(port, "POST", f"/v1/sales/{sale}/lots", lots[first : first + 500], staff)
+
+
 def stock(port: int, staff: str) -> None:
     tokens = [
         json.loads(call(port, "POST", "/v1/tokens", {"bidder": f"b{n:05}"}, staff))["token"]
         for n in range(BIDDERS + 1)
     ]
     Path("tokens").write_text("\n".join(tokens))
-    ends = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 7200))
-    lots = [
-        {"lot": str(n), "title": "A lot", "opening": 1000, "ends_at": ends} for n in range(1, 6)
-    ]
+    Path("staff").write_text(staff)
     for sale in "hot-00", *(f"many-{n:02}" for n in range(40)):
-        call(port, "PUT", f"/v1/sales/{sale}", TERMS, staff)
-        call(port, "POST", f"/v1/sales/{sale}/lots", lots, staff)
+        open_sale(port, sale, 5)
     # Against a maximum that nobody reaches, every rising bid is accepted.
     top = {"amount": 10**13, "kind": "max"}
     call(port, "POST", "/v1/sales/hot-00/lots/1/bids", top, tokens[-1])
