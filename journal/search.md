@@ -15,8 +15,33 @@ The match was written twice, in the page for small sales and in the ledger for l
 | **Keep the titles in the owner's memory, and let searches build that** | Chosen. It alone was built |
 
 A block holds the folded titles of 250 lots in one string. A request builds at most eight blocks or passes over 4 million characters, and then returns a cursor, as it always could.
-So no request grows with the catalogue, and a cold index is only as slow as the old scan. A block is dropped, not mended, when one of its lots is added, retitled or closed. A bid drops nothing.
+So no request grows with the catalogue, and a cold index takes as many requests as the old scan. A block is dropped, not mended, when one of its lots is added, retitled or closed. A bid drops nothing.
 The index shares the cache's budget. It also knows which lots have closed, so it replaced the marker by which lists of open lots skipped the closed ones.
+
+## Measured
+
+`bench/search` ran three times for each version, alternately, with each size's cluster on 16 cores of an otherwise idle 32-vCPU EPYC virtual machine. Nodes were prepared and sized for two cores, on loopback with no TLS.
+The later version also has other changes of the same day.
+
+| 50,000 lots, ms | Before | After |
+|---|---|---|
+| A word that only the last lot has | 166, 186, 180 | 3.5, 2.7, 4.1 |
+| Two common words that share no title | 134, 145, 145 | 16, 10, 12 |
+| The Closed list, with one closed lot near the end | 86, 104, 96 | 3.2, 1.7, 2.0 |
+| The first search, which builds the index | 373, 351, 425 | 498, 456, 500 |
+| On the page, from the last key to the result | 211, 196, 237 | 138, 136, 139 |
+| A bid's p99 with no searches | 6.4, 9.8, 6.7 | 9.5, 9.0, 9.6 |
+| A bid's p99 while four clients search without a pause | 23, 24, 28, at 9 searches a second | 11, 8.6, 11, at 1,200 to 1,800 |
+| A gateway's CPU for the HTTP requests that load the page | 2.6, 2.6, 2.9, for 162 KB | 2.6, 2.4, 2.8, for 118 KB |
+
+| 50 lots, ms | Before | After |
+|---|---|---|
+| A word that only the last lot has | 7.7, 12, 9.3 | 5.3, 4.1, 7.4 |
+| On the page, from the last key to the result | 5.5, 4.5, 6.4 | 134, 136, 144 |
+| A gateway's CPU for the HTTP requests that load the page | 1.8, 2.0, 2.0, for 84 KB | 2.3, 2.0, 2.4, for 92 KB |
+
+So three things got worse: the first search, a small sale's search on the page, and the loading of a small sale's page, whose file grew by 8 KB. A page that opens from a link asks for `/v1/me` twice, and asking once
+might win that back. It was not tried.
 
 ## What each step gained
 
