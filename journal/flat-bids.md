@@ -77,5 +77,5 @@ A bid over HTTP now costs what one on the stream does. The cost of a lone bid ha
 
 - The pipelined gateway is eight times the prototype's, and its profile is flat. On the quick compiler, rendering is 11%, reading 8%, encoding 6%, the heap of open bids 6%, the bidder's rate 5% and reading the clock 4%.
 - Pipelined HTTP requests take the general path. A driver that pipelines once answers are late therefore sees a collapse: on one shared core, 16,000 bids a second had a p99 of 1.9 s.
-- A node already sends each peer one write in a turn, but that holds a message for each shard, and a quiet shard still sends heartbeats. An idle ledger with 41 open sales took 5% of a core on the quick compiler.
+- The cost of many shards is in the entries on [quiet shards](quiet-shards.md) and [group commit](group-commit.md#many-sales-groups-in-step).
 - Capacity after these changes is in [the entry on the cost of a bid](cost-of-a-bid.md). A first attempt was no measure: the host withheld several cores' worth of time, and both systems often missed their first rate.

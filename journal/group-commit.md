@@ -26,3 +26,33 @@ Forty sales gain less, because each of their shards still has an entry of its ow
 
 **Tried and dropped: gathering at the gateway too.** A link that carried 2,000 bids a second was asked to leave 1 ms between its writes, to spare both ends a wake-up for each bid. In three runs on a busy machine, the median
 rose by 0.1 to 0.7 ms, and neither end's CPU changed by more than the noise. Links are still paced only above 20,000 requests a second.
+
+## Many sales: groups in step
+
+**Problem.** At 6,667 bids a second, 40 uneven sales cost twice what one lot does. The plan was to join the shards' messages into one for each peer and turn. A profile said otherwise: they already share one write,
+and parsing all messages was under 4% of a ledger. So only [heartbeats were joined](quiet-shards.md). The log's thread took 20%, because each node synced for its own group and for each peer's, at three different moments.
+
+**Roofline.** One sync on each node in each period, as for one lot.
+
+**Design.** A group that is at least half due goes as soon as a peer's entries arrive, so busy nodes fall into step with no new message. A node then holds its sync until every peer that was in the last round has been heard, for 0.5 ms at most.
+
+Three runs on an otherwise idle 32-vCPU EPYC virtual machine, with both builds side by side, on warm clusters of `bench/bids`:
+
+| | 40 sales, µs a bid | A node's log writes a second | p50, ms | p99 in nine spells, ms | One lot, µs a bid |
+|---|---|---|---|---|---|
+| Before | 297, 294, 286 | 2,193 to 2,233 | 2.6 to 2.8 | 12 to 19, median 13 | 147, 138, 125 |
+| In step | 246, 253, 237 | 926 to 933 | 2.6 to 2.9 | 11 to 33, median 15 | 146, 138, 129 |
+
+Writes are the log thread's system calls, about two for each sync. The median receipt rose by 0.1 ms, so groups that are in step now come 1.8 ms apart. Followers also apply small entries only once a tick, since nobody waits for them.
+Those two were timed only with switches in one cluster, on four cores of a busy machine, so these are hints:
+
+| 40 sales | µs a bid | Median p50, ms |
+|---|---|---|
+| Neither | 230, 212, 211, 182, 196 | 2.1 |
+| In step, 2 ms apart | 202, 163, 168, 144, 173 | 2.3 |
+| **In step, 1.8 ms apart** | 197, 186, 151, 160, 183 | 2.1 |
+| **Followers apply once a tick**, not in step | 217, 163, 155, 169, 191 | 2.0 |
+| That, and in step at 2 ms | 173, 150, 164, 145, 161 | 2.1 |
+
+The two that were kept have not been timed together. One lot gains from neither: with followers applying once a tick it took 100 µs, against 101. So its aim of 0.7 of Valkey's CPU is missed.
+A longer period, or feeding one follower less often, would cost receipts time, and were left alone.

@@ -33,6 +33,23 @@ go cold in each sleep. Today's failover needs 40 ticks, 40 messages from peers, 
 
 **The wrong guess** was that heartbeats were most of the cost. Removing nine in ten gained a tenth, and the two changes that only moved timers gained twice that.
 
+**The aim of 1% is missed.** The compilers also do more in the first minutes than before, for a reason that was not traced. Left idle side by side on a busy machine, one ledger of each build took 4.3% before and 6.1% after
+in its first minute, 4.2% and 3.7% in its second, and 3.0% and 2.3% in its sixteenth. A folder as archive added nothing that showed. A gateway stayed at about 1.4% without its compilers, and woke 143 times a second for 160.
+What remains is spread over the agent's status, ticks, pulses and Netty, so only rarer wake-ups would halve it.
+
+## What it cost
+
+| ms | Before | After |
+|---|---|---|
+| First bids in 40 idle sales, a ledger frozen | 339, 350, 358 | 362, 351, 359 |
+| A ledger killed | 79, 78, 67 | 90, 74, 71 |
+| A small storm's longest gap, owner killed | 82, 55, 55 | 80, 39, 49 |
+| Owner paused | 390, 370 | 408, 374 |
+| Those storms' close lateness | 6 to 9 | 3 to 6 |
+
+The first two rows are from the runs above. In them, the build without the last change took 469, 438 and 349 ms with a ledger frozen, which was not traced.
+The others are `bench/storm hot-lot --watchers 300 --bids 4000 --bidders 300` on four cores of a busy machine, between builds that differ in other work too. No storm broke a promise.
+
 ## What the new timing uncovered
 
 - **A pre-vote was forgotten.** A follower keeps the pre-vote that it refused, to answer it when its own link breaks, but dropped it at any message from the leader. A pulse now often leaves just ahead of a resignation, and
