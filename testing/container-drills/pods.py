@@ -51,7 +51,7 @@ class Cluster:
         ]
         run("ip link set lo up")
         run("ip link add pods address 02:00:00:00:00:01 up type bridge")
-        run("ip address add 10.77.0.1/24 dev pods")
+        run("ip address add 192.0.2.1/24 dev pods")
 
     def of(self, role: str) -> list["Pod"]:
         return [pod for pod in self.pods if pod.container["name"] == role]
@@ -85,7 +85,7 @@ class Pod:
 
     def create(self) -> None:
         number = next(self.cluster.numbers)
-        self.address, self.namespace = f"10.77.0.{number}", f"pod{number}"
+        self.address, self.namespace = f"192.0.2.{number}", f"pod{number}"
         name = self.namespace
         run(f"ip netns add {name}")
         run(f"ip link add {name} master pods up type veth peer name eth0 netns {name}")
