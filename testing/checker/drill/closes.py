@@ -70,6 +70,17 @@ def gateways_killed() -> Timetable:
     return t
 
 
+def gateways_without_quorum() -> Timetable:
+    t = _until(6, 3)
+    aim = Aim(gap_ms=None, errors=SHED + LOST_GATEWAY, resumes=False)
+    t.do(GATEWAYS + FOLLOWERS, "kill")
+    t.do(GATEWAYS, "start", after=1)
+    t.hold(22, "new gateways, and no quorum", aim)
+    t.do(FOLLOWERS, "start")
+    t.hold(12, "the quorum is back", aim)
+    return t
+
+
 def flooded() -> Timetable:
     t = _until(6, 4)
     t.do((CLIENT,), "flood", 5)
@@ -96,6 +107,7 @@ CLOSES: dict[str, Callable[[], Timetable]] = {
     "close-gateway-frozen": gateway_frozen,
     "close-owner-unreachable": owner_unreachable,
     "close-gateways-killed": gateways_killed,
+    "close-gateways-without-quorum": gateways_without_quorum,
     "close-flooded": flooded,
     "close-overloaded": overloaded,
 }
