@@ -56,11 +56,11 @@ public final class Turnstile implements Pressure {
   /** Those of a full gateway are mostly refused, so its own clients get the turns between. */
   private static final int TURNS_AN_ENTRY_WHEN_FULL = 16;
 
-  /** So many take about half a second to let in. */
+  /** So many take about half a second to let in. A tenth as many keep a crowd going. */
   private static final int CROWD = 400;
 
   /** Time for the last of them, and for those who had given up and dial again. */
-  private static final long CROWDS_TAIL_MILLIS = 1_000;
+  private static final long CROWDS_TAIL_MILLIS = 2_000;
 
   private record Waiter(Inlet inlet, long since, long serial) implements Comparable<Waiter> {
     @Override
@@ -232,7 +232,7 @@ public final class Turnstile implements Pressure {
         (i == 0 ? newcomers.pollFirstEntry() : newcomers.pollLastEntry()).getValue().run();
       }
     }
-    if (newcomers.size() >= CROWD) {
+    if (newcomers.size() >= (isCrowdArriving() ? CROWD / 10 : CROWD)) {
       crowdUntil = loop.millis() + CROWDS_TAIL_MILLIS;
     }
   }

@@ -186,6 +186,24 @@ class TurnstileTest implements Loop {
     assertThat(admitted).containsExactly(newcomers.get(1), newcomers.getLast());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCrowdIsArrivingUntilSoonAfterItIsInButAFullGatewayLetsInFew(boolean full) {
+    turnstile.fullWhile(() -> full);
+    List<Long> admittedAt = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      turnstile.whenThereIsTimeFor(new EmbeddedChannel(), () -> admittedAt.add(millis()));
+    }
+    for (int turns = 0; turns < 256; turns++) {
+      turn();
+    }
+    assertThat(admittedAt).hasSize(full ? 64 : 1000);
+    idleUntil(1500);
+    assertThat(turnstile.isCrowdArriving()).isEqualTo(!full);
+    idleUntil(2500);
+    assertThat(turnstile.isCrowdArriving()).isFalse();
+  }
+
   @Test
   void neitherABusyBidderNorACloseWaitsForACrowdsPings() {
     List<Client> crowd = crowd(Rank.BIDDERS, 5000, PING_BYTES);
