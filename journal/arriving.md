@@ -58,6 +58,8 @@ The load tool used 2.7 cores to the gateway's 1.7 in the crowd, so it does not y
 
 ## The waiting room
 
+It has since been [replaced](admitting-a-crowd.md), and that entry has the later figures and a trial of HTTP/2.
+
 The slowest newcomer took over twice as long as the median. Linux holds only `somaxconn` connections for a listener, 4,096 by default, and the rest resend after 1, 3 and 7 s,
 or give up and wait longer. So a gateway with TLS now accepts at once, queues the connections itself, and skips those whose clients have gone.
 

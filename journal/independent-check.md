@@ -763,7 +763,7 @@ It still has to be run on enough cores. Three shorter drills then had the four c
 | The same, straight after that | 094821c4 | 104,707 | **2**: 29 silences, and an error after 4,877 ms |
 
 **A gateway that has just started no longer keeps up with the crowd that awaits it.** In the last pair, the first answer came 1.8 s sooner than with 0.4.0, but the longest wait was 13.6 s against 9.6.
-The likely cause is that it [no longer rehearses](warm-up.md) before it listens. That was not shown, and it is not mended. The violations, by 262 ms, follow from the silences: the judge takes a gateway for shut while any bid sent to it
+The likely cause is that it [no longer rehearses](warm-up.md) before it listens. That was not shown. [The cause was found later](warm-up.md#a-crowd-met-the-interpreter), and is mended. The violations, by 262 ms, follow from the silences: the judge takes a gateway for shut while any bid sent to it
 goes unanswered, and this one was deciding others.
 
 ### Changed tests, read by someone else

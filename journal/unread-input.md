@@ -49,7 +49,7 @@ The one marker dated every bid of the lane from the start of the queue, so each 
 | The door has a marker of its own. It still holds the watermark, but dates only the connections that were accepted after its wait began | `TurnstileTest`, `CrowdAtTheDoorTest.lateBidsOnAnOlderConnectionMoveNoEnd` |
 | A gap for a bid that a lane could not date counts against the lane as a refusal does | `CrowdAtTheDoorTest.lateBidsOnNewConnectionsMoveTheEndOnlyUntilTheLeaseIsLost` |
 
-If most gateways are flooded, a signed-in bidder who keeps opening connections can still move an end for as long. Dating a first read by the kernel's `tcpi_last_data_recv` would end that. It was not tried, and would date a bid late if anything followed it.
+A close [now waits for one such queue](admitting-a-crowd.md#closes-waited-for-handshakes), not several. If most gateways are flooded, a signed-in bidder who keeps opening connections can still move an end for as long. Dating a first read by the kernel's `tcpi_last_data_recv` would end that. It was not tried, and would date a bid late if anything followed it.
 
 ## Bids waited behind pings
 

@@ -77,6 +77,26 @@ G1 was taken over the serial collector, whose full collections would stop the no
 **The price.** A cache fits one JDK build, so a release cannot carry it, and each installation spends up to two minutes making its own. One that cannot write its own folder runs unprepared, with no rehearsal either.
 The optimising compiler still works through the first storm, for about 2 s of a ledger's spare core. A restarted cluster's first storm is about 10 ms slower at p99.
 
+## A crowd met the interpreter
+
+**Problem.** Gateways that restarted into a waiting crowd [left requests silent for 5 s](independent-check.md#the-older-checks). The missing rehearsal was suspected.
+
+**Cause.** Each thread's CPU, sampled every second of `close-gateways-killed`, showed the quick compiler at work for 26 s, of which the gateway was listening for 22. In a profile, 58% of that thread's time went on choosing
+its next method. HotSpot searches its whole queue each time, and initialising every class at once queues every recorded method.
+
+Each row is two starts on two cores of a shared machine, and one drill on four.
+
+| | Listens after, s | Quick compiler done after, s | Its CPU, s | The drill |
+|---|---|---|---|---|
+| All classes at once | 1.7, 1.2 | 5.1, 5.3 | 4.3, 5.0 | 3,052 silences and 12,087 `overloaded`; an error took 5.6 s |
+| Methods compiled when first hot | 1.0, 1.1 | | 0.7, 0.8 | No silence, but 7,175 `overloaded` |
+| **Wait for the compiler after each 200 classes** | 2.2, 3.2 | 2.3, 3.3 | 1.8, 2.7 | No silence and no 503; the slowest answer took 2.1 s |
+| The same after each 50 | 2.6, 3.5 | 2.7, 3.4 | 2.1, 2.6 | Not run |
+| A directive that makes quick compiles block | 1.4, 2.0 | 2.3, 3.3 | 1.8, 2.4 | Not run: lanes would wait for every later compile too |
+
+**The price** is that a gateway listens 0.5 to 2 s later. On the drill's shared cores its first answer came no later, at 7.7 s against 7.8. A ledger still queues everything at once, since its shards
+need it back soonest. On that day's busier machine 0.4.0 failed the drill too, with 3,112 silences, so the rehearsal was no cure.
+
 ## Cold nodes also lost elections
 
 A separately written checker cut the power to all three ledgers under load, and saw terms go from 3 to 8 within five
