@@ -180,11 +180,12 @@ final class Sweeper {
 
   /**
    * Bids come first, but a lane that is full of them must not leave its watchers behind. Arrivals
-   * get no more time than the sweep does.
+   * get no more time than the sweep does, or twice as much for a crowd that has no prices at all.
    */
   private long sliceNanos(long waited) {
     long lowerRanks = input.lowerRanksNanos() - lowerRanksMatched;
-    return Math.clamp(Math.max(waited / 8, lowerRanks), SLICE_NANOS, LONGEST_SLICE_NANOS);
+    long share = input.isCrowdArriving() ? lowerRanks / 2 : lowerRanks;
+    return Math.clamp(Math.max(waited / 8, share), SLICE_NANOS, LONGEST_SLICE_NANOS);
   }
 
   private void writeSlice() {

@@ -183,6 +183,9 @@ class ScreenTest implements Pressure {
     assertThat(sliceAfter(16 * MILLISECOND)).isEqualTo(2 * MILLISECOND);
     lowerRanksNanos += 16 * MILLISECOND;
     assertThat(sliceAfter(16 * MILLISECOND)).isEqualTo(16 * MILLISECOND);
+    crowdArriving = true;
+    lowerRanksNanos += 16 * MILLISECOND;
+    assertThat(sliceAfter(16 * MILLISECOND)).as("or half, for a crowd").isEqualTo(8 * MILLISECOND);
   }
 
   private long sliceAfter(long wait) {
