@@ -39,10 +39,11 @@ during a backlog. I expected that to halve the time; it took off a fifth. What r
 writes a lot, its update to watchers, and its settlement, all on one loop and the quick compiler.
 
 In a later profile, settling took about 11% of that loop and closing 17%, so settlements were
-held for the first second of a backlog ([experiments/closes-first](../experiments/closes-first)). The last close was then seen
+held for the first second of a backlog. The last close was then seen
 after 1.33, 1.26 and 1.45 s, against 1.43, 1.53 and 1.34 s, and all were settled after 4.4, 4.5 and 2.9 s, against 3.5, 2.8
 and 2.4 s. The third of each had the optimising compiler, and the host was short of CPU in some. That is no clear gain and a
 likely loss, so it was undone. Since the compiler made no difference either, the limit may not be that loop at all.
+[A later trial](mass-close.md) found a gain, and it is now in.
 
 `Timers.closeDue` showed in a storm's profile, but it was not why other sales' closes were late. In one storm
 the latest close was stamped after 51 ms and seen after 163 ms, which is about a lap of the gateway's sweep later.
