@@ -18,23 +18,23 @@ The two sides shared one disk, and changed cores after each round. The host kept
 
 ## Each aim
 
-Ratios are of medians, with each round's own in brackets.
+Ratios are of medians, with each round's own in brackets. Figures without brackets are from [later runs](#the-rows-that-were-left), which had no 0.4.0 or Valkey beside them.
 
 | | Least aim | Result | |
 |---|---|---|---|
 | Bids a second on the stream, one lot | Twice Valkey | 3.0 times (2.5, 2.5, 5.2) | Met |
 | The same in 40 uneven sales | Twice Valkey | 3.0 times, against Valkey's one run | Met |
 | Over HTTP | 2.5 times 0.4.0 | 50,000 to 60,000. 0.4.0 reached 9,600 once, and twice missed its first rates. That is 6 times its best | Met |
-| 32 bids in a write | 3 times Valkey | 3.6 times (2.5, 3.6, 3.6) | Met in two rounds of three |
-| Replicas' CPU for a bid at 30,000 a second | 0.4 of 0.4.0 | 0.48 (0.43, 0.47, 0.72) | **Missed** |
-| The same at 6,667 a second | 0.5 of 0.4.0 | 0.42 when warm (0.36, 0.51, 0.42). In a new cluster's second storm, 1.1 (1.1, 1.0, 2.0) | Met when warm, **missed** when new |
+| 32 bids in a write | 3 times Valkey | 3.6 times (2.5, 3.6, 3.6). One later run reached 128,900, which is 3.0 times Valkey's best round | Met in two rounds of three. The owner's thread is the limit |
+| Replicas' CPU for a bid at 30,000 a second | 0.4 of 0.4.0 | 0.48 (0.43, 0.47, 0.72). Later, 37 to 45 µs when warm, which is about 0.45 of those rounds' 0.4.0 | **Missed.** [The profile is flat](#the-rows-that-were-left) |
+| The same at 6,667 a second | 0.5 of 0.4.0 | 0.42 when warm (0.36, 0.51, 0.42). In a new cluster's second storm, 1.1 (1.1, 1.0, 2.0) | Met when warm, **missed** when new, because of compiling |
 | Receipt p99 in a new cluster's first storm | 0.35 of 0.4.0 | 0.09 (0.09, 0.10, 0.06) | Met |
-| Capacity with 10 million bids stored, after a restart | 80% of fresh | 108,000 a second before and after, in [one whole run and one half](appended-outcomes.md#what-each-change-gained). It was not repeated here | Met, on thin evidence |
-| Disk written for a bid by then | 400 bytes | 290 to 390 in one run, which stopped at 2.8 million | **Not shown** |
-| Close lateness p99 of 20,000 watched lots due together | 0.8 s | | **Not measured** |
+| Capacity with 10 million bids stored, after a restart | 80% of fresh | 128,900 a second before and after, in one run. [Earlier ones](appended-outcomes.md#what-each-change-gained) had 108,000 for both | Met |
+| Disk written for a bid by then | 400 bytes | 363 for 2 million bids after that restart, in one run. The way to 10 million took 405 and 406 | Met by then, and just over on the way. [Other settings of RocksDB](appended-outcomes.md#what-else-was-tried) were tried |
+| Close lateness p99 of 20,000 watched lots due together | 0.8 s | 0.61, 0.63, 0.67 s | [Met](mass-close.md) |
 | A ledger's start | Half of 0.4.0 | 0.22 | Met |
 | Its idle CPU | Half of 0.4.0 | 0.37 (0.26, 0.37, 1.3), in the 3 s after the last load | Met in two rounds of three |
-| Its memory through 30 minutes of load | Flat, under a stated bound | 205 to 222 MB when ready, and 674 to 958 MB after three minutes and several million bids. No run lasted 30 minutes | **Not shown** |
+| Its memory through 30 minutes of load | Flat, under a stated bound | 205 MB when ready, and 541 to 565 MB from minute 12 to minute 27, with its cache full. The stated bound is 600 MB | Met for the 27 minutes that it ran. [The goal of 500 MB is missed](resident-memory.md) |
 
 Of the further goals, twice Valkey over HTTP was reached (2.0, 2.4, 2.9), and so was a start in about 2 s. Four times Valkey on the stream, half its CPU and its first storm were not.
 
@@ -47,9 +47,48 @@ Valkey decides on one thread, while Gavel has a gateway to parse and answer, so 
 compiler's [known 2 s and more](warm-up.md#a-recording-in-place-of-the-rehearsal). It was not profiled here. That thread has a low priority, and those storms' p99 was 10 to 18 ms. The line at 30,000 a second comes
 straight after them, so it may hold some compiling too. 0.4.0 paid for its warmth before it was ready.
 
-**Pipelined bids stop at 107,400 a second in every round.** At the next rates some got `overloaded`. Which limit refused them was not traced.
+**Pipelined bids stop at 107,400 a second in every round.** At the next rates some got `overloaded`. That is the owner's CPU, and no window. The rates are a fifth apart, which is why the figure repeats.
+A later run passed 128,900. At 154,700 the owner's thread was 90 and 94% busy, and the gateway's busiest 68%.
 
 **The driver is near its own limit.** It was full in two lines of the third round, so a faster build needs a driver with more threads.
+
+## The rows that were left
+
+These ran later on the same kind of machine, with three rigs side by side. [The mass close](mass-close.md) and [memory](resident-memory.md) have their own entries.
+
+### The first seconds after a restart
+
+With 10 million bids stored, each of 2,000 bidders has 39 pages of keys, which are read at their first bid. RocksDB needs about 0.3 s for them all. I expected it to be the cause, but over half of the node's thread went on
+the pages' generated parser, **in the interpreter**. No bidder in the recording had filled a page. And the JVM multiplies its thresholds by the length of the compiler's queue, which the recorded methods fill as a node starts.
+
+One cluster was filled once, and then killed and started as each kind in turn. A semicolon parts two sittings, and the host was busy in the first.
+
+| | Restart, s | Receipt p99 of the next 3 s at 6,667 a second, ms | Bids that failed |
+|---|---|---|---|
+| Before | 6.4, 5.7, 2.9 | 2,186, 1,939, 2,350 | 1,133, 1,232, 13,220 |
+| Hashes copied out undecoded, and such a bidder in the recording | 2.3, 1.9, 3.0; 2.7, 3.2 | 1,904, 1,843, 1,988; 712, 461 | 2,411, 0, 820; none |
+| **That, with thresholds that ignore the queue** | 2.9, 2.5, 3.5 | 440, 228, 309 | None |
+| Instead, waiting for the quick compiler, as a gateway does | 4.1, 3.8; 3.9, 3.6, 3.9 | 32, 413; 66, 170, 195 | None |
+| Instead, no eager compiling | 2.1, 2.5; 2.5, 2.5, 2.3 | 685, 291; 96, 224, 297 | None |
+
+The first row is from the first sitting, and the third from the second. On a quiet host the first had one run, of 2,346 ms and 6,724 failures. Waiting adds a second to every restart.
+The last row is as good as the chosen one or better, but [it slowed a new cluster's first storm](warm-up.md#a-recording-in-place-of-the-rehearsal) when it was tried on both servers. It deserves a trial on ledgers alone.
+
+The profile also showed 70 ms of `BigDecimal`'s initialiser on the node's thread, at the first refusal that names a sum. The recording now asks for such a refusal.
+
+With the new options for the compiler and for memory, a hot lot with 4,000 pages had a receipt p99 of 26, 26 and 25 ms, against 29, 29 and 25 without. Bid-to-screen p99 was 146, 145 and 179, against 180, 157 and 160.
+
+### CPU
+
+At 30,000 a second an entry holds about 60 bids. In one profile the owner spent 22 µs on each: 5 applying it, 9 on the rest of its thread, which is mostly packets and turns, and about 2 each on syncs, RocksDB and compiling.
+At 100,000 a second all three replicas together take 24 to 29 µs once warm. So the miss is the cost of entries, and only a longer group would remove it, at the price of receipts.
+
+| Tried | Result | Verdict |
+|---|---|---|
+| Allowing traps. A limit of 0 also turns off intrinsics, so that each capturing lambda is allocated through JNI | A first storm took 355 to 392 µs a bid, against 424 to 466. Warm, it gained a tenth on a busy machine and nothing on the quiet one | Not taken. What recompiling would cost after a failover was not measured |
+| The same with the JVM's usual inlining | 571 and 576 µs in the first storm | Refused |
+| Waiting 15 s before the first storm | 398 and 399 µs, against 435 to 513 | So most compiling is set off by the storm, and not by the start |
+| Remembering the key filter's last false alarm | A bidder's pages are read once for it, where they were read two or three times. All such reads were 2 to 3% of the thread | Kept, though it is too small to time |
 
 ## The storm with pages
 

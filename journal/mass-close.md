@@ -20,6 +20,8 @@ In the run of 1,348 ms the last close was stamped after 763, so the rest was spe
 
 **Chosen.** Settlements wait while a backlog is being closed, for a second at most, so that a long one cannot keep charges back. [An earlier trial](restart-and-backlogs.md#closes) of the same idea had shown no gain.
 
+In a third sitting, on a quiet host, the chosen build took 611, 633 and 671 ms, and four batches in flight 600. So it stays at two.
+
 - **Larger batches were refused.** They make bids wait behind each one.
 - **The cheaper close did not show.** The two changes were a fifth of the rules' time in the profile, which is less than runs differ by. They were kept because they are a few lines.
 - **The wrong guess** was that the rules were slow. They were a quarter of the lateness.

@@ -20,7 +20,7 @@ Each row is the largest replica's memory under `bench/bids --soak`, with all pro
 | Settings | The cache of records | MB |
 |---|---|---|
 | **15 to 35% of the heap free, two arenas, and malloc trimmed every 10 s** | Nearly empty | 446 at minute 8, and 448 to 454 until minute 14 |
-| The same | Full | 528 to 534 from minute 8 to 14 |
+| The same | Full | 541 to 565 MB from minute 12 to minute 27 |
 | 25 to 45% free, and only regions under 40% live are collected | Full | 825 at minute 7, and rising |
 
 **The wrong guess** was the last row. The log dies in order, so I expected it to free whole regions with no copying. But cached records are promoted among its entries and outlive them, and the heap grew to its limit.
