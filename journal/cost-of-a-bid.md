@@ -34,7 +34,7 @@ Ratios are of medians, with each round's own in brackets. Figures without bracke
 | Close lateness p99 of 20,000 watched lots due together | 0.8 s | 0.61, 0.63, 0.67 s | [Met](mass-close.md) |
 | A ledger's start | Half of 0.4.0 | 0.22 | Met |
 | Its idle CPU | Half of 0.4.0 | 0.37 (0.26, 0.37, 1.3), in the 3 s after the last load | Met in two rounds of three |
-| Its memory through 30 minutes of load | Flat, under a stated bound | 205 MB when ready, and 541 to 565 MB from minute 12 to minute 27, with its cache full. The stated bound is 600 MB | Met for the 27 minutes that it ran. [The goal of 500 MB is missed](resident-memory.md) |
+| Its memory through 30 minutes of load | Flat, under a stated bound | 209 MB when ready, 530 at minute 8 and 576 at minute 30, with its cache full. The stated bound is 600 MB | Under the bound, but **not quite flat**. [The goal of 500 MB is missed](resident-memory.md) |
 
 Of the further goals, twice Valkey over HTTP was reached (2.0, 2.4, 2.9), and so was a start in about 2 s. Four times Valkey on the stream, half its CPU and its first storm were not.
 

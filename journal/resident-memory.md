@@ -19,9 +19,11 @@ Each row is the largest replica's memory under `bench/bids --soak`, with all pro
 
 | Settings | The cache of records | MB |
 |---|---|---|
-| **15 to 35% of the heap free, two arenas, and malloc trimmed every 10 s** | Nearly empty | 446 at minute 8, and 448 to 454 until minute 14 |
-| The same | Full | 541 to 565 MB from minute 12 to minute 27 |
-| 25 to 45% free, and only regions under 40% live are collected | Full | 825 at minute 7, and rising |
+| **15 to 35% of the heap free, two arenas, and malloc trimmed every 10 s** | Nearly empty | 446 at minute 8, and 448 to 463 until minute 30 |
+| The same | Full | 530 at minute 8, 545 at 20 and 576 at 30. In a second run, 532, 549, and 556 at 27 |
+| 25 to 45% free, and only regions under 40% live are collected | Full | About 900 from minute 11 |
+
+With a full cache it still gains 1 to 2 MB a minute, while 30,000 lots and 500,000 bids are added. That was not traced. Up to three of these clusters shared the cores, and in one such minute 5,659 bids failed, the first as `overloaded`.
 
 **The wrong guess** was the last row. The log dies in order, so I expected it to free whole regions with no copying. But cached records are promoted among its entries and outlive them, and the heap grew to its limit.
 
