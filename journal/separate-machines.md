@@ -8,3 +8,74 @@ hold two gateways with their pages.
 1. **What does a two-core gateway wait for on a real network?** Is the default of two lanes better there than one, and how far is the pacer from a bare write loop on the same machines? Four gateways are enough.
 2. **Does an evening slow down when three others run beside it, and some machines are sick?** That needs about 100 machines in four cells.
 3. **What is the bid-to-screen p99 of 300,000 pages on 24 two-core gateways,** beside the floor and 0.4.0, and how soon are they current when one gateway or eight die?
+
+All runs used `bench/fleet`, on small virtual machines whose network is a tunnel that runs on their own cores. A round trip took about 2 ms. The hosts throttle a machine at
+about three quarters of its cores, so a "two-core" gateway had 1.5. Clocks were set before each new cluster, and offsets were measured for each storm.
+
+## What a gateway waits for
+
+Four two-core gateways had 12,500 pages each, over TLS, and a gateway's share of the evening's bids. The bare loop wrote 92,000 to 105,000 times a second, for a p99 of 151 to 214 ms
+with a queue of 3 or 6 ms. Unpaced it took 6.3 s. **Gavel wrote about 40,000 times a second, for a p99 of 417 to 813 ms.** On loopback it had been under twice its floor.
+
+The first guess was the pacer, since the sweep was held for as long as it ran. That was mostly wrong. A profile of the whole machine showed it full:
+
+| µs of the machine for each write | Bare loop | Gavel |
+|---|---|---|
+| The tunnel, acknowledgements included | 8.9 | 9.5 |
+| `send` | 5.7 | 6.0 |
+| The program's own code, bids included | 0.3 | 3.9 |
+| TLS | | 1.8 |
+| The optimising compiler, in a first storm | | 2.9 |
+| Taken by the host, which charges for wake-ups | about 3 | about 6 |
+
+That is one profile of 2 s each, of the fastest gateway. The slowest had a further tenth in G1's concurrent marking, and it set the p99.
+
+**The collector never stopped marking.** The heap is kept near the live data, so that a storm meets no fresh pages. With 12,500 pages that is 170 MB of 260, which is always over
+G1's threshold of 45%. Each cycle took a second, evicted the sweep's cache lines and turned on its barriers, and the next began at once. Loopback hid it, because marking found an idle core.
+
+Machines differ, so each setting ran on every gateway in turn, in a new cluster's first storm. These are thousands of writes in the storm:
+
+| Setting | Four gateways | Mean |
+|---|---|---|
+| As it was | 104, 110, 95, 107 | 104 |
+| A heap of 1.5 GB, so no marking | 115, 136, 135, 173 | 140 |
+| That, and 12 pings of 64 writes queued, for 6 of 32 | 155, 157, 165, 183 | 165 |
+| That heap, and 6 pings of 128 writes | 136, 206, 192, 111 | 161 |
+| The small heap with a threshold of 80%, and 12 pings of 64 | 142, 169, 135, 147 | 148 |
+| **That, with batches of 64 writes for 16, and slices of 1 ms for 0.4** | 145, 195, 226, 181 | 187 |
+| Batches of 160, slices of 2 ms, 8 pings | 152, 178, 120, 164 | 154 |
+| One lane, batches of 64, 8 pings | 110, 191, 134, 157 | 148 |
+
+The threshold won over the large heap, since it needs no more memory. Four runs of such spread prove little, so the sweep's settings were compared again on 40 gateways, side by side in one storm of
+500,000 pages and 33,000 bids, and rotated for a second. All had the threshold. Gateways that were too busy to serve their metrics are missing, which flatters every row.
+
+| Mean thousands of writes | Two cores (8 to 11 gateways) | Four cores (4 gateways) |
+|---|---|---|
+| 6 pings of 32, batches of 16 | 97 | 220 |
+| 6 pings of 64, batches of 64, slices of 1 ms | 111 | 248 |
+| **12 pings, otherwise the same** | 124 | 265 |
+| 6 pings, one lane | 109 | 163 |
+
+No gateway dropped a packet. A second lane gains nothing measurable on two such cores, and half as much again on four, so the default stays. [An earlier trial](pacing.md#the-queue-is-not-first-in-first-out)
+had chosen the shorter queue for the sake of receipts, which cannot be told apart by gateway here.
+
+**The sweep's compiled code was thrown away as the storm began,** on all ten gateways whose logs were read. On one it was back only after 1.7 s of the 3. Branches were already compiled whether taken or not,
+but three other bets remained: a lambda that had never been linked, a `catch` that had never been entered, and a guess at a type. One watcher that hung up was enough to enter the `catch`.
+The sweep now links nothing new and throws nothing, and two flags forbid the other bets. This was not timed by itself on separate machines.
+
+## Four evenings: the first try collapsed
+
+97 machines formed four cells of three ledgers and ten gateways in 9 s. One evening of 100,000 pages and 20,000 bids then took 527 ms, with no error. Four at once, **with no fault at all**, did this:
+
+| Evening | Its hot sale's cell | Bid-to-screen p50, p99 | Bids with no answer after 20 s |
+|---|---|---|---|
+| 1 | 4 | No figures: its clients had not all connected | |
+| 2 | 2 | 23 s, 53 s | 3,111 |
+| 3 | 1 | 0.4 s, 22 s | 162 |
+| 4 | 2 | 23 s, 56 s | 4,396 |
+
+The three that could be checked broke no promise about bids, closes or settlements. There were two causes, and no test on one machine had shown either.
+
+- **Steering did not spill.** Cell 2's ten gateways were offered 200,000 pages while cell 3's had 75 streams each.
+- **A busy gateway looked dead.** While it admitted a crowd, at about 450 pages a second, its connected pages heard nothing for 3 s. They dialled other gateways, which gave those more to admit. In one cell
+  of 40 gateways, 34,000 of 500,000 pages were cut off 22 s before the first bid, and recovered. In the next run 179,000 were, leases were revoked for lag, and bid-to-screen p99 was 29 s.
