@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import shutil
 import signal
 import ssl
@@ -16,7 +17,7 @@ from layout import ACCOUNTS_PORT, GATEWAY_PORT, LEDGER_PORT, MONITOR_PORT
 from layout import Layout, gateway_urls, ledger_addresses
 
 FOUNDERS = 3
-READY_SECONDS = 120
+READY_SECONDS = 60
 
 
 class Machine:
@@ -111,9 +112,12 @@ class Machine:
             os.kill(pid, number)
 
     def kill(self) -> None:
-        self.signal(signal.SIGKILL)
-        while self.pid():
-            time.sleep(0.01)
+        """Returns once its last thread has ended, and so its port is free."""
+        if pid := self.pid():
+            process = os.pidfd_open(pid)
+            os.kill(pid, signal.SIGKILL)
+            select.select([process], [], [])
+            os.close(process)
 
     def remove(self) -> None:
         self.kill()
