@@ -136,11 +136,11 @@ class Machine:
         with opener.open(request, timeout=2) as answer:
             return str(answer.read().decode())
 
-    def await_ready(self) -> bool:
+    def await_ready(self, check: str = "/readyz") -> bool:
         deadline = time.monotonic() + READY_SECONDS
         while self.role in ("ledger", "gateway"):
             with suppress(OSError):
-                self.get("/readyz")
+                self.get(check)
                 break
             if time.monotonic() > deadline:
                 return False

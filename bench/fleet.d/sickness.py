@@ -22,7 +22,8 @@ def crashing(machine: Machine, cured: Event) -> None:
     while not cured.wait(1):
         machine.kill()
         machine.start()
-        machine.await_ready()
+        # On probation it may not be ready for minutes.
+        machine.await_ready("/healthz")
 
 
 SICKNESSES = {"flaps": freezing(2, 1), "stutters": freezing(0.3, 0.7), "crashes": crashing}

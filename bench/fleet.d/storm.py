@@ -106,7 +106,7 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
             cured.set()
     if host in args.kill:
         machine.start()
-    machine.await_ready()
+        machine.await_ready()
     barrier.meet()
     mine = {
         "figures": [load.judge(barrier, machine.out) for load in loads],
