@@ -12,6 +12,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Recovering from empty and old disks](disk-recovery.md)
 - [The witness is one random number](witness.md)
 - [Fast failover](fast-failover.md)
+- [Quiet shards](quiet-shards.md)
 - [Needless elections on a saturated machine](saturation.md)
 - [Catching up](catching-up.md)
 - [A slow disk, and bids that queue behind it](slow-disks.md)
@@ -36,6 +37,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Closing on time: wait for the gateways, or give time back](closing-on-time.md)
 - [Evidence for an end: no count or timeout closes a lot](evidence-for-an-end.md)
 - [Leases: which gateways an end waits for](leases.md)
+- [A lease that expires where no word can reach its lane](lapsed-leases.md)
 - [Binding a bid to what its bidder saw](bids-bound-to-what-was-seen.md)
 - [Striking a bid](striking-a-bid.md)
 - [After the hammer](after-the-hammer.md)
@@ -44,6 +46,9 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Lots priced by the piece](pieces.md)
 - [Lots that extend together](closing-groups.md)
 - [What belongs to a house](house-records.md)
+- [The books name every receiver](hand-overs.md)
+- [Searching a catalogue](search.md)
+- [Watch lists](watch-lists.md)
 - [The event feed and webhooks](event-feed.md)
 - [Writes that name what they were based on](revisions.md)
 - [Maximums of bidders who may no longer bid](barred-bidders.md)
@@ -70,6 +75,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [One table of routes, checked against one document](http-routes.md)
 - [Tokens verify on the lane, and never wait](tokens.md)
 - [Revoking tokens](revoking-tokens.md)
+- [A provider's short token, and a page that stays signed in](provider-sessions.md)
 - [Who is a client, for a rate limit](request-rates.md)
 - [Fuzzing: "never crashes" is too weak](fuzzing.md)
 - [Leaving a frozen gateway](frozen-gateways.md)
@@ -101,6 +107,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A continuous archive](archive.md)
 - [Cells: no node's work grows with the cluster](cells.md)
 - [Scaling out](scale.md)
+- [Large clusters](large-clusters.md)
+- [Containers, packages and metrics](deploying.md)
 
 ## Speed
 
@@ -110,9 +118,11 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [The first storm meets a cold JVM](warm-up.md)
 - [A bid as a flat record](flat-bids.md)
 - [Logging a busy node's bids in groups](group-commit.md)
+- [Long reads leave the thread that orders bids](long-reads.md)
 - [A bid is appended once](appended-outcomes.md)
 - [The cost of a bid, beside 0.4.0 and Valkey](cost-of-a-bid.md)
 - [The full storm on one machine](one-machine.md)
+- [0.5.0 on separate machines](separate-machines.md)
 - [What a write costs, and what the gateway adds](write-cost.md)
 - [Bid-to-screen beside nchan and NATS](peers.md)
 - [What TLS and five replicas cost](tls-and-five-replicas.md)
