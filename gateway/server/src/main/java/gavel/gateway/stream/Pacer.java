@@ -16,7 +16,7 @@ final class Pacer {
   static final int SOCKETS_A_PROBE = 64;
 
   /** A gateway's queue, in pings: enough to keep a link busy, and a few milliseconds long. */
-  private static final int QUEUED_A_GATEWAY = 12;
+  private static final int QUEUED_A_GATEWAY = 4;
 
   /** With fewer, each slow client would hold up the sweep. */
   private static final int LEAST_QUEUED = 2;
