@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The store, read and written as messages. A record that is lost or damaged stops the node. */
 public record Records(Store store) {
-  private static final ThreadLocal<MessageDigest> SHA_256 =
-      ThreadLocal.withInitial(Records::newSha256);
+  /** Only ever copied, which is cheaper than looking one up. */
+  private static final MessageDigest SHA_256 = newSha256();
 
   public <T> @Nullable T find(Keys key, Parser<T> parser) {
     byte[] value = store.get(key.bytes());
@@ -91,7 +91,11 @@ public record Records(Store store) {
   }
 
   public static byte[] sha256(byte[] bytes) {
-    return SHA_256.get().digest(bytes);
+    try {
+      return ((MessageDigest) SHA_256.clone()).digest(bytes);
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError("the JDK's SHA-256 can be copied", e);
+    }
   }
 
   private static MessageDigest newSha256() {
