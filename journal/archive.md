@@ -114,6 +114,7 @@ For 300,000 bids and 160,000 lots, `gavel restore --check` on one core of a busy
 
 **More nodes were no faster.** With one replica and one core each, 500,000 bids took 26.7 s onto one node and 27.3 s onto two. A plan kept each shard on its former voters whenever their names were all there, which left any added node idle.
 It now deals the shards afresh if any node is new. That was found by reading after the run, and the run was not repeated: `--onto 3 6 12` does so.
+That deal at first went by the order of addresses, so a shard could span cells or sit in one zone until placement had copied it again. `RestoredVoters` keeps it in its cell and spreads it over zones.
 
 A restore also ignored `--bookings` unless it needed them. It now reads them, which is the only cure for an archive whose newest objects were deleted.
 

@@ -43,6 +43,7 @@ final class RestoredFolders implements ArchiveRestore.Destination {
     ClusterFolder local = options.target.folder;
     for (ClusterFile.Node ledger : local.read().nodes(ClusterFile.Role.LEDGER)) {
       var node = NodeRecord.newBuilder().setName(ledger.name()).setAddress(ledger.address());
+      Optional.ofNullable(ledger.cell()).ifPresent(node::setCell);
       folders.put(node.build(), local.dataDir(ledger.name()));
     }
   }

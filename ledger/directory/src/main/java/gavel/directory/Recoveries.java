@@ -85,6 +85,8 @@ public final class Recoveries {
         .forEach(policy -> changes.add(Change.newBuilder().setPolicy(policy).build()));
     cluster.nodes().stream()
         .filter(node -> !node.getAddress().isEmpty())
+        // Each is given its cell as it reports, like any other node.
+        .map(node -> node.toBuilder().clearCell())
         .forEach(node -> changes.add(Change.newBuilder().setRegister(node).build()));
     for (ShardRecord shard : shards(facts)) {
       int id = shard.getShard();

@@ -132,8 +132,7 @@ public final class Holdings {
   }
 
   /**
-   * Plans a new cluster on these nodes. A shard keeps its voters if they are all among them, and
-   * with them its zones and its cell.
+   * Plans a new cluster on these nodes. Unless some are new, a shard keeps its voters if they are all among them.
    *
    * @param replicas or 0 for as many as the lost cluster wanted
    * @param afterEpoch the last that is known from elsewhere
@@ -167,6 +166,7 @@ public final class Holdings {
             .map(it -> it.getNode().getName())
             .toList()
             .containsAll(names);
+    var voters = new RestoredVoters(nodes, copies);
     List<ShardRecord> records = Recoveries.shards(facts);
     for (int shard = 0; shard < shards; shard++) {
       ShardRecord was =
@@ -178,14 +178,10 @@ public final class Holdings {
       if (sources.containsKey(shard)) {
         planned.setSource(sources.get(shard));
       }
-      int first = shard * copies;
       planned.addAllVoters(
           noNewNodes && was.getVotersCount() == copies && names.containsAll(was.getVotersList())
               ? was.getVotersList()
-              : IntStream.range(first, first + copies)
-                  .mapToObj(i -> names.get(i % names.size()))
-                  .sorted()
-                  .toList());
+              : voters.next(was.getCell()));
     }
     return plan;
   }

@@ -316,7 +316,7 @@ public final class Joining {
       status.setFormat(format).setHeld(held).setRestoring(restore.plan());
       status.setWaiting(restore.isOrdered() && !held ? restore.describe() : waiting);
       status.getNodeBuilder().setName(place.name()).setAddress(place.address());
-      status.getNodeBuilder().setZone(place.zone());
+      status.getNodeBuilder().setZone(place.zone()).setCell(place.cell());
     } else if (ask.hasInit()) {
       init = link;
       founders =
