@@ -63,6 +63,9 @@ That was three ledgers, a gateway and the client on three cores of a busy machin
 **What is left.** A strike that outlasts the gateway's patience is answered 503 `outcome_unknown`, and a retry gets the result. The house's feed shows the replay's events as they are logged.
 `LongStrikeTest` has the bound and the waits, and `StrikeTest` runs every rule in steps of one bid too.
 
+`testing/house-drills/strikes` was written apart from this, and found no fault on real processes. While a strike of 15,000 bids is unanswered, it kills or freezes the owner, or loses every disk.
+Meanwhile a second clerk strikes, the first retries, the leader raises and bids over her limit on another lot, and the new lot's end passes. It also restores a backup that was made during a run of strikes.
+
 ## What a replay keeps
 
 | Question | Choice, and why |
