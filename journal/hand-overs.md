@@ -33,10 +33,24 @@ holds the sales like any house whose marks are missing. `--incomplete-bookings` 
 
 The mark could have carried the URL and the secret, so that no admin is needed. But the cluster's receiver would then be able to sign charges to every house.
 
+## A close during the switch
+
+Each shard switches a moment after the directory, and a recovery may lose that moment. It used the directory's time instead. So a lot that closed between the `PUT` and its answer, which the cluster's receiver had booked,
+was taken for the house's own, and a resend charged its buyer there too.
+
+| Option | Verdict |
+|---|---|
+| Put each shard's moment in its mark | A shard sends none until it has a settlement for the house |
+| Move the moment past the last close that the cluster's receiver has | After two recoveries, the two receivers' closes need not be in order |
+| **Keep, in each recovered close, which export had it** | Chosen. The recovery already knew, and threw it away when it merged the exports |
+
+A close that survives in the log still goes by its time, since that history has either the switch or nothing after it.
+
+`testing/house-drills/run switch` has 16 clerks withdraw lots during the `PUT`, restores an earlier backup, and resends. In one run of each, **39 lots were in both receivers** before the change, and none after.
+It also freezes and then kills the cluster's receiver, and the owner, during a hand-over. The house's settlement waited, said why, and was then booked once.
+
 ## Limits
 
-- One house's lost address holds every house's sales until its admin has given it again.
-- The books do not say when each shard switched. A lot that closed between the `PUT` and its answer, and was booked by the cluster's receiver, is taken for the house's own if a recovery loses the switch. It is not
-  charged again by the recovery, but an adjustment or a resend of it goes to the house.
+- One house's lost address holds every house's sales until its admin has given it again. The hold is a shard's, and narrowing it to a house would change every rule that reads it.
 
 **Tests.** `HouseIT` has the refusals and one whole restore. `testing/house-drills/run` plays both rows above by a backup, by `--until` and by a vouch. The simulator's `ONE_SETTLEMENT` checks the order of the calls.

@@ -8,8 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -40,23 +41,25 @@ final class HouseBookings {
 
   /** The cluster's books, and of each house's those bookings and marks that are its own. */
   ExportedBooks readWith(Path clusters) throws IOException {
-    ExportedBooks all = ExportedBooks.read(clusters);
+    ExportedBooks first = ExportedBooks.read(clusters);
+    Set<Settlement> bookings = new LinkedHashSet<>();
+    List<Settlement> marks = new ArrayList<>();
+    long lastEpoch = first.lastEpoch();
     for (Source source : sources) {
       ExportedBooks own = ExportedBooks.read(source.path);
-      List<Settlement> marks =
-          own.marks().stream().filter(it -> Marks.isFor(source.house, it)).toList();
-      List<HandOver> shown = HandOver.among(marks);
-      all =
-          new ExportedBooks(
-              joined(all.bookings(), own.bookings(), it -> it.getHouse().equals(source.house)),
-              joined(all.marks(), marks, _ -> true),
-              all.unexported().stream().filter(it -> !shown.contains(it)).toList(),
-              Math.max(all.lastEpoch(), own.lastEpoch()),
-              all.bundled(),
-              all.size(),
-              all.digest());
+      own.bookings().stream().filter(it -> it.getHouse().equals(source.house)).forEach(bookings::add);
+      own.marks().stream().filter(it -> Marks.isFor(source.house, it)).forEach(marks::add);
+      lastEpoch = Math.max(lastEpoch, own.lastEpoch());
     }
-    return all;
+    List<HandOver> shown = HandOver.among(marks);
+    return new ExportedBooks(
+        withReceivers(first.bookings(), bookings),
+        oldestFirst(Stream.concat(first.marks().stream(), marks.stream()).distinct()),
+        first.unexported().stream().filter(it -> !shown.contains(it)).toList(),
+        lastEpoch,
+        first.bundled(),
+        first.size(),
+        first.digest());
   }
 
   /** Whether all are live folders of the bundled receiver, which may be read again for marks. */
@@ -64,11 +67,17 @@ final class HouseBookings {
     return !sources.isEmpty() && sources.stream().allMatch(it -> Files.isDirectory(it.path));
   }
 
-  private static List<Settlement> joined(
-      List<Settlement> first, List<Settlement> more, Predicate<Settlement> wanted) {
-    return Stream.concat(first.stream(), more.stream().filter(wanted))
-        .distinct()
-        .sorted(Comparator.comparingLong(Settlement::getSequence))
-        .toList();
+  /** Each says which receiver booked it, unless both did. Those are taken out of {@code houses}. */
+  static List<Settlement> withReceivers(List<Settlement> clusters, Set<Settlement> houses) {
+    List<Settlement> all = new ArrayList<>();
+    for (Settlement each : clusters) {
+      all.add(houses.remove(each) ? each : each.toBuilder().setBookedByHouse(false).build());
+    }
+    houses.forEach(each -> all.add(each.toBuilder().setBookedByHouse(true).build()));
+    return oldestFirst(all.stream());
+  }
+
+  private static List<Settlement> oldestFirst(Stream<Settlement> bookings) {
+    return bookings.sorted(Comparator.comparingLong(Settlement::getSequence)).toList();
   }
 }

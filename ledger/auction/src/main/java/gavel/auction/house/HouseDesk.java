@@ -101,7 +101,12 @@ public final class HouseDesk {
     Sale sale = pending.getAdjusts().isEmpty() ? null : workingSet.findSale(pending.getSale());
     Lot lot = sale == null ? null : workingSet.findLot(sale, pending.getLot());
     Settlement close = lot != null && lot.isClosed() ? lot.state.getSettlement() : pending;
-    return close.getClosedAt() >= house.getAccountsFrom() ? pending.getHouse() : "";
+    // A recovery may have lost the moment of the switch, so the books' word comes first.
+    boolean own =
+        close.hasBookedByHouse()
+            ? close.getBookedByHouse()
+            : close.getClosedAt() >= house.getAccountsFrom();
+    return own ? pending.getHouse() : "";
   }
 
   /** Answers for the asker's house. The query's sale has only led it to this shard. */

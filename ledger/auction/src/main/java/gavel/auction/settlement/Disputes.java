@@ -74,6 +74,7 @@ public final class Disputes {
         .setSequence(PendingSettlements.told(settlement))
         .clearPublicSequence()
         .clearSequenceLost()
+        .clearBookedByHouse()
         .build();
   }
 

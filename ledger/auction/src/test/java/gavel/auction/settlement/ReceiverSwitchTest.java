@@ -41,6 +41,19 @@ class ReceiverSwitchTest {
     assertThat(receiverOf(room, "2")).isEqualTo(HOUSE);
   }
 
+  @Test
+  void aRecoveredCloseStaysWithTheReceiverThatBookedItWhateverItsTime() {
+    Saleroom lost = until("19:21:00");
+    Saleroom room = until("19:01:00");
+    room.entry(OwnerCommands.restored(1));
+    room.entry(OwnerCommands.booked(close(lost, "1").toBuilder().setBookedByHouse(true).build()));
+    room.entry(OwnerCommands.booked(close(lost, "2").toBuilder().setBookedByHouse(false).build()));
+    room.now = at("19:30:00");
+    copy(room);
+    assertThat(receiverOf(room, "1")).isEqualTo(HOUSE);
+    assertThat(receiverOf(room, "2")).isEmpty();
+  }
+
   private static Saleroom until(String time) {
     Saleroom room =
         Saleroom.of(

@@ -108,7 +108,7 @@ public final class Reconciler {
     List<Settlement> bookings = request.getBookingsList();
     owner.enqueue(OwnerCommands.overruleFully(), (_, _) -> {});
     List<ByteString> commands = new ArrayList<>();
-    bookings.forEach(booking -> commands.add(OwnerCommands.booked(booking)));
+    bookings.forEach(booking -> commands.add(OwnerCommands.booked(inShardsFormat(booking))));
     commands.add(OwnerCommands.reconciled(request.getSale()));
     // With no house that has its own receiver, the command must be one that 0.4.0 can read.
     boolean housesWhole = owner.hasHousesMarks(request.getMarksList());
@@ -127,6 +127,10 @@ public final class Reconciler {
           i < bookings.size() ? Optional.of(bookings.get(i)) : Optional.empty();
       owner.enqueue(commands.get(i), (status, result) -> applied(owner, booking, status, result));
     }
+  }
+
+  private Settlement inShardsFormat(Settlement booking) {
+    return auction.houses().isOpen() ? booking : booking.toBuilder().clearBookedByHouse().build();
   }
 
   private boolean hasOwnMark() {

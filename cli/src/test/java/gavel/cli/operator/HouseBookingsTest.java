@@ -1,0 +1,25 @@
+package gavel.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.auction.Settlement;
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HouseBookingsTest {
+  private static Settlement.Builder booking(long sequence) {
+    return Settlement.newBuilder().setSequence(sequence);
+  }
+
+  @Test
+  void eachBookingSaysWhichReceiverHadItUnlessOneSystemIsBoth() {
+    var clusters = List.of(booking(2).build(), booking(3).build());
+    var houses = new HashSet<>(List.of(booking(1).build(), booking(3).build()));
+    assertThat(HouseBookings.withReceivers(clusters, houses))
+        .containsExactly(
+            booking(1).setBookedByHouse(true).build(),
+            booking(2).setBookedByHouse(false).build(),
+            booking(3).build());
+  }
+}
