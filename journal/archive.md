@@ -156,4 +156,7 @@ The first suspicion was wrong: both kinds of restore already kept the houses' ch
 | One ledger with the store down for 261 s, and 200,000 lots and 900,000 bids in one shard | The log stayed at 49 MB, and 177 MB of the heap was live. The process grew to 804 MB. It caught up within 7 s, and 200 settlements followed |
 | That shard restored onto a running ledger | It took about 10 s on a crowded machine. The most heap seen in use was 225 MB of 640, in samples 3 s apart |
 
-Not played: several cells, S3, and a shard whose restore replays a long log.
+The runbook was followed again with nodes that were started by hand. Three ledgers of one cell came back whole on seven of two cells, and the receiver needed no restart.
+Onto a single ledger, which it allowed, sales stayed held for want of replicas. The runbook and the command now say so.
+
+Not played: the loss of several cells, S3, and a shard whose restore replays a long log.

@@ -260,6 +260,12 @@ final class ArchiveRestore {
     out.printf(
         "It is a new cluster, %s, so restart any gateway that is running.%n%s%n",
         plan.getClusterId(), Secrets.howToPin(plan.getClusterId()));
+    int lacking = plan.getReplicas() - plan.getNodesCount();
+    if (lacking > 0 && !options.target.ledgers.isEmpty()) {
+      out.printf(
+          "Each shard should have %d replicas, and its sales are held until it has most of them. Start more ledger nodes on empty folders: %d at least.%n",
+          plan.getReplicas(), lacking);
+    }
     String start =
         !options.target.ledgers.isEmpty()
             ? "Wait"

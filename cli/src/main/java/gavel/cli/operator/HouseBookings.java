@@ -47,7 +47,9 @@ final class HouseBookings {
     long lastEpoch = first.lastEpoch();
     for (Source source : sources) {
       ExportedBooks own = ExportedBooks.read(source.path);
-      own.bookings().stream().filter(it -> it.getHouse().equals(source.house)).forEach(bookings::add);
+      own.bookings().stream()
+          .filter(it -> it.getHouse().equals(source.house))
+          .forEach(bookings::add);
       own.marks().stream().filter(it -> Marks.isFor(source.house, it)).forEach(marks::add);
       lastEpoch = Math.max(lastEpoch, own.lastEpoch());
     }

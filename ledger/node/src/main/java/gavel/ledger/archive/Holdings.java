@@ -132,7 +132,8 @@ public final class Holdings {
   }
 
   /**
-   * Plans a new cluster on these nodes. Unless some are new, a shard keeps its voters if they are all among them.
+   * Plans a new cluster on these nodes. Unless some are new, a shard keeps its voters if they are
+   * all among them.
    *
    * @param replicas or 0 for as many as the lost cluster wanted
    * @param afterEpoch the last that is known from elsewhere

@@ -13,7 +13,11 @@ class RestoredVotersTest {
   }
 
   private static NodeRecord node(String name) {
-    return NodeRecord.newBuilder().setName(name).setCell(name.substring(0, 1)).setZone(name.substring(1, 2)).build();
+    return NodeRecord.newBuilder()
+        .setName(name)
+        .setCell(name.substring(0, 1))
+        .setZone(name.substring(1, 2))
+        .build();
   }
 
   @Test
