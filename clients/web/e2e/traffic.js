@@ -120,7 +120,8 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
     ],
 
     ["a minute passes", () => wait(60_000), B(PING, REGISTRATION)],
-    ["the lot closes", closeLot, B(joinSale(watches("", 0)))],
+    ["the lot closes", closeLot, []],
+    ["it closed 5 s ago", () => wait(5000), B(joinSale(watches("", 0)), PING)],
   ];
 }
 

@@ -56,6 +56,18 @@ test("a stale lot is so until it is sent again, or no longer watched", (t) => {
   assert.deepEqual(sockets[0].sent.at(-1).lots, []);
 });
 
+test("a closed lot is given up with the next join, and causes none", (t) => {
+  const { stream, sockets } = connected(t);
+  stream.watch(["1", "2", "3"]);
+  sockets[0].sent.length = 0;
+  sockets[0].say({ type: "lot", lot: "1", version: 8, status: "sold" });
+  stream.watch(["2", "3"]);
+  assert.deepEqual(sockets[0].sent, []);
+  sockets[0].say({ type: "lot", lot: "2", version: 2, status: "passed" });
+  stream.watch(["3", "4"]);
+  assert.deepEqual(lotsAsked(sockets[0]), [["3", "4"]]);
+});
+
 test("a bidder who was outbid while away learns it with the first state, with no notice", (t) => {
   const { stream, sockets } = connected(t);
   const { board } = stream;

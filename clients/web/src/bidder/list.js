@@ -4,6 +4,7 @@ import { LOT_ORDER } from "../common/catalogue.js";
 import { explain, fill, h, setText } from "../common/dom.js";
 import { invoiceSheet, readCaveat } from "../common/invoice.js";
 import { coalesced } from "../common/page.js";
+import { STAGGER_MS } from "./aftermath.js";
 import { lotCard } from "./card.js";
 import { Search } from "./search.js";
 
@@ -11,7 +12,7 @@ import { Search } from "./search.js";
 
 const SCREENFUL = 48;
 /** How long Open must have held a closed lot, untouched, before it drops its closed lots. */
-const LINGER_MS = 5000;
+const LINGER_MS = 5000 + STAGGER_MS;
 const TABS = { open: "Open", closed: "Closed", watched: "Watch list", mine: "My bids" };
 /** Those that hold the catalogue between them, and that a search applies to. */
 const SEARCHED = ["open", "closed"];

@@ -7,6 +7,7 @@ import { Editions } from "../common/editions.js";
 import { Money } from "../common/money.js";
 import { boot, keepDrawn, masthead, saleId, saleOfPage } from "../common/page.js";
 import { Account } from "./account.js";
+import { Aftermath } from "./aftermath.js";
 import { chosenLot, Layout, tray } from "./layout.js";
 import { LotList } from "./list.js";
 import { Memory } from "./memory.js";
@@ -110,6 +111,7 @@ boot(async (http, demo) => {
   watchList.onrefused = (lot, error) => news.notWatched(lot, error);
   const panel = new Panel(room, account, news);
   const list = new LotList(room);
+  const aftermath = new Aftermath();
   const top = masthead(sale.title, account.summary);
   connect(room, { account, news, list });
 
@@ -128,7 +130,10 @@ boot(async (http, demo) => {
     const open = wanted.filter(isOpen);
     // From a lot that has closed, the panel points to the one that closes next.
     const closed = isClosed(board.state(lot ?? "")?.status ?? "open");
-    const follows = sale.kind === "live" || closed || watchList.numbers.length > 0;
+    const justClosed = aftermath.lasts(lot, closed);
+    // A stream that was left with no lot would ask for the current one at once.
+    if (lot && justClosed) open.push(lot);
+    const follows = sale.kind === "live" || (closed && !justClosed) || watchList.numbers.length > 0;
     const next = closed && lot && watchList.nextAfter(lot);
     if (next) open.unshift(next);
     if (document.hidden) stream.follow(board.bidOn.filter(isOpen));

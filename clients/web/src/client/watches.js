@@ -1,3 +1,4 @@
+import { isClosed } from "./board.js";
 import { patience } from "./scout.js";
 
 /** @import { Board } from "./board.js" */
@@ -88,7 +89,8 @@ export class Watches {
   }
 
   /**
-   * Returns whether that is a change, which is then to be declared.
+   * Returns whether that is a change, which is then to be declared. Giving up a closed lot is none:
+   * its watch costs nothing until the next `join`, and all its watchers would send one at once.
    * @param {Iterable<string>} lots
    * @param {string[] | null} followed
    */
@@ -101,7 +103,9 @@ export class Watches {
     const dropped = [...before].filter((lot) => !this.has(lot));
     for (const lot of dropped) this.#settle(lot);
     if (dropped.includes(CURRENT) && !followed) this.#board.current = null;
-    const isSame = dropped.length === 0 && before.size === this.#watched.size;
+    const isSame =
+      before.size - dropped.length === this.#watched.size &&
+      dropped.every((lot) => isClosed(this.#board.state(lot)?.status ?? "open"));
     return !isSame || followedBefore !== JSON.stringify(followed);
   }
 

@@ -29,6 +29,9 @@ final class JoiningPage extends Page {
   private static final long LAG_MICROS = 2_000_000;
   private static final long SKEW_MICROS = 300_000;
 
+  /** As in {@code bidder/aftermath.js}. */
+  private static final long SPREAD_MICROS = 5_000_000;
+
   /**
    * For each watch, the last whole state. A quiet lot changes too, when an outage moves its end.
    */
@@ -96,7 +99,10 @@ final class JoiningPage extends Page {
   /** From a lot that has closed, the panel points to the one that closes next. */
   @Override
   void closed(int lot) {
-    watch(lot == SHOWN ? bit(CURRENT) : 0);
+    if (lot == SHOWN) {
+      long stagger = pages.network.random().nextLong(1, SPREAD_MICROS);
+      pages.network.reactor().at(heardAt + stagger, () -> watch(bit(CURRENT)));
+    }
   }
 
   @Override

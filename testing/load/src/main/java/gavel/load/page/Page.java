@@ -120,7 +120,7 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
   /** Asks for what the gateway had no room for. */
   abstract void askAgain();
 
-  /** A lot has closed, and is no longer watched. */
+  /** A lot has closed, and is no longer wanted. */
   abstract void closed(int lot);
 
   abstract List<String> scoutAsks(int lot);
