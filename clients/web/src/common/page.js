@@ -117,6 +117,9 @@ export function leave(http, title = "Signing in again") {
   location.reload();
 }
 
+/** The token that has just been checked. @type {{token: string | null, me: Me} | undefined} */
+let checked;
+
 /**
  * Checks a token, and returns the one to keep. An identity provider's may last only minutes.
  * @param {Http} holder
@@ -126,6 +129,7 @@ export function leave(http, title = "Signing in again") {
 async function lastingToken(holder, sale) {
   /** @type {Me} */
   const me = await holder.get("/v1/me");
+  checked = { token: holder.token, me };
   // The caller turns away a token that is for the other kind of page.
   const fits = (me.role === "bidder") === (sale !== undefined);
   if (!me.from_provider || !fits) return `${holder.token}`;
@@ -163,6 +167,7 @@ export async function useToken(http, storage, name, sale) {
 export async function signIn(http, storage, name) {
   http.token = storage.getItem(name);
   if (!http.token) return null;
+  if (checked?.token === http.token) return checked.me;
   try {
     return await http.get("/v1/me");
   } catch (error) {
