@@ -121,6 +121,8 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
 
     ["a minute passes", () => wait(60_000), B(PING, REGISTRATION)],
     ["the lot closes", closeLot, []],
+    // Otherwise the answer to the join would race with the ping for the silence.
+    ["it hears no more", () => tap.hold(), []],
     ["it closed 5 s ago", () => wait(5000), B(joinSale(watches("", 0)), PING)],
   ];
 }
@@ -174,7 +176,10 @@ async function follow(cluster, sale, open) {
   /** @type {Stage["rivalBids"]} */
   const rivalBids = (pounds) =>
     rival.write("POST", `${lot}/bids`, { amount: pounds * 100, kind: "max" });
-  const closeLot = () => cluster.staff.write("POST", `${lot}/withdraw`, { reason: "A test" });
+  const closeLot = () => {
+    tap.expectState("1");
+    return cluster.staff.write("POST", `${lot}/withdraw`, { reason: "A test" });
+  };
 
   const tap = new Wiretap();
   await tap.start(cluster.gateways);

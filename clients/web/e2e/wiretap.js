@@ -114,6 +114,14 @@ export class Wiretap {
     return [...this.#streams].map(({ delivered }) => delivered);
   }
 
+  /**
+   * The gateways are not idle until they have sent this lot's next state.
+   * @param {string} lot
+   */
+  expectState(lot) {
+    for (const { owed } of this.#streams) owed.push(`lot ${lot}`);
+  }
+
   /** The open streams fall silent but for receipts and answers, until `release`. */
   hold() {
     for (const stream of this.#streams) stream.held = [];
