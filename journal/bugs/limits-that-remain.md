@@ -19,4 +19,4 @@ The other issues cost time or refuse service, and give no wrong answer: waits af
 So do the ends that [a refusing gateway moves](../leases.md#what-remains).
 
 Four issues did have a fix: [the guest that is cut off](../lapsed-leases.md), [the lot behind a backlog](outage-moved-lots-not-due.md), [the old list of revocations](../revoking-tokens.md), and [sicknesses that seldom show](../leases.md#sicknesses-that-seldom-show).
-One corner of the second was left untried. While a sale is importing, or if version 0.2.0 made it, a due lot that no bid has extended can still be hidden among over 1,000 overdue ones. It gets its time, and the later lots stay.
+The second leaves a lot that an older version extended just before an upgrade, among over 1,000 overdue ones. It gets its time, and the later lots stay. Only reading every lot could find it, since that version kept no record.

@@ -20,6 +20,12 @@ A gap that meets that bracket shifts the whole sale. The bracket starts afresh o
 
 **Cost.** A gap inside the bracket moves the sale even if no lot is due just then, and the amount can be up to one grace too much. Both keep the order.
 
-**Tests.** `BacklogCostTest`, one of whose cases had pinned the wrong move, and `ImportTest`.
+**Imports and old sales.** The bracket missed three kinds of lot: an import's new lot that had no timer yet, once another had run out; one that an import had put off, and whose timer still stood in the backlog;
+and any extended lot in a sale of 0.2.0, which had no bracket. Each part of an import now lists its rows' ends. A gap that has seen no due lot searches the parts that are not yet in place,
+of which the largest import has 1,000, and reads only the lots that were listed to end then. An old sale gains a bracket at its next extension, but never relies on it to skip a timer, since it may miss earlier ones.
+A bracket of the import's first and last end would be cheaper, but spans the whole sale, which is the first bug again. The search was not timed.
+A lot that an older version extended just before the upgrade can still move alone, until that soft close is over.
+
+**Tests.** `BacklogCostTest` and `ImportTest`. One case of each had pinned a wrong move.
 
 **Rejected.** Holding such lots until the grace ends needs no new kind, but gives them less time than they are owed.

@@ -166,6 +166,9 @@ public final class Staging {
       if (first && SizeLimits.isId(id)) {
         setAside(sale, id, row.build());
         part.addIds(id);
+        if (step.hasLots() && sale.isTimed() && workingSet.shard.rules().listsImportedEnds()) {
+          part.addEnds(row.getLot().getEndsAt());
+        }
         changes.note(row);
         if (catalogue.checkGroup(sale, row.getLot(), 0, problems)) {
           workingSet.groups.admit(sale, row.getLot());

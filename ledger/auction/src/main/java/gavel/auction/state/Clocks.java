@@ -135,7 +135,8 @@ public final class Clocks {
       if (!gap.getThirdRules()
           || first.isSeen()
           || Ends.hasExtensionBetween(sale, from, until)
-          || ends.seesEndPastBacklog(sale, from, until + 1)) {
+          || ends.seesEndPastBacklog(sale, from, until + 1)
+          || ends.hasImportedEndBetween(sale, from, until)) {
         shift(sale, ClockChange.Kind.SHIFT, from, amount);
       } else {
         // Only a lot that was not read can have been due, and each can tell that for itself.

@@ -1,6 +1,8 @@
 package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.auction.store.Import;
+import gavel.protocol.auction.store.ImportPart;
 import java.util.Arrays;
 import java.util.function.BiFunction;
 
@@ -67,6 +69,9 @@ public final class Ends {
   /** The bracket starts afresh once every end in it is final. */
   private static void lowerBracket(Shard shard, Sale sale, long saleTime) {
     var state = sale.state;
+    if (!state.hasExtendedThrough() && shard.rules().bracketsOldSales()) {
+      state.setExtendedThrough(0).setBracketedLate(true);
+    }
     boolean isOver = state.getExtendedThrough() + state.getShift() <= shard.previousHeard();
     if (state.hasExtendedThrough()
         && (isOver || (state.hasExtendedFrom() && saleTime < state.getExtendedFrom()))) {
@@ -100,6 +105,33 @@ public final class Ends {
   /** Whether a lot that is not among the overdue is seen to end between these times. */
   boolean seesEndPastBacklog(Sale sale, long from, long ceiling) {
     return read(sale, pastOverdue(sale, from), from, new First(ceiling, false), false).isSeen();
+  }
+
+  /**
+   * Whether a lot that an import has yet to put in place ends between these times. Only lots that
+   * were listed to end then are read, and if there are too many, one is taken to.
+   */
+  boolean hasImportedEndBetween(Sale sale, long after, long by) {
+    if (!sale.isInstalling()) {
+      return false;
+    }
+    Import open = sale.state.getImport();
+    long shift = sale.state.getShift() - open.getShift();
+    int read = 0;
+    for (int number = open.getPartsDone() + 1; number <= open.getParts(); number++) {
+      ImportPart part = records.get(Keys.importPart(sale.id, number), ImportPart.parser());
+      for (int i = 0; i < part.getEndsCount(); i++) {
+        long listed = part.getEnds(i) + shift;
+        if (after < listed && listed <= by) {
+          Lot lot = peekLot.apply(sale, part.getIds(i));
+          long end = lot.state.getEndsAt();
+          if (++read == MAX_LOTS_READ || (!lot.isClosed() && after < end && end <= by)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   private First read(Sale sale, ByteString floor, long from, First bound, boolean firstRules) {

@@ -25,7 +25,7 @@ public record Rules(
    * How far format 4 has grown. Its owners log this, so that entries from an earlier build of that
    * format replay as they were answered.
    */
-  public static final int LEVEL = 6;
+  public static final int LEVEL = 7;
 
   public static Rules of(ShardRecordOrBuilder shard) {
     boolean always = shard.getFormat() >= 4;
@@ -322,5 +322,15 @@ public record Rules(
   /** A sale knows how soon its extended lots may end, so that no backlog hides one from a gap. */
   boolean bracketsExtensions() {
     return level >= 4;
+  }
+
+  /** So does a sale that was made in format 1. */
+  boolean bracketsOldSales() {
+    return level >= 7;
+  }
+
+  /** An import lists its lots' ends, so that a gap sees those that have no timer yet. */
+  public boolean listsImportedEnds() {
+    return level >= 7;
   }
 }

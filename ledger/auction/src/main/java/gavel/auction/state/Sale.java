@@ -179,7 +179,7 @@ public final class Sale extends Cached {
 
   /** Whether it was created in format 1. */
   public boolean isFromFirstRules() {
-    return !state.hasExtendedThrough();
+    return !state.hasExtendedThrough() || state.getBracketedLate();
   }
 
   public String money(long amount) {

@@ -206,12 +206,25 @@ class ImportTest {
   @Test
   void aNewLotThatRanOutBeforeItWasInPlaceDoesNotLetAGapMoveTheRest() {
     long soon = room.now + 1_000;
-    commit(lots(lot("3").setEndsAt(soon), lot("4").setEndsAt(soon + 2_000), lot("5")));
+    commit(lots(lot("3").setEndsAt(soon), lot("4").setEndsAt(soon + 8_000), lot("5")));
     room.tickUntil(soon + 1_000);
     room.failOver(3_000);
     room.closeDue();
-    assertThat(room.end("4")).isGreaterThanOrEqualTo(room.now + 3_000);
+    assertThat(room.end("4")).isEqualTo(soon + 8_000);
     assertThat(room.end("5")).isEqualTo(at("20:00:00"));
+  }
+
+  @Test
+  void aDueLotThatIsNotYetInPlaceMovesTheWholeSale() {
+    long soon = room.now + 1_000;
+    commit(lots(lot("3").setEndsAt(soon), lot("5"), lot("4").setEndsAt(soon + 2_000)));
+    room.tickUntil(soon + 1_000);
+    room.failOver(3_000);
+    room.closeDue();
+    long moved = room.end("4") - (soon + 2_000);
+    assertThat(room.end("3")).isEqualTo(soon);
+    assertThat(room.end("4")).isGreaterThanOrEqualTo(room.now + 3_000);
+    assertThat(List.of(room.end("1"), room.end("5"))).containsOnly(at("20:00:00") + moved);
   }
 
   @Test

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.auction.CountingStore;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import java.util.List;
@@ -98,13 +99,7 @@ class BacklogCostTest {
   @Test
   void aDueLotThatIsHiddenInTheBacklogMovesTheWholeSale() {
     runOnBehindTheBacklog();
-    room.tickUntil(at("20:01:00"));
-    room.failOver(3 * SECOND);
-
-    long moved = room.end("4000") - at("20:01:01");
-    long last = room.end("last");
-    assertThat(moved).isPositive();
-    assertThat(last).isEqualTo(at("20:10:00") + moved);
+    assertThatAGapMovesTheSaleWithTheHiddenLot();
   }
 
   @Test
@@ -119,6 +114,36 @@ class BacklogCostTest {
     room.failOver(3 * SECOND);
     assertThat(room.end("4000")).isGreaterThan(at("20:01:01"));
     assertThat(room.end("4001") - room.end("4000")).isEqualTo(49 * SECOND);
+  }
+
+  @Test
+  void aHiddenLotMovesTheWholeOfASaleFromTheFirstRules() {
+    open();
+    room.upgrade();
+    room.tickUntil(at("19:59:01"));
+    accepted(room.max("A", "4000", 200));
+
+    assertThatAGapMovesTheSaleWithTheHiddenLot();
+  }
+
+  @Test
+  void aHiddenLotThatAnImportPutOffMovesTheWholeSale() {
+    room.upgrade();
+    open();
+    var rows = list(lot("0").setEndsAt(at("20:00:00")), lot("4000").setEndsAt(at("20:01:01")));
+    var later = room.staff().setPutLots(rows);
+    ImportSteps.of(later.build(), 1).forEach(room::entry);
+
+    assertThatAGapMovesTheSaleWithTheHiddenLot();
+  }
+
+  private void assertThatAGapMovesTheSaleWithTheHiddenLot() {
+    room.tickUntil(at("20:01:00"));
+    room.failOver(3 * SECOND);
+
+    long moved = room.end("4000") - at("20:01:01");
+    assertThat(moved).isPositive();
+    assertThat(room.end("last")).isEqualTo(at("20:10:00") + moved);
   }
 
   private void runOnBehindTheBacklog() {
