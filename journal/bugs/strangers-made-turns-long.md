@@ -23,5 +23,5 @@ more handler and a comparison for each read.
 | Holding decoded messages | 16 KB of empty frames becomes thousands of objects |
 | Not reading the sockets | Netty reads whatever was ready when the turn began |
 
-**Tests.** `TurnstileTest`; `FullGatewayTest.aCrowdOfStrangersIsAnsweredInFullThoughItQueues` and `onlySoManyBytesOfBidsWaitForAProvidersKeys`. The tester's two floods
+**Tests.** `TurnstileTest`; `FullGatewayTest.aCrowdOfStrangersIsAnsweredInFullThoughItQueues` and `onlySoManyBytesOfBidsWaitForAProvidersKeys`. A separately run test's two floods
 then had twelve receipts of twelve, each within 0.1 s.

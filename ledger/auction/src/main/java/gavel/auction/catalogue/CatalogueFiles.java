@@ -111,7 +111,7 @@ final class CatalogueFiles {
       spec.setEndsAt(reschedule(sale, file, before, table));
     } else if (table.hasNext()) {
       if (!file.hasGapMs() && !table.getLastLot().isEmpty()) {
-        // A pause or an outage may have moved that lot on from the end that staff gave it.
+        // A pause or a gap may have moved that lot on from the end that staff gave it.
         long end = workingSet.lot(sale, table.getLastLot()).state.getEndsAt();
         table.setNext(Math.max(table.getNext(), end + gap(file, table))).clearLastLot();
       }
@@ -191,7 +191,7 @@ final class CatalogueFiles {
   private long reschedule(Sale sale, CatalogueFile file, LotSpec before, Timetable.Builder table) {
     long planned = planned(sale, before);
     if (workingSet.shard.rules().shiftsTimetables()) {
-      // Its turn is the one that it was given, from which only pauses and outages have moved it.
+      // Its turn is the one that it was given, from which only pauses and gaps have moved it.
       if (table.hasNext() && table.getNext() == before.getEndsAt()) {
         table.setNext(planned);
       }
@@ -206,7 +206,7 @@ final class CatalogueFiles {
     return table.getNext() == planned ? before.getEndsAt() : table.getNext();
   }
 
-  /** A lot's end with the pauses and outages since it was given, but without its extensions. */
+  /** A lot's end with the pauses and gaps since it was given, but without its extensions. */
   private long planned(Sale sale, LotSpec given) {
     if (!workingSet.shard.rules().shiftsTimetables() || sale.state.getShift() == 0) {
       return given.getEndsAt();

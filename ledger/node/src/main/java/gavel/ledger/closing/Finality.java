@@ -203,7 +203,7 @@ public final class Finality implements Leases.Host {
     strainedAt = owner.isFull() ? now : strainedAt;
     through = Math.max(through(), auction.movedThrough());
     if (disputed && !clock.isDisputed()) {
-      leases.oweOutage(through - offset());
+      leases.oweEverySale(through - offset());
     }
     disputed = clock.isDisputed() && hasTimedLots();
     long stamp = clock.now();

@@ -134,8 +134,8 @@ public final class Leases {
   }
 
   /** Likewise a gap for every sale, for trouble that began at this time. */
-  public void oweOutage(long since) {
-    owed.oweOutage(since);
+  public void oweEverySale(long since) {
+    owed.oweEverySale(since);
   }
 
   /** A bid that a lane cannot date costs a gap as one that it turns away does, and counts alike. */
@@ -302,7 +302,7 @@ public final class Leases {
     if (!wasShut) {
       shutSince = at.finalAt();
     } else if (!shut) {
-      owed.oweOutage(shutSince);
+      owed.oweEverySale(shutSince);
     }
     for (TrackedLane lane : lanes.values()) {
       if (lane.isLeased()) {
@@ -352,7 +352,7 @@ public final class Leases {
       end(lane, revoked, at);
     } else if (isSilent(lane, now) || lane.hasOutstayed(now)) {
       host.note(Event.EXPIRED, lane.gateway(), lane.symptom(now));
-      owed.oweOutage(shut ? shutSince : Gap.JUST_NOW);
+      owed.oweEverySale(shut ? shutSince : Gap.JUST_NOW);
       boolean fellAlone =
           lane.report.heardAt() >= listeningSince && lane.report.stage() != Stage.STOPPED;
       end(lane, revoked || (mayBlame && fellAlone), at);

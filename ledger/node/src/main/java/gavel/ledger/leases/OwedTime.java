@@ -52,7 +52,7 @@ final class OwedTime {
   }
 
   /** For trouble in which any sale may have lost a bid. */
-  void oweOutage(long since) {
+  void oweEverySale(long since) {
     oweWholeGap(everySale, since);
   }
 

@@ -32,7 +32,7 @@ public final class Settler {
   private final Services services;
 
   /** By house. That of the cluster's receiver is first. */
-  private final SortedMap<String, Outbox> outboxes = new TreeMap<>();
+  private final SortedMap<String, Destination> destinations = new TreeMap<>();
 
   private final BooksCheck booksCheck;
   private final Clearance clearance;
@@ -54,20 +54,20 @@ public final class Settler {
     this.replica = replica;
     this.services = services;
     clearance = auction.clearance();
-    outboxes.put("", outbox(""));
+    destinations.put("", destination(""));
     books = new BooksWatch(clearance, services, replica::wallTime);
     booksCheck = new BooksCheck(auction, services, replica::wallTime, books);
     fenceProbe = new FenceProbe(clearance, services, replica::wallTime);
     handOvers = new HandOvers(auction.houses(), replica, services, books);
   }
 
-  private Outbox outbox(String house) {
+  private Destination destination(String house) {
     var window =
         new DeliveryWindow(
             this::archivedSettlements,
             pending -> auction.houses().receiverOf(pending).equals(house),
             clearance::mustWait);
-    return new Outbox(house, window, new Troubles());
+    return new Destination(house, window, new Troubles());
   }
 
   public void created() {
@@ -95,7 +95,7 @@ public final class Settler {
           Math.min(auction.lastSettlement(), services.archived().apply(replica).settlements());
       if (archived > settleable) {
         settleable = archived;
-        outboxes.values().forEach(outbox -> outbox.window().created());
+        destinations.values().forEach(destination -> destination.window().created());
       }
     }
     booksCheck.drive(owner);
@@ -126,8 +126,8 @@ public final class Settler {
             confirming = false;
             if (status == Status.OK && services.mayCallReceiver().test(replica)) {
               long time = replica.wallTime();
-              for (Outbox outbox : outboxes.values()) {
-                outbox.window().take().forEach(it -> deliver(owner, outbox, it, time));
+              for (Destination destination : destinations.values()) {
+                destination.window().take().forEach(it -> deliver(owner, destination, it, time));
               }
             }
           });
@@ -139,21 +139,21 @@ public final class Settler {
       houseChanges = auction.houses().changes();
       auction.houses().all().entrySet().stream()
           .filter(house -> house.getValue().hasAccounts())
-          .forEach(house -> outboxes.computeIfAbsent(house.getKey(), this::outbox));
-      outboxes.keySet().forEach(handOvers::follow);
+          .forEach(house -> destinations.computeIfAbsent(house.getKey(), this::destination));
+      destinations.keySet().forEach(handOvers::follow);
     }
   }
 
   private boolean hasWork() {
     boolean any = false;
-    for (Outbox outbox : outboxes.values()) {
-      any |= outbox.window().hasWork(services.loop().millis());
+    for (Destination destination : destinations.values()) {
+      any |= destination.window().hasWork(services.loop().millis());
     }
     return any;
   }
 
   private void logged(List<Long> sequences) {
-    outboxes.values().forEach(outbox -> outbox.window().logged(sequences));
+    destinations.values().forEach(destination -> destination.window().logged(sequences));
   }
 
   /** Whether bookings that have these marks lack nothing of any house's own receiver. */
@@ -172,12 +172,12 @@ public final class Settler {
     if (LostAddress.is(auction.houses().of(house).getAccounts())) {
       return LostAddress.ADVICE;
     }
-    Outbox outbox = outboxes.get(house);
-    return outbox == null || !handOvers.obstacle(house).isEmpty()
+    Destination destination = destinations.get(house);
+    return destination == null || !handOvers.obstacle(house).isEmpty()
         ? handOvers.obstacle(house)
-        : outbox
+        : destination
             .troubles()
-            .describe(auction::isDelivered, sink(outbox, replica.wallTime()).lastFailure());
+            .describe(auction::isDelivered, sink(destination, replica.wallTime()).lastFailure());
   }
 
   /** Why settlements are not being booked, or "". */
@@ -186,43 +186,45 @@ public final class Settler {
       return booksCheck.trouble();
     }
     String pending =
-        outboxes.keySet().stream()
+        destinations.keySet().stream()
             .map(house -> Troubles.ofHouse(house, trouble(house)))
             .filter(trouble -> !trouble.isEmpty())
             .collect(Collectors.joining("; "));
     return books.areLost() ? BooksWatch.LOST + (pending.isEmpty() ? "" : "; " + pending) : pending;
   }
 
-  private SettlementSink sink(Outbox outbox, long time) {
-    if (outbox.isClusters()) {
+  private SettlementSink sink(Destination destination, long time) {
+    if (destination.isClusters()) {
       return services.accounts();
     }
-    Endpoint accounts = auction.houses().of(outbox.house()).getAccounts();
-    return services.houseCalls().accounts(outbox.house(), HouseCalls.Target.of(accounts, time));
+    Endpoint accounts = auction.houses().of(destination.house()).getAccounts();
+    return services
+        .houseCalls()
+        .accounts(destination.house(), HouseCalls.Target.of(accounts, time));
   }
 
-  private void deliver(Owner owner, Outbox outbox, Settlement settlement, long time) {
-    if (outbox.isClusters() || auction.houses().of(outbox.house()).getHandedOver()) {
-      post(owner, outbox, settlement, time);
+  private void deliver(Owner owner, Destination destination, Settlement settlement, long time) {
+    if (destination.isClusters() || auction.houses().of(destination.house()).getHandedOver()) {
+      post(owner, destination, settlement, time);
       return;
     }
     handOvers.attempt(
         owner,
-        outbox.house(),
+        destination.house(),
         made -> {
           if (made) {
-            deliver(owner, outbox, settlement, replica.wallTime());
+            deliver(owner, destination, settlement, replica.wallTime());
           } else {
-            delivered(owner, outbox, settlement, Outcome.FAILED);
+            delivered(owner, destination, settlement, Outcome.FAILED);
           }
         });
   }
 
   /** Only the books of the cluster's receiver are watched. */
-  private void post(Owner owner, Outbox outbox, Settlement settlement, long time) {
-    Consumer<Outcome> done = outcome -> delivered(owner, outbox, settlement, outcome);
-    boolean watched = outbox.isClusters();
-    sink(outbox, time)
+  private void post(Owner owner, Destination destination, Settlement settlement, long time) {
+    Consumer<Outcome> done = outcome -> delivered(owner, destination, settlement, outcome);
+    boolean watched = destination.isClusters();
+    sink(destination, time)
         .deliver(
             replica.shard(),
             owner.fencingToken(),
@@ -234,11 +236,12 @@ public final class Settler {
                 : outcome -> services.loop().execute(() -> done.accept(outcome)));
   }
 
-  private void delivered(Owner owner, Outbox outbox, Settlement settlement, Outcome outcome) {
-    DeliveryWindow window = outbox.window();
+  private void delivered(
+      Owner owner, Destination destination, Settlement settlement, Outcome outcome) {
+    DeliveryWindow window = destination.window();
     long sequence = settlement.getSequence();
     long now = services.loop().millis();
-    if (outbox.troubles().note(settlement, outcome) && outcome == Outcome.FENCED) {
+    if (destination.troubles().note(settlement, outcome) && outcome == Outcome.FENCED) {
       LOG.atWarn()
           .addKeyValue("shard", replica.shard())
           .log("the receiver has seen a higher token for this shard, and takes nothing from it");

@@ -6,7 +6,7 @@ package gavel.ledger.settlement;
  *
  * @param house whose own receiver it is, or "" for the cluster's
  */
-record Outbox(String house, DeliveryWindow window, Troubles troubles) {
+record Destination(String house, DeliveryWindow window, Troubles troubles) {
   boolean isClusters() {
     return house.isEmpty();
   }
