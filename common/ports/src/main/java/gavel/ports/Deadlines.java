@@ -88,6 +88,9 @@ public final class Deadlines {
   /** A dial fails. A fresh one beats waiting for the kernel to repeat a SYN ever more slowly. */
   public static final int CONNECT = 2 * LINK_TICK;
 
+  /** A lane dials again beside a dial that hangs, which TCP would take a second to repeat. */
+  public static final long DIAL_AFRESH = CONNECT * 3L / 5;
+
   /** A link that has carried nothing for this long is closed. */
   public static final int DEAD_LINK = 5 * LINK_TICK;
 
@@ -185,6 +188,23 @@ public final class Deadlines {
   /** How often interest that goes on, such as a watch, is counted afresh. */
   public static final long REVISIT = VISIT / 5;
 
+  /** Refusals, and a closed link's last report, are kept until every owner has read them. */
+  public static final long LAST_WORD = 2 * SICKNESS;
+
+  // Revoking tokens
+
+  /** A revocation is promised to hold at every gateway within this time. */
+  private static final long REVOCATION = 5000;
+
+  /** How often a gateway asks for new revocations. */
+  public static final long REVOCATION_POLL = STEP / 2;
+
+  /** A gateway gives up on asking the directory's owner for them. */
+  public static final long REVOCATION_CALL = 4 * REVOCATION_POLL;
+
+  /** A gateway that stood still for longer doubts its list. A shorter stall leaves time to ask. */
+  public static final long REVOCATION_STALL = REVOCATION - 2 * REVOCATION_CALL;
+
   static {
     requireRising(TURN, QUEUE, SILENCE, UNDECIDED, FAILOVER, CALL, ANSWER);
     requireRising(GATEWAY_HEARTBEAT, LAG, QUIET, SYMPTOM, SILENCE, NOTICE, CALL, REVOKE, SICKNESS);
@@ -203,6 +223,10 @@ public final class Deadlines {
         SILENCE);
     requireRising(PEER_HEARTBEAT, MISSED_HEARTBEATS, STALE, SILENCE, DEAD_LINK, RELINK);
     requireRising(RECALL, LISTEN, LISTEN_AFTER_DIAL);
+    requireRising(DIAL_AFRESH, CONNECT, DEAD_LINK);
+    requireRising(RELINK, REVOKE, LAST_WORD);
+    requireRising(OFFER, REVISIT, VISIT);
+    requireRising(REVOCATION_POLL, REVOCATION_CALL, REVOCATION_STALL, REVOCATION);
     requireRising(0, SLACK, IN_TIME);
     requireRising(0, CPU_GRACE, SILENCE);
     // An ordinary failover, even just before an idle entry is due, must not count as a pause.

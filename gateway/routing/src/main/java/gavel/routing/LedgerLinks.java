@@ -35,9 +35,6 @@ final class LedgerLinks {
   private static final long REDIAL_MILLIS = 200;
   private static final long LINGER_MILLIS = 60_000;
 
-  /** TCP would take a second to repeat a lost request for a connection. */
-  private static final long DIAL_AFRESH_MILLIS = 600;
-
   /** Some nodes may be cut off with this lane, and there is no time to try them one by one. */
   private static final int CARRIERS_AT_ONCE = 4;
 
@@ -150,7 +147,7 @@ final class LedgerLinks {
       if (ledger.everHeard && ledger.link != null && now > ledger.secondDueAt) {
         ledger.closeSecond();
         ledger.second = network.dial(ledger.address, ledger);
-        ledger.secondDueAt = now + DIAL_AFRESH_MILLIS;
+        ledger.secondDueAt = now + Deadlines.DIAL_AFRESH;
       }
       boolean seemsDead = !lacksAnOwner && ledger.relayRounds >= QUICK_RELAY_ROUNDS;
       if (now > ledger.relayDueAt + (seemsDead ? SLOW_RELAY_MILLIS : 0)) {
@@ -266,7 +263,7 @@ final class LedgerLinks {
     void dial() {
       if (!dropped && link == null) {
         link = network.dial(address, this);
-        secondDueAt = loop.millis() + DIAL_AFRESH_MILLIS;
+        secondDueAt = loop.millis() + Deadlines.DIAL_AFRESH;
       }
     }
 
@@ -283,7 +280,7 @@ final class LedgerLinks {
 
     /** Tries each other node twice, since the first try may only make it dial this one. */
     void relay() {
-      relayDueAt = loop.millis() + DIAL_AFRESH_MILLIS;
+      relayDueAt = loop.millis() + Deadlines.DIAL_AFRESH;
       closeDetours();
       List<Link> answering = responsive();
       // Its own link may lead to another node, but is closed as soon as a detour speaks.

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * so itself, with a token at least as high as any seen, so requests cannot chase hints in a circle.
  */
 final class ShardRoutes {
-  private static final long IDLE_MILLIS = 300_000;
+  private static final long IDLE_MILLIS = Deadlines.VISIT;
 
   /** Instead of that, for another cell's shard with no bidder here, since it costs links. */
   private static final long IDLE_ELSEWHERE_MILLIS = 30_000;

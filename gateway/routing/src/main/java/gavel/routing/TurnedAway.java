@@ -1,5 +1,6 @@
 package gavel.routing;
 
+import gavel.ports.Deadlines;
 import gavel.protocol.wire.Watermark;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
@@ -7,7 +8,6 @@ import java.util.SequencedMap;
 
 /** When each of some sales last had a bid that got no answer but "try again". */
 final class TurnedAway {
-  private static final long REPORT_MILLIS = 10_000;
   static final int MAX_SALES = 64;
 
   /** The oldest is first. */
@@ -24,7 +24,7 @@ final class TurnedAway {
 
   /** Lists the recent ones. Returns the last recent time for which it had no room, if any. */
   OptionalLong report(Watermark.Builder watermark, NodeClock clock, long now) {
-    long since = now - REPORT_MILLIS;
+    long since = now - Deadlines.LAST_WORD;
     sales.values().removeIf(at -> at <= since);
     sales.forEach(
         (sale, at) ->

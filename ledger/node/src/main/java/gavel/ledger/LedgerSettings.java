@@ -3,6 +3,7 @@ package gavel.ledger;
 import gavel.auction.AuctionMachine;
 import gavel.auction.state.Cache;
 import gavel.directory.Settings;
+import gavel.ports.Deadlines;
 
 /**
  * How a ledger node runs.
@@ -23,7 +24,7 @@ public record LedgerSettings(
     long cacheBytes,
     int snapshotChunkBytes,
     int format) {
-  public static final int DEFAULT_ELECTION_MILLIS = 350;
+  public static final int DEFAULT_ELECTION_MILLIS = Deadlines.ELECTION;
 
   public static LedgerSettings of(Settings place, int electionMillis) {
     return new LedgerSettings(

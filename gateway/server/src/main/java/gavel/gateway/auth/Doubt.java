@@ -11,8 +11,6 @@ import java.util.function.BooleanSupplier;
  * owner gives it. Any thread may ask.
  */
 final class Doubt {
-  /** A shorter stall leaves time for a poll within the 5 s in which a revocation must hold. */
-  private static final long STALL_MILLIS = 3000;
 
   private static final long TICK_MILLIS = 250;
 
@@ -37,14 +35,14 @@ final class Doubt {
   }
 
   boolean lasts() {
-    if (loop.wallMillis() - awakeAt >= STALL_MILLIS) {
+    if (loop.wallMillis() - awakeAt >= Deadlines.REVOCATION_STALL) {
       noticeAnyStall();
     }
     return until != Long.MIN_VALUE && loop.millis() < until;
   }
 
   boolean isStale() {
-    return loop.millis() - readAt >= STALL_MILLIS;
+    return loop.millis() - readAt >= Deadlines.REVOCATION_STALL;
   }
 
   /**
@@ -73,7 +71,7 @@ final class Doubt {
 
   private synchronized void noticeAnyStall() {
     long now = loop.wallMillis();
-    if (now - awakeAt >= STALL_MILLIS) {
+    if (now - awakeAt >= Deadlines.REVOCATION_STALL) {
       stalls++;
       until = loop.millis() + Deadlines.UNDECIDED;
     }

@@ -1,6 +1,7 @@
 package gavel.gateway.auth;
 
 import gavel.gateway.auth.Revocations.Person;
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.Answer;
@@ -23,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * the list is. Its state belongs to one loop.
  */
 final class RevocationFeed {
-  private static final long POLL_NANOS = 250_000_000;
+  private static final long POLL_NANOS = Deadlines.REVOCATION_POLL * 1_000_000;
 
   /** How long the directory's owner is awaited. By then polls have brought what the copies know. */
-  private static final long TIMEOUT_NANOS = 1_000_000_000;
+  private static final long TIMEOUT_NANOS = Deadlines.REVOCATION_CALL * 1_000_000;
 
   final CompletableFuture<Void> firstRead = new CompletableFuture<>();
   final Doubt doubt;

@@ -1,5 +1,6 @@
 package gavel.gateway.stream;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import java.util.function.LongSupplier;
 
@@ -14,7 +15,7 @@ final class Suspends {
   static final long DOUBT_MILLIS = 900;
 
   /** Heartbeats that are heard sooner after a jump may have waited through it. */
-  private static final long WAITED_MILLIS = 400;
+  private static final long WAITED_MILLIS = 2 * Deadlines.GATEWAY_HEARTBEAT;
 
   private final Loop loop;
   private final LongSupplier ledgerHeardAt;

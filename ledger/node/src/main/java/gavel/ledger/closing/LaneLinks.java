@@ -1,5 +1,6 @@
 package gavel.ledger.closing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Watermark;
 import java.util.Collection;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** For each gateway lane, the link with its latest watermark. Leases say which of them count. */
 public final class LaneLinks {
   /** Long enough for every owner to have read a closed link's last word. */
-  private static final long FORGET_MILLIS = 10_000;
+  private static final long FORGET_MILLIS = Deadlines.LAST_WORD;
 
   private final Loop loop;
   private final Map<Long, LaneLink> byLane = new LinkedHashMap<>();
