@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -40,19 +39,7 @@ class HouseIT {
   @BeforeEach
   void up() throws Exception {
     dir = temp.resolve("cluster");
-    folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
-    int port = FreePorts.range();
-    gavel(
-            "up",
-            "--dir",
-            dir,
-            "--port",
-            port,
-            "--ledgers=1",
-            "--gateways=1",
-            "--no-demo",
-            "--detach")
-        .succeeded();
+    folder = Run.smallCluster(dir, "--ledgers=1");
     north = admin("north");
     south = admin("south");
     norths = new HouseSystem();

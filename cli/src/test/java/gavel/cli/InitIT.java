@@ -4,39 +4,12 @@ import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Ledgers whose arguments never change, and name only ledger 0 as a seed. */
-class InitIT {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
-
-  private final List<Process> nodes = new ArrayList<>();
-  @TempDir private Path temp;
-  private int first;
-
-  @BeforeEach
-  void prepare() throws IOException {
-    first = FreePorts.range();
-    Secrets.generate(temp.resolve("secrets"));
-  }
-
-  @AfterEach
-  void stopAll() throws InterruptedException {
-    for (Process node : nodes) {
-      node.destroyForcibly().waitFor();
-    }
-  }
-
+class InitIT extends SingleLedgers {
   @Test
   void aClusterIsFoundedOnceAndItsWipedFounderRejoinsIt() throws Exception {
     start(0, "disk");
@@ -66,8 +39,7 @@ class InitIT {
   }
 
   private void start(int node, String disk) throws IOException {
-    Path log = temp.resolve(disk + ".log");
-    nodes.add(ledger(node, disk).redirectErrorStream(true).redirectOutput(log.toFile()).start());
+    launch(ledger(node, disk), disk);
   }
 
   private ProcessBuilder ledger(int node, String disk) {
@@ -82,33 +54,5 @@ class InitIT {
         "--witness=" + temp.resolve("witness"),
         "--secrets=" + temp.resolve("secrets"),
         "--accounts=http://" + address(3));
-  }
-
-  private String address(int node) {
-    return "127.0.0.1:" + (first + node);
-  }
-
-  /** Returns the first status that says one of these. */
-  private String awaitStatus(String... phrases) throws InterruptedException {
-    List<String> seen = new ArrayList<>();
-    boolean said =
-        Poll.until(
-            PATIENCE,
-            () -> {
-              seen.add(operate("status").out());
-              return List.of(phrases).stream().anyMatch(seen.getLast()::contains);
-            });
-    assertThat(said).as(seen.getLast()).isTrue();
-    return seen.getLast();
-  }
-
-  private Run operate(String... words) throws InterruptedException {
-    var all = new ArrayList<>(List.of(words));
-    all.addAll(List.of("--ledger=" + address(0), "--secrets=" + temp.resolve("secrets")));
-    try {
-      return gavel(all.toArray());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -55,20 +54,7 @@ class OperationsIT {
   void up(@TempDir Path shared) throws Exception {
     temp = shared;
     dir = shared.resolve("cluster");
-    folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
-    int port = FreePorts.range();
-    gavel(
-            "up",
-            "--dir",
-            dir,
-            "--port",
-            port,
-            "--gateways",
-            1,
-            "--no-demo",
-            "--no-archive",
-            "--detach")
-        .succeeded();
+    folder = Run.smallCluster(dir, "--no-archive");
     cluster = folder.read();
     staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
     var terms =

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -46,20 +45,7 @@ class RecoveryIT {
   @BeforeEach
   void up() throws Exception {
     dir = temp.resolve("cluster");
-    folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
-    int port = FreePorts.range();
-    gavel(
-            "up",
-            "--dir",
-            dir,
-            "--port",
-            port,
-            "--gateways",
-            1,
-            "--no-demo",
-            "--no-archive",
-            "--detach")
-        .succeeded();
+    folder = Run.smallCluster(dir, "--no-archive");
     ClusterFile cluster = folder.read();
     staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
     assertThat(staff.sendJson("PUT", SALE, Map.of("title", "Spring", "currency", "GBP")).ok())

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 
 /** Revocations on real processes. */
 @Tag("faults")
@@ -28,19 +27,7 @@ class RevocationIT {
   @BeforeEach
   void up() throws Exception {
     dir = temp.resolve("cluster");
-    folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
-    int port = FreePorts.range();
-    gavel(
-            "up",
-            "--dir",
-            dir,
-            "--port",
-            port,
-            "--ledgers=1",
-            "--gateways=1",
-            "--no-demo",
-            "--detach")
-        .succeeded();
+    folder = Run.smallCluster(dir, "--ledgers=1");
     cluster = folder.read();
   }
 

@@ -28,9 +28,22 @@ record Run(int status, String out, String err) {
     return of(command(GAVEL, arguments));
   }
 
+  /** Starts a cluster with one gateway and no sale. */
+  static ClusterFolder smallCluster(Path dir, String option)
+      throws IOException, InterruptedException {
+    int port = FreePorts.range();
+    gavel("up", "--dir", dir, "--port", port, "--gateways=1", "--no-demo", "--detach", option)
+        .succeeded();
+    return folder(dir);
+  }
+
+  private static ClusterFolder folder(Path dir) {
+    return CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
+  }
+
   /** For when a test is over. A gateway that was asked to stop would wait for its idle clients. */
   static void discardCluster(Path dir) throws IOException, InterruptedException {
-    var folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
+    ClusterFolder folder = folder(dir);
     for (ClusterFile.Node gateway : folder.read().nodes(ClusterFile.Role.GATEWAY)) {
       if (gateway.pid() != null && new NodeProcesses(folder).isRunning(gateway)) {
         ProcessHandle.of(gateway.pid()).ifPresent(ProcessHandle::destroyForcibly);

@@ -4,38 +4,12 @@ import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster that begins with ledger 0, whose command line says --found and names no other. */
-class SoleFounderIT {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
-
-  private final List<Process> nodes = new ArrayList<>();
-  @TempDir private Path temp;
-  private int first;
-
-  @BeforeEach
-  void prepare() throws IOException {
-    first = FreePorts.range();
-    Secrets.generate(temp.resolve("secrets"));
-  }
-
-  @AfterEach
-  void stopAll() throws InterruptedException {
-    for (Process node : nodes) {
-      node.destroyForcibly().waitFor();
-    }
-  }
-
+class SoleFounderIT extends SingleLedgers {
   @Test
   void onAnEmptyDiskItWaitsForThoseWhoJoinedItAndThenJoinsThem() throws Exception {
     found("disk");
@@ -105,35 +79,6 @@ class SoleFounderIT {
             "--witness=" + temp.resolve("witness"),
             "--secrets=" + temp.resolve("secrets"),
             "--accounts=http://" + address(3));
-    Path log = temp.resolve(disk + ".log");
-    nodes.add(command.redirectErrorStream(true).redirectOutput(log.toFile()).start());
-  }
-
-  private String address(int node) {
-    return "127.0.0.1:" + (first + node);
-  }
-
-  /** Returns the first status that says one of these. */
-  private String awaitStatus(String... phrases) throws InterruptedException {
-    List<String> seen = new ArrayList<>();
-    boolean said =
-        Poll.until(
-            PATIENCE,
-            () -> {
-              seen.add(operate("status").out());
-              return List.of(phrases).stream().anyMatch(seen.getLast()::contains);
-            });
-    assertThat(said).as(seen.getLast()).isTrue();
-    return seen.getLast();
-  }
-
-  private Run operate(String... words) throws InterruptedException {
-    var all = new ArrayList<>(List.of(words));
-    all.addAll(List.of("--ledger=" + address(0), "--secrets=" + temp.resolve("secrets")));
-    try {
-      return gavel(all.toArray());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    launch(command, disk);
   }
 }
