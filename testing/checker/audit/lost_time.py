@@ -15,6 +15,7 @@ NOTICEABLE_MS = 300
 WAIT_MS = 50
 STAMP_MS = 100  # A bid may be stamped this long before a gap that it follows has ended.
 FINAL_MS = 80  # Ends become final up to this long after the oldest bid that has no answer.
+MAX_WAIT_MS = 3000  # By then a bid has its answer, or its gateway no longer holds any end.
 MAX_GRACE_MS = 120_000
 SLACK_MS = 500
 RECONNECT_MS = 1500  # Gateways may reach a new owner this long after its first entry.
@@ -226,7 +227,7 @@ def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
             )
             ended = max([silence.ended, *(t.ended for t in troubles if t.began < silence.ended)])
             # A gap reaches back to the last final end, which no waiting bid lets pass.
-            final = _first_shed(record, silence) + FINAL_MS
+            final = max(_first_shed(record, silence) + FINAL_MS, silence.began - MAX_WAIT_MS)
             widest = Silence(min(silence.began - NOTICEABLE_MS - sum(before), final), ended)
             near = _across(silence, slow, max(0, silence.began - final))
             yield from _long_gap(silence, near, single, earliest, widest)

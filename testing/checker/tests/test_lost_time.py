@@ -72,6 +72,10 @@ class LostTime(unittest.TestCase):
         self.assertEqual("", found(20, 31.9, 33.9, failed=(8, 11, 503)))
         self.assertIn("the end should be", found(20, 32, 34, failed=(8, 11, 503)))
 
+    def test_a_bid_that_lay_in_a_frozen_gateway_excuses_only_the_longest_wait(self) -> None:
+        self.assertEqual("", found(20, 33, 35, failed=(2, 11, 503)))
+        self.assertIn("the end should be", found(20, 33.1, 35.1, failed=(2, 11, 503)))
+
     def test_a_long_gap_lasts_until_the_new_owner_took_over(self) -> None:
         waiting = (10.01, 0, 503)
         self.assertFalse(cut_short(29.7, [20], waiting))
