@@ -777,3 +777,42 @@ goes unanswered, and this one was deciding others.
 | `CatchingUpTest`: a longer sale | Yes. Its first test fails on all three seeds if the log is not kept for a snapshot's receiver |
 | `HeldShardTest`: a lot that is not booked | Yes. It fails if the close is told, and a delivered close is meant to stand |
 | `ArchiveTest`: the vouch loses the sale's owner | Yes. It still requires that the archive shut that owner out. With no fence written it fails, though earlier, when staff resume |
+
+## After pulses, long reads and lapsed leases
+
+Someone who had written none of these ran 47061516 on prepared servers. Two or three clusters shared four cores of a busy machine, so the runs judge answers and say little of speed.
+
+| Run | Replicas | Seed | Size | Faults | Violations |
+|---|---|---|---|---|---|
+| A recorded evening of four sales | 3 | 469526 | 11,838 bids, 192 lots | 13 | 0 |
+| The same | 5 | 968754 | 11,471 bids, 96 lots | 11 | 0 |
+| Quiet shards | 3 | | 192 bids, 10,106 reads, 48 closes | 8 | 0 |
+| Long pages | 3 | | 2,945 bids, 507 whole lists, exports and histories | 7, and 8 strikes | 0 |
+| Guests that are cut off | 3, in two cells | | 102 bids | 5 | 0 |
+
+- **Quiet shards.** After 7 s with no bid, an owner was killed, frozen, cut one way, or left with one gateway. A bid and reads were sent at once, with lots due within 0.35 s. No read was stale, and no token had two owners.
+  Bids were decided 0.23 to 0.51 s after the fault, but 1.53 s after the freeze, as [crowded nodes](../docs/consensus.md#failover) may take. Owners that returned on an empty or old disk, beside a replica that lagged,
+  decided nothing until the third woke. One bid got `closed`, in a shard that the killed node had not owned. It was read 79 ms before its end, which is inside promise 7's margin.
+- **Long pages.** Each fault came within about 30 ms of a strike, in a sale of 3,000 lots. Every list had each lot once, every history had all earlier receipts, and each was a prefix of the final one.
+- **Guests.** Packets were dropped from 0.3 to 3.2 s before an end, while the Java client and the JavaScript one, with and without a stream, began at the guests. Every bid got a receipt, within 2.2 s.
+  In the four full cuts, `reconnect` came after 1.4 to 1.7 s, and the lots ended after 3.5 to 3.7 s. The third such cut in a minute left the guests on probation, which ended the first run.
+
+Three mistakes were the tester's. The first round of all these runs started an older build that lay in the scratch folder, and is not counted. It did serve as a control: its guests said nothing until a cut had ended.
+One more cut, and its nine bids, came 2 s after the lots had ended. And the bids of the first upgrade ended before the upgrade did.
+
+### Two bids that were written in time and got `closed`
+
+Two earlier drills each had one. Their records show that both lay unread at a gateway, for less than the 0.5 s that is [given back](../docs/promises.md#bids-at-the-end-of-a-lot).
+
+| Written | Read, by `received_at` | The gateway's other bids |
+|---|---|---|
+| 105 ms before the end | 21 ms after it | None was answered, nor any ping, from 98 ms before the end until 26 ms after |
+| 132 ms before | 2 ms after | Those that were sent about then took 0.2 to 0.4 s to answer |
+
+### Changed checks, read by someone else
+
+| Change | As strict? |
+|---|---|
+| `lost_time.py` lets [a gap reach back](bugs/gap-reaches-back.md) to a waiting bid | The judge was wrong: promise 7 needs this, and the architecture of 0.4.0 already said so. But the allowance had no bound, so one bid that lay 8 s in a frozen gateway excused 8 s too much. It now stops at 3 s, and the record that had shown the mistake still passes |
+| `leases/refusing.txt` | Yes. The lease goes 2.2 s sooner, gaps are logged until after the lane is told, and the entry that ends the lease still comes 2.2 s later. The 5.3 s of patience follow an earlier refusal |
+| `leases/guest.txt` | Yes. It gains one warning, and no decision changes. That warning blames a refusal from before the lane was a guest |

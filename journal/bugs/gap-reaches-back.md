@@ -17,7 +17,7 @@ Promise 7 needs this, since the waiting bid fails in the outage and its retry mu
 
 So a wait of 2.3 s would give the sizes that were first seen. That those six had this cause is an inference. Our first guess, that refusals *after* the outage had added the time, was not borne out: the storm had many.
 
-**Fix.** The judge now starts a gap 80 ms after the oldest bid that waited into the outage and got 503, and counts the lots that were still open then. Both records then pass, and its earlier tests of too much time are unchanged.
+**Fix.** The judge now starts a gap 80 ms after the oldest bid that waited into the outage and got 503, but at most 3 s before the outage, and counts the lots that were still open then. Both records then pass, and its earlier tests of too much time are unchanged.
 The rules now say where such a gap begins.
 
 **Not done.** The whole of `process-faults-3` has still not been run on enough cores.
