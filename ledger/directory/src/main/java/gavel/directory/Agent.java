@@ -308,7 +308,7 @@ public final class Agent {
     client.ask(
         Ask.newBuilder().setFindSale(find).build(),
         answer -> {
-          copy.merge(answer.getFacts());
+          copy.receive(answer.getFacts());
           Located.Builder found = fromCopy(find);
           Located.Status otherwise =
               answer.hasFacts() && answer.getFacts().getFactsCount() == 0

@@ -49,7 +49,7 @@ final class Copier {
   /** Merges a page that the directory's state machine gave, and returns whether there is more. */
   boolean merge(ByteString page) {
     Facts facts = DirectoryRecords.parse(Facts.parser(), page);
-    copy.merge(facts);
+    copy.receive(facts);
     return facts.getMore();
   }
 
@@ -71,7 +71,7 @@ final class Copier {
     ByteString page = host.readLocal(copy.request().toByteString());
     return page == null
         ? Facts.getDefaultInstance()
-        : copy.since(DirectoryRecords.parse(Facts.parser(), page).getThrough());
+        : copy.surplusOver(DirectoryRecords.parse(Facts.parser(), page).getThrough());
   }
 
   /** Notes a ledger node that has called, for an empty node's seeds may all be empty too. */
@@ -106,7 +106,7 @@ final class Copier {
       pullsLeft = DETOUR_PULLS;
       return;
     }
-    copy.merge(answer.getFacts());
+    copy.receive(answer.getFacts());
     if (answer.getFacts().getMore()) {
       pull();
     }

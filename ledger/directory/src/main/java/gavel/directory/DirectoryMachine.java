@@ -244,7 +244,7 @@ public final class DirectoryMachine implements StateMachine {
   }
 
   private void claim(SalePlacement claim) {
-    SalePlacement sale = records.sale(claim.getSale());
+    SalePlacement sale = renewal.sale(claim.getSale());
     ShardRecord shard = sale == null ? null : records.shard(sale.getShard());
     if (sale != null && shard != null && !DirectoryRecords.isListed(sale, claim.getHouse())) {
       write(shard.toBuilder().clearSoleHouse());

@@ -50,6 +50,10 @@ final class DirectoryRecords {
   private static final byte REVOCATIONS_BY_REVISION = 10;
   private static final byte REVOCATIONS_BY_PERSON = 11;
 
+  /** Present from a copy's first fact of an epoch until its last page. */
+  private static final byte[] PARTIAL = {1, 3};
+
+  private final Store rows;
   private final EpochStore store;
   private final HouseRecords houses;
   private final SaleLists lists;
@@ -61,6 +65,7 @@ final class DirectoryRecords {
   private long layoutChanges;
 
   DirectoryRecords(Store rows) {
+    this.rows = rows;
     store = new EpochStore(rows, this::revision);
     lists = new SaleLists(store);
     houses = new HouseRecords(store, lists::forEach);
@@ -197,6 +202,32 @@ final class DirectoryRecords {
     if (facts.getThrough() > revision) {
       advance(facts.getThrough());
     }
+  }
+
+  /** Merges a page or a route into a copy, and notes whether that leaves it partial. */
+  void receive(Facts facts) {
+    long before = revision;
+    merge(facts);
+    if (!facts.getMore() && facts.getThrough() > before) {
+      if (isPartial()) {
+        rows.delete(PARTIAL);
+      }
+    } else if (Epoch.of(revision) > Epoch.of(before)) {
+      rows.put(PARTIAL, new byte[] {1});
+    }
+  }
+
+  /**
+   * One page of what a copy has and a replica at this revision lacks. A later epoch would replace
+   * all that the replica holds, so a part of one is not offered.
+   */
+  Facts surplusOver(long replica) {
+    boolean replaces = replica > 0 && Epoch.of(replica) < Epoch.of(revision);
+    return replaces && isPartial() ? Facts.getDefaultInstance() : since(replica);
+  }
+
+  private boolean isPartial() {
+    return rows.get(PARTIAL) != null;
   }
 
   /** Forgets everything from before a restore, which may have lost any of it. */

@@ -252,7 +252,7 @@ final class Inquiry {
         from,
         Ask.newBuilder().setPull(copy.request()).build(),
         answer -> {
-          copy.merge(answer.getFacts());
+          copy.receive(answer.getFacts());
           if (answer.getFacts().getMore()) {
             pull(from, done);
           } else {

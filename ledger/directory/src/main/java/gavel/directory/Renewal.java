@@ -4,8 +4,10 @@ import gavel.ports.Store;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.SalePlacement;
 import java.nio.ByteBuffer;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the original records into a later epoch with one write. Their revisions stay as they are
@@ -45,6 +47,15 @@ final class Renewal {
       page.setFacts(i, SaleLists.unfinished(page.getFacts(i)));
     }
     return page.build();
+  }
+
+  /** A stored sale, less any word from before the renewal that it has finished. */
+  @Nullable SalePlacement sale(String id) {
+    Fact fact = records.saleFact(id);
+    if (fact == null) {
+      return null;
+    }
+    return (fact.getRevision() + shift() <= renewedAt ? SaleLists.unfinished(fact) : fact).getSale();
   }
 
   /** A copy's revision as the original has it. */

@@ -94,7 +94,7 @@ class RenewalTest {
     var records = new DirectoryRecords(to);
     ByteString answer = new DirectoryMachine(from).query(records.request().toByteString());
     Facts page = DirectoryRecords.parse(Facts.parser(), answer);
-    records.merge(page);
+    records.receive(page);
     return page.getMore();
   }
 
@@ -158,6 +158,35 @@ class RenewalTest {
         .containsExactly("new", "s2499", "s2498");
   }
 
+  @Test
+  void anotherHousesClaimDoesNotBringBackAnEarlierEpochsWordThatASaleHasFinished() {
+    apply(original, finishing("s0"));
+    lift(original, 7);
+
+    var claim = SalePlacement.newBuilder().setSale("s0").setHouse("south");
+    apply(original, Change.newBuilder().setClaim(claim));
+
+    assertThat(unfinished(pull(original, copy))).containsExactly("s0", "s1", "s2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyThatHasOnlyBegunALaterEpochDoesNotReplaceAWholeReplica(boolean byALookUp) {
+    Rows survivor = founded();
+    long through = pull(survivor, copy).revision();
+    lift(original, 7);
+    if (byALookUp) {
+      new DirectoryRecords(copy).receive(pull(original, new Rows()).route("s9"));
+    }
+    pullPage(original, copy);
+
+    apply(survivor, Change.newBuilder().setRecall(new DirectoryRecords(copy).surplusOver(through)));
+    lift(survivor, 9);
+
+    DirectoryRecords renewed = pull(survivor, copy);
+    assertThat(IntStream.range(0, SALES).filter(n -> renewed.sale("s" + n) == null).count()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aReplicaRecallsWhatItLostFromARenewedCopy(boolean sawTheRenewal) {
@@ -171,7 +200,7 @@ class RenewalTest {
 
     for (int page = 0; page < 3; page++) {
       long through = pull(survivor, new Rows()).revision();
-      apply(survivor, Change.newBuilder().setRecall(ahead.since(through)));
+      apply(survivor, Change.newBuilder().setRecall(ahead.surplusOver(through)));
     }
     assertThat(pull(survivor, new Rows()).revision()).isEqualTo(ahead.revision());
     lift(survivor, 9);
