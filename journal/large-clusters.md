@@ -90,6 +90,13 @@ since a second vouch raises the shard's alone. So the directory logs when it has
 
 A copy hides its old rows at once, and deletes 2,000 in each tick. `RenewalTest` counts the writes. Neither was timed.
 
+A separately run test took clusters of three and four ledger nodes, with 3,250 sales and 325 revocations in the end, through three and four vouches and a restore. Old disks came back, and the survivor was killed during one vouch.
+Every list, placement and revocation held. Reading found two faults that those runs did not reach, and `RenewalTest` now has both.
+
+- Another house's claim of a sale's id rewrote the stored row, which brought back an earlier epoch's word that the sale had finished. A sale that the vouch had reopened then left the list of unfinished ones.
+- A copy that had only begun a later epoch replaced the whole replica beside it, if a vouch came just then: 1,501 of 2,500 sales were lost. That fault is older than the single write.
+  A copy now saves that it is partial, and the vouch goes on from the replica. One that has caught up with another partial copy still takes itself for whole.
+
 ## Moves under faults
 
 Six ledger nodes in three zones took 6,000 checked bids a second for three minutes, while the preferred zone changed. Eleven times, just as a move or a hand-over began, one of its nodes was killed, frozen,
@@ -103,8 +110,21 @@ An owner now rests for 10 s after one that failed.
 Three ledger nodes shared one core, and were offered 300,000 bids a second, of which a tenth were decided in time. The quiet sale's receipts were as slow through a gateway of its own (848 ms) as through
 a busy one (879 ms), so the wait is at the owner. Sales take turns in a lane, but the owner has one queue of a quarter of a second's work, ahead of what it has logged.
 
-Taking turns there was not built. Stamps follow the order of arrival, so a bid that jumped the queue would make those behind it late. The closes came 3.2 s after their planned ends at the median and 3.5 s at worst,
-which fits one gap and that same queue. The gap was not traced.
+Taking turns there was not built. Stamps follow the order of arrival, so a bid that jumped the queue would make those behind it late.
+
+The closes came 3.2 s after their planned ends at the median and 3.5 s at worst. I guessed at one gap and that same queue, which was wrong: no end moved, and no quiet bid was turned away.
+A separately run test logged the owner's steps for ten lots, in one run, with the gateways and crowds on three more cores of a shared machine.
+
+| Step | Median, ms | Range |
+|---|---|---|
+| From the end until the watermark passes it | 2,070 | 1,901 to 3,230 |
+| The entry that makes the end final is applied | 235 | 115 to 379 |
+| The close joins the back of the owner's queue, and is applied | 460 | 355 to 540 |
+
+The first is the cause. A lane reports one oldest unanswered bid for a whole shard, so the quiet sale's end waits for every bid that the busy sale had read by then. The limits allow such a bid a second
+for its turn at the gateway, and then its wait for credit and at the owner.
+
+Putting the close at the head of the queue would save only part of the last row, so it was not built. Meeting the aim needs a watermark and a final time for each sale, which changes what is logged.
 
 ## What remains
 

@@ -55,7 +55,8 @@ final class Renewal {
     if (fact == null) {
       return null;
     }
-    return (fact.getRevision() + shift() <= renewedAt ? SaleLists.unfinished(fact) : fact).getSale();
+    return (fact.getRevision() + shift() <= renewedAt ? SaleLists.unfinished(fact) : fact)
+        .getSale();
   }
 
   /** A copy's revision as the original has it. */

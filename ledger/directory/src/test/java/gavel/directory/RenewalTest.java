@@ -184,7 +184,8 @@ class RenewalTest {
     lift(survivor, 9);
 
     DirectoryRecords renewed = pull(survivor, copy);
-    assertThat(IntStream.range(0, SALES).filter(n -> renewed.sale("s" + n) == null).count()).isZero();
+    assertThat(IntStream.range(0, SALES).filter(n -> renewed.sale("s" + n) == null).count())
+        .isZero();
   }
 
   @ParameterizedTest
