@@ -85,6 +85,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Input that a lane has left waiting](unread-input.md)
 - [Joined streams, and both cores](joined-streams.md)
 - [Arriving](arriving.md)
+- [Admitting a crowd](admitting-a-crowd.md)
+- [A close's echo](a-closes-echo.md)
 - [What a bidder's screen may claim](bidders-screen.md)
 - [A waiting bid is abandoned, not resent or forgotten](waiting-bids.md)
 - [Telling open pages that a sale has changed](editions.md)
@@ -128,6 +130,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [What TLS and five replicas cost](tls-and-five-replicas.md)
 - [Timing every feature](timing-features.md)
 - [Restarts and backlogs of closes](restart-and-backlogs.md)
+- [20,000 lots due together](mass-close.md)
+- [What a ledger keeps resident](resident-memory.md)
 
 ## Checking it
 

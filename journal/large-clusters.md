@@ -16,7 +16,7 @@ Real processes ran once each on one quiet machine of 32 cores, unless a row says
 | A sale in the shard of an overloaded one closes within 1 s, and has a receipt p99 of 250 ms | `bench/busy-sales neighbour 300000`: 3.5 s after the planned end, and 848 ms | Missed. See [below](#beside-an-overloaded-sale) |
 | Two busy sales are parted in 60 s, with no error | `bench/busy-sales parting 24000`: 16 s, and no 503 in 960,000 bids | Met |
 | Tonight's sales are listed among 100,000 in 100 ms | [22 ms at worst](sale-lists.md#tonights-sales-among-100000), in an earlier run on a busy machine | Met |
-| Ten evenings on up to 1,000 machines | Not run | Open |
+| Ten evenings on up to 1,000 machines | [Four on 97 machines](separate-machines.md#four-evenings-again) took at most 1.47 times as long as one, with none sick | Open |
 
 ## Where a crowd goes
 

@@ -132,3 +132,31 @@ it was 128 ms, so they are not shown to be its own.
 **Not explained.** Three-core gateways, which have two lanes, with two-core ledger nodes: p99 of 2,249, 803 and 672 ms when
 few bids win, with 83,876, 78 and 4,254 packets dropped, but 225 ms and no drops when nearly all win. Two things changed at
 once, and it was not followed up.
+
+## The storm of silent watchers, in 0.2.0
+
+The storm ran on 24 two-core gateways with `--plain-http`, three four-core ledger nodes, and 24 two-core machines of simulated
+bidders, over 2 million pending timers:
+
+    gavel load hot-lot --watchers 300000 --sales 40 ...
+
+Few bids win in `hot-lot`, and nearly all in `all-accepted`. Set A ran 0.2.0, with a round trip of about 3 ms. Set B ran an
+earlier build on other machines, with 1 to 2 ms. No bare write loop ran on set A, so the machines' share of the difference is
+not known.
+
+| | A, `hot-lot` | A, `all-accepted` | B, `hot-lot` | B, `all-accepted` |
+|---|---|---|---|---|
+| Accepted | 692, 615, 684 | 12,930 | 759, 774 | 13,212 |
+| Refused | 12,700, 12,750, 12,651 | 411 | 12,549, 12,628 | 129 |
+| Repeated | 6,478, 6,503, 6,524 | 6,659 | 6,574, 6,469 | 6,659 |
+| Bid-to-screen p50, ms | 172, 185, 175 | 160 | 95, 95 | 95 |
+| **Bid-to-screen p99, ms** | **453, 599, 698** | **575** | **229, 231** | **231** |
+| Receipt p99, ms | 59, 101, 77 | 301 | 34, 33 | 39 |
+| Outbid notice p99, ms | 59, 72, 47 | | 29, 33 | |
+| Close lateness p99, ms | 55, 68, 45 | 33 | 17, 11 | 13 |
+
+Each set's first run is a new cluster's first storm. In set B the slowest gateways set the p99: they sent about 60,000 packets a second, and
+the median one 80,000. The hosts freeze a busy machine for up to 15% of the time, which
+[lengthens the receipts' tail](pacing.md#receipts-on-throttled-machines).
+
+![Latency through set B's second hot-lot run](storm.svg)

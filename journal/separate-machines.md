@@ -53,11 +53,11 @@ The threshold won over the large heap, since it needs no more memory. Four runs 
 |---|---|---|
 | 6 pings of 32, batches of 16 | 97 | 220 |
 | 6 pings of 64, batches of 64, slices of 1 ms | 111 | 248 |
-| **12 pings, otherwise the same** | 124 | 265 |
+| 12 pings, otherwise the same | 124 | 265 |
 | 6 pings, one lane | 109 | 163 |
 
 No gateway dropped a packet. A second lane gains nothing measurable on two such cores, and half as much again on four, so the default stays. [An earlier trial](pacing.md#the-queue-is-not-first-in-first-out)
-had chosen the shorter queue for the sake of receipts, which cannot be told apart by gateway here.
+had chosen the shorter queue for the sake of receipts, which cannot be told apart by gateway here. Going by writes alone, 12 pings were taken. [That was wrong](#the-longer-queue-was-a-mistake).
 
 **The sweep's compiled code was thrown away as the storm began,** on all ten gateways whose logs were read. On one it was back only after 1.7 s of the 3. Branches were already compiled whether taken or not,
 but three other bets remained: a lambda that had never been linked, a `catch` that had never been entered, and a guess at a type. One watcher that hung up was enough to enter the `catch`.
@@ -79,3 +79,61 @@ The three that could be checked broke no promise about bids, closes or settlemen
 - **Steering did not spill.** Cell 2's ten gateways were offered 200,000 pages while cell 3's had 75 streams each.
 - **A busy gateway looked dead.** While it admitted a crowd, at about 450 pages a second, its connected pages heard nothing for 3 s. They dialled other gateways, which gave those more to admit. In one cell
   of 40 gateways, 34,000 of 500,000 pages were cut off 22 s before the first bid, and recovered. In the next run 179,000 were, leases were revoked for lag, and bid-to-screen p99 was 29 s.
+
+A cell now [borrows gateways much sooner](large-clusters.md), and [beats keep time on a busy lane](admitting-a-crowd.md).
+
+## Four evenings again
+
+Another 97 machines ran the same load with both fixes, and with 12 pings queued. Each row is one new cluster's first storm, and lists its evenings. None had a violation or an unanswered bid.
+
+| | Bid-to-screen p99, ms | Receipt p99, ms | Close lateness p99, ms | Errors | Pages cut off |
+|---|---|---|---|---|---|
+| One evening, in a cluster of one cell | 687 | 217 | 649 | 0 | 0 |
+| Four, with no fault | 1,009, 765, 996, 881 | 495, 206, 495, 268 | 687 to 711 | 3 | 0 |
+| One gateway flaps and one keeps crashing, and no client uses them | 1,106, 6,550, 1,058, 6,320 | 312, 2,320, 311, 2,048 | 2,140 to 2,234 | 523 | 4 |
+| One gateway flaps and a ledger stutters, and clients may use any gateway | 1,023, 716, 4,858, 714 | 359, 195, 348, 207 | 964 to 1,014 | 24 | 0 |
+
+With no fault, every gateway had 8,800 to 12,000 streams, and the worst evening took 1.47 times as long as one alone.
+**The two runs with sick machines do not count as timings,** because in each some pages were still connecting when the bids began, after 60 and 65 s. That probably explains the figures of several seconds.
+Whether the sick machines slowed the arrival was not traced. So the second question is answered only for a healthy cluster.
+
+All four evenings' closes were late by the same amount. Cells that lend each other gateways share their delays too, and one cause was that [every page answered a close at once](a-closes-echo.md). That has been fixed since, but not run here.
+
+## 300,000 pages
+
+[docs/performance.md](../docs/performance.md#on-separate-machines) has the final runs.
+
+### The longer queue was a mistake
+
+The first of these storms had a median receipt slower than 0.4.0's, and one gateway, whose host took half of its time, overflowed its interface and dropped 6,000 packets a second. A close waits for the worst lane of 48.
+
+| New clusters, ms | Bid-to-screen p99 | Receipt p50 | Receipt p99 | Close lateness p99 |
+|---|---|---|---|---|
+| 12 pings queued | 929, 852, 885 | 78, 110, 71 | 486, 265, 234 | 2,040, 672, 441 |
+| The same, in a second storm | 681 | 78 | 197 | 345 |
+| The same, with each gateway's pages on one machine | 782 | 55 | 166 | 314 |
+| **4 pings** | 863, 875, 898, 944 | 72, 72, 69, 90 | 164, 190, 173, 196 | 228, 320, 267, 318 |
+| 4 pings and one lane | 842 | 48 | 107 | 118 |
+
+The longer queue bought about a tenth more writes, and gave it all back in waiting. So the queue is 4 pings of 64 writes, near where it began.
+One lane was better still for receipts and closes, in its one run. Two stay the default, because they gain wherever a gateway really has two cores. A gateway does not yet notice that it has not.
+
+### Against the aims
+
+| | Aim | Reached | |
+|---|---|---|---|
+| Bid-to-screen p99 | 1.5 times the bare loop | About 4.4 times, and half of 0.4.0's | **Missed** |
+| Receipt p99, close lateness p99 | 50 ms each | 173 to 196, and 267 to 320 ms | **Missed** |
+| One of 24 gateways dies | Current in 1.5 s | 1.1 s at the median, 8.5 s at p99 | **Missed** |
+| Eight die | 6 s, none refused | 13 s at the median, and 74,522 dials refused | **Missed** |
+
+The machines are full. A gateway wrote 30,000 times a second to the bare loop's 95,000, because the tunnel took 0.75 of a core and the host 0.5, and what was left also had to encrypt, take bids, shake hands and compile.
+The hosts freeze a full machine, and each receipt and watermark waits out those freezes. Such a gateway admits about 450 pages a second when it has nothing else to do. After eight deaths the other 16 had
+304,000 places for about as many connections, which [the sizing guide](../docs/sizing.md) warns against.
+
+Not tried: compiling the sweep and the bid's path with the optimising compiler before the first storm, which the second storm's 681 ms suggests is worth a fifth; and a gateway that parks a lane while it is throttled.
+
+### What the script got wrong
+
+Two mistakes cost about nine minutes of borrowed machines. A machine that began its next command early joined the last command's barrier, and the script waited for a gateway on probation to become ready.
+The rehearsal had run one command only, and had crashed only a gateway of 0.4.0, which has no probation.

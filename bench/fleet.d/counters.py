@@ -38,7 +38,8 @@ def kernel(pid: int | None) -> Figures:
     with suppress(OSError):
         figures["node_cores"] = cpu_seconds(Path(f"/proc/{pid}/stat").read_text())
         threads = [file.read_text() for file in Path(f"/proc/{pid}/task").glob("*/stat")]
-        figures["compiler_cores"] = sum(cpu_seconds(t) for t in threads if "CompilerThre" in t)
+        if compilers := [thread for thread in threads if "CompilerThre" in thread]:
+            figures["compiler_cores"] = sum(map(cpu_seconds, compilers))
     return figures
 
 
