@@ -786,10 +786,15 @@ Someone who had written none of these ran 47061516 on prepared servers. Two or t
 |---|---|---|---|---|---|
 | A recorded evening of four sales | 3 | 469526 | 11,838 bids, 192 lots | 13 | 0 |
 | The same | 5 | 968754 | 11,471 bids, 96 lots | 11 | 0 |
+| Overlapping random faults | 3 | 131508 | 7,350 requests, 82 lots | 11 | **16** |
+| The same | 5 | 905887 | 5,445 requests, 70 lots | 17 | **11** |
+| `bench/upgrade` from 0.4.0 | 3 | 8743068 | 82,000 bids | 6 restarts | 0 |
 | Quiet shards | 3 | | 192 bids, 10,106 reads, 48 closes | 8 | 0 |
 | Long pages | 3 | | 2,945 bids, 507 whole lists, exports and histories | 7, and 8 strikes | 0 |
 | Guests that are cut off | 3, in two cells | | 102 bids | 5 | 0 |
 
+- **Both runs of random faults failed, and must be repeated on enough cores.** They shared the cores with the upgrade, and nodes waited up to 2.5 s for one. All 27 violations were of time limits: late errors, requests with no answer,
+  and nine lots that went over 3 s without being marked stale. Starvation is the likely cause, but bids that got no answer on a stream were not traced. Each run sold only eight lots.
 - **Quiet shards.** After 7 s with no bid, an owner was killed, frozen, cut one way, or left with one gateway. A bid and reads were sent at once, with lots due within 0.35 s. No read was stale, and no token had two owners.
   Bids were decided 0.23 to 0.51 s after the fault, but 1.53 s after the freeze, as [crowded nodes](../docs/consensus.md#failover) may take. Owners that returned on an empty or old disk, beside a replica that lagged,
   decided nothing until the third woke. One bid got `closed`, in a shard that the killed node had not owned. It was read 79 ms before its end, which is inside promise 7's margin.
