@@ -91,7 +91,7 @@ Part of the wait before settling is the bundled receiver's, which takes a new cl
 ## At full size
 
 `GAVEL_CORES=2 bench/archive --running --cores 2` stored 2 million lots and 10 million bids on a quiet 32-core VM, which took six minutes and left 138 MB of archive. It then destroyed all six ledgers in a storm,
-and restored onto six with two cores each. There was time for **one run**.
+and restored onto six with two cores each. This table is the **first run**, and [a second](#after-a-lull-onto-three-sizes) followed two changes.
 
 | Aim | Must | Goal | Result |
 |---|---|---|---|
@@ -105,18 +105,31 @@ and restored onto six with two cores each. There was time for **one run**.
 | A restore that is killed | | | `ArchiveRestoreTest` at each step. On SeaweedFS the command was killed four times, ever later, with nodes |
 | The seal, a rival, a vouch, old disks and a power cut | | | The drills passed again on SeaweedFS. They use the runbook's commands |
 
-Two changes followed, and neither has been timed at that size.
-
 **The time is replay.** A shard's share of those bids is far below 128 MB of log, so each node presumably replayed all of its half: about 30 µs of a core for a bid. With every shard just short of 128 MB, that would miss the two minutes.
 Lowering the threshold outright would put a snapshot into every storm. So a node now takes one after 4 MB, or an eighth of the last, but only once it has not been busy for 5 s.
 For 300,000 bids and 160,000 lots, `gavel restore --check` on one core of a busy machine took 10.2, 11.2 and 11.3 s straight after the load, and 3.3, 3.2 and 3.7 s after a lull of 14 s. A node that never has a lull gains nothing.
-`bench/archive --lull 30` would show it at full size.
 
 **More nodes were no faster.** With one replica and one core each, 500,000 bids took 26.7 s onto one node and 27.3 s onto two. A plan kept each shard on its former voters whenever their names were all there, which left any added node idle.
-It now deals the shards afresh if any node is new. That was found by reading after the run, and the run was not repeated: `--onto 3 6 12` does so.
+It now deals the shards afresh if any node is new. That was found by reading after the run.
 That deal at first went by the order of addresses, so a shard could span cells or sit in one zone until placement had copied it again. `RestoredVoters` keeps it in its cell and spreads it over zones.
 
 A restore also ignored `--bookings` unless it needed them. It now reads them, which is the only cure for an archive whose newest objects were deleted.
+
+### After a lull, onto three sizes
+
+`GAVEL_CORES=2 bench/archive --running --cores 2 --lull 30 --onto 6 3 12` ran **once** at 99ac862e, on a 32-core VM that ran nothing else. Storing took seven minutes.
+
+| Ledgers, in the order run | Loaded, s | Serving, s | Settled, s |
+|---|---|---|---|
+| 6 | 20.5 | **26.1** | 33.2 |
+| 3 | 26.8 | 32.0 | 42.4 |
+| 12 | 16.7 | 22.1 | 27.8 |
+
+Each time all 2,000,001 open lots came back, and none of 29 booked lots was missing or booked twice. The oldest lost receipt was 42 ms old.
+
+- **Six ledgers meet the two minutes, and after a lull the goal of 30 s.** The build and the lull both differ from the first run, so the gain is not split between them. This build was not timed without a lull.
+- **More nodes are faster, but far from in proportion:** four times as many saved under a third. The times fit about 19 s that no node shares and 40 s that they divide. We did not profile the 19 s. All the nodes shared one disk.
+- **The archive was 856 MB, against 138 MB.** The likely cause is the more frequent snapshots, but we did not list its objects.
 
 ## Tests
 
