@@ -92,7 +92,7 @@ At 100,000 a second all three replicas together take 24 to 29 µs once warm. So 
 
 ## The storm with pages
 
-[The manual](../docs/performance.md#pages-on-two-core-gateways) has the runs. They took three more rounds of about 175 s, in which the host kept the processors waiting for 5, 10 and 2 s in all. Each rig had its own network namespace.
+[A later entry](storm-by-change.md#the-earlier-runs) has the runs. They took three more rounds of about 175 s, in which the host kept the processors waiting for 5, 10 and 2 s in all. Each rig had its own network namespace.
 None of the 18 storms had an error, a violation or a lot that was given time back.
 
 - **The [regression under the pages of 0.4.0](honest-load.md#with-leases-and-flow-control-against-040) is gone.** Receipt p99 was 534, 2,556 and 112 ms, and is now 34, 29 and 21, against the release's 69, 206 and 93.

@@ -52,3 +52,26 @@ f9489bf5 then cut the sweep's queue from 12 pings to 4, for receipts and closes 
 | The same with 12 | 67, 68 | 149, 147 | 20, 27 | 8, 6 |
 
 The medians are equal. We do not know whether the shorter queue caused the 225 ms: neither the host nor the tool stalled in that run. More pairs would tell.
+
+## The earlier runs
+
+[The cost of a bid](cost-of-a-bid.md#the-storm-with-pages) discusses these, which the manual gave before. They used the first command, on a quieter host.
+
+| | Gavel, `pages` | Gavel, `pages-0.4` | 0.4.0, `pages-0.4` |
+|---|---|---|---|
+| Bid-to-screen p50, ms | 71, 74, 71 | 87, 84, 86 | 328, 551, 418 |
+| **Bid-to-screen p99, ms** | **165, 166, 157** | 222, 228, 195 | 1,073, 1,553, 1,278 |
+| Receipt p99, ms | 17, 18, 16 | 34, 29, 21 | 69, 206, 93 |
+| Outbid notice p99, ms | 14, 42, 17 | 32, 33, 26 | 68, 1,279, 600 |
+| Close lateness, ms | 9, 8, 11 | 10, 13, 13 | 14, 11, 10 |
+| Cores used by both gateways | 3.4, 3.7, 3.7 | 3.7, 3.7, 3.7 | 2.3, 2.0, 2.0 |
+| By the load tool | 2.8, 3.1, 3.2 | 3.2, 3.3, 3.5 | 1.9, 1.8, 1.7 |
+| The tool's longest stall, ms | 21, 21, 29 | 46, 24, 27 | 9, 10, 10 |
+
+| ms | Command | Bid-to-screen p99 | Receipt p99 |
+|---|---|---|---|
+| No archive | `ARCHIVE=none bench/storm` | 158, 201, 167 | 21, 19, 17 |
+| A reader follows the event feed | `bench/houses reader` | 176, 197, 145 | 25, 20, 18 |
+| A webhook never answers | `bench/houses hung` | 162, 136, 132 | 16, 14, 15 |
+
+A bid reached the feed's reader in 91, 99 and 94 ms at the median, and 173, 181 and 191 ms at p99.
