@@ -95,7 +95,7 @@ Every list, placement and revocation held. Reading found two faults that those r
 
 - Another house's claim of a sale's id rewrote the stored row, which brought back an earlier epoch's word that the sale had finished. A sale that the vouch had reopened then left the list of unfinished ones.
 - A copy that had only begun a later epoch replaced the whole replica beside it, if a vouch came just then: 1,501 of 2,500 sales were lost. That fault is older than the single write.
-  A copy now saves that it is partial, and the vouch goes on from the replica. One that has caught up with another partial copy still takes itself for whole.
+  A copy now saves that it is partial, and the vouch goes on from the replica. Its pages say so too, or one that had caught up with it would take itself for whole.
 
 ## Moves under faults
 

@@ -233,7 +233,7 @@ public final class Agent {
 
   private void serve(Ask ask, Consumer<Answer> reply) {
     if (ask.hasPull()) {
-      reply.accept(ControlAnswers.of(copy.since(ask.getPull().getSince())));
+      reply.accept(ControlAnswers.of(copy.page(ask.getPull().getSince())));
     } else if (ask.hasInspect()) {
       reply.accept(inspect(ask.getInspect()));
     } else if (ask.hasVouch()) {

@@ -208,7 +208,7 @@ final class DirectoryRecords {
   void receive(Facts facts) {
     long before = revision;
     merge(facts);
-    if (!facts.getMore() && facts.getThrough() > before) {
+    if (!facts.getMore() && !facts.getPartial() && facts.getThrough() > before) {
       if (isPartial()) {
         rows.delete(PARTIAL);
       }
@@ -224,6 +224,11 @@ final class DirectoryRecords {
   Facts surplusOver(long replica) {
     boolean replaces = replica > 0 && Epoch.of(replica) < Epoch.of(revision);
     return replaces && isPartial() ? Facts.getDefaultInstance() : since(replica);
+  }
+
+  /** A copy's answer to another's pull. */
+  Facts page(long after) {
+    return since(after).toBuilder().setPartial(isPartial()).build();
   }
 
   private boolean isPartial() {

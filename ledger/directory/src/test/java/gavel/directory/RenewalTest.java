@@ -159,6 +159,29 @@ class RenewalTest {
   }
 
   @Test
+  void aCopyThatHasCaughtUpWithAPartialOneIsWholeOnlyOnceItHasTheRest() {
+    long replica = pull(founded(), copy).revision();
+    lift(original, 7);
+    pullPage(original, copy);
+    // A fact that is copied twice leaves the first copy with a short last page.
+    var claim = SalePlacement.newBuilder().setSale("s0").setHouse("south");
+    apply(original, Change.newBuilder().setClaim(claim));
+    IntStream.range(0, SALES).forEach(n -> place(original, "later" + n));
+    pullPage(original, copy);
+    assertThat(pullPage(original, copy)).isTrue();
+    var second = new Rows();
+    Facts page;
+    do {
+      var records = new DirectoryRecords(second);
+      page = new DirectoryRecords(copy).page(records.revision());
+      records.receive(page);
+    } while (page.getMore());
+
+    assertThat(new DirectoryRecords(second).surplusOver(replica).getFactsCount()).isZero();
+    assertThat(pull(original, second).surplusOver(replica).getFactsCount()).isPositive();
+  }
+
+  @Test
   void anotherHousesClaimDoesNotBringBackAnEarlierEpochsWordThatASaleHasFinished() {
     apply(original, finishing("s0"));
     lift(original, 7);
