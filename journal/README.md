@@ -125,6 +125,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [The cost of a bid, beside 0.4.0 and Valkey](cost-of-a-bid.md)
 - [The full storm on one machine](one-machine.md)
 - [0.5.0 on separate machines](separate-machines.md)
+- [The storm, change by change](storm-by-change.md)
 - [What a write costs, and what the gateway adds](write-cost.md)
 - [Bid-to-screen beside nchan and NATS](peers.md)
 - [What TLS and five replicas cost](tls-and-five-replicas.md)
