@@ -117,8 +117,9 @@ Two [drills](sick-gateway-drills.md) ran once each on real processes, on four co
 got `closed`, while the client stalled for up to 93 ms. In `sick-losing-5`, which loses packets one way only, the gateway kept its lease, and the figures were 232 and 111 ms. Neither moved an end or cost a healthy gateway its lease.
 
 The third refusal did not always cost the lease, as I had reckoned. Refusals under 5 s apart shared their 2.5 s, and those far apart had partly drained, so it often took a fourth or fifth.
-One that follows a lull of over 2 s earns a whole new gap, and so now counts for 2 s more at once. Before that, 5 of 96 one-minute evenings moved an end by over 10.5 s. After it, none of those 96 did, and 1 of the next 96.
+One that follows a lull of over 2 s earns a whole new gap, so I tried counting it for 2 s more at once. Before that, 5 of 96 one-minute evenings moved an end by over 10.5 s. After it, none of those 96 did, and 1 of the next 96.
 That one moved by 11.4 s and left a lot unclosed: a burst of 4 s, which is borne on purpose, was followed by more refusals during the notice.
+The change was taken back. A gateway with a crowd at its door moves an end once for each gap, which looked like refusals after lulls, so it lost its lease sooner than `CrowdAtTheDoorTest` allows.
 
 At first I compared each round trip with the lane's quickest. A link that had become steadily slower, as a relayed one does, then looked lossy for good. `LiveHammerTest` noticed a lease that went sooner than before.
 Asking half the proof of a gateway that is just back from probation changed none of 24 evenings, and was not kept.
@@ -127,6 +128,6 @@ Before these changes, the test that pinned the limit at 5% had gone from one see
 
 ## What remains
 
-- A gateway that refuses a few bids is let in again once it has refused none for a while, and each relapse earns more gaps. Before the last change above, 2 of 48 five-minute evenings moved a sale by over 10.5 s, and by 11.6 s at most. Only the sales whose bids were refused move.
+- A gateway that refuses a few bids is let in again once it has refused none for a while, and each relapse earns more gaps. In 2 of 48 five-minute evenings a sale moved by over 10.5 s, and by 11.6 s at most. Only the sales whose bids were refused move.
 - A gateway that loses far fewer packets keeps its lease, and a close that meets such a loss waits for it.
 - [The bidder who stays](#the-bidder-who-stays) can lose a bid.

@@ -44,20 +44,9 @@ final class Health {
 
   void saw(Symptom seen, long at) {
     if (at > sickAt) {
-      if (isRefusingAgain(seen, at)) {
-        sickMillis = Math.min(sickMillis + Deadlines.GAP, Deadlines.SICKNESS);
-      }
       symptom = seen;
       sickAt = at;
     }
-  }
-
-  /** A refusal after a lull moves ends by a whole gap at once, which a steady burst does not. */
-  private boolean isRefusingAgain(Symptom seen, long at) {
-    return seen == Symptom.REFUSING
-        && symptom == seen
-        && sickMillis > 0
-        && at - sickAt > Deadlines.GAP;
   }
 
   /** For a lane whose past only an earlier owner saw. */
