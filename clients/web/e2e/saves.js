@@ -104,7 +104,7 @@ export const SAVES = {
   },
 
   async "a new sale whose request has gone takes no correction"(world) {
-    const page = await desk(world, "sales");
+    const page = await desk(world, "");
     const [id, kind] = [page.getByLabel(/^Id/), page.getByLabel("Kind")];
     await id.fill("late-new");
     await page.getByLabel("Title").fill("Late");
