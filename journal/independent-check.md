@@ -793,8 +793,8 @@ Someone who had written none of these ran 47061516 on prepared servers. Two or t
 | Long pages | 3 | | 2,945 bids, 507 whole lists, exports and histories | 7, and 8 strikes | 0 |
 | Guests that are cut off | 3, in two cells | | 102 bids | 5 | 0 |
 
-- **Both runs of random faults failed, and must be repeated on enough cores.** They shared the cores with the upgrade, and nodes waited up to 2.5 s for one. All 27 violations were of time limits: late errors, requests with no answer,
-  and nine lots that went over 3 s without being marked stale. Starvation is the likely cause, but bids that got no answer on a stream were not traced. Each run sold only eight lots.
+- **Both runs of random faults failed.** They shared the cores with the upgrade, and nodes waited up to 2.5 s for one. All 27 violations were of time limits: late errors, requests with no answer,
+  and nine lots that went over 3 s without being marked stale. Starvation is the likely cause, so they were [repeated on free cores](#the-same-checks-on-free-cores). Each run sold only eight lots.
 - **Quiet shards.** After 7 s with no bid, an owner was killed, frozen, cut one way, or left with one gateway. A bid and reads were sent at once, with lots due within 0.35 s. No read was stale, and no token had two owners.
   Bids were decided 0.23 to 0.51 s after the fault, but 1.53 s after the freeze, as [crowded nodes](../docs/consensus.md#failover) may take. Owners that returned on an empty or old disk, beside a replica that lagged,
   decided nothing until the third woke. One bid got `closed`, in a shard that the killed node had not owned. It was read 79 ms before its end, which is inside promise 7's margin.
@@ -821,3 +821,19 @@ Two earlier drills each had one. Their records show that both lay unread at a ga
 | `lost_time.py` lets [a gap reach back](bugs/gap-reaches-back.md) to a waiting bid | The judge was wrong: promise 7 needs this, and the architecture of 0.4.0 already said so. But the allowance had no bound, so one bid that lay 8 s in a frozen gateway excused 8 s too much. It now stops at 3 s, and the record that had shown the mistake still passes |
 | `leases/refusing.txt` | Yes. The lease goes 2.2 s sooner, gaps are logged until after the lane is told, and the entry that ends the lease still comes 2.2 s later. The 5.3 s of patience follow an earlier refusal |
 | `leases/guest.txt` | Yes. It gains one warning, and no decision changes. That warning blames a refusal from before the lane was a guest |
+
+### The same checks on free cores
+
+These ran on 7b5b777c, each cluster with five to eight cores of its own.
+
+| Run | Seeds | Size | Alarms |
+|---|---|---|---|
+| Overlapping random faults | 131508, 905887 | 31,683 requests, 37 faults | One of time given back, and none of a time limit |
+| The record against the promises | 230321 three times, 160365, 782674, 532079 | 160,772 bids, 75 faults | Two of a wrong cut, and 293 of a close within 2 s of a 503. Two of the six runs had none |
+| A quiet shard's owner is frozen, twice | | 48 bids, 1,374 reads | None. Bids were decided in 0.33 to 0.41 s |
+
+- **Time given back.** The lot's shard had an owner, and its end had been moved to 2 s after that election. Nobody bid. The requests that failed were creating a sale, which was later placed in that shard, and the checker counted them as bids.
+- **The cuts.** A maximum was cut to the price of 1,000 where 1,024 would have fitted the limit, and to 1,334 where 1,351 would. Both are under the ask, so [the rules](../docs/rules.md#maximums-left-earlier) give the price. The checker lacks that clause.
+- **The closes.** In the four cases that were read, a bidder stayed on one gateway, which answered with 503 at once, as one without a lease does. Each bid was then decided on its merits, and not refused as `closed`.
+  The checker predates leases, and expects every 503 to move the end. The other 289 were not read.
+- **The starved run's unanswered bids** had been sent in the last half second of a stream that its gateway then closed, and their retries were decided. That fits close code 1012, but the record has no codes.

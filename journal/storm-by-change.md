@@ -51,7 +51,8 @@ f9489bf5 then cut the sweep's queue from 12 pings to 4, for receipts and closes 
 | 99ac862e, with 4 | 67, 67 | 145, 225 | 21, 22 | 8, 6 |
 | The same with 12 | 67, 68 | 149, 147 | 20, 27 | 8, 6 |
 
-The medians are equal. We do not know whether the shorter queue caused the 225 ms: neither the host nor the tool stalled in that run. More pairs would tell.
+The medians are equal. We do not know whether the shorter queue caused the 225 ms: neither the host nor the tool stalled in that run.
+Four more pairs, on 69caa71b, showed no difference: 176, 156, 172 and 132 ms with 4 pings, and 163, 157, 146 and 158 with 12.
 
 ## The earlier runs
 
