@@ -13,4 +13,4 @@ version, and no `outbid` has covered the receipt, the listener gets one. Nothing
 
 **What remains.** A receipt names no bidder, so one for another token than the stream's, or from another client, is not used.
 
-**Tests.** In `LotStreamTest`, `reportsOnceALeadThatOnlyAReceiptShowed` and the two after it.
+**Tests.** In `LotStreamLeadTest`, `reportsOnceALeadThatOnlyAReceiptShowed` and the two after it.

@@ -9,4 +9,4 @@
 **Fix.** After any sign-in the client reports a lost lead from the standing. It cannot tell a lapse, after which the gateway sends its own notice, from a
 refusal, since both are 401. So it drops a notice that a standing has already covered.
 
-**Test.** `LotStreamTest.reportsOnceALeadThatWasLostWhileSignedOut`.
+**Test.** `LotStreamLeadTest.reportsOnceALeadThatWasLostWhileSignedOut`.

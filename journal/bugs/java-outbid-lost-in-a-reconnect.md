@@ -11,4 +11,4 @@
 
 **Cost.** Against a gateway before 0.4.0, the listener gets one `error` for each sign-in, and no such notice.
 
-**Tests.** `LotStreamTest.reportsALeadThatWasLostBetweenConnections`.
+**Tests.** `LotStreamLeadTest.reportsALeadThatWasLostBetweenConnections`.

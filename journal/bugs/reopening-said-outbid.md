@@ -20,4 +20,4 @@ left on `leading`. The gateway cannot tell a slip from the true bidder, and a fa
 just before the hammer. One name in place of a list forgets the first paddle if a second is taken back too.
 
 **Tests.** `NamedPaddleTest.gatewaysAreToldWhomAReopeningTookItFromUntilTheNextBid`, `StreamNoticeTest.onlyAPaddleThatReopeningTakesBackIsGivenThatReason`,
-`LotStreamTest.saysThatReopeningTookAPaddleBackBetweenConnections`, `clients/web/test/board.test.js`, and the browser's "a paddle that a reopening takes back is told why".
+`LotStreamLeadTest.saysThatReopeningTookAPaddleBackBetweenConnections`, `clients/web/test/board.test.js`, and the browser's "a paddle that a reopening takes back is told why".

@@ -6,17 +6,12 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -70,47 +65,14 @@ public final class LotStream implements AutoCloseable {
   /** After a gateway says that it lacks the identity provider's keys. */
   private static final Duration SIGN_IN_AGAIN = Duration.ofSeconds(1);
 
-  /** After a gateway has had no room for a watch. */
-  static final Backoff WATCH_AGAIN = new Backoff(Duration.ofSeconds(2), Duration.ofSeconds(16));
-
-  private record LotId(String sale, String lot) {
-    static LotId of(JsonNode message) {
-      return new LotId(message.path("sale").asString(""), message.path("lot").asString(""));
-    }
-  }
-
-  private static final class Watch {
-    long version = -1;
-    @Nullable LotState shown;
-    boolean followsReoffer;
-
-    /** Whether the gateway has yet to confirm the state. */
-    boolean stale;
-
-    /** Whether the listener was last told {@code stale}, for that reason or for a backlog. */
-    boolean warned;
-
-    /** How often in a row this connection has had no room for it. */
-    int refusals;
-
-    final Lead lead;
-
-    Watch(Listener listener) {
-      lead = new Lead(listener);
-    }
-  }
-
   // Only this thread changes the state below.
   private final ScheduledExecutorService thread;
   private final Listener listener;
   private final ServerClock clock = new ServerClock();
-  private final Map<LotId, Watch> watches = new LinkedHashMap<>();
-
-  /** The stale lots that another gateway may be in touch with. */
-  private final Set<LotId> unheard = new LinkedHashSet<>();
 
   private final List<CompletableFuture<Void>> waitingPings = new ArrayList<>();
   private final Dialler dialler;
+  private final WatchedLots lots;
   private volatile @Nullable String token;
 
   private LotStream(
@@ -123,6 +85,7 @@ public final class LotStream implements AutoCloseable {
     this.token = token;
     this.listener = listener;
     this.dialler = new Dialler(http, gateways, thread, new Conversation());
+    this.lots = new WatchedLots(listener, dialler, thread);
   }
 
   static LotStream open(
@@ -167,7 +130,7 @@ public final class LotStream implements AutoCloseable {
     thread.execute(
         () -> {
           if (!newToken.equals(token)) {
-            watches.values().forEach(watch -> watch.lead.forgetReceipts());
+            lots.forgetReceipts();
           }
           token = newToken;
           Connection connection = dialler.connection();
@@ -179,7 +142,7 @@ public final class LotStream implements AutoCloseable {
 
   /** Follows a lot, now and after every reconnect, unless an error says that there is none. */
   public void watch(String sale, String lot) {
-    thread.execute(() -> start(new LotId(sale, lot)));
+    thread.execute(() -> lots.start(new LotId(sale, lot)));
   }
 
   /**
@@ -187,42 +150,12 @@ public final class LotStream implements AutoCloseable {
    * its own id and versions, and is given up by its own {@link #unwatch}.
    */
   public void follow(String sale, String lot) {
-    thread.execute(() -> follow(new LotId(sale, lot)));
-  }
-
-  private void follow(LotId id) {
-    Watch watch = start(id);
-    if (!watch.followsReoffer) {
-      watch.followsReoffer = true;
-      followReoffer(watch);
-    }
-  }
-
-  private void followReoffer(Watch watch) {
-    LotState state = watch.shown;
-    if (watch.followsReoffer && state != null && state.reofferedAs() != null) {
-      follow(new LotId(state.sale(), state.reofferedAs()));
-    }
-  }
-
-  private Watch start(LotId id) {
-    Watch watch = watches.get(id);
-    if (watch == null) {
-      watch = new Watch(listener);
-      watches.put(id, watch);
-      send(watchMessage(id, -1));
-    }
-    return watch;
+    thread.execute(() -> lots.follow(new LotId(sale, lot)));
   }
 
   /** Stops following a lot. */
   public void unwatch(String sale, String lot) {
-    thread.execute(
-        () -> {
-          if (forget(new LotId(sale, lot))) {
-            send(Map.of("type", "unwatch", "sale", sale, "lot", lot));
-          }
-        });
+    thread.execute(() -> lots.stop(new LotId(sale, lot)));
   }
 
   /** Makes one more round trip for the clock. Completes when a pong has been taken in. */
@@ -247,13 +180,8 @@ public final class LotStream implements AutoCloseable {
     }
     thread.execute(
         () -> {
-          JsonNode receipt = answer.json();
-          LotId id = LotId.of(receipt);
-          Watch watch = watches.get(id);
-          if (watch != null
-              && biddersToken.equals(token)
-              && receipt.path("standing").asString("").equals("leading")) {
-            watch.lead.takeLeadingReceipt(receipt.path("version").asLong());
+          if (biddersToken.equals(token)) {
+            lots.takeReceipt(answer.json());
           }
         });
   }
@@ -262,142 +190,12 @@ public final class LotStream implements AutoCloseable {
     return thread.isShutdown();
   }
 
-  /** Without a connection it is dropped, since the next one is told everything afresh. */
-  private void send(Map<String, Object> message) {
-    Connection connection = dialler.connection();
-    if (connection != null) {
-      connection.send(message);
-    }
-  }
-
   private void sendToken(Connection connection) {
-    watches.values().forEach(watch -> watch.lead.signingIn());
+    lots.signingIn();
     if (token != null) {
       connection.send(Map.of("type", "auth", "token", token));
       connection.send(Map.of("type", "explicit"));
     }
-  }
-
-  private void endStandings() {
-    watches.values().forEach(watch -> watch.lead.forgetStanding());
-  }
-
-  private static Map<String, Object> watchMessage(LotId id, long since) {
-    Map<String, Object> message =
-        new HashMap<>(Map.of("type", "watch", "sale", id.sale(), "lot", id.lot()));
-    if (since >= 0) {
-      message.put("since", since);
-    }
-    return message;
-  }
-
-  private void show(LotState state, boolean lagging) {
-    LotId id = new LotId(state.sale(), state.lot());
-    Watch watch = watches.get(id);
-    if (watch != null
-        && (state.version() > watch.version || (watch.stale && state.version() == watch.version))) {
-      watch.version = state.version();
-      watch.shown = state;
-      watch.stale = false;
-      watch.warned = false;
-      watch.refusals = 0;
-      if (unheard.remove(id)) {
-        dialler.catchingUp();
-      }
-      followReoffer(watch);
-      listener.lot(state);
-      if (lagging) {
-        warn(id, watch);
-      }
-      watch.lead.takeState(state);
-    }
-  }
-
-  private void markStale(LotId id) {
-    Watch watch = watches.get(id);
-    if (watch != null && !watch.stale) {
-      watch.stale = true;
-      unheard.add(id);
-      warn(id, watch);
-    }
-  }
-
-  private void warn(LotId id, Watch watch) {
-    if (!watch.warned) {
-      watch.warned = true;
-      tellSafely(() -> listener.stale(id.sale(), id.lot()));
-    }
-  }
-
-  /** A backlog is the link's fault, so the connection is kept and no other gateway is asked. */
-  private void followBacklog(boolean lagging) {
-    watches.forEach(
-        (id, watch) -> {
-          LotState shown = watch.shown;
-          if (shown == null || watch.stale) {
-            return;
-          }
-          if (lagging) {
-            warn(id, watch);
-          } else if (watch.warned) {
-            watch.warned = false;
-            tellSafely(() -> listener.lot(shown));
-          }
-        });
-  }
-
-  private static void tellSafely(Runnable call) {
-    try {
-      call.run();
-    } catch (RuntimeException e) {
-      // Thrown on, it would end the periodic checks for good.
-      Thread.currentThread()
-          .getUncaughtExceptionHandler()
-          .uncaughtException(Thread.currentThread(), e);
-    }
-  }
-
-  private boolean forget(LotId id) {
-    unheard.remove(id);
-    return watches.remove(id) != null;
-  }
-
-  private void takeStanding(LotId id, ObjectNode standing) {
-    Watch watch = watches.get(id);
-    if (watch != null) {
-      watch.lead.takeStanding(standing);
-    }
-  }
-
-  private void takeOutbid(LotId id, JsonNode notice) {
-    Watch watch = watches.get(id);
-    if (watch == null) {
-      listener.notice(notice);
-    } else {
-      watch.lead.takeOutbid(notice);
-    }
-  }
-
-  /** Only a watch that can never work is given up. Any other is stale, and is asked for again. */
-  private void refused(Connection connection, LotId id, int status) {
-    Watch watch = watches.get(id);
-    if (watch == null) {
-      return;
-    }
-    if (!Answer.isTemporary(status)) {
-      forget(id);
-      return;
-    }
-    markStale(id);
-    unheard.remove(id);
-    Runnable again =
-        () -> {
-          if (watch.equals(watches.get(id)) && connection.equals(dialler.connection())) {
-            connection.send(watchMessage(id, watch.version));
-          }
-        };
-    Duration wait = WATCH_AGAIN.after(++watch.refusals, ThreadLocalRandom.current());
-    thread.schedule(again, wait.toMillis(), MILLISECONDS);
   }
 
   @Override
@@ -420,39 +218,27 @@ public final class LotStream implements AutoCloseable {
       if (clock.hasJumped() && !connection.awaitsPong()) {
         connection.ping();
       }
-      followBacklog(connection.isLagging());
+      lots.followBacklog(connection.isLagging());
     }
 
     @Override
     public @Nullable Map<String, Object> outOfTouch() {
-      return unheard.isEmpty() ? null : watchMessage(unheard.iterator().next(), -1);
+      return lots.outOfTouch();
     }
 
     @Override
     public boolean isAtRisk() {
-      return token != null
-          && unheard.stream()
-              .map(watches::get)
-              .anyMatch(watch -> watch != null && watch.shown != null && isEnding(watch.shown));
-    }
-
-    /** A live lot may end at any moment. */
-    private boolean isEnding(LotState lot) {
-      Instant end = lot.endsAt();
-      return lot.status().equals("open")
-          && (end == null || end.isBefore(clock.now().plus(Waits.ENDING)));
+      return token != null && lots.mayEndOutOfTouch(clock.now());
     }
 
     @Override
     public void chosen(Connection connection) {
-      // A new connection's prompt pongs say nothing of what came behind the old one's backlog.
-      watches.values().forEach(watch -> watch.stale |= watch.warned);
-      watches.forEach((id, watch) -> connection.send(watchMessage(id, watch.version)));
+      lots.watchAllOn(connection);
     }
 
     @Override
     public void doubted() {
-      watches.keySet().forEach(LotStream.this::markStale);
+      lots.markAllStale();
     }
 
     @Override
@@ -461,7 +247,7 @@ public final class LotStream implements AutoCloseable {
       switch (message.path("type").asString()) {
         case "lot" -> {
           connection.pingAtFirstState();
-          show(Json.MAPPER.treeToValue(message, LotState.class), connection.isLagging());
+          lots.show(Json.MAPPER.treeToValue(message, LotState.class), connection.isLagging());
         }
         case "beat" -> {
           Instant sent = Instant.ofEpochMilli(message.path("sent_at").asLong());
@@ -469,9 +255,9 @@ public final class LotStream implements AutoCloseable {
             connection.heardOnTime();
           }
         }
-        case "stale" -> markStale(id);
-        case "standing" -> takeStanding(id, (ObjectNode) message);
-        case "outbid" -> takeOutbid(id, message);
+        case "stale" -> lots.markStale(id);
+        case "standing" -> lots.takeStanding(id, (ObjectNode) message);
+        case "outbid" -> lots.takeOutbid(id, message);
         case "reconnect" -> dialler.lost(connection);
         case "pong" -> {
           dialler.succeeded();
@@ -483,14 +269,14 @@ public final class LotStream implements AutoCloseable {
         }
         default -> {
           if (message.path("code").asString("").equals("keys_unavailable")) {
-            endStandings();
+            lots.endStandings();
             thread.schedule(() -> sendToken(connection), SIGN_IN_AGAIN.toMillis(), MILLISECONDS);
           }
           if (message.has("status")) {
-            refused(connection, id, message.path("status").asInt());
+            lots.refused(connection, id, message.path("status").asInt());
           }
           if (message.path("status").asInt(0) == 401) {
-            endStandings();
+            lots.endStandings();
             listener.signedOut(message);
           } else {
             listener.notice(message);
