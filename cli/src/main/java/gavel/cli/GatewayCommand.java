@@ -217,9 +217,7 @@ final class GatewayCommand implements Callable<Integer> {
             !http.exposes(listen),
             demo,
             peers,
-            Limits.DEFAULT
-                .withCapacity(connections, requestRate, bidRate)
-                .withRequestTimeout(Duration.ofSeconds(idleSeconds)),
+            Limits.DEFAULT.with(connections, requestRate, bidRate, Duration.ofSeconds(idleSeconds)),
             balancer());
     Ports.requireFree(listen);
     return NodeOptions.serve(name, listen, Gateway.start(config));

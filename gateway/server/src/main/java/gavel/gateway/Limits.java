@@ -43,20 +43,13 @@ public record Limits(
     return withCapacity(connections, requestsPerSecond, bidsPerSecond);
   }
 
-  public Limits withRequestTimeout(Duration requestTimeout) {
-    return new Limits(
-        connections,
-        bufferedBodyBytes,
-        messageBytes,
-        watches,
-        bidsInFlight,
-        requestsPerSecond,
-        bidsPerSecond,
-        requestTimeout,
-        idleTimeout);
+  public Limits withCapacity(int connections, int requestsPerSecond, int bidsPerSecond) {
+    return with(connections, requestsPerSecond, bidsPerSecond, requestTimeout);
   }
 
-  public Limits withCapacity(int connections, int requestsPerSecond, int bidsPerSecond) {
+  /** Replaces all that an operator can set. */
+  public Limits with(
+      int connections, int requestsPerSecond, int bidsPerSecond, Duration requestTimeout) {
     return new Limits(
         connections,
         bufferedBodyBytes,
