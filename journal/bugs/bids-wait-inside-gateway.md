@@ -16,7 +16,7 @@ instead would let one that was sent after the end win unanswered.
 turns would otherwise extend lots in a storm. So does time in a socket that is not being read because of the client's own
 backlog.
 
-**Test.** `GatewayTest.aPipelinedBidIsDatedWhenItWasRead` and `aDrainingStreamAnswersEveryBidThatItReads`;
+**Test.** `GatewayTest.aPipelinedBidIsDatedWhenItWasRead` and `GatewayDrainTest.aDrainingStreamAnswersEveryBidThatItReads`;
 `FinalEndTest.aBidThatLayUnreadInAStalledGatewayMovesTheEnd`.
 
 **Wrong turns.** My first version wrote `ticks -= isCatchingUp() ? 1 : 0`, where the call sets `ticks`. Java reads the left

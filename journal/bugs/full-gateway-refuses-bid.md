@@ -13,4 +13,4 @@ would have needed the token checked first, and would move every end in the shard
 
 **Cost.** Such a connection lives until its bid is answered.
 
-**Test.** `GatewayTest.aFullGatewayTakesOneBidOnEachNewConnection`.
+**Test.** `GatewayLimitsTest.aFullGatewayTakesOneBidOnEachNewConnection`.

@@ -17,4 +17,4 @@ blamed while the owner is full or slow to commit, and at least half stay.
 
 **Test.** `LostLeaseTest.theBiddersOfALaggingLaneLoseNothing`,
 `InTimeTest.aLaneThatAlwaysTurnsBidsAwayLosesItsLeaseAndTheLotThenCloses`,
-`GatewayTest.aLaneThatLosesItsLeaseSendsItsBiddersAwayUntilItRegainsIt`.
+`GatewayDrainTest.aLaneThatLosesItsLeaseSendsItsBiddersAwayUntilItRegainsIt`.

@@ -10,4 +10,4 @@
 
 **Cost.** None for ordinary use: a registration counts as one or two bids.
 
-**Test.** `GatewayTest.aBiddersRegistrationsAreChargedToTheirBidRate`.
+**Test.** `GatewayLimitsTest.aBiddersRegistrationsAreChargedToTheirBidRate`.

@@ -13,4 +13,4 @@ their room, the reader that has held one for longest, and for over 2 s, is disco
 
 **Cost.** Up to 144 MiB more of the gateway's heap.
 
-**Tests.** `GatewayTest.largeBodiesShareABudgetThatIsGivenBack` and `aSlowReaderGivesWayWhenThePublicsAnswersFillTheirRoom`.
+**Tests.** `GatewayLimitsTest.largeBodiesShareABudgetThatIsGivenBack` and `aSlowReaderGivesWayWhenThePublicsAnswersFillTheirRoom`.

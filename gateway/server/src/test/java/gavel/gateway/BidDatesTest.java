@@ -19,7 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a gateway tells an owner that is about to close a lot. */
 class BidDatesTest extends GatewayFixture {
   private static final Pattern STATUS = Pattern.compile("HTTP/1.1 (\\d+)");
-  private static final String LAST = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
 
   @Test
   void aGatewayIsNoWayInUntilItListens() throws InterruptedException {

@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.auth.IdentityProvider;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
@@ -33,6 +35,9 @@ abstract class GatewayFixture {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   static final String SECRET = "a secret of more than thirty-two bytes";
   static final Tokens TOKENS = new Tokens(List.of(SECRET));
+
+  /** A request after which the gateway closes the connection. */
+  static final String LAST = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
 
   final ScriptedOwner owner = new ScriptedOwner();
   final List<AutoCloseable> opened = new ArrayList<>();
@@ -123,6 +128,29 @@ abstract class GatewayFixture {
     socket.setReceiveBufferSize(16 << 10);
     socket.connect(gateway.address());
     return socket;
+  }
+
+  /** Everything that the gateway says before it closes the connection. */
+  String exchange(String request) throws IOException {
+    try (Socket socket = socket()) {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  static List<String> statuses(String answers) {
+    return Pattern.compile("HTTP/1.1 (\\d{3})")
+        .matcher(answers)
+        .results()
+        .map(m -> m.group(1))
+        .toList();
+  }
+
+  static String httpBid(String bidder) {
+    String token = TOKENS.issue("h", bidder, Role.BIDDER, Duration.ofHours(1));
+    return "POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nIdempotency-Key: k\r\n"
+        + ("Authorization: Bearer " + token + "\r\n")
+        + "Content-Length: 13\r\n\r\n{\"amount\":20}";
   }
 
   BlockingStream stream() throws IOException {

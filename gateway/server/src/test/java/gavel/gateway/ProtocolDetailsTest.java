@@ -14,13 +14,6 @@ import org.junit.jupiter.api.Test;
 class ProtocolDetailsTest extends GatewayFixture {
   private static final String CLOSE = "Connection: close\r\n\r\n";
 
-  private String exchange(String request) throws IOException {
-    try (Socket socket = socket()) {
-      socket.getOutputStream().write(request.getBytes(UTF_8));
-      return new String(socket.getInputStream().readAllBytes(), UTF_8);
-    }
-  }
-
   @Test
   void textThatIsNotUtf8ClosesAStreamWith1007() throws IOException {
     Socket socket = socket();
