@@ -8,6 +8,8 @@ hold two gateways with their pages.
 1. **What does a two-core gateway wait for on a real network?** Is the default of two lanes better there than one, and how far is the pacer from a bare write loop on the same machines? Four gateways are enough.
 2. **Does an evening slow down when three others run beside it, and some machines are sick?** That needs about 100 machines in four cells.
 3. **What is the bid-to-screen p99 of 300,000 pages on 24 two-core gateways,** beside the floor and 0.4.0, and how soon are they current when one gateway or eight die?
+4. **Does a cluster of ten cells form, steer and keep its leases on hundreds of machines,** where a first packet to a new peer can be seconds late? That delay begins at 257 machines, so 260 of the smallest, under a light load, will show it while there is still time to mend it.
+5. **Do ten evenings hold at full size,** with 3 million pages, a million of them on one lot, and 2% of the cluster's machines sick throughout? Is that within 1.5 times one evening on like machines? It needs about 550 machines.
 
 All runs used `bench/fleet`, on small virtual machines whose network is a tunnel that runs on their own cores. A round trip took about 2 ms. The hosts throttle a machine at
 about three quarters of its cores, so a "two-core" gateway had 1.5. Clocks were set before each new cluster, and offsets were measured for each storm.

@@ -1,6 +1,7 @@
 """Keeps the machines in step, and gathers their figures and traces on one of them."""
 
 import json
+import socket
 import threading
 import time
 from collections import defaultdict
@@ -11,8 +12,11 @@ from typing import Any
 
 from layout import BARRIER_PORT, Layout
 
-PATIENCE_SECONDS = 200
-CLOCK_PINGS = 20
+PATIENCE_SECONDS = 300
+CLOCK_PINGS = 10
+# Hundreds of machines that pinged at once would queue, and misjudge their clocks.
+CLOCK_TURN_SECONDS = 0.01
+KEEPALIVE = {socket.TCP_KEEPIDLE: 10, socket.TCP_KEEPINTVL: 5, socket.TCP_KEEPCNT: 10}
 
 
 @dataclass
@@ -29,7 +33,7 @@ class Server(ThreadingHTTPServer):
 
     def __init__(self, hosts: set[str]):
         super().__init__(("", BARRIER_PORT), Handler)
-        self.hosts = hosts
+        self.hosts = set(hosts)
         self.meetings: dict[str, Meeting] = defaultdict(Meeting)
         self.files: dict[str, bytes] = {}
         self.lock = threading.Lock()
@@ -38,21 +42,42 @@ class Server(ThreadingHTTPServer):
         with self.lock:
             meeting = self.meetings[name]
             meeting.brought[host] = brought
-            if meeting.brought.keys() == self.hosts:
-                meeting.at = time.time()
-                meeting.complete.set()
+            self.complete_meetings()
         meeting.complete.wait(PATIENCE_SECONDS)
         with self.lock:
             return {"at": meeting.at, "absent": sorted(self.hosts - meeting.brought.keys())}
+
+    def leave(self, host: str) -> None:
+        """The others go on without a machine that is lost, and the results name it."""
+        with self.lock:
+            self.hosts.discard(host)
+            self.complete_meetings()
+
+    def complete_meetings(self) -> None:
+        for meeting in self.meetings.values():
+            if not meeting.complete.is_set() and self.hosts <= meeting.brought.keys():
+                meeting.at = time.time()
+                meeting.complete.set()
 
 
 class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
     server: Server
+    host = ""
+
+    def handle(self) -> None:
+        self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option, value in KEEPALIVE.items():
+            self.connection.setsockopt(socket.IPPROTO_TCP, option, value)
+        try:
+            super().handle()
+        finally:
+            self.server.leave(self.host)
 
     def do_POST(self) -> None:
-        self.answer(json.dumps(self.server.attend(self.path, *json.loads(self.body()))).encode())
+        self.host, brought = json.loads(self.body())
+        self.answer(json.dumps(self.server.attend(self.path, self.host, brought)).encode())
 
     def do_PUT(self) -> None:
         self.server.files[self.path] = self.body()
@@ -62,7 +87,7 @@ class Handler(BaseHTTPRequestHandler):
         if self.path == "/time":
             self.answer(str(time.time()).encode())
         else:
-            self.answer(self.server.files.pop(self.path))
+            self.answer(self.server.files.pop(self.path, b""))
 
     def body(self) -> bytes:
         return self.rfile.read(int(self.headers["Content-Length"]))
@@ -76,6 +101,7 @@ class Barrier:
 
     def __init__(self, layout: Layout):
         self.host = layout.host
+        self.turn = sorted(layout.hosts).index(layout.host)
         self.meetings = 0
         self.server = Server(layout.hosts) if layout.host == layout.accounts else None
         if self.server:
@@ -118,6 +144,7 @@ class Barrier:
             time.sleep(0.02)
             return trip, theirs - sent - trip / 2
 
+        time.sleep(self.turn * CLOCK_TURN_SECONDS)
         return min(ping() for _ in range(CLOCK_PINGS))[1]
 
     def close(self) -> None:

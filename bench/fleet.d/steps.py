@@ -72,6 +72,7 @@ def parse_step(text: str, tool: Path) -> argparse.Namespace:
     each[up].add_argument("launcher", type=Path)
     each[up].add_argument("gateway_options", nargs=argparse.REMAINDER)
     each[storm].add_argument("--evenings", type=int)
+    each[storm].add_argument("--watchers-each", type=int)
     each[storm].add_argument("--lead", type=int, default=60)
     each[storm].add_argument("--seconds", type=float, default=3)
     each[storm].add_argument("--kill", type=lambda hosts: hosts.split(","), default=[])

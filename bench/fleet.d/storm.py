@@ -3,6 +3,7 @@
 import argparse
 import io
 import json
+import re
 import subprocess
 import threading
 import zipfile
@@ -45,12 +46,17 @@ class Load:
         self.command += ["--accounts", f"https://{layout.accounts}:{ACCOUNTS_PORT}"]
         self.command += ["--token-file", token, "--ca-file", machine.work / "ca"]
         self.command += ["--out", self.traces]
+        if args.watchers_each:
+            self.command += ["--watchers", args.watchers_each * len(evening.watchers)]
         self.failures: list[str] = []
+        self.counters: counters.Figures = {}
 
     def run(self, *words: str) -> str:
         done = subprocess.run([*map(str, self.command), *words], capture_output=True, text=True)
         with open(self.log, "a") as log:
             log.write(done.stderr + done.stdout)
+        if spare := re.search(r"with (-?\d+) s to spare", done.stderr):
+            self.counters["spare_s"] = int(spare[1])
         if done.returncode:
             self.failures += done.stderr.splitlines()[-1:]
         return done.stdout
@@ -73,8 +79,9 @@ class Load:
         if self.host != self.evening.judge:
             return None
         for host in self.evening.bidders + self.evening.watchers:
-            with zipfile.ZipFile(io.BytesIO(barrier.call("GET", f"/traces/{host}"))) as archive:
-                archive.extractall(self.traces)
+            if packed := barrier.call("GET", f"/traces/{host}"):
+                with zipfile.ZipFile(io.BytesIO(packed)) as archive:
+                    archive.extractall(self.traces)
         figures = self.run("--merge")
         for table in self.traces.glob("*.csv"):
             (keep / f"{self.traces.name}-{table.name}").write_bytes(table.read_bytes())
@@ -108,10 +115,13 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
         machine.start()
         machine.await_ready()
     barrier.meet()
+    figures = counted.result() | {"clock_offset_ms": 1000 * offset}
+    for load in loads:
+        figures |= load.counters
     mine = {
         "figures": [load.judge(barrier, machine.out) for load in loads],
         "failures": [failure for load in loads for failure in load.failures],
-        "counters": counted.result() | {"clock_offset_ms": 1000 * offset},
+        "counters": figures,
     }
     all = barrier.meet(mine).brought
     if not all:
@@ -120,9 +130,10 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
     (machine.out / f"counters-{start}.json").write_text(json.dumps(by_host))
     return {
         "start": start,
-        "evenings": [all[evening.judge]["figures"][0] for evening in evenings],
+        "evenings": [all[e.judge]["figures"][0] if e.judge in all else None for e in evenings],
+        "lost": sorted(layout.hosts - all.keys()),
         "failures": {name: each["failures"] for name, each in all.items() if each["failures"]},
     } | {
-        role: counters.summary([by_host[n] for n in names])
+        role: counters.summary([by_host[n] for n in names if n in by_host])
         for role, names in layout.roles().items()
     }

@@ -143,7 +143,7 @@ final class Run implements AutoCloseable {
         "clock offset " + reference.offset() + ", give or take " + reference.uncertainty());
     launch(part, parts, played, reference.offset(), reference.uncertainty());
     workers.begin(RunClock.micros(startAt));
-    workers.awaitReady(CONNECT_LIMIT);
+    workers.awaitReady(Duration.between(Instant.now(), startAt).plus(patience));
     Duration spare = Duration.between(Instant.now().plus(reference.offset()), startAt);
     console.note("everyone is connected, with " + spare.toSeconds() + " s to spare");
     workers.awaitDone();
