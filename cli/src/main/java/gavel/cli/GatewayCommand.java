@@ -8,6 +8,7 @@ import gavel.gateway.GatewayConfig;
 import gavel.gateway.Limits;
 import gavel.gateway.SessionTickets;
 import gavel.gateway.auth.IdentityProvider;
+import gavel.ports.Deadlines;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -36,8 +37,7 @@ final class GatewayCommand implements Callable<Integer> {
 
   private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
-  /** Leaves time to shed clients within the minute that a stop may take. */
-  private static final int MAX_DRAIN_SECONDS = 30;
+  private static final int MAX_DRAIN_SECONDS = (int) (Deadlines.LONGEST_DRAIN / 1000);
 
   @Option(
       names = "--name",

@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.ports.Deadlines;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Option;
 final class NodeOptions {
   static final String FOOTER = "%nOptions may also come from a file, named as @FILE.";
 
-  private static final Duration LONGEST_STOP = Duration.ofSeconds(60);
+  private static final Duration LONGEST_STOP = Duration.ofMillis(Deadlines.LONGEST_STOP);
 
   @Option(
       names = "--secrets",

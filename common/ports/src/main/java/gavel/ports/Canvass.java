@@ -25,9 +25,6 @@ public record Canvass(List<Reply> replies, List<String> silent) {
   /** The same, for a process that is at work in a cluster which has yet to gain an id. */
   private static final long UPGRADE_REST_NANOS = 2_000_000_000;
 
-  /** Once a member has answered, a frozen node delays a start by no more than this. */
-  private static final long STRAGGLER_NANOS = 1_000_000_000;
-
   /** One node, and the address that it advertises. */
   public record Reply(String name, String address, Affiliation affiliation) {
     @Override
@@ -150,7 +147,7 @@ public record Canvass(List<Reply> replies, List<String> silent) {
         silent.remove(address);
         replies.add(new Reply(link.peer(), link.peerAddress(), theirs));
         if (Affiliations.isMember(theirs)) {
-          loop.schedule(STRAGGLER_NANOS, Round.this::end);
+          loop.schedule(Deadlines.STRAGGLER * 1_000_000, Round.this::end);
         }
       }
 

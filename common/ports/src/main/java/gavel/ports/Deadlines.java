@@ -126,6 +126,15 @@ public final class Deadlines {
   /** The same, if the callers must first give up a dial. */
   public static final long LISTEN_AFTER_DIAL = CONNECT + 2 * RECALL;
 
+  /** Once a member has answered, a frozen seed delays a start by no more than this. */
+  public static final long STRAGGLER = CONNECT;
+
+  /** A seed whose silence can hide nothing is waited for this long, which allows for two dials. */
+  public static final long SILENT_SEED = 2L * CONNECT;
+
+  /** A lost cluster's nodes are silent for good, but a live one's may only be restarting. */
+  public static final long SILENT_SEED_AFTER_RESTORE = 4 * SILENT_SEED;
+
   // Closing and settling
 
   /**
@@ -205,6 +214,63 @@ public final class Deadlines {
   /** A gateway that stood still for longer doubts its list. A shorter stall leaves time to ask. */
   public static final long REVOCATION_STALL = REVOCATION - 2 * REVOCATION_CALL;
 
+  // The archive
+
+  /** Commands gather for this long, which is most of what a restore can lose. */
+  public static final long ARCHIVE_GATHER = 200;
+
+  /** Entries with no command only move the clock, so several share a write. */
+  public static final long ARCHIVE_IDLE = 10 * IDLE_ENTRY;
+
+  /** A failed call to the store is repeated. */
+  public static final long ARCHIVE_RETRY = STEP / 2;
+
+  /** How soon an idle node learns of a seal. */
+  public static final long SEAL_POLL = 2000;
+
+  /** A node that has stood still for this long may have been given up for lost. */
+  public static final long ARCHIVE_STALL = FAILOVER;
+
+  /** A node waits this long to learn of a seal, or of a shard's tail, and then goes on without. */
+  public static final long ARCHIVE_WAIT = SEAL_POLL + 2 * STEP;
+
+  /** How often a replica with no leader reads its shard's tail. */
+  public static final long TAIL_POLL = ARCHIVE_WAIT / 3;
+
+  /** A replica that has not asked for the tail for this long begins another wait. */
+  public static final long TAIL_LAPSE = 2 * TAIL_POLL;
+
+  /** A call to S3 fails after this much silence. */
+  public static final long STORE_CALL = 10_000;
+
+  /** A store is reported silent. A folder on a server that has gone may never fail a call. */
+  public static final long STORE_SILENCE = STORE_CALL * 3 / 2;
+
+  /** A snapshot's upload is given up, since its cursor keeps old files on the disk. */
+  public static final long STUCK_UPLOAD = 2 * STORE_SILENCE;
+
+  // Stopping
+
+  /** What Kubernetes allows for a stop by default. */
+  private static final long USUAL_STOP = 30_000;
+
+  /** A process that has not stopped by now exits as it is. */
+  public static final long LONGEST_STOP = 2 * USUAL_STOP;
+
+  /** By default, a stopping gateway goes on serving for this long while its balancer notices. */
+  public static final long DRAIN = 5000;
+
+  public static final long LONGEST_DRAIN = LONGEST_STOP - USUAL_STOP;
+
+  /** After the drain, a gateway gives its clients notice over at most this time. */
+  public static final long LONGEST_SHED = USUAL_STOP / 2;
+
+  /** Time for a client to open another connection before this one is closed. */
+  public static final long SHED_NOTICE = 5000;
+
+  /** Long enough for a client's last bid to come and be answered, and its connection to close. */
+  public static final long SHED_GRACE = SHED_NOTICE + ANSWER + 2 * STEP;
+
   static {
     requireRising(TURN, QUEUE, SILENCE, UNDECIDED, FAILOVER, CALL, ANSWER);
     requireRising(GATEWAY_HEARTBEAT, LAG, QUIET, SYMPTOM, SILENCE, NOTICE, CALL, REVOKE, SICKNESS);
@@ -222,11 +288,17 @@ public final class Deadlines {
         RELAY,
         SILENCE);
     requireRising(PEER_HEARTBEAT, MISSED_HEARTBEATS, STALE, SILENCE, DEAD_LINK, RELINK);
-    requireRising(RECALL, LISTEN, LISTEN_AFTER_DIAL);
+    requireRising(RECALL, LISTEN, LISTEN_AFTER_DIAL, SILENT_SEED);
+    requireRising(STRAGGLER, SILENT_SEED, SILENT_SEED_AFTER_RESTORE);
     requireRising(DIAL_AFRESH, CONNECT, DEAD_LINK);
     requireRising(RELINK, REVOKE, LAST_WORD);
     requireRising(OFFER, REVISIT, VISIT);
     requireRising(REVOCATION_POLL, REVOCATION_CALL, REVOCATION_STALL, REVOCATION);
+    requireRising(ARCHIVE_GATHER, IDLE_ENTRY, ARCHIVE_IDLE);
+    requireRising(ARCHIVE_RETRY, SEAL_POLL, ARCHIVE_WAIT);
+    requireRising(TAIL_POLL, TAIL_LAPSE, ARCHIVE_WAIT, STORE_CALL, STORE_SILENCE, STUCK_UPLOAD);
+    requireRising(DRAIN + LONGEST_SHED + SHED_GRACE, USUAL_STOP);
+    requireRising(LONGEST_DRAIN + LONGEST_SHED + SHED_GRACE, LONGEST_STOP);
     requireRising(0, SLACK, IN_TIME);
     requireRising(0, CPU_GRACE, SILENCE);
     // An ordinary failover, even just before an idle entry is due, must not count as a pause.

@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import gavel.ports.Deadlines;
 import io.netty.handler.ipfilter.IpFilterRuleType;
 import io.netty.handler.ipfilter.IpSubnetFilterRule;
 import java.net.InetAddress;
@@ -22,8 +23,7 @@ public record Balancer(
     Duration draining,
     List<IpSubnetFilterRule> networks,
     @Nullable InetSocketAddress checks) {
-  /** With the 24 s that shedding may take, a stop fits in the 30 s that Kubernetes allows. */
-  public static final int DRAIN_SECONDS = 5;
+  public static final int DRAIN_SECONDS = (int) (Deadlines.DRAIN / 1000);
 
   /** Clients connect directly. */
   public static final Balancer NONE = new Balancer(Duration.ZERO, Duration.ZERO, List.of(), null);

@@ -8,6 +8,7 @@ import gavel.gateway.input.Turnstile;
 import gavel.gateway.stream.Abreast;
 import gavel.gateway.stream.BidRates;
 import gavel.gateway.stream.Streams;
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.OwnCluster;
@@ -57,7 +58,7 @@ public final class Gateway implements AutoCloseable {
   private static final long KEY_REVIEW_MILLIS = 10_000;
   private static final long DIRECTORY_TIMEOUT_MILLIS = 5_000;
   private static final Duration SHED_GAP = Duration.ofMillis(5);
-  private static final Duration LONGEST_SHED = Duration.ofSeconds(15);
+  private static final Duration LONGEST_SHED = Duration.ofMillis(Deadlines.LONGEST_SHED);
 
   private final Limits limits;
   private final Balancer balancer;

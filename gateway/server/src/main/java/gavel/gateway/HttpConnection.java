@@ -9,6 +9,7 @@ import gavel.gateway.input.Inlet;
 import gavel.gateway.input.Turnstile.Rank;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.ConnectionErrors;
+import gavel.ports.Deadlines;
 import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -51,7 +52,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
    * A stopping gateway keeps an idle connection, and any gateway a page's, until this long after
    * its last use.
    */
-  static final long QUIET_MILLIS = 5_000;
+  static final long QUIET_MILLIS = Deadlines.SHED_NOTICE;
 
   /** Bodies up to this size, which covers every bid, need nothing from the shared budget. */
   static final int SMALL_BYTES = 16 << 10;

@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.transport.NettyLoop;
 import gavel.transport.Sockets;
@@ -55,8 +56,7 @@ interface Timing {
     }
   }
 
-  /** Long enough for a client's last bid to come and be answered, and its connection to close. */
   default Duration shedGrace() {
-    return Duration.ofMillis(HttpConnection.QUIET_MILLIS).plusSeconds(4);
+    return Duration.ofMillis(Deadlines.SHED_GRACE);
   }
 }

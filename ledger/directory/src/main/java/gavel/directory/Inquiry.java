@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inquiry {
   /** For nodes whose silence can hide nothing. The rest are waited for without limit. */
-  private static final long TIMEOUT_MILLIS = 2000;
+  private static final long TIMEOUT_MILLIS = Deadlines.SILENT_SEED;
 
   private static final Ask INSPECT =
       Ask.newBuilder().setInspect(Inspect.newBuilder().setStatusOnly(true)).build();

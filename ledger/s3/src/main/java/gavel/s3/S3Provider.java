@@ -1,5 +1,6 @@
 package gavel.s3;
 
+import gavel.ports.Deadlines;
 import gavel.ports.ObjectStore;
 import java.net.URI;
 import java.time.Duration;
@@ -13,7 +14,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 
 /** Opens {@code s3://BUCKET/PREFIX}, with the endpoint and credentials that AWS's tools take. */
 public final class S3Provider implements ObjectStore.Provider {
-  private static final Duration SILENCE = Duration.ofSeconds(10);
+  private static final Duration SILENCE = Duration.ofMillis(Deadlines.STORE_CALL);
 
   @Override
   public ObjectStore open(String url) {

@@ -1,6 +1,7 @@
 package gavel.ledger.archive;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.archive.Segment;
 import gavel.protocol.directory.ArchivePolicy;
@@ -20,26 +21,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LogStream {
   private static final Logger LOG = LoggerFactory.getLogger(LogStream.class);
-
-  /** Commands gather for this long, which is most of what a restore can lose. */
-  private static final long GATHER_MILLIS = 200;
-
-  /** Entries with no command only move the clock, so they can wait. */
-  private static final long IDLE_MILLIS = 10_000;
-
-  /** How soon an idle node learns of a seal. */
-  private static final long CHECK_MILLIS = 2000;
-
-  private static final long RETRY_MILLIS = 250;
-
-  /** A folder on a server that has gone may never answer. */
-  private static final long SILENCE_MILLIS = 15_000;
-
-  /** A node that has stood still for this long may have been given up for lost. */
-  private static final long PAUSE_MILLIS = 2000;
-
-  /** How long such a node, or one that has just started, waits to learn whether it is sealed. */
-  private static final long DOUBT_MILLIS = 3000;
 
   private record Write(String name, Segment segment, List<Runnable> stored) {}
 
@@ -90,8 +71,8 @@ final class LogStream {
   boolean mayBeSealed() {
     long now = loop.millis();
     return isSealed()
-        || now - tickedAt > PAUSE_MILLIS
-        || (!listedSinceWaking && now - wokeAt < DOUBT_MILLIS);
+        || now - tickedAt > Deadlines.ARCHIVE_STALL
+        || (!listedSinceWaking && now - wokeAt < Deadlines.ARCHIVE_WAIT);
   }
 
   long fenceOf(int shard) {
@@ -114,14 +95,14 @@ final class LogStream {
 
   void tick(Collection<ShardArchiver> shards) {
     long now = loop.millis();
-    if (now - tickedAt > PAUSE_MILLIS) {
+    if (now - tickedAt > Deadlines.ARCHIVE_STALL) {
       wokeAt = now;
       listedSinceWaking = false;
       nextCheck = now;
     }
     tickedAt = now;
     if (busy) {
-      if (now - idleAt > SILENCE_MILLIS && trouble.isEmpty()) {
+      if (now - idleAt > Deadlines.STORE_SILENCE && trouble.isEmpty()) {
         report("the archive's store does not answer");
       }
       return;
@@ -152,8 +133,8 @@ final class LogStream {
             shard ->
                 switch (shard.unsent()) {
                   case NOTHING -> false;
-                  case TICKS -> waited >= IDLE_MILLIS;
-                  case COMMANDS -> waited >= GATHER_MILLIS;
+                  case TICKS -> waited >= Deadlines.ARCHIVE_IDLE;
+                  case COMMANDS -> waited >= Deadlines.ARCHIVE_GATHER;
                   case AWAITED -> true;
                 });
   }
@@ -219,7 +200,7 @@ final class LogStream {
     if (controls == null || found.size() >= controls.size() || !found.isNamedBy(policy)) {
       controls = found;
     }
-    nextCheck = loop.millis() + CHECK_MILLIS;
+    nextCheck = loop.millis() + Deadlines.SEAL_POLL;
     if (isSealed()) {
       report("a restore has sealed the archive");
     } else if (!found.isNamedBy(policy)) {
@@ -239,7 +220,7 @@ final class LogStream {
 
   /** Nothing more is written until a listing has succeeded. */
   void failed(IOException failure) {
-    nextCheck = loop.millis() + RETRY_MILLIS;
+    nextCheck = loop.millis() + Deadlines.ARCHIVE_RETRY;
     report(describe(failure));
   }
 

@@ -2,6 +2,7 @@ package gavel.ledger.archive;
 
 import gavel.ledger.Services;
 import gavel.ledger.replication.Replica;
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.directory.ArchivePolicy;
 import gavel.protocol.raft.Position;
@@ -17,13 +18,6 @@ import org.jspecify.annotations.Nullable;
  * the survivors take from it what they lack.
  */
 public final class Recall {
-  /** After this long without an answer, a shard goes on as it would with no archive. */
-  private static final long PATIENCE_MILLIS = 3000;
-
-  private static final long REFRESH_MILLIS = 1000;
-
-  /** A longer pause between two questions begins another wait. */
-  private static final long LAPSE_MILLIS = 2000;
 
   private record Found(Controls controls, Optional<ShardHistory.Tail> tail) {}
 
@@ -59,7 +53,7 @@ public final class Recall {
     Wait wait = look(archive, replica);
     Found found = wait.found;
     if (found == null) {
-      boolean patient = loop.millis() - wait.began < PATIENCE_MILLIS;
+      boolean patient = loop.millis() - wait.began < Deadlines.ARCHIVE_WAIT;
       return hints.toBuilder().setAsked(hints.getAsked() && !patient).build();
     }
     RecoveryHints.Builder more =
@@ -98,7 +92,7 @@ public final class Recall {
   /** Why the archive keeps a replica waiting, or "". */
   public String trouble(Replica replica) {
     Wait wait = waits.get(replica.shard());
-    if (wait == null || isOver(wait) || loop.millis() - wait.began < PATIENCE_MILLIS) {
+    if (wait == null || isOver(wait) || loop.millis() - wait.began < Deadlines.ARCHIVE_WAIT) {
       return "";
     }
     boolean behind =
@@ -117,7 +111,7 @@ public final class Recall {
   }
 
   private boolean isOver(Wait wait) {
-    return loop.millis() - wait.askedAt > LAPSE_MILLIS;
+    return loop.millis() - wait.askedAt > Deadlines.TAIL_LAPSE;
   }
 
   private ShardHistory history(Archive in, Replica replica) {
@@ -157,7 +151,7 @@ public final class Recall {
 
   private void looked(Wait wait, String trouble) {
     wait.looking = false;
-    wait.nextLook = loop.millis() + REFRESH_MILLIS;
+    wait.nextLook = loop.millis() + Deadlines.TAIL_POLL;
     wait.trouble = wait.catchUp == null || !trouble.isEmpty() ? trouble : wait.trouble;
   }
 }

@@ -3,6 +3,7 @@ package gavel.ledger.archive;
 import com.google.protobuf.UnsafeByteOperations;
 import gavel.ledger.disk.Database;
 import gavel.ledger.replication.ShardState;
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.archive.Run;
 import gavel.protocol.directory.Pairs;
@@ -10,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's state on its way to the archive, one part at a time. */
 final class SnapshotUpload {
-  /** Its cursor keeps old files on the disk, so it does not outlast a long outage. */
-  private static final long GIVE_UP_MILLIS = 30_000;
 
   /** One that nothing waits for rests this many times as long as it works. */
   private static final int REST = 4;
@@ -111,7 +110,7 @@ final class SnapshotUpload {
   }
 
   boolean isStuck() {
-    return !complete && !stream.isOpen() && loop.millis() - storedAt > GIVE_UP_MILLIS;
+    return !complete && !stream.isOpen() && loop.millis() - storedAt > Deadlines.STUCK_UPLOAD;
   }
 
   long bytes() {

@@ -39,12 +39,6 @@ import org.slf4j.LoggerFactory;
 public final class Joining {
   private static final Logger LOG = LoggerFactory.getLogger(Joining.class);
 
-  /** How long founders wait for a silent seed. A sole founder waits without limit. */
-  private static final long TIMEOUT_MILLIS = 2000;
-
-  /** A lost cluster's nodes are silent for good, but a live one's may only be restarting. */
-  private static final long RESTORED_TIMEOUT_MILLIS = 8000;
-
   private final Settings place;
   private final int format;
   private final Loop loop;
@@ -179,7 +173,7 @@ public final class Joining {
           "this folder was restored from a backup, and is held because "
               + claims
               + "; to rejoin them, start this node on an empty folder, or to go on from the backup, stop them, move their folders away and restart this node");
-    } else if (!canvass.silent().isEmpty() && waited < RESTORED_TIMEOUT_MILLIS) {
+    } else if (!canvass.silent().isEmpty() && waited < Deadlines.SILENT_SEED_AFTER_RESTORE) {
       await("this folder was restored from a backup, and asks its seeds before it begins");
     } else {
       Affiliation cluster = own.get().toBuilder().setStage(Stage.MEMBER).build();
@@ -238,7 +232,7 @@ public final class Joining {
                 seed ->
                     isAmong(founders, seed)
                         ? isAmong(voters, seed)
-                        : sole || waited < TIMEOUT_MILLIS)
+                        : sole || waited < Deadlines.SILENT_SEED)
             .toList();
     if (!awaited.isEmpty()) {
       await(
@@ -249,7 +243,9 @@ public final class Joining {
       await("waiting for " + voters.getFirst().getName() + " to found the cluster");
     } else if (sole && place.replicas() > 1 && waited < Deadlines.LISTEN) {
       await("listening for the members of a cluster before it founds one");
-    } else if (sole && !gateway.isEmpty() && loop.millis() - gatewayCalledAt < TIMEOUT_MILLIS) {
+    } else if (sole
+        && !gateway.isEmpty()
+        && loop.millis() - gatewayCalledAt < Deadlines.SILENT_SEED) {
       await(
           "not founding a cluster while it is called by gateway %s; start that cluster's other ledgers, or stop its gateways"
               .formatted(gateway));
@@ -297,7 +293,7 @@ public final class Joining {
 
   private void await(String why) {
     waiting = why;
-    if (!why.equals(logged) && loop.millis() - startedAt > 2 * TIMEOUT_MILLIS) {
+    if (!why.equals(logged) && loop.millis() - startedAt > 2 * Deadlines.SILENT_SEED) {
       logged = why;
       LOG.warn(why);
     }
