@@ -56,6 +56,13 @@ Earlier entries in this journal keep the words of their day. These tables transl
 | `cli.Api` | `ApiClient` | The same |
 | `cli.Failure` | `CommandFailure` | The same |
 | `cli.operator.Target` | `TargetCluster` | The same |
+| `catalogue.Cell` | `SheetCell` | The same |
+| `consensus.Change` | `ChangeStatus` | The same |
+| `gateway.Peer` | `RemoteEnd` | The same |
+| `ledger.archive.Lineage` | `ClusterLineage` | The same |
+| `ledger.requests.Reads` | `ConfirmedReads` | The same |
+| `ledger.archive.Recall` | `ArchiveRecovery` | To recall is to call a former member |
+| `ledger.publishing.Roster` | `PublishedLedgers` | The ledger list, as lanes were last sent it |
 
 ## Words
 
@@ -67,7 +74,9 @@ These changed in classes, variables, Protobuf fields, comments and the manual.
 | bearings | recovery hints | What a host tells a replica that is recovering |
 | heir | successor | The voter that is to own a shard next, by transfer or by election |
 | pulse | peer heartbeat | The heartbeat between ledger nodes |
-| beat | heartbeat | The usual word |
+| pulse, in Raft | coalesced heartbeat | One message for all the Raft groups that two nodes share |
+| pulse, in the clients | liveness | Whether a stream is alive and keeping up |
+| beat | heartbeat | The usual word. A `beat` is now only the stream's message |
 | life | generation | A node begins a new one whenever it cannot trust its disk |
 | space | keyspace | One replica's range of keys |
 | rehearsal | warm-up | As in the flag `--no-warm-up` |
@@ -82,7 +91,7 @@ These changed in classes, variables, Protobuf fields, comments and the manual.
 
 ## What stayed
 
-JSON, flags, metrics, the texts of logs, files on disk, Protobuf's field numbers and both clients are as they were. A log line's `logger` is its
+JSON, flags, metrics, the texts of logs, files on disk, Protobuf's field numbers and both clients' documented names are as they were. A log line's `logger` is its
 class's name, and so follows the table. *Witness*, *vouch* and *lane* are not the usual terms, but operators see them, and a second
 word inside the code would be worse, so [the manual defines them](../docs/architecture.md#terms). The simulator and the load tool keep their own
 `Lot`, `Bidders` and the like, which model the same things from outside.

@@ -11,4 +11,4 @@ a second for its turn is refused. 3,000 visitors now get 505 pages a second wher
 
 **Cost.** None seen. A confirmed read no longer needs a second round of heartbeats when it misses its turn.
 
-**Tests.** `ReadsTest.aCrowdDelaysNeitherAnotherSaleNorStaff` and `readsThatNobodyWaitsForAnyMoreAreNotWorkedThrough`.
+**Tests.** `ConfirmedReadsTest.aCrowdDelaysNeitherAnotherSaleNorStaff` and `readsThatNobodyWaitsForAnyMoreAreNotWorkedThrough`.

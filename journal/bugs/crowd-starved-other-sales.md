@@ -17,4 +17,4 @@ The first fix left the house out, and a separately run test then shut a sale's a
 
 **Limit.** A lane asks once for all who watch a lot, so the owner cannot tell bidders' watches from strangers' within one sale.
 
-**Tests.** `ReadsTest.aSignedInCrowdDelaysNeitherAnotherSaleNorStaff`, `anotherHousesStaffDoNotDelayASalesOwn` and `strangersWhoTakeAllThatTheyCanLeaveRoomForOtherWatches`.
+**Tests.** `ConfirmedReadsTest.aSignedInCrowdDelaysNeitherAnotherSaleNorStaff`, `anotherHousesStaffDoNotDelayASalesOwn` and `strangersWhoTakeAllThatTheyCanLeaveRoomForOtherWatches`.

@@ -20,7 +20,7 @@ marked stale; the longest gap between bids was 1.8 s with one change of owner, o
 
 **Cost.** After a failover, a lane with 2,000 quiet lots of one sale needs 16 round trips to follow them all again.
 
-**Tests.** `WatchRoutingTest.aNewOwnerGetsManyWatchesAFewAtATimeAndLivelyOnesFirst` and `ReadsTest`.
+**Tests.** `WatchRoutingTest.aNewOwnerGetsManyWatchesAFewAtATimeAndLivelyOnesFirst` and `ConfirmedReadsTest`.
 
 **Wrong turns.** Dropping every watch of a missing lot failed simulator seeds 17 and 33: a router's watcher may wait for a lot that is
 created later. Those are now kept while the budget is nearly empty. And subscribing on arrival, then unsubscribing on a refusal, had a

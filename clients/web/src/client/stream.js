@@ -4,7 +4,7 @@ import { Clock } from "./clock.js";
 import { Dialler } from "./dialler.js";
 import { gatewaysOf, reorder } from "./gateways.js";
 import { exactSums } from "./http.js";
-import { Pulse } from "./pulse.js";
+import { Liveness } from "./liveness.js";
 import { Updates } from "./updates.js";
 import { ENDING_MS } from "./waits.js";
 import { REQUEST_MS } from "./waits.js";
@@ -42,7 +42,7 @@ export class Stream {
 
   #calls = new Calls();
   #watches = new Watches(this.board, (fields) => this.#join(fields));
-  #pulse = new Pulse(this.clock, () => {});
+  #liveness = new Liveness(this.clock, () => {});
   #updates = new Updates();
   /**
    * For each watch, the standing that holds until the gateway says otherwise. With none, the bidder
@@ -90,7 +90,7 @@ export class Stream {
 
   /** Whether its gateway is the one to send a request to. */
   get sound() {
-    const failing = this.#pulse.faltering || this.lagging || this.#watches.outOfTouch;
+    const failing = this.#liveness.faltering || this.lagging || this.#watches.outOfTouch;
     return this.connected && !this.#leaving && !failing;
   }
 
@@ -101,7 +101,7 @@ export class Stream {
 
   /** Whether what arrives has waited long on its way. */
   get lagging() {
-    return this.#pulse.lagging;
+    return this.#liveness.lagging;
   }
 
   /**
@@ -179,9 +179,9 @@ export class Stream {
     return this.#calls.expect(this.#reads, signal);
   }
 
-  /** @type {Pulse["probe"]} */
+  /** @type {Liveness["probe"]} */
   probe(onfalter) {
-    return this.#pulse.probe(onfalter);
+    return this.#liveness.probe(onfalter);
   }
 
   /** @param {object} fields */
@@ -197,7 +197,7 @@ export class Stream {
   /** @param {boolean} scouted whether the socket is watching a lot already */
   #opened(scouted) {
     this.#doubt();
-    this.#pulse = new Pulse(this.clock, (message) => this.#dialler.send(message));
+    this.#liveness = new Liveness(this.clock, (message) => this.#dialler.send(message));
     this.#updates = new Updates();
     this.#standings = null;
     this.#leaving = this.#signedOut = false;
@@ -212,7 +212,7 @@ export class Stream {
   #askAfresh(isWatching, token) {
     if (isWatching) this.#join({});
     this.#watches.reset();
-    this.#watches.declare({ token, id: this.#pulse.expectPong() });
+    this.#watches.declare({ token, id: this.#liveness.expectPong() });
   }
 
   #doubt() {
@@ -222,7 +222,7 @@ export class Stream {
   }
 
   #check() {
-    const silent = this.#pulse.isSilent(this.#watches.any);
+    const silent = this.#liveness.isSilent(this.#watches.any);
     const { searching } = this.#dialler;
     if (silent && (this.connected || !searching)) return this.#lookElsewhere();
     if (searching) return;
@@ -255,7 +255,7 @@ export class Stream {
 
   /** @param {any} message */
   #receive(message) {
-    this.#pulse.hear(message);
+    this.#liveness.hear(message);
     if (this.#dialler.searching && !this.#leaving) {
       this.#dialler.stay();
       this.#askAfresh(true);
@@ -327,9 +327,9 @@ export class Stream {
   #takeError({ status, code, sale }, watch) {
     if (code === "keys_unavailable") {
       this.#standings = null;
-      const pulse = this.#pulse;
+      const liveness = this.#liveness;
       const signIn = () => this.#dialler.send({ type: "auth", token: this.#token });
-      setTimeout(() => pulse === this.#pulse && signIn(), SIGN_IN_AGAIN_MS);
+      setTimeout(() => liveness === this.#liveness && signIn(), SIGN_IN_AGAIN_MS);
     } else if (status === 401) {
       this.#standings = null;
       this.#signedOut = true;

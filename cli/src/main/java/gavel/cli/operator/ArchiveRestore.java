@@ -4,9 +4,9 @@ import gavel.auction.AuctionMachine;
 import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
 import gavel.directory.Shards;
+import gavel.ledger.archive.ClusterLineage;
+import gavel.ledger.archive.ClusterLineage.Claim;
 import gavel.ledger.archive.Holdings;
-import gavel.ledger.archive.Lineage;
-import gavel.ledger.archive.Lineage.Claim;
 import gavel.ledger.archive.ShardLoader;
 import gavel.ledger.replication.ShardState;
 import gavel.ports.Canvass;
@@ -57,7 +57,7 @@ final class ArchiveRestore {
   private final String url;
   private final Secrets secrets;
   private final ObjectStore store;
-  private final Lineage lineage;
+  private final ClusterLineage lineage;
   private final long until;
   private final PrintWriter out;
 
@@ -72,7 +72,7 @@ final class ArchiveRestore {
         new PatientStore(
             plain,
             url.startsWith("s3://") || Files.exists(Path.of(this.url)) ? PATIENCE : Duration.ZERO);
-    lineage = new Lineage(store);
+    lineage = new ClusterLineage(store);
     until = options.until == null ? 0 : Math.max(1, options.until.toInstant().toEpochMilli());
   }
 
@@ -88,7 +88,7 @@ final class ArchiveRestore {
           "the archive cannot be restored: %s. Put that object back from a copy, or restore to a time before it with --until"
               .formatted(e.getMessage()),
           e);
-    } catch (Lineage.Refusal e) {
+    } catch (ClusterLineage.Refusal e) {
       throw new CommandFailure(url + ": " + e.getMessage(), e);
     }
   }
@@ -158,7 +158,7 @@ final class ArchiveRestore {
       Optional<Claim> last = lineage.lastClaim(cluster);
       boolean ours = last.filter(it -> it.plan().getTarget().equals(nodes.describe())).isPresent();
       if (last.isPresent() && !ours && !options.takeOver) {
-        throw Lineage.rival(last.get());
+        throw ClusterLineage.rival(last.get());
       }
       if (ours && isUnfinished(last.get(), nodes)) {
         claim = last.get();

@@ -4,7 +4,7 @@ import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
 import gavel.cli.CommandFailure;
 import gavel.cli.LocalCluster;
-import gavel.ledger.archive.Lineage.Claim;
+import gavel.ledger.archive.ClusterLineage.Claim;
 import gavel.ledger.restore.NodeRestore;
 import gavel.ports.Background;
 import gavel.ports.ObjectStore;

@@ -2,7 +2,7 @@ package gavel.cli.operator;
 
 import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
-import gavel.ledger.archive.Lineage.Claim;
+import gavel.ledger.archive.ClusterLineage.Claim;
 import gavel.ports.Affiliations;
 import gavel.ports.Canvass;
 import gavel.ports.ObjectStore;

@@ -18,7 +18,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** One WebSocket to a gateway, and its pulse. It is used, and reports, on its stream's thread. */
+/**
+ * One WebSocket to a gateway, and its liveness. It is used, and reports, on its stream's thread.
+ */
 final class Connection implements WebSocket.Listener {
   interface Events {
     void opened(Connection connection);

@@ -75,7 +75,7 @@ final class Dialler implements Connection.Events {
   void start() {
     thread.execute(this::connect);
     long period = Connection.CHECK_EVERY.toMillis();
-    thread.scheduleWithFixedDelay(this::checkPulse, period, period, MILLISECONDS);
+    thread.scheduleWithFixedDelay(this::checkLiveness, period, period, MILLISECONDS);
   }
 
   @Nullable Connection connection() {
@@ -191,7 +191,7 @@ final class Dialler implements Connection.Events {
     listener.chosen(chosen);
   }
 
-  private void checkPulse() {
+  private void checkLiveness() {
     if (connection == null || nextAttempt != null) {
       return;
     }

@@ -39,7 +39,7 @@ final class Amounts {
   private final int digits;
 
   /** A catalogue repeats a few hundred amounts. */
-  private final Map<Cell, Long> known = new HashMap<>();
+  private final Map<SheetCell, Long> known = new HashMap<>();
 
   private final Table table;
   private final List<Field> fields;
@@ -48,15 +48,15 @@ final class Amounts {
   private final @Nullable Boolean told;
 
   /** The cells that can be read only with a decimal comma, and only with a decimal point. */
-  private final List<Cell> withComma;
+  private final List<SheetCell> withComma;
 
-  private final List<Cell> withPoint;
+  private final List<SheetCell> withPoint;
 
   /** A spreadsheet that makes 1.2 of another country's 1.200 leaves its 1.200,50 as text. */
-  private final Set<Cell> unconverted = new HashSet<>();
+  private final Set<SheetCell> unconverted = new HashSet<>();
 
   /** Such text in a column without small numbers, which a program may as well have written. */
-  private final Set<Cell> unsettled = new HashSet<>();
+  private final Set<SheetCell> unsettled = new HashSet<>();
 
   Amounts(Table table, List<Field> fields, SaleView sale, Hints hints) {
     this.table = table;
@@ -64,7 +64,7 @@ final class Amounts {
     currency = new Currencies(sale.getTerms().getCurrency());
     digits = sale.getMinorDigits();
     told = hints.decimalComma();
-    List<Cell> written = table.cells(fields).distinct().flatMap(Amounts::ends).toList();
+    List<SheetCell> written = table.cells(fields).distinct().flatMap(Amounts::ends).toList();
     withComma = written.stream().filter(cell -> shows(cell, WITH_COMMA, WITH_POINT)).toList();
     withPoint = written.stream().filter(cell -> shows(cell, WITH_POINT, WITH_COMMA)).toList();
     if (written.stream().anyMatch(Amounts::mayHaveLostThousands)) {
@@ -80,8 +80,8 @@ final class Amounts {
   }
 
   private void findUnconverted(Field field) {
-    List<Cell> column = table.cells(List.of(field)).distinct().toList();
-    Stream<Cell> texts = column.stream().filter(this::isLeftAsText);
+    List<SheetCell> column = table.cells(List.of(field)).distinct().toList();
+    Stream<SheetCell> texts = column.stream().filter(this::isLeftAsText);
     if (column.stream().anyMatch(Amounts::mayHaveLostThousands)) {
       texts.forEach(unconverted::add);
     } else if (told == null) {
@@ -108,7 +108,7 @@ final class Amounts {
    * its 25,000.
    */
   void requireThousands(Row row, Field field, long amount, long most) {
-    Cell cell = table.cell(row, field);
+    SheetCell cell = table.cell(row, field);
     if (amount > 0
         && amount <= most / 1000
         && cell.unit().isEmpty()
@@ -141,14 +141,14 @@ final class Amounts {
   }
 
   /** The two ends of a range such as 200-300, or else the cell itself. */
-  static Stream<Cell> ends(Cell cell) {
-    return cell.kind() == Cell.Kind.TEXT && cell.text().length() <= MAX_CHARS
-        ? RANGE.splitAsStream(cell.text()).map(Cell::of)
+  static Stream<SheetCell> ends(SheetCell cell) {
+    return cell.kind() == SheetCell.Kind.TEXT && cell.text().length() <= MAX_CHARS
+        ? RANGE.splitAsStream(cell.text()).map(SheetCell::of)
         : Stream.of(cell);
   }
 
   /** An amount that may be left out with a dash or a word. */
-  @Nullable Long optional(Cell cell) throws Unreadable {
+  @Nullable Long optional(SheetCell cell) throws Unreadable {
     Long minor = known.get(cell);
     if (minor != null) {
       return minor;
@@ -156,7 +156,7 @@ final class Amounts {
     return NOTHING.matcher(cell.text()).matches() ? null : read(cell);
   }
 
-  long read(Cell cell) throws Unreadable {
+  long read(SheetCell cell) throws Unreadable {
     Long minor = known.get(cell);
     if (minor == null) {
       minor = parse(cell);
@@ -165,7 +165,7 @@ final class Amounts {
     return minor;
   }
 
-  private long parse(Cell cell) throws Unreadable {
+  private long parse(SheetCell cell) throws Unreadable {
     Matcher parts = PARTS.matcher(cell.text());
     if (cell.text().length() > MAX_CHARS || !parts.matches()) {
       throw cell.text().contains("E+")
@@ -188,7 +188,8 @@ final class Amounts {
     requireOurs(parts.group(1));
     requireOurs(parts.group(3));
     String figures = figuresOf(parts);
-    BigDecimal major = cell.kind() == Cell.Kind.NUMBER ? new BigDecimal(figures) : major(figures);
+    BigDecimal major =
+        cell.kind() == SheetCell.Kind.NUMBER ? new BigDecimal(figures) : major(figures);
     BigDecimal minor = major.movePointRight(digits).stripTrailingZeros();
     if (minor.scale() > 0) {
       throw new Unreadable(tooManyDecimals());
@@ -243,8 +244,8 @@ final class Amounts {
    */
   private BigDecimal settle(boolean hasComma, BigDecimal point, BigDecimal comma)
       throws Unreadable {
-    List<Cell> forDecimals = hasComma ? withComma : withPoint;
-    List<Cell> forThousands = hasComma ? withPoint : withComma;
+    List<SheetCell> forDecimals = hasComma ? withComma : withPoint;
+    List<SheetCell> forThousands = hasComma ? withPoint : withComma;
     if (forDecimals.isEmpty() && (!forThousands.isEmpty() || (hasComma && digits < 3))) {
       return hasComma ? point : comma;
     }
@@ -259,8 +260,8 @@ final class Amounts {
   }
 
   /** Whether a cell is a sound amount in one style, and none in the other. */
-  private boolean shows(Cell cell, Pattern style, Pattern other) {
-    if (cell.kind() != Cell.Kind.TEXT || cell.text().length() > MAX_CHARS) {
+  private boolean shows(SheetCell cell, Pattern style, Pattern other) {
+    if (cell.kind() != SheetCell.Kind.TEXT || cell.text().length() > MAX_CHARS) {
       return false;
     }
     Matcher parts = PARTS.matcher(cell.text());
@@ -271,11 +272,11 @@ final class Amounts {
     return value != null && !hasSpareDecimals(value);
   }
 
-  private static boolean mayHaveLostThousands(Cell cell) {
-    return cell.kind() == Cell.Kind.NUMBER && UNDER_A_THOUSAND.matcher(cell.text()).matches();
+  private static boolean mayHaveLostThousands(SheetCell cell) {
+    return cell.kind() == SheetCell.Kind.NUMBER && UNDER_A_THOUSAND.matcher(cell.text()).matches();
   }
 
-  private boolean isLeftAsText(Cell cell) {
+  private boolean isLeftAsText(SheetCell cell) {
     return (shows(cell, WITH_COMMA, WITH_POINT) || shows(cell, WITH_POINT, WITH_COMMA))
         && MARKED.matcher(cell.text()).find();
   }

@@ -76,7 +76,7 @@ public final class BidList {
     return bid.build();
   }
 
-  private static BidKind kind(Cell cell) throws Unreadable {
+  private static BidKind kind(SheetCell cell) throws Unreadable {
     return switch (cell.word()) {
       case "max", "maximum" -> BidKind.MAX;
       case "exact" -> BidKind.EXACT;
@@ -84,7 +84,7 @@ public final class BidList {
     };
   }
 
-  private static boolean isTelephone(Cell cell) throws Unreadable {
+  private static boolean isTelephone(SheetCell cell) throws Unreadable {
     return switch (cell.word()) {
       case "commission", "absentee", "written" -> false;
       case "telephone", "phone" -> true;

@@ -110,7 +110,7 @@ public final class BidderList {
   }
 
   /** True of "Approved (Y/N)", and not of "Status (blocked?)". */
-  private static boolean remarksOnlyAnswers(Cell heading) {
+  private static boolean remarksOnlyAnswers(SheetCell heading) {
     return BETWEEN_WORDS
         .splitAsStream(Headings.remark(heading.text()).toLowerCase(Locale.ROOT))
         .allMatch(word -> word.isEmpty() || YES.contains(word) || NO.contains(word));
@@ -166,7 +166,8 @@ public final class BidderList {
   }
 
   /** A placeholder would match the catalogue's, and make the bidder the seller of those lots. */
-  private BidderSpec.Builder withConsignor(BidderSpec.Builder bidder, Cell cell) throws Unreadable {
+  private BidderSpec.Builder withConsignor(BidderSpec.Builder bidder, SheetCell cell)
+      throws Unreadable {
     if (YES_OR_NO.matcher(cell.text()).matches()) {
       throw new Unreadable(
           "may be a yes or no; give the catalogue's code for this seller, clear this, or skip"
@@ -182,7 +183,7 @@ public final class BidderList {
         && (table.cell(row, FIRST_NAME).isEmpty() || table.cell(row, LAST_NAME).isEmpty());
   }
 
-  static int paddle(Cell cell) throws Unreadable {
+  static int paddle(SheetCell cell) throws Unreadable {
     String digits = cell.bare();
     if (!digits.matches("0*[1-9]\\d{0,8}")) {
       throw new Unreadable("is not a paddle number from 1 to 999999999");
@@ -190,7 +191,7 @@ public final class BidderList {
     return Integer.parseInt(digits);
   }
 
-  private int paddle(Cell cell, Row row) throws Unreadable {
+  private int paddle(SheetCell cell, Row row) throws Unreadable {
     int paddle = paddle(cell);
     Integer earlier = paddleRows.putIfAbsent(paddle, row.number());
     if (earlier != null) {
@@ -199,7 +200,7 @@ public final class BidderList {
     return paddle;
   }
 
-  private RegistrationStatus status(Cell cell) throws Unreadable {
+  private RegistrationStatus status(SheetCell cell) throws Unreadable {
     if (YES.contains(cell.word()) || NO.contains(cell.word())) {
       if (!headedAsStatus) {
         throw new Unreadable("may approve or bar the bidder; map the column to Approved or Barred");
@@ -214,7 +215,7 @@ public final class BidderList {
     };
   }
 
-  private static boolean isYes(Cell cell) throws Unreadable {
+  private static boolean isYes(SheetCell cell) throws Unreadable {
     if (!YES.contains(cell.word()) && !NO.contains(cell.word())) {
       throw new Unreadable("is not yes or no");
     }

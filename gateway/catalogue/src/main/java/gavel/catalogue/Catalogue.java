@@ -163,7 +163,8 @@ public final class Catalogue {
   /** A lot has an amount, and a number too if the file's lots are numbered. */
   private static boolean mayBeLot(Table table, Row row) {
     return table.cell(row, OPENING).hasDigit()
-        && (table.cell(row, LOT).hasDigit() || !table.cells(List.of(LOT)).allMatch(Cell::hasDigit));
+        && (table.cell(row, LOT).hasDigit()
+            || !table.cells(List.of(LOT)).allMatch(SheetCell::hasDigit));
   }
 
   /** A file that has both 1.1 and 1.10 means two lots. */
@@ -248,7 +249,7 @@ public final class Catalogue {
     return Objects.requireNonNullElse(table.value(row, field, reader), 0L);
   }
 
-  private long opening(Cell cell) throws Unreadable {
+  private long opening(SheetCell cell) throws Unreadable {
     long opening = amounts.read(cell);
     if (opening == 0) {
       throw new Unreadable("must be more than nothing");
@@ -257,7 +258,7 @@ public final class Catalogue {
   }
 
   /** One piece is a lot like any other. */
-  private static int quantity(Cell cell) throws Unreadable {
+  private static int quantity(SheetCell cell) throws Unreadable {
     int quantity = cell.bare().matches("[0-9]{1,9}") ? Integer.parseInt(cell.bare()) : 0;
     if (quantity < 1 || quantity > SizeLimits.MAX_QUANTITY) {
       throw new Unreadable("must be a whole number from 1 to " + SizeLimits.MAX_QUANTITY);
@@ -265,8 +266,8 @@ public final class Catalogue {
     return quantity == 1 ? 0 : quantity;
   }
 
-  private LotSpec.Builder withRange(LotSpec.Builder lot, Cell cell) throws Unreadable {
-    List<Cell> ends = Amounts.ends(cell).toList();
+  private LotSpec.Builder withRange(LotSpec.Builder lot, SheetCell cell) throws Unreadable {
+    List<SheetCell> ends = Amounts.ends(cell).toList();
     if (ends.isEmpty() || ends.size() > 2) {
       throw new Unreadable("is not a range such as 200-300");
     }
@@ -299,7 +300,7 @@ public final class Catalogue {
     StatedZone headed =
         StatedZone.in(Headings.remark(table.cell(header, END_DATE).text()))
             .and(StatedZone.in(Headings.remark(table.cell(header, ENDS).text())));
-    Map<Cell, StatedZone> zones = new HashMap<>();
+    Map<SheetCell, StatedZone> zones = new HashMap<>();
     Map<String, StatedZone> zonesOfFormats = new HashMap<>();
     for (Entry entry : entries) {
       Row row = entry.row();

@@ -50,7 +50,7 @@ final class ClosingTimes {
    * Takes the order of day and month from the hints, or else from the days after the twelfth. One
    * such cell may be a slip, so it does not settle several others.
    */
-  ClosingTimes(Stream<Cell> cells, @Nullable ZoneId zone, Hints hints) {
+  ClosingTimes(Stream<SheetCell> cells, @Nullable ZoneId zone, Hints hints) {
     this.zone = zone;
     int days = 0;
     int months = 0;
@@ -76,9 +76,9 @@ final class ClosingTimes {
    * A spreadsheet that expects the month first turns 11/07 into a date in November, and leaves
    * 13/07 as text. If it leaves none, it may yet show them in another order than the user's.
    */
-  void requireUnswapped(Cell cell) throws Unreadable {
+  void requireUnswapped(SheetCell cell) throws Unreadable {
     boolean otherOrder = told && cell.dayFirst() != null && !cell.dayFirst().equals(dayFirst);
-    if (!(hasUnconverted || otherOrder) || cell.kind() != Cell.Kind.DATE) {
+    if (!(hasUnconverted || otherOrder) || cell.kind() != SheetCell.Kind.DATE) {
       return;
     }
     Matcher date = YEAR_FIRST.matcher(cell.text());

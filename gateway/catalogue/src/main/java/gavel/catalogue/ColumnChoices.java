@@ -72,6 +72,6 @@ final class ColumnChoices {
   private static String key(String name) {
     return name.length() > MAX_NAME_CHARS
         ? ""
-        : SPACES.matcher(Cell.of(name).text()).replaceAll(" ").toUpperCase(Locale.ROOT);
+        : SPACES.matcher(SheetCell.of(name).text()).replaceAll(" ").toUpperCase(Locale.ROOT);
   }
 }

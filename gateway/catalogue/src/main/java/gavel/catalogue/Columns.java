@@ -27,7 +27,7 @@ final class Columns {
   private final Map<String, String> aliases = new HashMap<>();
 
   /** Each column's first cell that is not empty. */
-  private final List<Cell> examples = new ArrayList<>();
+  private final List<SheetCell> examples = new ArrayList<>();
 
   private final Map<String, List<Integer>> byField = new HashMap<>();
   private final SortedSet<Integer> ignored = new TreeSet<>();
@@ -46,7 +46,7 @@ final class Columns {
     var unknown = new ArrayList<Integer>();
     int merged = 0;
     for (int column = 0; column < width(); column++) {
-      merged = header.cell(column).kind() == Cell.Kind.COVERED ? merged : column;
+      merged = header.cell(column).kind() == SheetCell.Kind.COVERED ? merged : column;
       Field field = field(column);
       if (field != null) {
         assign(column, field);

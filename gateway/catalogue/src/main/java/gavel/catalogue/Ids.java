@@ -56,12 +56,12 @@ final class Ids {
   }
 
   /** A consignor's code, which a spreadsheet changes as it does an id. Many rows may share one. */
-  String code(Cell cell) throws Unreadable {
+  String code(SheetCell cell) throws Unreadable {
     // An apostrophe is how a spreadsheet is told to keep 007 as text.
     return unchanged(cell, cell.text().startsWith("'0") ? cell.text().substring(1) : cell.bare());
   }
 
-  private String unchanged(Cell cell, String id) throws Unreadable {
+  private String unchanged(SheetCell cell, String id) throws Unreadable {
     // Garbled text is there for all to see, but a garbled id is silently another's.
     if (!table.assumedEncoding().isEmpty() && !TextFile.isAscii(id)) {
       throw new Unreadable(
@@ -72,9 +72,9 @@ final class Ids {
       throw new Unreadable(
           "is a number that its format shows with more; format the column as text and retype it");
     }
-    if (cell.kind() == Cell.Kind.DATE
+    if (cell.kind() == SheetCell.Kind.DATE
         || MANGLED.matcher(id).matches()
-        || (cell.kind() == Cell.Kind.NUMBER && ROUNDED.matcher(id).matches())) {
+        || (cell.kind() == SheetCell.Kind.NUMBER && ROUNDED.matcher(id).matches())) {
       throw new Unreadable(
           "was changed by the spreadsheet; format the column as text and retype it");
     }
@@ -87,7 +87,7 @@ final class Ids {
     return id == null ? "" : id;
   }
 
-  private String read(Cell cell, Row row) throws Unreadable {
+  private String read(SheetCell cell, Row row) throws Unreadable {
     if (cell.text().codePointCount(0, cell.text().length()) > SizeLimits.MAX_ID) {
       throw new Unreadable("is over " + SizeLimits.MAX_ID + " characters");
     }

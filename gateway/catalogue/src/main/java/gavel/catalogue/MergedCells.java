@@ -16,7 +16,7 @@ import org.dhatim.fastexcel.reader.Sheet;
 
 /** Gives a merged cell's value to every row that it spans. The library does not read merges. */
 final class MergedCells {
-  private static final Cell COVERED = new Cell(Cell.Kind.COVERED, "");
+  private static final SheetCell COVERED = new SheetCell(SheetCell.Kind.COVERED, "");
 
   private final TreeMap<Integer, Row> rows = new TreeMap<>();
   private int width;
@@ -51,19 +51,19 @@ final class MergedCells {
     var first = new CellAddress(corners[0]);
     var last = new CellAddress(corners[corners.length - 1]);
     Row top = rows.get(first.getRow() + 1);
-    Cell value = top == null ? Cell.EMPTY : top.cell(first.getColumn());
+    SheetCell value = top == null ? SheetCell.EMPTY : top.cell(first.getColumn());
     if (value.isEmpty()) {
       return;
     }
     int end = Math.min(last.getColumn() + 1, width);
     for (Row row : rows.subMap(first.getRow() + 1, last.getRow() + 2).values()) {
-      List<Cell> cells = row.cells();
+      List<SheetCell> cells = row.cells();
       room -= Math.max(1, end - Math.min(first.getColumn(), cells.size()));
       if (room < 0) {
         throw new IllegalArgumentException("the merged cells overlap, or are too many");
       }
       while (cells.size() < end) {
-        cells.add(Cell.EMPTY);
+        cells.add(SheetCell.EMPTY);
       }
       for (int column = first.getColumn(); column < end; column++) {
         cells.set(column, column == first.getColumn() ? value : COVERED);

@@ -10,9 +10,9 @@ import java.util.List;
  * @param cells as far as the last that holds something
  * @param width how many cells it was written with
  */
-record Row(int number, List<Cell> cells, int width, boolean hidden) {
-  Cell cell(int column) {
-    return column < cells.size() ? cells.get(column) : Cell.EMPTY;
+record Row(int number, List<SheetCell> cells, int width, boolean hidden) {
+  SheetCell cell(int column) {
+    return column < cells.size() ? cells.get(column) : SheetCell.EMPTY;
   }
 
   long filled() {
@@ -21,7 +21,10 @@ record Row(int number, List<Cell> cells, int width, boolean hidden) {
 
   /** Its cells, for a message. */
   String shown() {
-    return cells.stream().filter(cell -> !cell.isEmpty()).map(Cell::shown).collect(joining(", "));
+    return cells.stream()
+        .filter(cell -> !cell.isEmpty())
+        .map(SheetCell::shown)
+        .collect(joining(", "));
   }
 
   long chars() {

@@ -21,7 +21,7 @@ final class Rows {
   private static final int MAX_ROWS = SizeLimits.MAX_IMPORT + SizeLimits.MAX_IMPORT / 4;
 
   private final List<Row> rows = new ArrayList<>();
-  private final List<Cell> cells = new ArrayList<>();
+  private final List<SheetCell> cells = new ArrayList<>();
   private int number;
   private long rowChars;
   private long chars;
@@ -45,10 +45,10 @@ final class Rows {
 
   void put(int column, String written) throws BadFile {
     count(written.length());
-    keep(column, Cell.of(written));
+    keep(column, SheetCell.of(written));
   }
 
-  void put(int column, Cell cell) throws BadFile {
+  void put(int column, SheetCell cell) throws BadFile {
     count(cell.text().length());
     keep(column, cell);
   }
@@ -77,8 +77,8 @@ final class Rows {
     }
   }
 
-  private void keep(int column, Cell cell) throws BadFile {
-    if (cell.equals(Cell.EMPTY)) {
+  private void keep(int column, SheetCell cell) throws BadFile {
+    if (cell.equals(SheetCell.EMPTY)) {
       return;
     }
     if (column >= MAX_COLUMNS) {
@@ -92,7 +92,7 @@ final class Rows {
       throw new BadFile(number, "the cells lie too far apart; delete the empty columns");
     }
     while (cells.size() < column) {
-      cells.add(Cell.EMPTY);
+      cells.add(SheetCell.EMPTY);
     }
     cells.add(cell);
   }

@@ -17,7 +17,7 @@ final class Table {
 
   /** Turns a cell that is not empty into a value. */
   interface Reader<T> {
-    @Nullable T read(Cell cell) throws Unreadable;
+    @Nullable T read(SheetCell cell) throws Unreadable;
   }
 
   private final Row header;
@@ -137,13 +137,13 @@ final class Table {
     return header;
   }
 
-  Cell cell(Row row, Field field) {
+  SheetCell cell(Row row, Field field) {
     List<Integer> found = columns.of(field.name());
-    return found.isEmpty() ? Cell.EMPTY : row.cell(found.getFirst());
+    return found.isEmpty() ? SheetCell.EMPTY : row.cell(found.getFirst());
   }
 
   /** Every cell of these fields. */
-  Stream<Cell> cells(List<Field> fields) {
+  Stream<SheetCell> cells(List<Field> fields) {
     return fields.stream()
         .filter(this::has)
         .flatMap(field -> rows.stream().map(row -> cell(row, field)));
@@ -161,7 +161,7 @@ final class Table {
   }
 
   String text(Row row, Field field) {
-    String text = value(row, field, Cell::text);
+    String text = value(row, field, SheetCell::text);
     return text == null ? "" : text;
   }
 
@@ -169,7 +169,7 @@ final class Table {
   List<String> texts(Row row, Field field) {
     var texts = new ArrayList<String>();
     for (int column : columns.of(field.name())) {
-      String text = value(row, column, field, Cell::text);
+      String text = value(row, column, field, SheetCell::text);
       if (text != null) {
         texts.add(text);
       }
@@ -178,12 +178,12 @@ final class Table {
   }
 
   <T> @Nullable T value(Row row, int column, Field field, Reader<T> reader) {
-    Cell cell = row.cell(column);
+    SheetCell cell = row.cell(column);
     try {
-      if (cell.kind() == Cell.Kind.ERROR) {
+      if (cell.kind() == SheetCell.Kind.ERROR) {
         throw new Unreadable("is a formula without a result");
       }
-      if (cell.kind() == Cell.Kind.COVERED) {
+      if (cell.kind() == SheetCell.Kind.COVERED) {
         throw new Unreadable("is merged with another column; unmerge it");
       }
       if (cell.text().indexOf('\uFFFD') >= 0) {
@@ -193,8 +193,8 @@ final class Table {
       if (cell.isEmpty() && field.use() == Field.Use.REQUIRED) {
         throw new Unreadable("must be filled in");
       }
-      if (export && cell.kind() == Cell.Kind.TEXT) {
-        cell = new Cell(cell.kind(), EXPORT_GUARD.matcher(cell.text()).replaceAll("$1"));
+      if (export && cell.kind() == SheetCell.Kind.TEXT) {
+        cell = new SheetCell(cell.kind(), EXPORT_GUARD.matcher(cell.text()).replaceAll("$1"));
       }
       return cell.isEmpty() ? null : reader.read(cell);
     } catch (Unreadable e) {

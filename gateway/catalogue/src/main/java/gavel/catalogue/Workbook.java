@@ -165,9 +165,11 @@ final class Workbook {
     int column = cell.getColumnIndex();
     String raw = cell.getRawValue();
     if (cell.getFormula() != null && !isResult(raw, textResult)) {
-      rows.put(column, new Cell(Cell.Kind.ERROR, "=" + cell.getFormula()));
+      rows.put(column, new SheetCell(SheetCell.Kind.ERROR, "=" + cell.getFormula()));
     } else if (cell.getType() == CellType.ERROR) {
-      rows.put(column, new Cell(Cell.Kind.ERROR, raw == null || raw.isEmpty() ? "#ERROR" : raw));
+      rows.put(
+          column,
+          new SheetCell(SheetCell.Kind.ERROR, raw == null || raw.isEmpty() ? "#ERROR" : raw));
     } else if (cell.getValue() instanceof BigDecimal number) {
       rows.put(column, number(cell, number));
     } else {
@@ -194,9 +196,9 @@ final class Workbook {
         : text;
   }
 
-  private Cell number(org.dhatim.fastexcel.reader.Cell cell, BigDecimal number) {
+  private SheetCell number(org.dhatim.fastexcel.reader.Cell cell, BigDecimal number) {
     if (Math.abs(number.scale()) > 400) {
-      return new Cell(Cell.Kind.ERROR, number.toString());
+      return new SheetCell(SheetCell.Kind.ERROR, number.toString());
     }
     String code = cell.getDataFormatString();
     if (code == null) {
@@ -207,10 +209,11 @@ final class Workbook {
       return date(cell.asDate(), number, format);
     }
     BigDecimal shown = number.round(SHOWN_DIGITS).stripTrailingZeros();
-    return new Cell(Cell.Kind.NUMBER, format.pad(shown), format.unit(), format.dressed(), null);
+    return new SheetCell(
+        SheetCell.Kind.NUMBER, format.pad(shown), format.unit(), format.dressed(), null);
   }
 
-  private static Cell date(LocalDateTime stored, BigDecimal days, NumberFormat format) {
+  private static SheetCell date(LocalDateTime stored, BigDecimal days, NumberFormat format) {
     LocalDateTime time = stored.plusNanos(500_000_000).truncatedTo(ChronoUnit.SECONDS);
     DateTimeFormatter parts = DateTimeFormatter.ISO_LOCAL_DATE_TIME;
     if (days.compareTo(BigDecimal.ONE) < 0) {
@@ -218,6 +221,7 @@ final class Workbook {
     } else if (days.stripTrailingZeros().scale() <= 0 && !format.hours()) {
       parts = DateTimeFormatter.ISO_LOCAL_DATE;
     }
-    return new Cell(Cell.Kind.DATE, parts.format(time), format.unit(), false, format.dayFirst());
+    return new SheetCell(
+        SheetCell.Kind.DATE, parts.format(time), format.unit(), false, format.dayFirst());
   }
 }

@@ -41,7 +41,7 @@ sealed interface Client {
     return new Network(bytes.remaining() == Integer.BYTES ? bytes.getInt() : bytes.getLong());
   }
 
-  /** The header is as {@link Peer} left it. */
+  /** The header is as {@link RemoteEnd} left it. */
   private static InetAddress origin(HttpHeaders headers, InetAddress peer) {
     String forwarded = headers.get(FORWARDED_FOR);
     InetAddress named =

@@ -359,7 +359,7 @@ public final class Gateway implements AutoCloseable {
               connections.decrementAndGet();
               place.leave();
             });
-    var peer = new Peer(balancer, channel.remoteAddress());
+    var peer = new RemoteEnd(balancer, channel.remoteAddress());
     var http = new HttpConnection(lane, channel, place, peer);
     channel.pipeline().addLast("inlet", http.inlet);
     peer.listenOn(channel.pipeline());

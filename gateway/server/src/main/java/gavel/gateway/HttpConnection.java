@@ -74,7 +74,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private final UnsentBytes unsent;
   private final HeldBody held;
   private final Places.Place place;
-  private final Peer peer;
+  private final RemoteEnd peer;
   private final EarlyRequests early = new EarlyRequests();
 
   private @Nullable HttpRequest head;
@@ -112,7 +112,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private long usedAt;
   private @Nullable Future<?> deadline;
 
-  HttpConnection(Lane lane, SocketChannel channel, Places.Place place, Peer peer) {
+  HttpConnection(Lane lane, SocketChannel channel, Places.Place place, RemoteEnd peer) {
     this.peer = peer;
     this.place = place;
     this.lane = lane;

@@ -63,7 +63,8 @@ class RequestRatesTest {
   })
   void onlyAPrivatePeerCanSpeakForAnother(String peer, String forwarded, String client) {
     HttpHeaders headers = new DefaultHttpHeaders().add("X-Forwarded-For", forwarded);
-    new Peer(Balancer.drainingFor(Duration.ZERO), new InetSocketAddress(peer, 1)).vouchFor(headers);
+    new RemoteEnd(Balancer.drainingFor(Duration.ZERO), new InetSocketAddress(peer, 1))
+        .vouchFor(headers);
     assertThat(of(headers, peer))
         .isSameAs(of(new DefaultHttpHeaders(), client))
         .isNotSameAs(of(new DefaultHttpHeaders(), "2001:db8:0:1::7"));
@@ -79,7 +80,7 @@ class RequestRatesTest {
   void theProxiesThatAnOperatorNamesArePassedOver(String forwarded, String client) {
     HttpHeaders headers = new DefaultHttpHeaders().add("X-Forwarded-For", forwarded);
     Balancer named = Balancer.NONE.at(List.of("203.0.113.0/24", "192.0.2.1"));
-    new Peer(named, new InetSocketAddress("203.0.113.1", 1)).vouchFor(headers);
+    new RemoteEnd(named, new InetSocketAddress("203.0.113.1", 1)).vouchFor(headers);
     assertThat(of(headers, "203.0.113.1")).isSameAs(of(new DefaultHttpHeaders(), client));
   }
 

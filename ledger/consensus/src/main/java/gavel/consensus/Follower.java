@@ -182,15 +182,15 @@ final class Follower implements RoleState {
   }
 
   @Override
-  public void pulse(Consumer<String> to) {
-    if (leader != null && state.now() - heardAt < state.settings.pulseTicks()) {
+  public void coalesceHeartbeats(Consumer<String> to) {
+    if (leader != null && state.now() - heardAt < state.settings.coalescedTicks()) {
       to.accept(leader);
     }
   }
 
-  /** A pulse keeps a leader, but makes none. */
+  /** A coalesced heartbeat keeps a leader, but makes none. */
   @Override
-  public void pulsed(String from, long incarnation) {
+  public void takeCoalesced(String from, long incarnation) {
     if (from.equals(leader) && incarnation == leaderIncarnation) {
       hear(from, incarnation);
     }

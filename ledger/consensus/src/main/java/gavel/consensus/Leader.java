@@ -125,15 +125,15 @@ final class Leader implements RoleState {
   }
 
   @Override
-  public void pulse(Consumer<String> to) {
+  public void coalesceHeartbeats(Consumer<String> to) {
     peers.keySet().forEach(to);
   }
 
   @Override
-  public void pulsed(String from, long incarnation) {
+  public void takeCoalesced(String from, long incarnation) {
     Peer peer = peers.get(from);
     if (peer != null) {
-      peer.pulsed(incarnation);
+      peer.takeCoalesced(incarnation);
     }
   }
 
@@ -142,7 +142,7 @@ final class Leader implements RoleState {
   public void peerLost(String name) {
     Peer peer = peers.get(name);
     if (peer != null) {
-      peer.forgetPulse();
+      peer.forgetCoalesced();
     }
   }
 
@@ -218,71 +218,71 @@ final class Leader implements RoleState {
     }
   }
 
-  Change transfer(String to) {
+  ChangeStatus transfer(String to) {
     if (to.equals(state.self) || (transferTarget != null && transferTarget.name.equals(to))) {
-      return Change.ALREADY_SO;
+      return ChangeStatus.ALREADY_SO;
     }
     if (!Members.isVoter(log.membership(), to)) {
-      return Change.INVALID;
+      return ChangeStatus.INVALID;
     }
     if (isBusy()) {
-      return Change.BUSY;
+      return ChangeStatus.BUSY;
     }
     if (!isKeepingUp(peer(to))) {
-      return Change.NOT_READY;
+      return ChangeStatus.NOT_READY;
     }
     transferTarget = peer(to);
     transferDeadline = state.now() + state.settings.electionTicks();
-    return Change.STARTED;
+    return ChangeStatus.STARTED;
   }
 
-  Change addLearner(String name) {
+  ChangeStatus addLearner(String name) {
     if (name.isEmpty()) {
-      return Change.INVALID;
+      return ChangeStatus.INVALID;
     }
     if (Members.includes(log.membership(), name)) {
-      return Change.ALREADY_SO;
+      return ChangeStatus.ALREADY_SO;
     }
     return change(Members.withLearner(log.membership(), name));
   }
 
-  Change promote(String name) {
+  ChangeStatus promote(String name) {
     if (Members.isVoter(log.membership(), name)) {
-      return Change.ALREADY_SO;
+      return ChangeStatus.ALREADY_SO;
     }
     if (!Members.includes(log.membership(), name)) {
-      return Change.INVALID;
+      return ChangeStatus.INVALID;
     }
     if (!isBusy() && !isKeepingUp(peer(name))) {
-      return Change.NOT_READY;
+      return ChangeStatus.NOT_READY;
     }
     return change(Members.withVoter(log.membership(), name));
   }
 
-  Change remove(String name) {
+  ChangeStatus remove(String name) {
     if (name.equals(state.self)) {
-      return Change.INVALID;
+      return ChangeStatus.INVALID;
     }
     if (!Members.includes(log.membership(), name)) {
-      return Change.ALREADY_SO;
+      return ChangeStatus.ALREADY_SO;
     }
-    Change result = change(Members.without(log.membership(), name));
-    if (result == Change.STARTED) {
+    ChangeStatus result = change(Members.without(log.membership(), name));
+    if (result == ChangeStatus.STARTED) {
       leaving = name;
     }
     return result;
   }
 
-  private Change change(Membership next) {
+  private ChangeStatus change(Membership next) {
     if (isBusy()) {
-      return Change.BUSY;
+      return ChangeStatus.BUSY;
     }
     if (!hasLiveQuorum(next)) {
-      return Change.NOT_READY;
+      return ChangeStatus.NOT_READY;
     }
     state.append(Entry.newBuilder().setMembership(next));
     trackMembers();
-    return Change.STARTED;
+    return ChangeStatus.STARTED;
   }
 
   /** Single steps are safe only one at a time, and after a commit in this term. */

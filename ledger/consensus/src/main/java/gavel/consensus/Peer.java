@@ -37,7 +37,7 @@ final class Peer {
   private long applied;
   private long round;
   private long readmitIndex;
-  private long pulsedAt = NEVER;
+  private long coalescedAt = NEVER;
 
   Peer(RaftState state, String name, long next) {
     this.state = state;
@@ -81,7 +81,7 @@ final class Peer {
       applied = 0;
       round = 0;
       readmitIndex = 0;
-      forgetPulse();
+      forgetCoalesced();
     }
     proven |= reply.getProven();
     heardAt = state.now();
@@ -96,20 +96,23 @@ final class Peer {
     }
   }
 
-  void pulsed(long itsIncarnation) {
+  void takeCoalesced(long itsIncarnation) {
     if (itsIncarnation == incarnation) {
-      pulsedAt = state.now();
+      coalescedAt = state.now();
       heardAt = state.now();
     }
   }
 
-  void forgetPulse() {
-    pulsedAt = NEVER;
+  void forgetCoalesced() {
+    coalescedAt = NEVER;
   }
 
-  /** Whether pulses will do for it, since it has answered this round and applied everything. */
+  /**
+   * Whether coalesced heartbeats will do for it, since it has answered this round and applied
+   * everything.
+   */
   boolean isQuiet(long neededRound) {
-    return state.now() - pulsedAt < state.settings.pulseTicks()
+    return state.now() - coalescedAt < state.settings.coalescedTicks()
         && provenRound() >= neededRound
         && Math.min(match, applied) == log.lastIndex();
   }

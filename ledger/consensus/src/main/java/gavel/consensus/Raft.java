@@ -62,20 +62,21 @@ public final class Raft {
   }
 
   /**
-   * Names the members that are due a pulse: this replica's {@link #term} and {@link #incarnation}.
-   * A host may send them each heartbeat, those of all its groups in one message. A leader sends no
-   * heartbeats to a follower that has nothing to learn, for as long as that follower's pulses come.
+   * Names the members that are due a coalesced heartbeat: this replica's {@link #term} and {@link
+   * #incarnation}. A host may send them each heartbeat, those of all its groups in one message. A
+   * leader sends none of its own to a follower that has nothing to learn, for as long as that
+   * follower's coalesced heartbeats come.
    */
-  public void pulse(Consumer<String> to) {
+  public void coalesceHeartbeats(Consumer<String> to) {
     if (state.proven() && state.output.isHardStateSynced()) {
-      state.roleState().pulse(to);
+      state.roleState().coalesceHeartbeats(to);
     }
   }
 
-  /** Takes a pulse. It moves only timeouts, and leaves nothing to poll. */
-  public void pulsed(String from, long term, long incarnation) {
+  /** Takes a coalesced heartbeat. It moves only timeouts, and leaves nothing to poll. */
+  public void takeCoalesced(String from, long term, long incarnation) {
     if (term == term()) {
-      state.roleState().pulsed(from, incarnation);
+      state.roleState().takeCoalesced(from, incarnation);
     }
   }
 
@@ -149,7 +150,7 @@ public final class Raft {
   }
 
   /** Hands over to a voter. Proposals are refused meanwhile, for an election timeout at most. */
-  public Change transfer(String to) {
+  public ChangeStatus transfer(String to) {
     return asLeader(leader -> leader.transfer(to));
   }
 
@@ -160,22 +161,24 @@ public final class Raft {
     }
   }
 
-  public Change addLearner(String name) {
+  public ChangeStatus addLearner(String name) {
     return asLeader(leader -> leader.addLearner(name));
   }
 
   /** Makes a learner a voter, once it is proven and has caught up. */
-  public Change promote(String name) {
+  public ChangeStatus promote(String name) {
     return asLeader(leader -> leader.promote(name));
   }
 
   /** Removes a voter or a learner. To remove the leader, transfer first. */
-  public Change remove(String name) {
+  public ChangeStatus remove(String name) {
     return asLeader(leader -> leader.remove(name));
   }
 
-  private Change asLeader(Function<Leader, Change> request) {
-    return state.roleState() instanceof Leader leader ? request.apply(leader) : Change.NOT_LEADER;
+  private ChangeStatus asLeader(Function<Leader, ChangeStatus> request) {
+    return state.roleState() instanceof Leader leader
+        ? request.apply(leader)
+        : ChangeStatus.NOT_LEADER;
   }
 
   /** Names a new group's voters. Does nothing if this replica has ever known any members. */

@@ -30,8 +30,11 @@ public record RaftSettings(
     }
   }
 
-  /** For how long a pulse, or what it reports, counts as new. It allows for one that is late. */
-  int pulseTicks() {
+  /**
+   * For how long a coalesced heartbeat, or what it reports, counts as new. It allows for one that
+   * is late.
+   */
+  int coalescedTicks() {
     return 2 * heartbeatTicks;
   }
 

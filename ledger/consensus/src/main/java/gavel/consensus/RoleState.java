@@ -29,10 +29,10 @@ sealed interface RoleState permits Recovering, Follower, Candidate, Leader, Remo
     return false;
   }
 
-  default void pulse(Consumer<String> to) {}
+  default void coalesceHeartbeats(Consumer<String> to) {}
 
-  /** Takes a pulse of the current term. */
-  default void pulsed(String from, long incarnation) {}
+  /** Takes a coalesced heartbeat of the current term. */
+  default void takeCoalesced(String from, long incarnation) {}
 
   /** Sends what has built up since the last poll. */
   default void flush() {}

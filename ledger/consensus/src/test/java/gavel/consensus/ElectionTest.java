@@ -423,7 +423,7 @@ class ElectionTest {
   void aTransferFinishesWhatWasProposedAndRefusesMore() {
     group.raft("A").propose(ByteString.copyFromUtf8("bid"));
 
-    assertThat(group.raft("A").transfer("C")).isEqualTo(Change.STARTED);
+    assertThat(group.raft("A").transfer("C")).isEqualTo(ChangeStatus.STARTED);
     assertThat(group.propose("A", "too late")).isZero();
 
     assertThat(group.leaders()).isEqualTo("C");
@@ -435,14 +435,14 @@ class ElectionTest {
   void aTransferToADeadReplicaIsGivenUp() {
     group.machine("C").crash();
     group.raft("A").transfer("C");
-    assertThat(group.raft("A").remove("C")).isEqualTo(Change.BUSY);
+    assertThat(group.raft("A").remove("C")).isEqualTo(ChangeStatus.BUSY);
 
     group.run(ELECTION_TICKS);
 
     assertThat(group.raft("A").canPropose()).isTrue();
-    assertThat(group.raft("A").transfer("C")).isEqualTo(Change.NOT_READY);
-    assertThat(group.raft("A").remove("C")).isEqualTo(Change.STARTED);
-    assertThat(group.raft("A").transfer("C")).isEqualTo(Change.INVALID);
+    assertThat(group.raft("A").transfer("C")).isEqualTo(ChangeStatus.NOT_READY);
+    assertThat(group.raft("A").remove("C")).isEqualTo(ChangeStatus.STARTED);
+    assertThat(group.raft("A").transfer("C")).isEqualTo(ChangeStatus.INVALID);
   }
 
   @Test

@@ -21,7 +21,7 @@ final class Group {
       return from + to;
     }
 
-    boolean isPulse() {
+    boolean isCoalesced() {
       return message.getBodyCase() == RaftMessage.BodyCase.BODY_NOT_SET;
     }
 
@@ -39,8 +39,8 @@ final class Group {
   /** These machines' saves stay unsynced during {@link #settle}. */
   String slowDisks = "";
 
-  /** Whether machines send pulses. One travels as a message with no body. */
-  boolean pulsing;
+  /** Whether machines send coalesced heartbeats. One travels as a message with no body. */
+  boolean coalescing;
 
   int packetsSent;
   int snapshotsInstalled;
@@ -138,9 +138,9 @@ final class Group {
     if (target == null || !target.isUp() || cuts.contains(packet.link())) {
       return;
     }
-    if (packet.isPulse()) {
-      RaftMessage pulse = packet.message();
-      target.raft().pulsed(packet.from(), pulse.getTerm(), pulse.getIncarnation());
+    if (packet.isCoalesced()) {
+      RaftMessage heartbeat = packet.message();
+      target.raft().takeCoalesced(packet.from(), heartbeat.getTerm(), heartbeat.getIncarnation());
     } else if (!packet.message().hasSnapshot()) {
       target.raft().step(packet.from(), packet.message());
     } else if (target.raft().install(packet.from(), packet.message())) {
@@ -204,8 +204,8 @@ final class Group {
   void join(String name) {
     Raft leader = raft(leaders());
     add(name);
-    await(() -> leader.addLearner(name) == Change.STARTED);
-    await(() -> leader.promote(name) == Change.STARTED);
+    await(() -> leader.addLearner(name) == ChangeStatus.STARTED);
+    await(() -> leader.promote(name) == ChangeStatus.STARTED);
     await(this::isLevel);
   }
 
@@ -213,7 +213,7 @@ final class Group {
   void replace(String old, String name) {
     Raft leader = raft(leaders());
     join(name);
-    await(() -> leader.remove(old) == Change.STARTED);
+    await(() -> leader.remove(old) == ChangeStatus.STARTED);
     await(this::isLevel);
   }
 

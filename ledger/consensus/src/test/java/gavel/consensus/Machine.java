@@ -118,10 +118,12 @@ final class Machine {
 
   void tick() {
     raft().tick();
-    if (group.pulsing && ++ticks % HEARTBEAT_TICKS == 0) {
-      var pulse =
+    if (group.coalescing && ++ticks % HEARTBEAT_TICKS == 0) {
+      var heartbeat =
           RaftMessage.newBuilder().setTerm(raft().term()).setIncarnation(raft().incarnation());
-      raft().pulse(to -> group.network.add(new Group.Packet(name, to, pulse.build())));
+      raft()
+          .coalesceHeartbeats(
+              to -> group.network.add(new Group.Packet(name, to, heartbeat.build())));
     }
   }
 

@@ -12,10 +12,10 @@ class MembershipTest {
   @Test
   void aLearnerCountsOnlyOncePromoted() {
     group.add("D");
-    assertThat(group.raft("A").addLearner("D")).isEqualTo(Change.STARTED);
-    assertThat(group.raft("A").addLearner("E")).isEqualTo(Change.BUSY);
+    assertThat(group.raft("A").addLearner("D")).isEqualTo(ChangeStatus.STARTED);
+    assertThat(group.raft("A").addLearner("E")).isEqualTo(ChangeStatus.BUSY);
     group.settle();
-    assertThat(group.raft("A").promote("D")).as("not proven yet").isEqualTo(Change.NOT_READY);
+    assertThat(group.raft("A").promote("D")).as("not proven yet").isEqualTo(ChangeStatus.NOT_READY);
     group.await(group::isLevel);
     group.cut("A", "BC");
 
@@ -74,7 +74,7 @@ class MembershipTest {
     group.raft("A").addLearner("C");
     group.await(group::isLevel);
 
-    assertThat(group.raft("A").promote("C")).isEqualTo(Change.STARTED);
+    assertThat(group.raft("A").promote("C")).isEqualTo(ChangeStatus.STARTED);
     assertThat(group.raft("C").removed()).isFalse();
   }
 
@@ -83,9 +83,9 @@ class MembershipTest {
     group.machine("C").crash();
     group.run(ELECTION_TICKS);
 
-    assertThat(group.raft("A").remove("B")).isEqualTo(Change.NOT_READY);
-    assertThat(group.raft("A").remove("A")).isEqualTo(Change.INVALID);
-    assertThat(group.raft("B").remove("C")).isEqualTo(Change.NOT_LEADER);
+    assertThat(group.raft("A").remove("B")).isEqualTo(ChangeStatus.NOT_READY);
+    assertThat(group.raft("A").remove("A")).isEqualTo(ChangeStatus.INVALID);
+    assertThat(group.raft("B").remove("C")).isEqualTo(ChangeStatus.NOT_LEADER);
   }
 
   @Test

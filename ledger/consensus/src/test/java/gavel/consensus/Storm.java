@@ -65,7 +65,7 @@ final class Storm {
     names = Group.names("ABCDEFG".substring(0, size + 2));
     founders = names.subList(0, founderCount);
     group = new Group(String.join("", founders), random);
-    group.pulsing = seed % 4 != 0;
+    group.coalescing = seed % 4 != 0;
     if (founderCount < size) {
       group.await(group::isLevel);
       names.subList(founderCount, size).forEach(group::join);

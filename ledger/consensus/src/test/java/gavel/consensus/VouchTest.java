@@ -56,7 +56,7 @@ class VouchTest {
     Raft leader = group.raft("A");
     group.add("D");
     group.cut("C", "D");
-    group.await(() -> leader.addLearner("D") == Change.STARTED);
+    group.await(() -> leader.addLearner("D") == ChangeStatus.STARTED);
     group.await(() -> group.raft("D").lastIndex() == leader.lastIndex());
     empty("AB");
     group.reboot("D");

@@ -3,7 +3,7 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.state.Listings;
-import gavel.consensus.Change;
+import gavel.consensus.ChangeStatus;
 import gavel.consensus.PeerStatus;
 import gavel.consensus.Raft;
 import gavel.directory.Host;
@@ -213,7 +213,7 @@ final class DirectoryHost implements Host {
   @Override
   public boolean transfer(int shard, String node) {
     boolean[] began = {false};
-    drive(shard, raft -> began[0] = raft.transfer(node) == Change.STARTED);
+    drive(shard, raft -> began[0] = raft.transfer(node) == ChangeStatus.STARTED);
     return began[0];
   }
 
@@ -226,7 +226,7 @@ final class DirectoryHost implements Host {
   public void orient(int shard, RecoveryHints recoveryHints) {
     Replica replica = replicas.get(shard);
     if (replica != null) {
-      RecoveryHints all = archiver.get().recall().orient(replica, recoveryHints);
+      RecoveryHints all = archiver.get().recovery().orient(replica, recoveryHints);
       replica.drive(raft -> raft.orient(all));
     }
   }
@@ -236,7 +236,7 @@ final class DirectoryHost implements Host {
     drive(shard, raft -> raft.vouch(waiver));
     Replica replica = replicas.get(shard);
     if (replica != null && waiver.getFromArchive()) {
-      archiver.get().recall().vouch(replica);
+      archiver.get().recovery().vouch(replica);
     }
   }
 

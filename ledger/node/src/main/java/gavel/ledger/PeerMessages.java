@@ -8,7 +8,7 @@ import gavel.ledger.health.ElectionTimeout;
 import gavel.ledger.peers.Namesakes;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.peers.Vetting;
-import gavel.ledger.replication.Pulses;
+import gavel.ledger.replication.CoalescedHeartbeats;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
 import gavel.ledger.replication.SnapshotSender;
@@ -96,7 +96,8 @@ final class PeerMessages {
           replica.receive(peer, raft);
         }
       }
-      case PULSE -> Pulses.received(replicas, peer, message.getPulse());
+      case COALESCED_HEARTBEAT ->
+          CoalescedHeartbeats.received(replicas, peer, message.getCoalescedHeartbeat());
       case SNAPSHOT_CHUNK ->
           replicas
               .getOrCreate(message.getSnapshotChunk().getShard())

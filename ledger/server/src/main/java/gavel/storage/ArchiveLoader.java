@@ -1,6 +1,6 @@
 package gavel.storage;
 
-import gavel.ledger.archive.Lineage;
+import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Workspace;
 import gavel.ledger.restore.NodeRestore;
@@ -86,7 +86,8 @@ public final class ArchiveLoader {
           () -> {
             try {
               LOG.atInfo().addKeyValue("plan", plan).log("restoring");
-              var restore = new NodeRestore(store, new Lineage(store).read(plan).plan(), node);
+              var restore =
+                  new NodeRestore(store, new ClusterLineage(store).read(plan).plan(), node);
               WalBatch first =
                   load(restore, new Workspaces(database, () -> null), threads, LOG::warn);
               loop.execute(() -> loaded.accept(first));

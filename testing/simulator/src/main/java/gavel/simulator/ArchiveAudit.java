@@ -1,8 +1,8 @@
 package gavel.simulator;
 
 import gavel.auction.AuctionMachine;
+import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.archive.Holdings;
-import gavel.ledger.archive.Lineage;
 import gavel.ledger.archive.ShardLoader;
 import gavel.ledger.disk.Workspace;
 import gavel.ledger.replication.ShardState;
@@ -24,8 +24,8 @@ final class ArchiveAudit {
     Workspace workspace = new MemoryDatabase().workspace(1);
     Holdings holdings;
     try {
-      holdings = new Holdings(store, workspace, new Lineage(store).latest(""), 0);
-    } catch (Lineage.Refusal _) {
+      holdings = new Holdings(store, workspace, new ClusterLineage(store).latest(""), 0);
+    } catch (ClusterLineage.Refusal _) {
       return;
     }
     for (var source : holdings.sources().entrySet()) {

@@ -1,6 +1,6 @@
 package gavel.simulator;
 
-import gavel.ledger.archive.Lineage;
+import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Workspace;
 import gavel.ledger.restore.NodeRestore;
@@ -42,7 +42,10 @@ final class SimRestore {
   }
 
   Runnable start(String plan) {
-    later(() -> load(new NodeRestore(store, new Lineage(store).read(plan).plan(), process.name)));
+    later(
+        () ->
+            load(
+                new NodeRestore(store, new ClusterLineage(store).read(plan).plan(), process.name)));
     return () -> givenUp = true;
   }
 

@@ -4,7 +4,7 @@ import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gavel.ledger.archive.Lineage;
+import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.archive.ShardLoader;
 import gavel.ports.ObjectStore;
 import gavel.protocol.archive.RestorePlan;
@@ -64,7 +64,7 @@ class ArchiveRestoreTest {
     sale.machines.forEach(machine -> machine.stop(false));
     sale.machines.forEach(sale::empty);
     sale.world.run(500);
-    Lineage.Claim claim = sale.claim(sale.machines, 0);
+    ClusterLineage.Claim claim = sale.claim(sale.machines, 0);
     sale.order(sale.machines, claim);
     sale.world.run(millis);
     List<Machine> killed = sale.machines.subList(0, 2);
@@ -124,9 +124,9 @@ class ArchiveRestoreTest {
     var sale = new ArchivedSale(2, 3);
     sale.awaitArchived();
     RestorePlan rival = sale.plan(sale.machines, 0);
-    Lineage.Claim first = sale.claim(sale.machines, 0);
+    ClusterLineage.Claim first = sale.claim(sale.machines, 0);
 
-    assertThatThrownBy(() -> new Lineage(sale.store).claim(rival, Optional.empty()))
+    assertThatThrownBy(() -> new ClusterLineage(sale.store).claim(rival, Optional.empty()))
         .hasMessageContaining("another restore claimed", first.plan().getClusterId());
   }
 

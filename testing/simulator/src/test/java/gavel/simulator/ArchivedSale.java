@@ -2,8 +2,8 @@ package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.archive.Holdings;
-import gavel.ledger.archive.Lineage;
 import gavel.protocol.archive.RestorePlan;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Bid;
@@ -152,10 +152,10 @@ final class ArchivedSale {
   }
 
   /** Seals the archive and claims it, as the command does. */
-  Lineage.Claim claim(List<Machine> onto, long until) throws IOException {
-    var lineage = new Lineage(store);
+  ClusterLineage.Claim claim(List<Machine> onto, long until) throws IOException {
+    var lineage = new ClusterLineage(store);
     String lost = lineage.latest("");
-    Optional<Lineage.Claim> last = lineage.lastClaim(lost);
+    Optional<ClusterLineage.Claim> last = lineage.lastClaim(lost);
     lineage.seal(lost, last);
     return lineage.claim(plan(onto, until), last);
   }
@@ -170,16 +170,16 @@ final class ArchivedSale {
   }
 
   Holdings holdings(long until) throws IOException {
-    String latest = new Lineage(store).latest("");
+    String latest = new ClusterLineage(store).latest("");
     return new Holdings(store, new MemoryDatabase().workspace(1), latest, until);
   }
 
-  void order(List<Machine> onto, Lineage.Claim claim) {
+  void order(List<Machine> onto, ClusterLineage.Claim claim) {
     onto.forEach(it -> operator.ask(it.name, Ask.newBuilder().setRestore(claim.name()), _ -> {}));
   }
 
   /** Repeats the order until all are members, and then restarts the gateways. */
-  void finish(List<Machine> onto, Lineage.Claim claim) {
+  void finish(List<Machine> onto, ClusterLineage.Claim claim) {
     await(
         () -> {
           order(onto, claim);

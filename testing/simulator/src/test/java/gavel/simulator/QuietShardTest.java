@@ -10,7 +10,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Shards that have long had only pulses and idle entries. All times are simulated. */
+/**
+ * Shards that have long had only coalesced heartbeats and idle entries. All times are simulated.
+ */
 class QuietShardTest {
   private static CalmSale quiet(int seed, int replicas) {
     var sale = new CalmSale(seed, replicas, true);

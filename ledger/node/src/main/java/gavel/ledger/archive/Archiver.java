@@ -48,7 +48,7 @@ public final class Archiver {
   private final OwnCluster cluster;
   private final Consumer<String> stop;
   private final Map<Integer, ShardArchiver> shards = new TreeMap<>();
-  private final Recall recall;
+  private final ArchiveRecovery recovery;
   private @Nullable LogStream stream;
   private long nextPolicy;
   private long nextExpiry;
@@ -73,14 +73,14 @@ public final class Archiver {
     this.agent = agent;
     this.cluster = cluster;
     this.stop = stop;
-    recall = new Recall(archive, this, services);
+    recovery = new ArchiveRecovery(archive, this, services);
     nextPolicy = loop.millis();
     busyAt = loop.millis();
     nextExpiry = loop.millis() + (archive == null ? 0 : archive.expiryMillis() / 16);
   }
 
-  public Recall recall() {
-    return recall;
+  public ArchiveRecovery recovery() {
+    return recovery;
   }
 
   public void start() {
@@ -159,7 +159,7 @@ public final class Archiver {
     ArchiveStatus.Builder status = ArchiveStatus.newBuilder();
     ShardArchiver shard = shards.get(replica.shard());
     if (replica.owner() == null) {
-      status.setTrouble(recall.trouble(replica));
+      status.setTrouble(recovery.trouble(replica));
     } else if (shard != null) {
       status.setLagMs(shard.lagMillis()).setRestorable(shard.hasRun()).setTrouble(shard.trouble());
     } else if (archive == null) {

@@ -29,7 +29,7 @@ import java.util.stream.LongStream;
 /** What the archive has of one cluster, up to a time, as of one look. */
 public final class Holdings {
   private final ObjectStore store;
-  private final Lineage lineage;
+  private final ClusterLineage lineage;
   private final String cluster;
   private final long until;
   private final NavigableMap<Integer, RestorePlan.Source> sources = new TreeMap<>();
@@ -42,13 +42,13 @@ public final class Holdings {
   public Holdings(ObjectStore store, Workspace workspace, String cluster, long until)
       throws IOException {
     this.store = store;
-    this.lineage = new Lineage(store);
+    this.lineage = new ClusterLineage(store);
     this.cluster = cluster;
     this.until = until;
     earlierShards = gather(cluster, until, false).getEarlierShards();
     RestorePlan.Source directory = sources.get(Shards.DIRECTORY);
     if (directory == null) {
-      throw new Lineage.Refusal(
+      throw new ClusterLineage.Refusal(
           "the archive has no snapshot of cluster %s's directory%s"
               .formatted(cluster, until == 0 ? "" : " from before " + Instant.ofEpochMilli(until)));
     }

@@ -124,7 +124,7 @@ public final class Publisher {
 
   private boolean running;
   private @Nullable GatewayHeartbeat question;
-  private final Roster roster = new Roster();
+  private final PublishedLedgers ledgers = new PublishedLedgers();
 
   public Publisher(Loop loop, Supplier<GatewayHeartbeat.Builder> heartbeat, LeaseLookup leases) {
     this.loop = loop;
@@ -137,13 +137,13 @@ public final class Publisher {
   public void opened(Link link) {
     var gateway = new Gateway(link);
     gateways.put(link, gateway);
-    link.send(roster.whole());
+    link.send(ledgers.whole());
     send(heartbeat(), gateway.lane);
   }
 
   /** Tells each lane of any change in the nodes at which it is at home, to which it must link. */
   public void name(List<Node> nodes) {
-    roster.change(nodes, () -> gateways.values().stream().map(gateway -> gateway.lane).toList());
+    ledgers.change(nodes, () -> gateways.values().stream().map(gateway -> gateway.lane).toList());
   }
 
   public void closed(Link link) {

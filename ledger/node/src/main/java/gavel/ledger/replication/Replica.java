@@ -413,7 +413,7 @@ public final class Replica {
     return shard;
   }
 
-  /** For questions and pulses only; anything else goes through {@link #drive}. */
+  /** For questions and coalesced heartbeats only; anything else goes through {@link #drive}. */
   public Raft raft() {
     return raft;
   }

@@ -46,7 +46,7 @@ public final class Replicas {
     byShard.values().forEach(this::wake);
     new Ticker(services.loop(), stalled, this::tick).start();
     long heartbeatMillis = (long) Replica.HEARTBEAT_TICKS * TICK_MILLIS;
-    services.loop().every(heartbeatMillis, () -> Pulses.send(this, services.peers()));
+    services.loop().every(heartbeatMillis, () -> CoalescedHeartbeats.send(this, services.peers()));
   }
 
   public Collection<Replica> all() {

@@ -203,7 +203,8 @@ public final class GatewayRequests {
 
   private void query(Replica replica, Owner owner, ByteString bytes, Completion answer) {
     Query query = parseOrBlank(bytes);
-    var reader = Reads.Reader.of(query.getSale(), query.getActor(), AuctionMachine.isList(query));
+    var reader =
+        ConfirmedReads.Reader.of(query.getSale(), query.getActor(), AuctionMachine.isList(query));
     StateMachine machine = replica.state().machine();
     if (!LongPages.mayBeLong(query)) {
       owner.read(
@@ -235,7 +236,7 @@ public final class GatewayRequests {
   private static void watch(
       Watches watches, Owner owner, Topic topic, Publisher.Gateway gateway, Completion answer) {
     owner.read(
-        Reads.Reader.of(topic.getSale(), Actor.getDefaultInstance(), false),
+        ConfirmedReads.Reader.of(topic.getSale(), Actor.getDefaultInstance(), false),
         topic.getSerializedSize(),
         () -> watches.view(topic),
         (status, view) -> {

@@ -20,7 +20,11 @@ final class LongReads {
   private static final int MAX_WAITING = 2048;
 
   record Read(
-      Reads.Reader reader, Replica replica, Owner owner, ByteString query, Completion answer) {
+      ConfirmedReads.Reader reader,
+      Replica replica,
+      Owner owner,
+      ByteString query,
+      Completion answer) {
     /** If not, the keyspace may have been dropped. */
     boolean isStillOwned() {
       return owner.equals(replica.owner());
@@ -30,8 +34,8 @@ final class LongReads {
   private record Due(Read read, Keyspace keyspace, long since) {}
 
   private final Loop loop;
-  private final FairQueue<Reads.Crowd, Due> line = new FairQueue<>();
-  private final Map<Reads.Crowd, Integer> waitingByCrowd = new HashMap<>();
+  private final FairQueue<ConfirmedReads.Crowd, Due> line = new FairQueue<>();
+  private final Map<ConfirmedReads.Crowd, Integer> waitingByCrowd = new HashMap<>();
   private int waiting;
   private boolean reading;
 
@@ -41,7 +45,7 @@ final class LongReads {
 
   /** A crowd may hold only as many places as it leaves free. */
   void add(Read read) {
-    Reads.Crowd crowd = read.reader().crowd();
+    ConfirmedReads.Crowd crowd = read.reader().crowd();
     if (waitingByCrowd.getOrDefault(crowd, 0) >= MAX_WAITING - waiting) {
       read.answer().fail(Status.OVERLOADED);
       return;

@@ -63,7 +63,7 @@ public final class Owner {
   private final Raft raft;
   private final Services services;
   private final long fencingToken;
-  private final Reads reads;
+  private final ConfirmedReads reads;
   private final CommandQueue waiting;
   private final Credits credits;
   private final BidReplies replies;
@@ -93,7 +93,7 @@ public final class Owner {
     this.raft = raft;
     this.services = services;
     fencingToken = raft.term();
-    reads = new Reads(services.readTurns());
+    reads = new ConfirmedReads(services.readTurns());
     waiting = new CommandQueue(services.loop(), services.queueRoom());
     credits = new Credits(services.loop());
     wake = replica::wake;
@@ -255,10 +255,14 @@ public final class Owner {
 
   /** Looks at the state once a quorum has confirmed that nothing newer can exist. */
   public void read(Supplier<ByteString> look, Completion answer) {
-    read(Reads.Reader.NODE, 0, look, answer);
+    read(ConfirmedReads.Reader.NODE, 0, look, answer);
   }
 
-  void read(Reads.Reader reader, int requestBytes, Supplier<ByteString> look, Completion answer) {
+  void read(
+      ConfirmedReads.Reader reader,
+      int requestBytes,
+      Supplier<ByteString> look,
+      Completion answer) {
     if (deposed) {
       answer.fail(Status.NOT_OWNER);
     } else {

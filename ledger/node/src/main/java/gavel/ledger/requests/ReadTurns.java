@@ -23,15 +23,15 @@ public final class ReadTurns {
 
   static final long MAX_BYTES = 48L << 20;
 
-  private record Due(Reads.Read read, long since) {}
+  private record Due(ConfirmedReads.Read read, long since) {}
 
   private final Loop loop;
-  private final FairQueue<Reads.Crowd, Due> single = new FairQueue<>();
+  private final FairQueue<ConfirmedReads.Crowd, Due> single = new FairQueue<>();
 
   /** Apart, so that a crowd of them delays no watcher's first state and no settlement. */
-  private final FairQueue<Reads.Crowd, Due> lists = new FairQueue<>();
+  private final FairQueue<ConfirmedReads.Crowd, Due> lists = new FairQueue<>();
 
-  private final Map<Reads.Crowd, Long> bytesByCrowd = new HashMap<>();
+  private final Map<ConfirmedReads.Crowd, Long> bytesByCrowd = new HashMap<>();
   private long bytes;
   private boolean running;
 
@@ -43,7 +43,7 @@ public final class ReadTurns {
    * Takes room for a read until it is answered. A crowd may hold only as much as it leaves free, so
    * there is always some for one that holds none.
    */
-  boolean admit(Reads.Read read) {
+  boolean admit(ConfirmedReads.Read read) {
     long held = bytesByCrowd.getOrDefault(read.reader().crowd(), 0L) + read.bytes();
     boolean fits = held <= MAX_BYTES - bytes - read.bytes();
     if (fits) {
@@ -52,19 +52,19 @@ public final class ReadTurns {
     return fits;
   }
 
-  private void charge(Reads.Read read, long more) {
+  private void charge(ConfirmedReads.Read read, long more) {
     bytes += more;
     bytesByCrowd.merge(
         read.reader().crowd(), more, (held, _) -> held == -more ? null : held + more);
   }
 
-  void refuse(Reads.Read read, Status status) {
+  void refuse(ConfirmedReads.Read read, Status status) {
     charge(read, -read.bytes());
     read.answer().fail(status);
   }
 
-  void confirmed(Reads.Read read) {
-    Reads.Crowd crowd = read.reader().crowd();
+  void confirmed(ConfirmedReads.Read read) {
+    ConfirmedReads.Crowd crowd = read.reader().crowd();
     (crowd.isList() ? lists : single)
         .add(crowd, read.reader().name(), new Due(read, loop.millis()));
     if (!running) {
@@ -82,7 +82,7 @@ public final class ReadTurns {
     }
   }
 
-  private void serve(FairQueue<Reads.Crowd, Due> line) {
+  private void serve(FairQueue<ConfirmedReads.Crowd, Due> line) {
     long until = loop.nanos() + NANOS_A_TURN;
     long sent = 0;
     while (!line.isEmpty() && loop.nanos() < until && sent < BYTES_A_TURN) {
@@ -91,7 +91,7 @@ public final class ReadTurns {
   }
 
   private int answer(Due due) {
-    Reads.Read read = due.read();
+    ConfirmedReads.Read read = due.read();
     if (read.of().isAbandoned()) {
       refuse(read, Status.NOT_OWNER);
       return 0;

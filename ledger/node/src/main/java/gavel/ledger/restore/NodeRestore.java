@@ -3,7 +3,7 @@ package gavel.ledger.restore;
 import gavel.auction.AuctionMachine;
 import gavel.directory.Recoveries;
 import gavel.directory.Shards;
-import gavel.ledger.archive.Lineage;
+import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.archive.ShardLoader;
 import gavel.ledger.disk.Workspace;
 import gavel.ledger.replication.ShardState;
@@ -78,7 +78,7 @@ public final class NodeRestore {
   public void report(List<Loaded> loaded) throws IOException {
     LoadReport.Builder report = LoadReport.newBuilder();
     loaded.forEach(shard -> report.mergeFrom(shard.report()));
-    new Lineage(store).report(plan, node, report.build());
+    new ClusterLineage(store).report(plan, node, report.build());
   }
 
   /**
@@ -88,7 +88,7 @@ public final class NodeRestore {
    */
   public Optional<WalBatch> finish(
       List<Loaded> loaded, Workspace workspace, Consumer<String> remarks) throws IOException {
-    Optional<LoadReport> reports = new Lineage(store).reports(plan);
+    Optional<LoadReport> reports = new ClusterLineage(store).reports(plan);
     if (reports.isEmpty()) {
       return Optional.empty();
     }

@@ -16,7 +16,7 @@ final class SilentClient extends Device implements Client {
   private final int firstIndex;
   private final long[] held;
   private final boolean slow;
-  private final Pulses pulses;
+  private final GatewayLiveness liveness;
   private final Client.Listener listener;
 
   /** One bit for each lot whose state has yet to come on this connection. */
@@ -31,11 +31,11 @@ final class SilentClient extends Device implements Client {
       List<Lot> lots,
       int gateway,
       int receiveBuffer,
-      Pulses pulses,
+      GatewayLiveness liveness,
       Client.Listener listener) {
     super(network, gateway, receiveBuffer);
     this.lots = lots;
-    this.pulses = pulses;
+    this.liveness = liveness;
     this.listener = listener;
     firstIndex = lots.getFirst().index();
     slow = receiveBuffer > 0;
@@ -62,7 +62,7 @@ final class SilentClient extends Device implements Client {
 
   @Override
   void onOpen() {
-    pulses.heard(gateway);
+    liveness.heard(gateway);
     if (!joined) {
       joined = true;
       listener.joined();
@@ -74,14 +74,15 @@ final class SilentClient extends Device implements Client {
 
   @Override
   void onLoss() {
-    listener.lost(Math.max(listeningSince, network.reactor().now() - pulses.silentMicros(gateway)));
+    listener.lost(
+        Math.max(listeningSince, network.reactor().now() - liveness.silentMicros(gateway)));
   }
 
   @Override
   void onMessage(Message message) {
     // What a slow reader reads may have been sent long ago.
     if (!slow || message.type().equals("pong")) {
-      pulses.heard(gateway);
+      liveness.heard(gateway);
     }
     int slot = message.lot() - firstIndex;
     boolean watched = slot >= 0 && slot < held.length;

@@ -40,7 +40,7 @@ final class Watchers implements Crowd {
   private final Recoveries recoveries = new Recoveries();
   private final Map<Long, Integer> waits = new TreeMap<>();
   private final List<SilentClient> silent = new ArrayList<>();
-  private final Pulses pulses;
+  private final GatewayLiveness liveness;
   private final Pages pages;
   private int dialled;
   private int connected;
@@ -61,7 +61,7 @@ final class Watchers implements Crowd {
             assignment.target().addresses(),
             messages,
             new SplittableRandom(workload.plan().seed() + share.index()));
-    this.pulses = new Pulses(network, silent);
+    this.liveness = new GatewayLiveness(network, silent);
     this.pages = new Pages(network, assignment.target(), workload.plan().clients());
     if (assignment.steered()) {
       pages.followSteering();
@@ -95,7 +95,7 @@ final class Watchers implements Crowd {
     this.start = start;
     pages.countFrom(start);
     watchers.forEach(Watcher::begin);
-    pulses.check();
+    liveness.check();
   }
 
   @Override
@@ -155,7 +155,7 @@ final class Watchers implements Crowd {
       if (onPage) {
         client = pages.add("w" + id, lots, gateway, buffer, this);
       } else {
-        silent.add(new SilentClient(network, lots, gateway, buffer, pulses, this));
+        silent.add(new SilentClient(network, lots, gateway, buffer, liveness, this));
         client = silent.getLast();
       }
     }

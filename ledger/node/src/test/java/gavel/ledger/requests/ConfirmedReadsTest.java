@@ -4,19 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.ledger.StillLoop;
-import gavel.ledger.requests.Reads.Reader;
+import gavel.ledger.requests.ConfirmedReads.Reader;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ReadsTest {
+class ConfirmedReadsTest {
   private static final Reader CROWD = stranger("big", true);
 
   private final StillLoop loop = new StillLoop();
   private final ReadTurns turns = new ReadTurns(loop);
-  private final Reads reads = new Reads(turns);
+  private final ConfirmedReads reads = new ConfirmedReads(turns);
   private final List<Status> answers = new ArrayList<>();
 
   private static Reader stranger(String sale, boolean isList) {
@@ -27,7 +27,7 @@ class ReadsTest {
     return Reader.of("big", Actor.newBuilder().setSubject(name).setRole(role).build(), true);
   }
 
-  private void add(Reads shard, int count, int bytes, int millis) {
+  private void add(ConfirmedReads shard, int count, int bytes, int millis) {
     ByteString result = ByteString.copyFrom(new byte[bytes]);
     for (int i = 0; i < count; i++) {
       shard.add(
@@ -60,7 +60,7 @@ class ReadsTest {
   @Test
   void slowReadsAreSpreadOverTurnsWhateverTheirShards() {
     for (int shard = 0; shard < 10; shard++) {
-      Reads own = new Reads(turns);
+      ConfirmedReads own = new ConfirmedReads(turns);
       add(own, 1, 0, 2);
       own.confirmed(1);
     }
@@ -160,7 +160,7 @@ class ReadsTest {
     var admin = Actor.newBuilder().setRole(Actor.Role.ADMIN).setHouse("rival");
     for (int i = 0; i < 3000; i++) {
       reads.add(
-          Reads.Reader.of("s", admin.setSubject("admin " + i).build(), true),
+          ConfirmedReads.Reader.of("s", admin.setSubject("admin " + i).build(), true),
           0,
           () -> {
             loop.millis++;
@@ -168,7 +168,7 @@ class ReadsTest {
           },
           (_, _) -> {});
     }
-    List<Status> own = addOne(Reads.Reader.of("s", admin.setHouse("own").build(), true));
+    List<Status> own = addOne(ConfirmedReads.Reader.of("s", admin.setHouse("own").build(), true));
     reads.confirmed(1);
     turns.turn();
     assertThat(own).containsExactly(Status.OK);

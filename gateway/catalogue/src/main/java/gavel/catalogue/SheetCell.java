@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param dressed whether that format shows any text with it, as in V0012
  * @param dayFirst how that format orders a date's figures, if it surely says
  */
-record Cell(Kind kind, String text, String unit, boolean dressed, @Nullable Boolean dayFirst) {
-  static final Cell EMPTY = new Cell(Kind.TEXT, "");
+record SheetCell(Kind kind, String text, String unit, boolean dressed, @Nullable Boolean dayFirst) {
+  static final SheetCell EMPTY = new SheetCell(Kind.TEXT, "");
 
   /** How Excel is told to keep the zeros of 007 in a text file. */
   private static final Pattern GUARDED = Pattern.compile("=\"([^\"]*)\"");
@@ -45,11 +45,11 @@ record Cell(Kind kind, String text, String unit, boolean dressed, @Nullable Bool
     COVERED
   }
 
-  Cell(Kind kind, String text) {
+  SheetCell(Kind kind, String text) {
     this(kind, text, "", false, null);
   }
 
-  static Cell of(String written) {
+  static SheetCell of(String written) {
     String stripped = Respellings.stripped(written);
     if (stripped.isEmpty()) {
       return EMPTY;
@@ -60,7 +60,7 @@ record Cell(Kind kind, String text, String unit, boolean dressed, @Nullable Bool
       text = guarded.matches() ? guarded.group(1) : text;
     }
     boolean failed = text.startsWith("#") && FORMULA_ERROR.matcher(text).matches();
-    return new Cell(failed ? Kind.ERROR : Kind.TEXT, text);
+    return new SheetCell(failed ? Kind.ERROR : Kind.TEXT, text);
   }
 
   /** Gives one spelling to what looks the same: accents, spaces, line ends and wide digits. */

@@ -1,7 +1,7 @@
 package gavel.consensus;
 
 /** The answer to a request to change the members or the leader. */
-public enum Change {
+public enum ChangeStatus {
   /** Under way. A change of members can still be lost with its leader. */
   STARTED,
   /** Things are already as asked, though that may not be committed yet. */

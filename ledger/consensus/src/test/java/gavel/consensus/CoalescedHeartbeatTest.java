@@ -8,18 +8,18 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Each test begins with a group that has gone quiet. */
-class PulseTest {
+class CoalescedHeartbeatTest {
   private final Group group = Group.of("ABC");
 
   @BeforeEach
   void goQuiet() {
-    group.pulsing = true;
+    group.coalescing = true;
     group.run(ELECTION_TICKS);
     int sent = group.packetsSent;
 
     group.run(5 * ELECTION_TICKS);
 
-    assertThat(group.packetsSent).as("messages other than pulses").isEqualTo(sent);
+    assertThat(group.packetsSent).as("messages other than coalesced heartbeats").isEqualTo(sent);
     assertThat(group.raft(group.leaders()).peers()).allMatch(PeerStatus::active);
   }
 
@@ -32,13 +32,13 @@ class PulseTest {
   }
 
   @Test
-  void aDeadLeadersLastPulseDoesNotLoseThePreVoteThatOvertookIt() {
+  void aDeadLeadersLastHeartbeatDoesNotLoseThePreVoteThatOvertookIt() {
     Raft dead = group.raft("A");
     group.machine("A").crash();
     group.raft("B").peerLost("A");
     group.settle();
 
-    group.raft("C").pulsed("A", dead.term(), dead.incarnation());
+    group.raft("C").takeCoalesced("A", dead.term(), dead.incarnation());
     group.raft("C").peerLost("A");
     group.settle();
 
@@ -54,8 +54,8 @@ class PulseTest {
   }
 
   @Test
-  void pulsesConfirmNoReadAndALostRoundIsRepeated() {
-    group.delayed = packet -> !packet.isPulse();
+  void theyConfirmNoReadAndALostRoundIsRepeated() {
+    group.delayed = packet -> !packet.isCoalesced();
     long read = group.read("A");
     group.run(ELECTION_TICKS);
     assertThat(group.history.answeredReads()).doesNotContain(read);
@@ -68,7 +68,7 @@ class PulseTest {
 
   @Test
   void aNomineeIsNamedUntilEachFollowerHasHeard() {
-    group.delayed = packet -> !packet.isPulse();
+    group.delayed = packet -> !packet.isCoalesced();
     group.raft("A").nominate("C");
     group.run(ELECTION_TICKS);
     loseWhatWasDelayed();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * they wait. Disks that have it all need hear from nobody but their fellow members. And in a vouch,
  * the survivors take from it what they lack.
  */
-public final class Recall {
+public final class ArchiveRecovery {
 
   private record Found(Controls controls, Optional<ShardHistory.Tail> tail) {}
 
@@ -38,7 +38,7 @@ public final class Recall {
   private final Loop loop;
   private final Map<Integer, Wait> waits = new HashMap<>();
 
-  Recall(@Nullable Archive archive, Archiver archiver, Services services) {
+  ArchiveRecovery(@Nullable Archive archive, Archiver archiver, Services services) {
     this.archive = archive;
     this.archiver = archiver;
     this.services = services;

@@ -19,7 +19,7 @@ const FALTER_MS = 200;
 const SLEEP_MS = 1000;
 
 /** Judges from one socket's messages whether it is alive and keeping up, and sets the clock. */
-export class Pulse {
+export class Liveness {
   /** Whether it has failed a probe, and said nothing since. */
   faltering = false;
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The other end of a connection: a client, or a balancer that names its clients. One that ends TLS
  * does so in {@code X-Forwarded-For}, and one that passes TCP through in a PROXY header.
  */
-final class Peer {
+final class RemoteEnd {
   /** How version 2 begins. Neither TLS nor an HTTP request does. */
   private static final byte[] PROXY = {'\r', '\n', '\r', '\n', 0};
 
@@ -32,7 +32,7 @@ final class Peer {
   private boolean forwards;
   private @Nullable String proxied;
 
-  Peer(Balancer balancer, InetSocketAddress address) {
+  RemoteEnd(Balancer balancer, InetSocketAddress address) {
     this.balancer = balancer;
     forwards = balancer.isAt(address);
   }

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * An owner's reads. Each waits for a round of confirmation that began after it arrived, and then
  * for {@linkplain ReadTurns its turn}.
  */
-final class Reads {
+final class ConfirmedReads {
   /** The heap that a waiting read takes, beside its request. */
   private static final int OVERHEAD_BYTES = 400;
 
@@ -33,7 +33,7 @@ final class Reads {
   }
 
   record Read(
-      Reads of,
+      ConfirmedReads of,
       long round,
       Reader reader,
       int bytes,
@@ -45,7 +45,7 @@ final class Reads {
   private long nextRound = 1;
   private boolean abandoned;
 
-  Reads(ReadTurns turns) {
+  ConfirmedReads(ReadTurns turns) {
     this.turns = turns;
   }
 

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The clusters in a store, and the restores that lead from one to the next. Every call blocks. */
-public final class Lineage {
+public final class ClusterLineage {
   /** What the archive holds does not allow what was asked. */
   public static final class Refusal extends IOException {
     private static final long serialVersionUID = 1;
@@ -32,7 +32,7 @@ public final class Lineage {
 
   private final ObjectStore store;
 
-  public Lineage(ObjectStore store) {
+  public ClusterLineage(ObjectStore store) {
     this.store = store;
   }
 

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The cluster's ledger nodes, as lanes have been told of them. */
-final class Roster {
+final class PublishedLedgers {
   private List<Node> named = List.of();
   private Message whole = Message.getDefaultInstance();
 

@@ -13,7 +13,7 @@ import java.util.List;
  * leave. One watcher pings for all on its gateway, so a quiet spell costs the gateway next to
  * nothing.
  */
-final class Pulses {
+final class GatewayLiveness {
   private static final Duration CHECK_EVERY = Duration.ofMillis(100);
   private static final long CHECK_MICROS = CHECK_EVERY.toNanos() / 1000;
   private static final long QUIET_CHECKS = LotStream.QUIET.dividedBy(CHECK_EVERY);
@@ -28,7 +28,7 @@ final class Pulses {
    */
   private final int[] quiet;
 
-  Pulses(Network network, List<? extends Device> devices) {
+  GatewayLiveness(Network network, List<? extends Device> devices) {
     this.network = network;
     this.devices = devices;
     quiet = new int[network.gateways().size()];
