@@ -33,7 +33,7 @@ import java.util.stream.Collectors;
 
 /** A restore from the archive, or its rehearsal: what to restore, the seal and the claim. */
 final class ArchiveRestore {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** The nodes of the new cluster. */
   interface Destination extends AutoCloseable {
@@ -71,7 +71,7 @@ final class ArchiveRestore {
     store =
         new PatientStore(
             plain,
-            url.startsWith("s3://") || Files.exists(Path.of(this.url)) ? PATIENCE : Duration.ZERO);
+            url.startsWith("s3://") || Files.exists(Path.of(this.url)) ? TIMEOUT : Duration.ZERO);
     lineage = new ClusterLineage(store);
     until = options.until == null ? 0 : Math.max(1, options.until.toInstant().toEpochMilli());
   }

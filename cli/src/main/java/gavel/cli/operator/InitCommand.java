@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
     name = "init",
     description = "Founds a cluster on empty ledger nodes that are running, and prints its id.")
 public final class InitCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   @Spec CommandSpec spec;
 
@@ -74,7 +74,7 @@ public final class InitCommand implements Callable<Integer> {
       throws InterruptedException {
     var seen = new AtomicReference<>(new Canvass(List.of(), addresses));
     Poll.until(
-        PATIENCE,
+        TIMEOUT,
         () -> {
           Canvass now = ledgers.canvass();
           seen.set(now);
@@ -116,7 +116,7 @@ public final class InitCommand implements Callable<Integer> {
               && last.agreed().isPresent()
               && last.replies().stream().allMatch(it -> Affiliations.isMember(it.affiliation()));
         };
-    if (!Poll.until(PATIENCE, allJoined)) {
+    if (!Poll.until(TIMEOUT, allJoined)) {
       throw new CommandFailure("not every node has joined a new cluster" + reasons(ledgers));
     }
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A ledger node's {@code /metrics}, {@code /healthz} and {@code /readyz}. */
 public final class LedgerMonitor implements AutoCloseable {
-  private static final long PATIENCE_SECONDS = 2;
+  private static final long TIMEOUT_SECONDS = 2;
 
   /** Anyone may connect, and each connection takes some of the ledger's heap. */
   private static final int MAX_CONNECTIONS = 256;
@@ -56,7 +56,7 @@ public final class LedgerMonitor implements AutoCloseable {
     return source
         .ask()
         .thenApply(Optional::of)
-        .completeOnTimeout(Optional.empty(), PATIENCE_SECONDS, TimeUnit.SECONDS)
+        .completeOnTimeout(Optional.empty(), TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
   }
 

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 
 /** Running, empty ledger nodes, each of which loads its own shards from the archive. */
 final class RestoredNodes implements ArchiveRestore.Destination {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration LOOK = Duration.ofMillis(200);
   private static final Ask INSPECT =
       Ask.newBuilder().setInspect(Inspect.getDefaultInstance()).build();
@@ -91,7 +91,7 @@ final class RestoredNodes implements ArchiveRestore.Destination {
       }
       if (canvass.silent().isEmpty()) {
         heardAt = System.nanoTime();
-      } else if (System.nanoTime() - heardAt > PATIENCE.toNanos()) {
+      } else if (System.nanoTime() - heardAt > TIMEOUT.toNanos()) {
         throw new CommandFailure(
             "the restore waits for %s; start that again, and then this command"
                 .formatted(String.join(", ", canvass.silent())));

@@ -2,6 +2,7 @@ package gavel.cli.operator;
 
 import gavel.cli.Secrets;
 import gavel.gateway.auth.Revocations;
+import gavel.ports.Deadlines;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.routing.Failure;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * would wait for a gateway's link before closing a lot.
  */
 public final class RevocationLink implements AutoCloseable {
-  private static final long PATIENCE_MILLIS = 2_500;
+  private static final long TIMEOUT_MILLIS = 2_500;
   private static final int MOST_LEARNT_SEEDS = 3;
 
   private final EventLoopGroup thread = Sockets.loops("revocations", 1);
@@ -47,8 +48,7 @@ public final class RevocationLink implements AutoCloseable {
     if (!seeds.isEmpty()) {
       follow();
     } else if (learnsSeeds) {
-      // By then a ledger that is at work has called.
-      var _ = seeded.completeOnTimeout(null, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+      var _ = seeded.completeOnTimeout(null, Deadlines.BOOKS_CALLED, TimeUnit.MILLISECONDS);
     } else {
       LoggerFactory.getLogger(RevocationLink.class)
           .warn("without the cluster secret, revoked tokens are taken here until they expire");
@@ -77,7 +77,7 @@ public final class RevocationLink implements AutoCloseable {
    */
   public void awaitCurrentList() {
     seeded.join();
-    firstRead.copy().completeOnTimeout(null, PATIENCE_MILLIS, TimeUnit.MILLISECONDS).join();
+    firstRead.copy().completeOnTimeout(null, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join();
     while (list.isInDoubt()) {
       LockSupport.parkNanos(10_000_000);
     }
@@ -87,7 +87,7 @@ public final class RevocationLink implements AutoCloseable {
     var _ =
         askNextSeed(ask)
             // Links that have been closed keep no time.
-            .completeOnTimeout(Ledgers.SILENCE, PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+            .completeOnTimeout(Ledgers.SILENCE, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
             .thenAcceptAsync(
                 answer -> {
                   unanswered = answer.equals(Ledgers.SILENCE) ? unanswered + 1 : 0;

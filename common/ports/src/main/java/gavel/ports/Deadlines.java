@@ -1,8 +1,8 @@
 package gavel.ports;
 
 /**
- * The servers' times that depend on one another, in milliseconds. The first few are chosen, the
- * rest follow from them, and the ladders at the end state the order that must hold.
+ * The servers' times that depend on one another, in milliseconds. A few are chosen, the rest follow
+ * from them, and the ladders at the end state the order that must hold.
  *
  * <p>A client is promised an answer within {@link #ANSWER}. Each stage gives up before the one that
  * waits for it does, so that a refusal comes from the stage that knows why.
@@ -146,8 +146,11 @@ public final class Deadlines {
   /** An owner with open lots logs an entry this often, so that a lull is not taken for a gap. */
   public static final long IDLE_ENTRY = GAP / 2;
 
+  /** By now a ledger that is at work has called its receiver. */
+  public static final long BOOKS_CALLED = BOOKS_POLL + STEP;
+
   /** A receiver that has had no call for this long is no longer serving its cluster. */
-  public static final long BOOKS_SILENCE = 2 * (BOOKS_POLL + STEP);
+  public static final long BOOKS_SILENCE = 2 * BOOKS_CALLED;
 
   // Leases
 

@@ -30,7 +30,7 @@ public final class ArchiveLoader {
   private static final Duration LOOK = Duration.ofMillis(100);
 
   /** A node waits for its store for as long as an operator might. */
-  private static final Duration NODES_PATIENCE = Duration.ofMinutes(10);
+  private static final Duration NODES_TIMEOUT = Duration.ofMinutes(10);
 
   /** What a ledger's heap has room for. */
   private static final int NODES_THREADS = 3;
@@ -79,7 +79,7 @@ public final class ArchiveLoader {
 
   /** For a running node, which stops by itself if its database fails. */
   static OrderedRestore.Loader into(Database database, ObjectStore given, String node, Loop loop) {
-    var store = new PatientStore(given, NODES_PATIENCE);
+    var store = new PatientStore(given, NODES_TIMEOUT);
     int threads = Math.min(NODES_THREADS, Runtime.getRuntime().availableProcessors());
     return (plan, loaded, failed) -> {
       Runnable work =
