@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Where nodes are: from the saved copy, and before there is one, from the settings. */
@@ -16,6 +17,8 @@ final class AddressBook {
   private final DirectoryRecords copy;
   private final Node self;
   private final Set<Node> configured;
+  private List<Node> allHolders = List.of();
+  private long allHoldersAt;
 
   AddressBook(Settings settings, DirectoryRecords copy) {
     this.settings = settings;
@@ -58,6 +61,29 @@ final class AddressBook {
 
   List<Node> holders(ShardRecord shard) {
     return Shards.holders(shard).stream().map(this::node).filter(Objects::nonNull).toList();
+  }
+
+  List<Node> allHolders() {
+    if (allHoldersAt != copy.layoutChanges()) {
+      allHoldersAt = copy.layoutChanges();
+      allHolders = nodes(this::holdsShards);
+    }
+    return allHolders;
+  }
+
+  List<Node> undrained() {
+    return nodes(node -> !node.getDraining() || holdsShards(node));
+  }
+
+  private boolean holdsShards(NodeRecord node) {
+    return !copy.shardsOn(node.getName()).isEmpty();
+  }
+
+  private List<Node> nodes(Predicate<NodeRecord> which) {
+    return copy.nodes().stream()
+        .filter(which)
+        .map(node -> AddressBook.node(node).toBuilder().setCell(node.getCell()).build())
+        .toList();
   }
 
   /** Other nodes that are likely to know who owns the directory, its own members first. */

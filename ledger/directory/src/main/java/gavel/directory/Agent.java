@@ -10,24 +10,20 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Facts;
-import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.Inspect;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Orders;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ReplicaStatus;
-import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.Vouch;
 import gavel.protocol.wire.Locate;
-import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +46,7 @@ public final class Agent {
   private final AddressBook book;
   private final PeerCalls calls;
   private final DirectoryClient client;
+  private final SaleLocator locator;
   private final Copier copier;
   private final TargetCache targets;
   private final Mover mover;
@@ -70,8 +67,6 @@ public final class Agent {
   private int format;
   private int agreedFormat;
   private long ticks;
-  private List<Node> holders = List.of();
-  private long holdersAt;
 
   /**
    * Calls nothing on the host until {@link #start}.
@@ -94,6 +89,7 @@ public final class Agent {
     book = new AddressBook(settings, copy);
     calls = new PeerCalls(loop, random.nextLong(), this::send);
     client = new DirectoryClient(loop, calls, book);
+    locator = new SaleLocator(copy, client, book);
     copier = new Copier(copy, host, calls, book, random);
     houseAudit = new HouseAudit(copy, host, client);
     targets = new TargetCache(loop, copy, client, copier, calls);
@@ -242,7 +238,7 @@ public final class Agent {
       LOG.warn("an operator vouches that no disk is an old copy");
       inquiry.vouch();
       reply.accept(ControlAnswers.OK);
-    } else if (ask.hasFindSale() && fromCopy(ask.getFindSale()) != null) {
+    } else if (ask.hasFindSale() && locator.fromCopy(ask.getFindSale()) != null) {
       reply.accept(ControlAnswers.of(copy.route(ask.getFindSale().getSale())));
     } else if (ask.hasClaimIds() && new IdClaim(copy, ask.getClaimIds()).isRecorded()) {
       reply.accept(new IdClaim(copy, ask.getClaimIds()).answer());
@@ -291,49 +287,12 @@ public final class Agent {
 
   /** Answers on the link, within about a second. */
   public void locate(Link link, Locate locate) {
-    Consumer<Located.Builder> reply =
-        located ->
-            link.send(Message.newBuilder().setLocated(located.setId(locate.getId())).build());
-    FindSale find =
-        FindSale.newBuilder()
-            .setSale(locate.getSale())
-            .setHouse(locate.getHouse())
-            .setPlace(locate.getPlace())
-            .build();
-    Located.Builder known = fromCopy(find);
-    if (known != null) {
-      reply.accept(known);
-      return;
-    }
-    client.ask(
-        Ask.newBuilder().setFindSale(find).build(),
-        answer -> {
-          copy.receive(answer.getFacts());
-          Located.Builder found = fromCopy(find);
-          Located.Status otherwise =
-              answer.hasFacts() && answer.getFacts().getFactsCount() == 0
-                  ? Located.Status.NO_SUCH_SALE
-                  : Located.Status.UNAVAILABLE;
-          reply.accept(found == null ? Located.newBuilder().setStatus(otherwise) : found);
-        });
-  }
-
-  private Located.@Nullable Builder fromCopy(FindSale find) {
-    SalePlacement record = copy.sale(find.getSale());
-    if (record == null
-        || (find.getPlace() && !DirectoryRecords.isListed(record, find.getHouse()))) {
-      return null;
-    }
-    ShardRecord shard = copy.shard(record.getShard());
-    return shard == null
-        ? null
-        : Located.newBuilder().setShard(shard.getShard()).addAllReplicas(book.holders(shard));
+    locator.locate(link, locate);
   }
 
   /** The nodes that hold a sale, if this node's copy knows of it. */
   public List<Node> replicasOf(String sale) {
-    Located.Builder found = fromCopy(FindSale.newBuilder().setSale(sale).build());
-    return found == null ? List.of() : found.getReplicasList();
+    return locator.replicasOf(sale);
   }
 
   public @Nullable String addressOf(String name) {
@@ -345,7 +304,7 @@ public final class Agent {
    * The ledger nodes in this node's copy of the directory, but for those that have been drained.
    */
   public List<Node> nodes() {
-    return nodes(node -> !node.getDraining() || holdsShards(node));
+    return book.undrained();
   }
 
   /**
@@ -353,22 +312,7 @@ public final class Agent {
    * replaced.
    */
   public List<Node> holders() {
-    if (holdersAt != copy.layoutChanges()) {
-      holdersAt = copy.layoutChanges();
-      holders = nodes(this::holdsShards);
-    }
-    return holders;
-  }
-
-  private boolean holdsShards(NodeRecord node) {
-    return !copy.shardsOn(node.getName()).isEmpty();
-  }
-
-  private List<Node> nodes(Predicate<NodeRecord> which) {
-    return copy.nodes().stream()
-        .filter(which)
-        .map(node -> AddressBook.node(node).toBuilder().setCell(node.getCell()).build())
-        .toList();
+    return book.allHolders();
   }
 
   public @Nullable Node node(String name) {
