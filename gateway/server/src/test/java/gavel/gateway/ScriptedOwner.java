@@ -191,15 +191,6 @@ final class ScriptedOwner extends StandInOwner {
         });
   }
 
-  /** Answers what is held, and goes on holding. */
-  void answerHeld() {
-    run(
-        () -> {
-          held.forEach(Runnable::run);
-          held.clear();
-        });
-  }
-
   void resume() {
     run(
         () -> {

@@ -43,31 +43,7 @@ final class MemoryDatabase implements Database {
 
   @Override
   public Cursor cursor(long keyspace, byte[] from, byte @Nullable [] to) {
-    var range = to == null ? pairs(keyspace).tailMap(from) : pairs(keyspace).subMap(from, to);
-    var rest = new TreeMap<>(range).entrySet().iterator();
-    return new Cursor() {
-      private Map.Entry<byte[], byte[]> pair = Map.entry(from, from);
-
-      @Override
-      public boolean next() {
-        boolean more = rest.hasNext();
-        pair = more ? rest.next() : pair;
-        return more;
-      }
-
-      @Override
-      public byte[] key() {
-        return pair.getKey();
-      }
-
-      @Override
-      public byte[] value() {
-        return pair.getValue();
-      }
-
-      @Override
-      public void close() {}
-    };
+    return new CopiedRange(pairs(keyspace), from, to);
   }
 
   @Override

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -133,11 +132,7 @@ final class SimDatabase implements Database {
 
   @Override
   public Cursor cursor(long keyspace, byte[] from, byte @Nullable [] to) {
-    var all = contents.keyspace(keyspace);
-    Iterator<Map.Entry<byte[], byte[]>> pairs =
-        new TreeMap<>(to == null ? all.tailMap(from) : all.subMap(from, to)).entrySet().iterator();
-    return new Cursor() {
-      private Map.Entry<byte[], byte[]> pair = Map.entry(from, from);
+    return new CopiedRange(contents.keyspace(keyspace), from, to) {
       private boolean closed;
       private boolean readInBackground;
 
@@ -147,21 +142,7 @@ final class SimDatabase implements Database {
           throw new IllegalStateException("a closed cursor was read");
         }
         readInBackground |= inBackground;
-        boolean more = pairs.hasNext();
-        if (more) {
-          pair = pairs.next();
-        }
-        return more;
-      }
-
-      @Override
-      public byte[] key() {
-        return pair.getKey();
-      }
-
-      @Override
-      public byte[] value() {
-        return pair.getValue();
+        return super.next();
       }
 
       @Override
