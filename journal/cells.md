@@ -97,7 +97,7 @@ With one gateway of the 96 frozen for 2 s in 3, none of 140 lots in the other se
 
 ## A separate check
 
-Someone who had not written cells ran these once each, on prepared servers, on four cores of a machine with a load average of 45 to 110. So they say nothing of speed. Unless a row says otherwise, there were two cells of three ledger nodes.
+A separate check ran these once each, on prepared servers, on four cores of a machine with a load average of 45 to 110. So they say nothing of speed. Unless a row says otherwise, there were two cells of three ledger nodes.
 The first three record every request of four busy sales, with snipers at every end and clients that use any of four gateways, and replay the rules against that record.
 
 | Run | Found |

@@ -771,7 +771,7 @@ goes unanswered, and this one was deciding others.
 | Change | As strict? |
 |---|---|
 | `WatermarksTest`: the marker replaces stalls that lanes shared, and a held bid names its sale | Yes, by reading. The same dates are required, now with the sale, and slow turns and an owner of 0.4.0 are new cases. As before, nothing there tests the gateway's wiring of the marker |
-| `BusyLaneTest`: the helper's ping is as long as a bid | Yes, by reading. No assertion changed, and short pings have their own test |
+| `BusyLaneTest`: its fixture's ping is as long as a bid | Yes, by reading. No assertion changed, and short pings have their own test |
 | `CostTest`: new counts of writes | Yes, by reading. They are still exact, and the storm's case counts the rows that are put off too |
 | `RepairTest`: bytes in place of rows | Yes. It requires 360,000 bytes, and the whole snapshot has about 484,000 |
 | `CatchingUpTest`: a longer sale | Yes. Its first test fails on all three seeds if the log is not kept for a snapshot's receiver |
@@ -780,7 +780,7 @@ goes unanswered, and this one was deciding others.
 
 ## After pulses, long reads and lapsed leases
 
-Someone who had written none of these ran 47061516 on prepared servers. Two or three clusters shared four cores of a busy machine, so the runs judge answers and say little of speed.
+A separate check ran 47061516 on prepared servers. Two or three clusters shared four cores of a busy machine, so the runs judge answers and say little of speed.
 
 | Run | Replicas | Seed | Size | Faults | Violations |
 |---|---|---|---|---|---|
@@ -802,7 +802,7 @@ Someone who had written none of these ran 47061516 on prepared servers. Two or t
 - **Guests.** Packets were dropped from 0.3 to 3.2 s before an end, while the Java client and the JavaScript one, with and without a stream, began at the guests. Every bid got a receipt, within 2.2 s.
   In the four full cuts, `reconnect` came after 1.4 to 1.7 s, and the lots ended after 3.5 to 3.7 s. The third such cut in a minute left the guests on probation, which ended the first run.
 
-Three mistakes were the tester's. The first round of all these runs started an older build that lay in the scratch folder, and is not counted. It did serve as a control: its guests said nothing until a cut had ended.
+Three mistakes were the check's own. The first round of all these runs started an older build that lay in the scratch folder, and is not counted. It did serve as a control: its guests said nothing until a cut had ended.
 One more cut, and its nine bids, came 2 s after the lots had ended. And the bids of the first upgrade ended before the upgrade did.
 
 ### Two bids that were written in time and got `closed`

@@ -5,7 +5,7 @@ A review of 0.3.0 listed checks that had been loosened after they failed, or tha
 | Check | What it let through | What the strict one showed |
 |---|---|---|
 | The simulator's `IN_TIME` | Any gateway cut from one node, one with no link yet, and 1.5 s after any trouble | Seeds 0 to 2,999 passed at first. Six of 12,000 failed at `03c04e3`: [two more kinds of gateway that look dead](bugs/gateway-that-looks-dead.md) |
-| Planted bugs | One was deleted because few seeds caught it, and others hung on a rare seed | Of the 32, nine had no scripted test in the modules that were tried. Each now names one. Eight were let off needing a seed; a second reader objected, and the five older ones need one again |
+| Planted bugs | One was deleted because few seeds caught it, and others hung on a rare seed | Of the 32, nine had no scripted test in the modules that were tried. Each now names one. Eight were let off needing a seed; a separate review objected, and the five older ones need one again |
 | Seed 33630 | New messages had changed what it does | `DefeatedDialsTest` scripts its chain. Four of seven timings fail on 0.3.0, and none now |
 | `World.run` | Negative times | No test still used one |
 | Abandoned bids, cut maximums | Neither was ever sent | No wrong answer. A new cluster with a node down answered an `abandon` with 503 `upgrading` (five of 12,000 seeds). The simulator accepted that until it was [fixed](bugs/new-cluster-was-upgrading.md) |
@@ -47,7 +47,7 @@ All were on one machine of 32 cores that other work kept busy, so their times pr
 | `vouch-after-kills`, `restore` | `815d35b` | 22 to 95 | No miss |
 | `close-gateways-killed`, `vouch-after-kills`, with the checks above | `943e8a0` | 84 to 104 | No miss |
 | `vouch-after-kills-5`, its first run | `943e8a0` | 67 to 89 | No miss |
-| `restore-5`, its first run | `943e8a0` | 89 to 97 | No violation. One miss: no receipt in the 40 s after the restore. Staff resume only when the cluster is healthy, and its 84 replicas took 45 s to rebuild, against 22 s for the 26 of `restore`. The phase was then lengthened to 95 s, and put back when a second reader objected. So this miss stands |
+| `restore-5`, its first run | `943e8a0` | 89 to 97 | No violation. One miss: no receipt in the 40 s after the restore. Staff resume only when the cluster is healthy, and its 84 replicas took 45 s to rebuild, against 22 s for the 26 of `restore`. The phase was then lengthened to 95 s, and put back when a separate review objected. So this miss stands |
 | `restore-5`, with 95 s | `943e8a0` | 35 to 113 | No miss |
 | `process-faults-3`, 1.69 million requests | `a6bb314` | 35 to 100 | No violation, and six misses. One cut struck no owner. Six bids written 109 to 144 ms before the end were refused as `closed`. By their `received_at` they lay up to 191 ms unread, with the CPUs at 98%. That is outside promise 7, but the aim stands |
 
@@ -84,5 +84,5 @@ Each of those mixes can silence a working gateway, as the open bug needs, and al
 - The checker takes a `closed` refusal's `received_at` on trust. Only the drills' `late refusals` are judged by the client's clock alone.
 - [What no test covers](../docs/testing.md#what-no-test-covers) has the rest.
 
-A later second reader found that the new upper bound on a long gap, which had been moved back to the first bid that was shed after it raised an alarm, could be 4.9 s
+A later review found that the new upper bound on a long gap, which had been moved back to the first bid that was shed after it raised an alarm, could be 4.9 s
 looser than the old one. Both bounds now apply. Six stored records, `process-faults-3` among them, pass both.

@@ -2,7 +2,7 @@
 
 **The complaint.** A and B reboot with whole disks, and C never returns. Only one disk of three is gone, yet the shard refuses bids until an operator vouches.
 
-**The argument, checked by a second reader.** Take two runs.
+**The argument, checked by a separate review.** Take two runs.
 
 1. C is destroyed. A and B reboot, and their disks are current.
 2. A and C commit a bid while B lags. A and B reboot, A on a copy of its disk from just before that bid. C is whole, but cut off.

@@ -43,5 +43,5 @@ It rests on time, so it narrows the bug and does not end it. It fails if today's
 three others joined and took everything, with their first options, and nobody calls them. They hold the same bytes and hear the same things, so they act
 alike, and the first must recover. The same holds with one silent known node in both. `testing/known-issues/old_disks_form_a_second_group.py` shows it.
 
-A second reader found no gap in that, given that a power cut must heal unaided. Asking for `gavel vouch --no-old-disks` after every power cut would close it, at that price.
+A separate review found no gap in that, given that a power cut must heal unaided. Asking for `gavel vouch --no-old-disks` after every power cut would close it, at that price.
 Gateways remember tokens only until they restart.

@@ -6,7 +6,7 @@
 
 **Cause.** The witness went back too, and the life was the same, so nothing said that A had forgotten anything.
 
-**A wrong argument.** This was said to have no fix, since A and C would hold the same bytes if A had only been paused. A second reader saw that this is true only if C last heard from A
+**A wrong argument.** This was said to have no fix, since A and C would hold the same bytes if A had only been paused. A separate review saw that this is true only if C last heard from A
 before the snapshot. In the script, as with any snapshot that is hours old, C had heard from it since.
 
 **Fix.** Each batch of the log counts the batches with saves so far, and pulses give the synced count. A peer keeps the highest for each life, and states it in the first message of

@@ -14,7 +14,7 @@ paused every sale and gave up receipts on disks that were merely switched off.
 In the second, each shard has one old disk of three, which is within the promise. A, B and C hold the same bytes in both, so they act alike, and going on would give false receipts.
 A need not even be a copy: it may just have been down throughout. For the seed, let the second run be one in which that node was set up after the copies, and took the shards with two others.
 
-A second reader found no gap in either pair of runs. [Calls from today's nodes](old-disks-of-moved-shard.md) do not help, since here those are the silent ones.
+A separate review found no gap in either pair of runs. [Calls from today's nodes](old-disks-of-moved-shard.md) do not help, since here those are the silent ones.
 
 **Fix.** `gavel status` prints whom each node waits for, and which members each shard waits for. `gavel vouch --no-old-disks` is the operator saying that this is the first run.
 It ends only this wait. Every member is still surveyed, so nothing is given up, no epoch begins and no sale is paused. The word lasts as long as the processes that heard it.

@@ -13,7 +13,7 @@ Behind a longer backlog the countdown could run long too.
 
 **Tests.** "a slow spell does not date later bids early", in `clients/web/e2e/delays.js`, and `clock.test.js`.
 
-**A regression,** found by a second reader. A reading can now be kept for hours, but drift counted only in choosing between trips. A stopwatch that gains dated bids late, by up to the latest
+**A regression,** found by a separate review. A reading can now be kept for hours, but drift counted only in choosing between trips. A stopwatch that gains dated bids late, by up to the latest
 ping's way out. With one that loses, a slow trip seemed to contradict the good reading and replaced it, which brought the first bug back. `clock.test.js` shows both. A bid's date and the test for a
 contradiction now allow for drift too, so a date is up to 6 ms earlier for each minute of a slow spell.
 

@@ -10,7 +10,7 @@ and checked its providers, which can take 8 s.
 
 **Fix.** A lane reports `leaving` until the port is bound. It is still on the roll before it reads a bid.
 
-**Also.** The same test's author pointed out that every gateway could be standing down at once, or that the only other could die
+**Also.** A review of the same test pointed out that every gateway could be standing down at once, or that the only other could die
 within that minute. A node that has heard no serving lane for 1.5 s now calls the others back.
 
 **Cost.** None in a healthy cluster.

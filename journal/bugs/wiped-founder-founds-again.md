@@ -41,7 +41,7 @@ cluster and serve. Only something outside the command line could differ. The not
 nodes have joined would end clusters of one, and founding by a separate command would break every documented first start.
 `testing/known-issues/wiped_founder_serves_nothing.py` shows it.
 
-A second reader agreed, and found that the claim needs its condition: there is no fix *that keeps a first start serving by itself*. Any option is repeated with the command
+A separate review agreed, and found that the claim needs its condition: there is no fix *that keeps a first start serving by itself*. Any option is repeated with the command
 line. What could differ is this.
 
 | Outside the command line | Why it is not used |
