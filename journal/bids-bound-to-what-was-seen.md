@@ -82,5 +82,5 @@ A bid that names nothing accepts what is in force when it is read: Gavel gets th
 A change that was logged before the step to format 4 has no edition, and is judged by times alone. Only the title stands for the goods, so two lots of one title
 can still swap descriptions.
 
-**Tests.** `ConsentTest`, `ChargesAtTheBidTest`, `ChargesTwinTest`, `BiddingApiTest`, `GavelClientTest`, and the browser's "a bid never buys a lot under a title that its
+**Tests.** `ConsentTest`, `ChargesAtTheBidTest`, `ChargesTwinTest`, `BiddingApiTest`, `SavedBidTest`, and the browser's "a bid never buys a lot under a title that its
 bidder has not seen".

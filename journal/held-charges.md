@@ -86,4 +86,4 @@ A loss also showed in no metric, so a house that relies on alerts would still ha
 
 ## Tests
 
-`DisputesTest` and `ResentDisputesTest` have the rules. `RecoveryIT` has the probe, the 422 and a release on real processes, and `OperationsIT` the emptied receiver. `ReceiverTest` puts books back and lets them grow, and `WebhookSinkTest` has the other receivers.
+`DisputesTest` and `ResentDisputesTest` have the rules. `RecoveryIT` has the probe, the 422 and a release on real processes, and `OperationsIT` the emptied receiver. `ReceiverRecoveryTest` puts books back and lets them grow, and `WebhookSinkTest` has the other receivers.

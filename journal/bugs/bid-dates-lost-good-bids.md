@@ -19,7 +19,7 @@ The page's date stays early by up to a round trip, since it cannot have shown te
 With an age alone it misses a rise while that attempt is held up, or while the device sleeps: the open part of the older bug.
 If the clock is set between saving a bid and sending it from a new process, the age is wrong by that much.
 
-**Tests.** `BidDatesTest`, `GavelClientTest`, `ChargesAtTheBidTest`, `BiddingApiTest` and the page's `clock.test.js`.
+**Tests.** `BidDatesTest`, `SavedBidTest`, `ChargesAtTheBidTest`, `BiddingApiTest` and the page's `clock.test.js`.
 A test that demanded the date of 1970 was replaced, since it demanded the bug.
 
 **Wrong turn.** "If in doubt, too early" looked safe, because a refusal costs no money. But it is final, and near the end it costs the lot.

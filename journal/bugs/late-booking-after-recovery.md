@@ -41,4 +41,4 @@ find out whether a receiver has the rule, but refusing those that lack it would 
 **Cost.** A recovery needs the receiver running before staff can resume, and the bundled one of this version. With a file it needs a second export and a second command, and leaves a row for each shard in the house's books.
 `--incomplete-bookings` goes on without all that. Each booking at the bundled receiver writes one more row.
 
-**Tests.** `ReceiverTest.aFenceRisesOnlyOnceAllThatTheShardBookedHasBeenRead` and its neighbour, `OperationsIT.aBookingThatARestoreDidNotReadHoldsTheSalesUntilItIsRead`, and `RecoveryIT`.
+**Tests.** `ReceiverRecoveryTest.aFenceRisesOnlyOnceAllThatTheShardBookedHasBeenRead` and its neighbour, `OperationsIT.aBookingThatARestoreDidNotReadHoldsTheSalesUntilItIsRead`, and `RecoveryIT`.

@@ -12,4 +12,4 @@ Comparing only the last booking would be cheaper, but two histories can agree th
 **Cost.** The command and the receiver each read the books once more. A receiver that was put back to an earlier copy than the one given is refused too, though it has nothing new: start it on the longer copy,
 or give its own folder with `--incomplete-bookings` and resend. An empty one is confirmed, as before.
 
-**Tests.** `ReceiverTest.aCopyOfOtherBooksIsNotConfirmedHoweverLongItIs` and `RecoveryIT.aRestoreFromACopyOfOtherBooksIsHeld`.
+**Tests.** `ReceiverRecoveryTest.aCopyOfOtherBooksIsNotConfirmedHoweverLongItIs` and `RecoveryIT.aRestoreFromACopyOfOtherBooksIsHeld`.

@@ -29,8 +29,8 @@ stopped their election. An owner now takes voters that it cannot hear to be fast
 that needed the unproven node, so nobody won. A follower cannot know who is proven, so it now stands anyway after 5 s with no owner: `theLongestLogOnASlowDiskWinsIfAFasterQuorumNeedsAnUnprovenNode`.
 That reading also found that no test noticed a vote of the term before, which `aLateVoteDoesNotCountInTheNextTerm` now does.
 
-**Tests.** `SlowDiskTest.slowDisksElectASuccessorAndKeepIt` and `nobodyIsReplacedWhenABareQuorumTakesOverASecond`, and four in `ElectionTest` from
-`aVoteWhoseSyncOutlastsTheTimeoutStillCounts` on. That class's split votes were set up by the fourth cause, and now begin with two hand-overs.
+**Tests.** `SlowDiskTest.slowDisksElectASuccessorAndKeepIt` and `nobodyIsReplacedWhenABareQuorumTakesOverASecond`, and four in `SlowVoteTest` from
+`aVoteWhoseSyncOutlastsTheTimeoutStillCounts` on. `ElectionTest`'s split votes were set up by the fourth cause, and now begin with two hand-overs.
 The storms do not notice a pre-vote that is counted as a late vote, so `aLateVoteAndAPreVoteMakeNoQuorum` does.
 
 **What remains.** A bid may wait for two syncs, so from about 1.15 s a sync many get 503 and must be retried.

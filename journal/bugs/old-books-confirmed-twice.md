@@ -18,4 +18,4 @@ says to take a backup and restore it.
 
 **Cost.** That second restore, after a mistake that the runbook forbids. One small table in the receiver's file, which earlier releases ignore.
 
-**Tests.** `RecoveryIT.aRestoreIsHeldIfAnotherHasSoldInItsEpoch` and `theBundledReceiverConfirmsOnlyTheFirstRestoreOfAnEpoch`, and `ReceiverTest.aSecondRestoreInOneEpochIsNotConfirmed` with its neighbour.
+**Tests.** `RecoveryIT.aRestoreIsHeldIfAnotherHasSoldInItsEpoch` and `theBundledReceiverConfirmsOnlyTheFirstRestoreOfAnEpoch`, and `ReceiverRecoveryTest.aSecondRestoreInOneEpochIsNotConfirmed` with its neighbour.

@@ -15,7 +15,7 @@
 
 **Cost.** A few bytes of log for each bid, and one sum if it names a total. A bidder whose bid is refused must bid again.
 
-**Tests.** `ChargesAtTheBidTest`, `BiddingApiTest`, `GavelClientTest`, and the browser's "a bid that waits is not charged more than was confirmed"
+**Tests.** `ChargesAtTheBidTest`, `BiddingApiTest`, `SavedBidTest`, and the browser's "a bid that waits is not charged more than was confirmed"
 and "a maximum that waits is not charged more at a lower price".
 
 **Wrong turn.** The first fix chose the cheaper terms at the bid's maximum, though with tiers the others can be cheaper at the hammer. It also

@@ -26,6 +26,6 @@ no copy overtakes it.
 | Ask the bid's own gateway first | Not built. It still adds a round trip to a bid that may have no time for one |
 | The middle of the round trip | It is late whenever the way out is the slower, as with a stopped gateway |
 
-**Tests.** The client's `BidDatesTest`, and `GavelClientTest.aFirstBidAndItsRetrySayWhenItWasMadeInServerTime`. They replace two tests that demanded or allowed a late date.
+**Tests.** The client's `BidDatesTest`, and `SavedBidTest.aFirstBidAndItsRetrySayWhenItWasMadeInServerTime`. They replace two tests that demanded or allowed a late date.
 
 **Since removed,** with those tests. The client [names the sale's edition](../bids-bound-to-what-was-seen.md), which errs neither way.

@@ -12,7 +12,7 @@ could still mislead it, a sale in use is also located again every 5 s, with no r
 
 **Cost.** One question every 5 s for each lane and busy sale.
 
-**Test.** `CommandRoutingTest.aNewEpochHasEverySaleLocatedAgain` and `aSaleThatIsInUseIsLocatedAgainNowAndThen`.
+**Test.** `LocatingTest.aNewEpochHasEverySaleLocatedAgain` and `aSaleThatIsInUseIsLocatedAgainNowAndThen`.
 
 **Gateways of 0.3.0** have no way to forget a route, so they kept the bug until 0.5.0 [refused them](../previous-release-only.md).
 Repeating the sale's `PUT` through that gateway also mends its route, as a run with that build showed.

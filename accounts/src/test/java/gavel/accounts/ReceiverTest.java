@@ -9,66 +9,29 @@ import static gavel.accounts.Samples.sold;
 import static gavel.ports.SettlementSink.Outcome.BOOKED;
 import static gavel.ports.SettlementSink.Outcome.CONFLICT;
 import static gavel.ports.SettlementSink.Outcome.FAILED;
-import static gavel.ports.SettlementSink.Outcome.FENCED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gavel.ports.SettlementSink.BooksRead;
 import gavel.ports.SettlementSink.Outcome;
-import gavel.ports.SettlementSink.Position;
 import gavel.protocol.auction.LotStatus;
-import gavel.protocol.auction.Settlement;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** The real sink against the real receiver. In these tests a staff token is its house's name. */
-@Timeout(120)
-class ReceiverTest {
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-
-  @TempDir Path data;
-  private Receiver receiver;
-  private WebhookSink sink;
-
-  @BeforeEach
-  void start() throws IOException {
-    receiver = Receiver.start(ANY_PORT, null, data, List.of(SECRET), "", (token, _) -> token);
-    sink = patientSink(url("/v1/settlements"), SECRET);
-  }
-
-  @AfterEach
-  void stop() throws Exception {
-    sink.close();
-    receiver.close();
-  }
-
+/** Booking, reports, and what the receiver refuses. */
+class ReceiverTest extends ReceiverFixture {
   @Test
   void booksByDoubleEntry() throws Exception {
     assertThat(send(1, sold(1))).isEqualTo(BOOKED);
@@ -121,18 +84,6 @@ class ReceiverTest {
   }
 
   @Test
-  void aLowerTokenMayRepeatButNotAddEvenAfterARestart() throws Exception {
-    assertThat(send(5, sold(1))).isEqualTo(BOOKED);
-    assertThat(send(6, sold(1))).isEqualTo(BOOKED);
-    stop();
-    start();
-    assertThat(send(5, sold(1))).isEqualTo(BOOKED);
-    assertThat(send(5, sold(2))).isEqualTo(FENCED);
-    assertThat(deliver(sink, 2, 1, sold(3)).get()).as("another shard").isEqualTo(BOOKED);
-    assertThat(ids("settlements")).containsExactly("st_1", "st_3");
-  }
-
-  @Test
   void aDifferentBodyUnderAKnownIdIsKeptForStaffAndNotBooked() throws Exception {
     send(1, sold(1));
     assertThat(send(2, sold(1).setBuyer("bob"))).isEqualTo(CONFLICT);
@@ -180,137 +131,6 @@ class ReceiverTest {
     assertThat(ids).hasSize(lots).doesNotHaveDuplicates();
     assertThat(last.get("next").isNull()).isTrue();
     assertThat(balances()).containsEntry("buyer:ann", lots * 12_880L);
-  }
-
-  @Test
-  void aFenceRisesOnlyOnceAllThatTheShardBookedHasBeenRead() throws Exception {
-    send(5, sold(1));
-    assertThat(fence(1, 9, 0)).isEqualTo(CONFLICT);
-    assertThat(send(5, sold(2))).as("the owner is alive, and not shut out").isEqualTo(BOOKED);
-    assertThat(deliver(sink, 2, 1, sold(3)).get()).isEqualTo(BOOKED);
-
-    assertThat(fence(1, 9, 2)).as("another shard's booking is no obstacle").isEqualTo(BOOKED);
-
-    assertThat(send(5, sold(4))).isEqualTo(FENCED);
-    assertThat(fence(1, 8, 3)).isEqualTo(FENCED);
-  }
-
-  @Test
-  void aCopyOfOtherBooksIsNotConfirmedHoweverLongItIs(@TempDir Path rebuilt) throws Exception {
-    send(5, sold(1));
-    send(5, sold(2));
-    var oldCopy = new BooksRead(1, 9, 2, Bookings.digest(data, 2));
-    stop();
-    data = rebuilt;
-    start();
-
-    for (int lot = 3; lot <= 4; lot++) {
-      send(5, sold(lot));
-      assertThat(fence(1, 9, oldCopy)).isEqualTo(CONFLICT);
-    }
-    assertThat(fence(2, 9, oldCopy)).as("a shard that has booked nothing here").isEqualTo(BOOKED);
-    assertThat(fence(1, 9, 2)).isEqualTo(BOOKED);
-  }
-
-  @Test
-  void aRestoresFenceShutsOutShardsThatItDoesNotKnow() throws Exception {
-    deliver(sink, 7, 1, sold(1)).get();
-    assertThat(fence(Fence.EVERY_SHARD, 100, 0)).isEqualTo(CONFLICT);
-    assertThat(fence(Fence.EVERY_SHARD, 100, 1)).isEqualTo(BOOKED);
-
-    assertThat(deliver(sink, 8, 99, sold(2)).get()).isEqualTo(FENCED);
-    assertThat(send(101, sold(3))).isEqualTo(BOOKED);
-    assertThat(fence(Fence.EVERY_SHARD, 100, 1)).as("a later shard's call").isEqualTo(BOOKED);
-  }
-
-  @Test
-  void aSecondRestoreInOneEpochIsNotConfirmed() throws Exception {
-    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(1, 100, 0, 0))).isEqualTo(BOOKED);
-    assertThat(send(101, sold(1))).isEqualTo(BOOKED);
-
-    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(2, 100, 0, 0))).isEqualTo(FENCED);
-    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(2, 100, 1, 0))).isEqualTo(FENCED);
-    assertThat(fence(Fence.EVERY_SHARD, 200, new BooksRead(3, 200, 1, 0))).isEqualTo(BOOKED);
-  }
-
-  @Test
-  void noRecoveryIsConfirmedInAnEpochThatHasSoldSomething() throws Exception {
-    assertThat(send(150, sold(1))).isEqualTo(BOOKED);
-
-    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(1, 100, 0, 0))).isEqualTo(FENCED);
-    assertThat(fence(1, 160, new BooksRead(2, 100, 1, 0))).isEqualTo(FENCED);
-    assertThat(fence(2, 160, new BooksRead(2, 100, 1, 0))).as("another shard").isEqualTo(BOOKED);
-  }
-
-  @Test
-  void booksThatWerePutBackAreKnownEvenOnceTheyHaveGrownAgain(@TempDir Path copy) throws Exception {
-    Position first = book(1);
-    try (SqliteDatabase live = SqliteDatabase.open(data)) {
-      live.update("VACUUM INTO ?", copy.resolve(SqliteDatabase.FILE).toString());
-    }
-    Position second = book(2);
-    restartOn(data);
-    assertThat(check(first, second, book(3))).isEqualTo(BOOKED);
-
-    restartOn(copy);
-    book(4);
-
-    assertThat(check(first, book(5))).isEqualTo(BOOKED);
-    assertThat(check(second)).isEqualTo(Outcome.CONFLICT);
-  }
-
-  @Test
-  void emptiedBooksAreKnown(@TempDir Path empty) throws Exception {
-    Position first = book(1);
-
-    restartOn(empty);
-
-    assertThat(check(first, book(1))).isEqualTo(Outcome.CONFLICT);
-  }
-
-  @Test
-  void aChargeIsNotBookedWithoutWhatItMustFollow(@TempDir Path empty) throws Exception {
-    Position first = book(1);
-    assertThat(sendAfter(first, 2)).isEqualTo(BOOKED);
-
-    restartOn(empty);
-
-    assertThat(sendAfter(first, 3)).isEqualTo(Outcome.FAILED);
-    assertThat(balances()).isEmpty();
-  }
-
-  private Outcome sendAfter(Position after, int lot) throws Exception {
-    var outcome = new CompletableFuture<Outcome>();
-    var body = sold(lot).build().toByteString();
-    sink.deliver(1, 1, System.currentTimeMillis(), body, List.of(after), outcome::complete);
-    return outcome.get();
-  }
-
-  private void restartOn(Path folder) throws Exception {
-    stop();
-    data = folder;
-    start();
-  }
-
-  private Position book(int lot) throws Exception {
-    assertThat(send(1, sold(lot))).isEqualTo(BOOKED);
-    return Objects.requireNonNull(sink.position());
-  }
-
-  private Outcome check(Position... positions) throws Exception {
-    var outcome = new CompletableFuture<Outcome>();
-    sink.check(1, 1, System.currentTimeMillis(), List.of(positions), outcome::complete);
-    return outcome.get();
-  }
-
-  private Outcome fence(int shard, long token, long bookings) throws Exception {
-    return fence(shard, token, new BooksRead(1, token, bookings, Bookings.digest(data, bookings)));
-  }
-
-  private Outcome fence(int shard, long token, BooksRead read) throws Exception {
-    var outcome = new CompletableFuture<Outcome>();
-    sink.fence(shard, token, System.currentTimeMillis(), read, outcome::complete);
-    return outcome.get();
   }
 
   @Test
@@ -404,52 +224,5 @@ class ReceiverTest {
     assertThat(send(1, sold(1).setTotal(12_881))).isEqualTo(FAILED);
     assertThat(send(1, sold(1).clearBuyer())).isEqualTo(FAILED);
     assertThat(ids("settlements")).isEmpty();
-  }
-
-  private HttpRequest.Builder signed(String body) {
-    var signatures = new Signatures(List.of(SECRET));
-    long now = Instant.now().getEpochSecond();
-    String fence = new Fence(1, 1).header();
-    return HttpRequest.newBuilder(url("/v1/settlements"))
-        .header(Signatures.ID, "st_1")
-        .header(Signatures.TIMESTAMP, Long.toString(now))
-        .header(Signatures.OF_BODY, signatures.sign("st_1", now, body))
-        .header(Fence.HEADER, fence)
-        .header(Signatures.OF_FENCE, signatures.sign("st_1", now, fence))
-        .POST(BodyPublishers.ofString(body));
-  }
-
-  private Outcome send(long token, Settlement.Builder settlement) throws Exception {
-    return deliver(sink, 1, token, settlement).get();
-  }
-
-  private Map<String, Long> balances() throws Exception {
-    var balances = new TreeMap<String, Long>();
-    for (JsonNode each : report("balances").get("balances")) {
-      balances.put(each.get("account").asString(), each.get("balance").asLong());
-    }
-    balances.values().removeIf(balance -> balance == 0);
-    return balances;
-  }
-
-  private List<String> ids(String list) throws Exception {
-    return report(list).findValuesAsString("id");
-  }
-
-  private JsonNode report(String name) throws Exception {
-    return read("/v1/" + name + "?sale=spring", "north");
-  }
-
-  private JsonNode read(String path, String house) throws Exception {
-    var request = HttpRequest.newBuilder(url(path)).header("Authorization", "Bearer " + house);
-    return AccountsJson.MAPPER.readTree(call(request).body());
-  }
-
-  private static HttpResponse<String> call(HttpRequest.Builder request) throws Exception {
-    return HTTP.send(request.build(), BodyHandlers.ofString());
-  }
-
-  private URI url(String path) {
-    return Samples.url(receiver.address(), path);
   }
 }

@@ -1,147 +1,23 @@
 package gavel.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-/** Scripted gateways on real sockets, and a client whose time passes only when the test says. */
-@Timeout(60)
-class GavelClientTest {
-  private static final int HANG_UP = 0;
-  private static final int SAY_NOTHING = 1;
-  private static final int STALL_IN_BODY = 2;
-  private static final int WITHHOLD = 3;
-  private static final int NO_QUORUM = 4;
-  private static final int OVERLOADED = 5;
-  private static final int RECONNECT = 6;
-  private static final long HOUR = 3_600_000;
-  private static final long SERVER_TIME = 100 * HOUR;
-  private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
-
-  private record Received(int port, String path, String key, Headers headers, String body) {}
-
-  private final Queue<Integer> script = new ConcurrentLinkedQueue<>();
-  private final List<Received> received = new CopyOnWriteArrayList<>();
-  private final BlockingQueue<HttpExchange> withheld = new LinkedBlockingQueue<>();
-  private final Semaphore stalled = new Semaphore(0);
-  private final List<HttpServer> gateways = List.of(gateway(), gateway());
-  private final ManualStopwatch stopwatch = new ManualStopwatch();
-  private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final List<GavelClient> clients = new ArrayList<>();
-
-  /** The status once the script has run out. */
-  private volatile int otherwise = HANG_UP;
-
-  /** Questions about the time, which only a test answers. */
-  private final BlockingQueue<HttpExchange> questions = new LinkedBlockingQueue<>();
-
+/** Retries, copies and outcomes that stay unknown. */
+class GavelClientTest extends GavelClientFixture {
   GavelClientTest() throws IOException {}
-
-  private HttpServer gateway() throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          int status = requireNonNullElse(script.poll(), otherwise);
-          received.add(
-              new Received(
-                  server.getAddress().getPort(),
-                  exchange.getRequestURI().getRawPath(),
-                  String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")),
-                  exchange.getRequestHeaders(),
-                  new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
-          if (status == SAY_NOTHING) {
-            return;
-          }
-          if (status == WITHHOLD) {
-            withheld.add(exchange);
-            return;
-          }
-          if (status == STALL_IN_BODY) {
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write('{');
-            exchange.getResponseBody().flush();
-            stalled.release();
-            return;
-          }
-          if (status == 429) {
-            exchange.sendResponseHeaders(status, 0);
-            exchange.getResponseBody().write("{\"code\":\"too_many_keys\"}".getBytes(UTF_8));
-          } else if (status == NO_QUORUM) {
-            exchange.sendResponseHeaders(503, 0);
-            exchange.getResponseBody().write("{\"code\":\"no_quorum\"}".getBytes(UTF_8));
-          } else if (status == OVERLOADED) {
-            exchange.sendResponseHeaders(503, 0);
-            exchange.getResponseBody().write("{\"code\":\"overloaded\"}".getBytes(UTF_8));
-          } else if (status == RECONNECT) {
-            exchange.getResponseHeaders().set("Reconnect", "true");
-            exchange.sendResponseHeaders(201, -1);
-          } else if (status != HANG_UP) {
-            exchange.sendResponseHeaders(status, -1);
-          }
-          exchange.close();
-        });
-    server.createContext("/v1/gateways", question -> questions.add(question));
-    server.start();
-    return server;
-  }
-
-  @AfterEach
-  void stop() {
-    threads.shutdownNow();
-    clients.forEach(GavelClient::close);
-    gateways.forEach(server -> server.stop(0));
-  }
-
-  private Future<Answer> bid(Duration patience, Integer... answers) {
-    script.addAll(List.of(answers));
-    GavelClient client = client(patience);
-    return threads.submit(() -> client.bid("token", BID));
-  }
-
-  private GavelClient client(Duration patience) {
-    return client(patience, gateways);
-  }
-
-  private GavelClient client(Duration patience, List<HttpServer> servers) {
-    List<URI> uris =
-        servers.stream()
-            .map(server -> URI.create("http://localhost:" + server.getAddress().getPort()))
-            .toList();
-    clients.add(new GavelClient(uris, patience, HttpClient.newBuilder(), stopwatch));
-    return clients.get(clients.size() - 1);
-  }
 
   @Test
   void retriesOneOfABiddersBidsAtATimeAndInTheEndAll() throws Exception {
@@ -173,92 +49,6 @@ class GavelClientTest {
     client.bid("token", BID);
     client.bid("token", BID);
     assertThat(received).map(Received::port).hasSize(2).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void everyAttemptAtASavedBidNamesTheEditionThatWasShown() throws Exception {
-    var shown = new Sale("s", "Spring", "GBP", List.of(), 0, List.of(), 7);
-    var bid = Bid.of(shown, "1", 100, Bid.Kind.MAX);
-    String saved = Json.MAPPER.writeValueAsString(bid);
-    script.addAll(List.of(503, 201));
-    GavelClient client = client(Duration.ofMinutes(1));
-    var answer = threads.submit(() -> client.bid("token", Json.MAPPER.readValue(saved, Bid.class)));
-    stopwatch.passSleeps(1);
-    assertThat(answer.get().status()).isEqualTo(201);
-    assertThat(received).map(it -> it.headers().getFirst("Edition")).containsExactly("7", "7");
-  }
-
-  @Test
-  void aBidThatAnOlderClientSavedKeepsItsAgeAndNamesNoEdition() throws Exception {
-    String saved =
-        "{'sale':'s','lot':'1','key':'k','amount':5,'kind':'MAX','made':{'wall':%d,'steady':0,'process':%d}}"
-            .formatted(anHourAgo().wall(), anHourAgo().process() + 1);
-    Bid bid = Json.MAPPER.readValue(saved.replace('\'', '"'), Bid.class);
-    script.add(201);
-    client(Duration.ofMinutes(1)).bid("token", bid);
-    Headers sent = received.get(0).headers();
-    assertThat(sent.containsKey("Edition")).isFalse();
-    assertThat(sent.getFirst("Made-Ago")).asLong().isBetween(HOUR, 2 * HOUR);
-  }
-
-  @Test
-  void everyAttemptSaysHowOldASavedBidIsAndNoneWaitsForTheTime() throws Exception {
-    var bid = new Bid("s", "1", "k", 100, Bid.Kind.MAX, anHourAgo());
-    String saved = Json.MAPPER.writeValueAsString(bid);
-    script.addAll(List.of(503, 201));
-    GavelClient client = client(Duration.ofMinutes(1));
-    var answer = threads.submit(() -> client.bid("token", Json.MAPPER.readValue(saved, Bid.class)));
-    stopwatch.passSleeps(1);
-    assertThat(answer.get().status()).isEqualTo(201);
-    assertThat(received)
-        .extracting(Received::headers)
-        .hasSize(2)
-        .noneMatch(it -> it.containsKey("Made-At"))
-        .allSatisfy(
-            it -> assertThat(Long.valueOf(it.getFirst("Made-Ago"))).isBetween(HOUR, 2 * HOUR));
-  }
-
-  @Test
-  void aFirstBidAndItsRetrySayWhenItWasMadeInServerTime() throws Exception {
-    GavelClient client = client(Duration.ofMinutes(1), gateways.subList(0, 1));
-    HttpExchange question = questions.take();
-    // Any slower machine only makes this answer slower.
-    Thread.sleep(BidDates.QUICK.multipliedBy(2).toMillis());
-    Moment told = Moment.now();
-    question.sendResponseHeaders(200, 0);
-    String time = "{\"server_time\":\"" + Instant.ofEpochMilli(SERVER_TIME) + "\"}";
-    question.getResponseBody().write(time.getBytes(UTF_8));
-    question.close();
-    // The client asks again, so it has heard.
-    questions.take();
-
-    var bid = Bid.of("s", "1", 100, Bid.Kind.MAX);
-    long made = SERVER_TIME + Objects.requireNonNull(bid.made()).millisSince(told);
-    script.addAll(List.of(503, 201));
-    var answer = threads.submit(() -> client.bid("token", bid));
-    stopwatch.passSleeps(1);
-    assertThat(answer.get().status()).isEqualTo(201);
-    String date = received.get(0).headers().getFirst("Made-At");
-    assertThat(Long.valueOf(date)).isBetween(SERVER_TIME, made);
-    assertThat(received).map(it -> it.headers().getFirst("Made-At")).containsExactly(date, date);
-  }
-
-  private static Moment anHourAgo() {
-    Moment now = Moment.now();
-    return new Moment(now.wall() - HOUR, now.steady() - HOUR, now.process());
-  }
-
-  @Test
-  void aBidThatWasSavedWithNoDateIsTheSameBid() {
-    String saved = "{'sale':'s','lot':'1','key':'k','amount':5,'kind':'MAX'}".replace('\'', '"');
-    assertThat(Json.MAPPER.readValue(saved, Bid.class))
-        .isEqualTo(new Bid("s", "1", "k", 5, Bid.Kind.MAX, anHourAgo()));
-  }
-
-  private long keysSent(int times) {
-    return received.stream().collect(groupingBy(Received::key, counting())).values().stream()
-        .filter(count -> count >= times)
-        .count();
   }
 
   @Test
