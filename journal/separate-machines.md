@@ -135,7 +135,21 @@ The hosts freeze a full machine, and each receipt and watermark waits out those 
 
 Not tried: compiling the sweep and the bid's path with the optimising compiler before the first storm, which the second storm's 681 ms suggests is worth a fifth; and a gateway that parks a lane while it is throttled.
 
-### What the script got wrong
+## Ten cells on 260 machines
+
+This was a rehearsal: 30 two-core ledgers, 130 one-core gateways, and ten light evenings of 1,000 bids each. 52,000 of the 178,000 pages watched one lot. It cost 45 core-hours.
+
+| | Bid-to-screen p99 of the ten, ms | Receipt p99, ms | Close lateness p99, ms | Errors | Violations |
+|---|---|---|---|---|---|
+| No fault | 302 to 675 | 73 to 192 | 17 to 159 | 17 | 0 |
+| Then two gateways flap, one keeps crashing and a ledger stutters | 287 to 796, and one of 3,052 | 114 to 230 | 85 to 358 | 10 | 0 |
+
+The cluster formed in 13 s. I had expected late first packets to cost healthy gateways their leases, but the status named only the two that flapped. Every page had connected within 40 s in both runs, so sick machines did not slow the arrival.
+
+Two faults were the load tool's. The slowest evenings were those in which a worker had stalled, by 0.3 to 0.6 s and once by 2.4 s. The likely cause is that a long wait for the start fills a worker's young generation, so it now collects again shortly before.
+Every error was a lost connection, whose bid was answered on a retry. The bidders had opened spare connections about 75 s before the storm, which is when a gateway closes an idle one. I did not confirm that cause.
+
+## What the script got wrong
 
 Two mistakes cost about nine minutes of borrowed machines. A machine that began its next command early joined the last command's barrier, and the script waited for a gateway on probation to become ready.
 The rehearsal had run one command only, and had crashed only a gateway of 0.4.0, which has no probation.

@@ -29,6 +29,7 @@ public final class Worker {
 
   private static final long BIDDERS_NAP_MICROS = 100;
   private static final long WATCHERS_NAP_MICROS = 400;
+  private static final long LAST_COLLECTION_MICROS = 8_000_000;
 
   private Worker() {}
 
@@ -73,6 +74,11 @@ public final class Worker {
     if (!connected) {
       reactor.runUntil(() -> crowd.connected() || released.isDone());
       sayReady();
+    }
+    if (start - reactor.now() > 2 * LAST_COLLECTION_MICROS) {
+      // A long wait fills the young generation too.
+      reactor.runUntil(() -> reactor.now() >= start - LAST_COLLECTION_MICROS || released.isDone());
+      System.gc();
     }
     reactor.runUntil(() -> reactor.now() >= start || released.isDone());
     reactor.takeLongestPass();
