@@ -19,4 +19,3 @@ The other issues cost time or refuse service, and give no wrong answer: waits af
 So do the ends that [a refusing gateway moves](../leases.md#what-remains).
 
 Four issues did have a fix: [the guest that is cut off](../lapsed-leases.md), [the lot behind a backlog](outage-moved-lots-not-due.md), [the old list of revocations](../revoking-tokens.md), and [sicknesses that seldom show](../leases.md#sicknesses-that-seldom-show).
-The second leaves a lot that an older version extended just before an upgrade, among over 1,000 overdue ones. It gets its time, and the later lots stay. Only reading every lot could find it, since that version kept no record.

@@ -24,7 +24,21 @@ A gap that meets that bracket shifts the whole sale. The bracket starts afresh o
 and any extended lot in a sale of 0.2.0, which had no bracket. Each part of an import now lists its rows' ends. A gap that has seen no due lot searches the parts that are not yet in place,
 of which the largest import has 1,000, and reads only the lots that were listed to end then. An old sale gains a bracket at its next extension, but never relies on it to skip a timer, since it may miss earlier ones.
 A bracket of the import's first and last end would be cheaper, but spans the whole sale, which is the first bug again. The search was not timed.
-A lot that an older version extended just before the upgrade can still move alone, until that soft close is over.
+
+**All or none.** A lot that an older version had extended could still move alone. We had thought that only reading every lot could find it. But it need not be found: the fault was to ask for proof that a lot was due.
+A gap now moves the whole sale unless it has proof that none was, and the change that moves only some lots remains for old logs alone. Turning the question round showed more holes than the known one.
+
+| Where a due lot could hide | What now counts as a reason to move the sale |
+|---|---|
+| 0.3.0 or 0.4.0 extended or held it, and kept only the latest such end | A bracket with no start reaches back without limit |
+| Its sale was made by 0.2.0, and kept neither | A bid, until a day after the upgrade, which is the longest soft close. Or a hold among the last 1,000 clock changes that reaches this far |
+| An older version staged its import, and listed no ends | Any such part that is not yet in place |
+| Over 1,000 lots before it had all been extended, with no upgrade at all | A read past the backlog that stopped at its limit |
+| In a long pause the bracket seemed to be over, and a refused bid on a later lot began it afresh | The bracket goes by the paused clock |
+| The partial move itself gave a new sale a bracket with no start. A separately run random test found this | No such move is made |
+
+The price is the first bug again, but only behind such a backlog and soon after an upgrade: a sale may get time that it was not owed. It keeps its order and spacing.
+Building the bracket at the upgrade would be exact, but reads every lot, and a gap could come before it had finished.
 
 **Tests.** `BacklogCostTest` and `ImportTest`. One case of each had pinned a wrong move.
 

@@ -37,7 +37,7 @@ export class LotList {
   #searched = "";
   /** The bidder's lots, and which they have won, as of the last drawing. */
   #holdings = "";
-  /** Every number that has been on the watch list since that tab was chosen. */
+  /** Every lot that has been on the watch list since that tab was chosen. */
   #watched = new Set();
   /** Since when Open has held a closed lot and been left alone. @type {number | undefined} */
   #lingeringSince;
@@ -89,7 +89,7 @@ export class LotList {
   /** A lot that is taken off stays on the page, so that a slip can be undone. */
   #addWatched() {
     const { size } = this.#watched;
-    for (const number of this.#room.watchList.numbers) this.#watched.add(number);
+    for (const lot of this.#room.watchList.lots) this.#watched.add(lot);
     if (this.#watched.size > size) this.#show("watched", this.#most);
   }
 
@@ -124,7 +124,7 @@ export class LotList {
     else {
       this.#room.mine.refresh();
       this.#search.clear();
-      this.#watched = new Set(this.#room.watchList.numbers);
+      this.#watched = new Set(this.#room.watchList.lots);
     }
     if (most === SCREENFUL) {
       // The list itself says if the sale is out of reach.

@@ -99,7 +99,7 @@ boot(async (http, demo) => {
   const { board } = stream;
   const catalogue = new Catalogue(http, sale.sale, board);
   const memory = new Memory(visitor.storage, sale.sale, me?.name ?? "");
-  const watchList = new WatchList(http, sale.sale, board, memory);
+  const watchList = new WatchList(http, sale.sale, stream, memory);
   const mine = new MyBids(http, sale.sale, board, watchList);
   const money = new Money(sale);
   /** @type {Room} */
@@ -133,7 +133,7 @@ boot(async (http, demo) => {
     const justClosed = aftermath.lasts(lot, closed);
     // A stream that was left with no lot would ask for the current one at once.
     if (lot && justClosed) open.push(lot);
-    const follows = sale.kind === "live" || (closed && !justClosed) || watchList.numbers.length > 0;
+    const follows = sale.kind === "live" || (closed && !justClosed) || watchList.lots.length > 0;
     const next = closed && lot && watchList.nextAfter(lot);
     if (next) open.unshift(next);
     if (document.hidden) stream.follow(board.bidOn.filter(isOpen));

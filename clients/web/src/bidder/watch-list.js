@@ -3,55 +3,83 @@ import { path, Problem } from "../client/http.js";
 import { byClosing, LOT_ORDER } from "../common/catalogue.js";
 import { coalesced } from "../common/page.js";
 
-/** @import { Board } from "../client/board.js" */
 /** @import { Http } from "../client/http.js" */
+/** @import { Stream } from "../client/stream.js" */
 /** @import { Catalogue } from "../common/catalogue.js" */
 /** @import { Memory } from "./memory.js" */
 
-const UNSENT = "unsent watch";
+/**
+ * @typedef {object} Change
+ * @property {boolean} watching
+ * @property {number} pressedAt by this device's clock
+ * @property {number} [madeAt] the same by the server's, once that is known
+ */
+
+const UNSENT = "watch change";
+const CLOCK_POLL_MS = 100;
+
+/** @type {(memory: Memory) => [string, Change][]} */
+const unsentIn = (memory) => [...memory.recall(UNSENT)].map(([lot, it]) => [lot, JSON.parse(it)]);
 
 /**
- * The numbers of the lots that the bidder watches. A change waits on the device until the ledger has
- * answered it, so a visitor who has not signed in keeps the whole list there.
+ * The lots that the bidder watches, under whatever numbers their goods are offered. A change waits on
+ * the device until the ledger has answered it, so a visitor who has not signed in keeps the whole list
+ * there. It says when it was made, so that however late it comes, it undoes no later one.
  */
 export class WatchList {
-  /** The changes that the ledger has saved during this visit. @type {[string, boolean][]} */
+  /** The ledger's answers to the changes of this visit. @type {[string, boolean][]} */
   answered = [];
   /** @type {(lot: string, error: unknown) => void} */
   onrefused = () => {};
-  /** Sends what waits, in turn, so that no late copy can undo a later change. */
   send = coalesced(() => this.#sendAll());
 
   /** @type {Set<string>} */
   #saved = new Set();
   #unsent;
+  /** The last date given to each lot's changes. @type {Map<string, number | undefined>} */
+  #dates;
   #http;
   #target;
   #board;
+  #clock;
   #memory;
 
   /**
    * @param {Http} http
    * @param {string} sale
-   * @param {Board} board
+   * @param {Pick<Stream, "board" | "clock">} stream
    * @param {Memory} memory
    */
-  constructor(http, sale, board, memory) {
+  constructor(http, sale, { board, clock }, memory) {
     this.#http = http;
     this.#target = path`/v1/sales/${sale}/my/watchlist`;
     this.#board = board;
+    this.#clock = clock;
     this.#memory = memory;
-    this.#unsent = new Map([...memory.recall(UNSENT)].map(([lot, on]) => [lot, on === "true"]));
+    this.#unsent = new Map(unsentIn(memory));
+    this.#dates = new Map([...this.#unsent].map(([lot, { madeAt }]) => [lot, madeAt]));
   }
 
-  get numbers() {
-    return [...new Set([...this.#saved, ...this.#unsent.keys()])].filter((lot) => this.has(lot));
+  /** The latest offering of each. */
+  get lots() {
+    const named = [...this.#saved, ...this.#unsent.keys()];
+    const latest = new Set(named.map((lot) => this.#board.lastOffering(lot)));
+    return [...latest].filter((lot) => this.has(lot));
   }
 
   /** @param {string} lot */
   has(lot) {
-    const number = this.#board.number(lot);
-    return this.#unsent.get(number) ?? this.#saved.has(number);
+    const names = this.#names(lot);
+    const unsent = names.map((name) => this.#unsent.get(name)).findLast(Boolean);
+    return unsent?.watching ?? names.some((name) => this.#saved.has(name));
+  }
+
+  /**
+   * All that may stand for a lot's goods in a list.
+   * @param {string} lot
+   */
+  #names(lot) {
+    return this.#board.offerings(lot).flatMap((each) => [this.#board.number(each), each]);
   }
 
   /**
@@ -59,11 +87,7 @@ export class WatchList {
    * @param {boolean} watching
    */
   set(lot, watching) {
-    const number = this.#board.number(lot);
-    this.#unsent.set(number, watching);
-    this.#memory.keep(UNSENT, number, `${watching}`);
-    this.#board.onchange();
-    this.send();
+    this.#queue(this.#board.number(lot), { watching, pressedAt: Date.now() });
   }
 
   /**
@@ -71,10 +95,40 @@ export class WatchList {
    * @param {Memory} anonymous
    */
   adopt(anonymous) {
-    for (const [number, on] of anonymous.recall(UNSENT)) {
-      if (on === "true") this.set(number, true);
+    for (const [number, change] of unsentIn(anonymous)) {
+      if (change.watching) this.#queue(number, change);
       anonymous.forget(UNSENT, number);
     }
+  }
+
+  /**
+   * @param {string} number
+   * @param {Change} change
+   */
+  #queue(number, change) {
+    for (const name of this.#names(number)) {
+      this.#unsent.delete(name);
+      this.#memory.forget(UNSENT, name);
+    }
+    this.#unsent.set(number, change);
+    this.#keep(number, change);
+    this.#board.onchange();
+    this.send();
+  }
+
+  /**
+   * Stores a change, with its date if that can be told. A new reading may have put the clock back.
+   * @param {string} number
+   * @param {Change} change
+   */
+  #keep(number, change) {
+    if (this.#clock.known) {
+      const age = Math.max(0, Date.now() - change.pressedAt);
+      const earlier = this.#names(number).map((name) => this.#dates.get(name) ?? 0);
+      change.madeAt ??= Math.max(Math.round(this.#clock.now()) - age, Math.max(...earlier) + 1);
+      this.#dates.set(number, change.madeAt);
+    }
+    this.#memory.keep(UNSENT, number, JSON.stringify(change));
   }
 
   /**
@@ -83,8 +137,16 @@ export class WatchList {
    */
   take(numbers, since) {
     this.#saved = new Set(numbers);
-    for (const [number, watching] of this.answered.slice(since))
-      this.#saved[watching ? "add" : "delete"](number);
+    for (const [number, watching] of this.answered.slice(since)) this.#note(number, watching);
+  }
+
+  /**
+   * @param {string} number
+   * @param {boolean} watching
+   */
+  #note(number, watching) {
+    for (const name of this.#names(number)) this.#saved.delete(name);
+    if (watching) this.#saved.add(number);
   }
 
   /**
@@ -93,13 +155,12 @@ export class WatchList {
    */
   async read(catalogue) {
     const board = this.#board;
-    const lots = () => this.numbers.map((number) => board.latest(number));
-    const lacks = () => lots().some((lot) => !catalogue.isCurrent(lot));
+    const lacks = () => this.lots.some((lot) => !catalogue.isCurrent(lot));
     if (lacks() && this.#http.token) await catalogue.readAll(this.#target);
     // An entry may lead on to its lot's next offering.
-    while (lacks()) await catalogue.load(lots());
+    while (lacks()) await catalogue.load(this.lots);
     const over = (/** @type {string} */ lot) => +isClosed(board.state(lot)?.status ?? "open");
-    return lots().sort((a, b) => over(a) - over(b) || byClosing(board)(a, b));
+    return this.lots.sort((a, b) => over(a) - over(b) || byClosing(board)(a, b));
   }
 
   /**
@@ -115,27 +176,43 @@ export class WatchList {
       const state = board.state(lot);
       return state ? !isClosed(state.status) : LOT_ORDER.compare(lot, closed) > 0;
     };
-    const lots = [...this.numbers, ...board.bidOn].map((lot) => board.latest(lot));
+    const lots = [...this.lots, ...board.bidOn].map((lot) => board.latest(lot));
     return lots.filter(isOpen).sort(byClosing(board))[0];
   }
 
   async #sendAll() {
-    for (const [number, watching] of this.#unsent) {
+    for (const [number, change] of this.#unsent) {
       if (!this.#http.token) return;
+      while (!change.madeAt && this.#unsent.get(number) === change) {
+        await new Promise((resolve) => setTimeout(resolve, CLOCK_POLL_MS));
+        if (this.#clock.known)
+          this.#unsent.forEach((each, lot) => each.madeAt || this.#keep(lot, each));
+      }
+      if (!change.madeAt) continue;
       try {
-        const method = watching ? "PUT" : "DELETE";
-        const target = this.#target + path`/${number}`;
-        await this.#http.write(method, target, {}, { attempts: Infinity, copies: 0 });
-        this.answered.push([number, watching]);
-        this.#saved[watching ? "add" : "delete"](number);
+        const method = change.watching ? "PUT" : "DELETE";
+        const target =
+          this.#target + path`/${number}?made_at=${new Date(change.madeAt).toISOString()}`;
+        const answer = await this.#http.write(
+          method,
+          target,
+          {},
+          { attempts: Infinity, copies: 0 },
+        );
+        for (const name of new Set([number, answer.lot])) {
+          this.answered.push([name, answer.watching]);
+          this.#note(name, answer.watching);
+        }
       } catch (error) {
         // The next sign-in sends it.
         if (error instanceof Problem && error.status === 401) return;
         this.onrefused(number, error);
       }
-      if (this.#unsent.get(number) !== watching) continue;
-      this.#unsent.delete(number);
-      this.#memory.forget(UNSENT, number);
+      if (this.#unsent.get(number) === change) this.#unsent.delete(number);
+      // Another tab may have stored a later one.
+      if (this.#memory.recall(UNSENT).get(number) === JSON.stringify(change))
+        this.#memory.forget(UNSENT, number);
+      this.#board.onchange();
     }
   }
 }

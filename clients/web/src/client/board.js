@@ -29,6 +29,10 @@ export class Board {
   #cuts = new Map();
   /** The lot to which each one's bidding has moved. @type {Map<string, string>} */
   #successors = new Map();
+  /** The lots that have offered the same goods share a set. @type {Map<string, Set<string>>} */
+  #offerings = new Map();
+  /** The lot as which each was offered again, with or without its bids. @type {Map<string, string>} */
+  #reoffers = new Map();
   /** @type {Map<string, DroppedBid | undefined>} */
   #dropped = new Map();
 
@@ -50,6 +54,35 @@ export class Board {
   latest(lot) {
     for (let left = this.#successors.size; left > 0; left--) lot = this.#successors.get(lot) ?? lot;
     return lot;
+  }
+
+  /**
+   * The newest lot that is known to offer this one's goods.
+   * @param {string} lot
+   */
+  lastOffering(lot) {
+    for (let left = this.#offerings.get(lot)?.size ?? 0; left > 0; left--)
+      lot = this.#reoffers.get(lot) ?? lot;
+    return lot;
+  }
+
+  /**
+   * All the lots that are known to have offered this one's goods.
+   * @param {string} lot
+   */
+  offerings(lot) {
+    return [...(this.#offerings.get(lot) ?? [lot])];
+  }
+
+  /**
+   * @param {string} earlier
+   * @param {string} later
+   */
+  #noteReoffer(earlier, later) {
+    if (this.#reoffers.has(earlier)) return;
+    this.#reoffers.set(earlier, later);
+    const all = new Set([...this.offerings(earlier), ...this.offerings(later)]);
+    for (const lot of all) this.#offerings.set(lot, all);
   }
 
   /**
@@ -132,6 +165,8 @@ export class Board {
       this.current = state.lot;
     }
     const { lot, reoffered_as, reoffer_of } = state;
+    if (reoffered_as) this.#noteReoffer(lot, reoffered_as);
+    if (reoffer_of) this.#noteReoffer(reoffer_of, lot);
     if (reoffered_as && state.bids_carried) this.#successors.set(lot, reoffered_as);
     if (reoffer_of && state.number) this.#successors.set(reoffer_of, lot);
     if (state.version > (this.#lots.get(state.lot)?.version ?? 0)) this.#lots.set(state.lot, state);

@@ -766,6 +766,7 @@ paths:
       security: [bearer: [bidder]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - {name: made_at, in: query, description: When the bidder made this change. It gives way to any that was made later., schema: {type: string, format: date-time}}
         - {name: based_on, in: query, description: It never refuses this., schema: {type: integer, format: int64}}
       responses:
         "200":
@@ -779,6 +780,7 @@ paths:
       security: [bearer: [bidder]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - {name: made_at, in: query, description: When the bidder made this change. It gives way to any that was made later., schema: {type: string, format: date-time}}
         - {name: based_on, in: query, description: It never refuses this., schema: {type: integer, format: int64}}
       responses:
         "200":

@@ -81,8 +81,12 @@ final class Routes {
           Route.of(GET, SALE + "/my/registration", BIDDER, BidderRoutes::registration),
           Route.of(GET, SALE + "/my/bids", BIDDER, BidderRoutes::bids).paged(),
           Route.of(GET, WATCHLIST, BIDDER, WatchListRoutes::list).paged(),
-          Route.of(PUT, WATCHLIST + "/{lot}", BIDDER, WatchListRoutes::add).conditional(),
-          Route.of(DELETE, WATCHLIST + "/{lot}", BIDDER, WatchListRoutes::remove).conditional(),
+          Route.of(PUT, WATCHLIST + "/{lot}", BIDDER, WatchListRoutes::add)
+              .conditional()
+              .withQuery("made_at"),
+          Route.of(DELETE, WATCHLIST + "/{lot}", BIDDER, WatchListRoutes::remove)
+              .conditional()
+              .withQuery("made_at"),
           Route.of(GET, BIDDERS, VIEWER, BidderRoutes::list).paged("search", "status"),
           Route.of(POST, BIDDERS, CLERK, BidderRoutes::putMany)
               .conditional()

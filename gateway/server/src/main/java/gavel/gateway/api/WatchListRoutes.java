@@ -1,5 +1,6 @@
 package gavel.gateway.api;
 
+import gavel.gateway.json.Times;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.WatchLot;
 
@@ -24,11 +25,16 @@ final class WatchListRoutes {
     Request request = call.request();
     var _ = request.fields().only();
     var watch = WatchLot.newBuilder().setLot(request.lot()).setWatching(watching);
+    if (!request.parameters("made_at").isEmpty()) {
+      watch.setMadeAt(Times.parse("made_at", request.parameter("made_at"), null));
+    }
     call.lane().bidRates().admit(request.caller());
     call.command(
         request.command().clearBasedOn().setWatch(watch).build(),
         result ->
             Responses.ok(
-                out -> out.text("lot", result.getWatch().getLot()).flag("watching", watching)));
+                out ->
+                    out.text("lot", result.getWatch().getLot())
+                        .flag("watching", result.getWatch().getWatching())));
   }
 }

@@ -54,6 +54,49 @@ class WatchListApiTest extends HouseFixture {
   }
 
   @Test
+  void aWatchFollowsItsGoodsToAnotherNumber() {
+    liveSale("");
+    String ada = bidder("ada");
+    put(LIST + "/1", ada, "").is(200);
+    put(LIST + "/2", ada, "").is(200);
+    keyed(LOT + "/reoffer", clerk, "{}").is(200);
+    get(SALE + "/my/bids", ada).is(200, "watching/0=1-R", "watching/1=2");
+    keyed(LOT + "-R/reoffer", clerk, "{'new_lot':'90','carry_bids':true}").is(200);
+    keyed(SALE + "/lots/90/reoffer", clerk, "{'carry_bids':true}").is(200);
+
+    put(LIST + "/90", ada, "").is(200, "lot=90", "watching=true");
+    get(SALE + "/my/bids", ada).is(200, "watching/0=2", "watching/1=90");
+    get(LIST + "?limit=1", ada).is(200, "lots/0/lot=2", "next=2");
+    get(LIST + "?limit=1&after=2", ada).is(200, "lots/0/lot=90-R", "next=null");
+    send("DELETE", LIST + "/90-R", ada, "").is(200, "lot=90", "watching=false");
+    assertThat(get(LIST, ada).json().get("lots")).hasSize(1);
+
+    put(LIST + "/1", bidder("ben"), "").is(200, "lot=90");
+    get(LIST, bidder("ben")).is(200, "lots/0/lot=90-R");
+  }
+
+  @Test
+  void aChangeGivesWayToOneThatWasMadeLaterWhateverItsKey() {
+    liveSale("");
+    String ada = bidder("ada");
+    String at = "?made_at=2020-01-01T00:00:0%dZ";
+    send("DELETE", LIST + "/1" + at.formatted(2), ada, "").is(200, "watching=false");
+    put(LIST + "/1" + at.formatted(1), ada, "").is(200, "watching=false");
+    assertThat(get(LIST, ada).json().get("lots")).isEmpty();
+    put(LIST + "/2" + at.formatted(1), ada, "").is(200, "watching=true");
+
+    keyed(LOT + "/reoffer", clerk, "{'new_lot':'90'}").is(200);
+    put(LIST + "/90" + at.formatted(4), ada, "").is(200, "watching=true");
+    send("DELETE", LIST + "/1" + at.formatted(3), ada, "").is(200, "watching=true");
+    send("DELETE", LIST + "/90", ada, "").is(200, "watching=false");
+    put(LIST + "/90" + at.formatted(5), ada, "").is(200, "watching=false");
+
+    put(LIST + "/90?made_at=2099-01-01T00:00:00Z", ada, "").is(400);
+    put(LIST + "/90?made_at=soon", ada, "").is(400);
+    assertThat(get(LIST, ada).json().get("lots")).hasSize(1);
+  }
+
+  @Test
   void watchingSpendsNoKeyThatABidNeeds() {
     liveSale(",'max_keys_per_bidder':1");
     put(LIST + "/1", bidder("ada"), "").is(200);

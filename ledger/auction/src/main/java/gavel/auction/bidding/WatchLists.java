@@ -11,26 +11,50 @@ import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.WatchLot;
+import gavel.protocol.auction.store.WatchChange;
 import gavel.protocol.auction.store.WatchList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lots that each bidder follows without bidding. They are kept by number, so a watch outlasts a
- * struck bid.
+ * The lots that each bidder follows without bidding. A list names one offering of the goods, and a
+ * read follows the re-offers from there, so a re-offer visits no watcher.
  */
 public final class WatchLists {
+  private static final Comparator<String> LOT_ORDER = Comparator.comparing(LotOrder::new);
+
+  /** A change that is dated ahead outranks those that are made until then. */
+  private static final long MAX_AHEAD_MS = 60_000;
+
   private final WorkingSet workingSet;
 
   public WatchLists(WorkingSet workingSet) {
     this.workingSet = workingSet;
   }
 
-  /** In lot order. */
-  public List<String> of(Sale sale, Bidder bidder) {
+  /** The latest offering of each watched lot, by its number, in lot order. Not to be changed. */
+  public SortedMap<String, Lot> of(Sale sale, Bidder bidder) {
+    SortedMap<String, Lot> lots = new TreeMap<>(LOT_ORDER);
+    for (String id : stored(sale, bidder)) {
+      Lot latest = offerings(sale, workingSet.peekLot(sale, id)).getLast();
+      lots.put(number(latest), latest);
+    }
+    return lots;
+  }
+
+  /** The keys of {@link #of}. No lot is read unless the sale has offered one again. */
+  public Collection<String> numbers(Sale sale, Bidder bidder) {
+    return sale.mayHaveReoffers() ? of(sale, bidder).keySet() : stored(sale, bidder);
+  }
+
+  private List<String> stored(Sale sale, Bidder bidder) {
     WatchList list =
         bidder.state.getWatchKeys() == 0
             ? null
@@ -50,17 +74,25 @@ public final class WatchLists {
     return null;
   }
 
-  public Result change(Sale sale, Lot lot, Command command) {
+  public Result change(Sale sale, Lot named, Command command) {
+    WatchLot change = command.getWatch();
+    if (change.getMadeAt() > workingSet.shard.now() + MAX_AHEAD_MS) {
+      return Code.INVALID.result("made_at is over a minute ahead of the server's time");
+    }
     Bidder bidder = workingSet.bidder(sale, command.getActor().getSubject());
-    String number = lot.state.getNumber().isEmpty() ? lot.id() : lot.state.getNumber();
-    boolean watching = command.getWatch().getWatching();
-    List<String> lots = new ArrayList<>(of(sale, bidder));
-    int place = Collections.binarySearch(lots, number, Comparator.comparing(LotOrder::new));
-    if (watching != (place >= 0)) {
+    boolean ofGoods = workingSet.shard.rules().watchesGoods();
+    List<Lot> offerings = ofGoods ? offerings(sale, named) : List.of(named);
+    List<String> numbers = offerings.stream().map(WatchLists::number).toList();
+    List<String> lots = new ArrayList<>(stored(sale, bidder));
+    boolean was = !Collections.disjoint(lots, numbers);
+    boolean outdated = ofGoods && !takeDate(sale, bidder, offerings.getFirst(), change);
+    boolean watching = outdated ? was : change.getWatching();
+    if (watching != was) {
       if (!watching) {
-        lots.remove(place);
+        lots.removeAll(numbers);
       } else if (lots.size() < SizeLimits.MAX_WATCHED) {
-        lots.add(-place - 1, number);
+        lots.add(numbers.getFirst());
+        lots.sort(LOT_ORDER);
       } else {
         return Code.WATCHLIST_FULL.result(
             "a watch list may have " + SizeLimits.MAX_WATCHED + " lots");
@@ -68,9 +100,41 @@ public final class WatchLists {
       workingSet.records.put(
           Keys.watchList(sale.id, bidder.id), WatchList.newBuilder().addAllLots(lots).build());
       var event = Event.newBuilder().setBidder(bidder.id).setKey(command.getKey());
-      workingSet.history.add(
-          sale, lot, event.setType(watching ? Event.Type.WATCHED : Event.Type.UNWATCHED));
+      event.setType(watching ? Event.Type.WATCHED : Event.Type.UNWATCHED);
+      workingSet.history.add(sale, offerings.getLast(), event);
     }
-    return Result.newBuilder().setWatch(command.getWatch().toBuilder().setLot(number)).build();
+    var answer = WatchLot.newBuilder().setLot(numbers.getLast()).setWatching(watching);
+    return Result.newBuilder().setWatch(answer).build();
+  }
+
+  /** Returns false if the bidder has made a later change. One with no date is the latest. */
+  private boolean takeDate(Sale sale, Bidder bidder, Lot first, WatchLot change) {
+    Keys key = Keys.watchChange(sale.id, bidder.id, first.id());
+    WatchChange last = workingSet.records.find(key, WatchChange.parser());
+    long latest = last == null ? Long.MIN_VALUE : last.getMadeAt();
+    long madeAt =
+        change.getMadeAt() == 0 ? Math.max(latest + 1, workingSet.shard.now()) : change.getMadeAt();
+    if (madeAt > latest) {
+      workingSet.records.put(key, WatchChange.newBuilder().setMadeAt(madeAt).build());
+    }
+    return madeAt >= latest;
+  }
+
+  /** Those of this lot's goods, oldest first, without any whose void a recovery has overruled. */
+  private List<Lot> offerings(Sale sale, Lot any) {
+    Lot lot = any;
+    while (!lot.state.getReofferOf().isEmpty()) {
+      lot = workingSet.lot(sale, lot.state.getReofferOf());
+    }
+    List<Lot> offerings = new ArrayList<>(List.of(lot));
+    while (!lot.state.getReofferedAs().isEmpty()) {
+      lot = workingSet.lot(sale, lot.state.getReofferedAs());
+      offerings.add(lot);
+    }
+    return offerings;
+  }
+
+  private static String number(Lot lot) {
+    return lot.state.getNumber().isEmpty() ? lot.id() : lot.state.getNumber();
   }
 }

@@ -136,7 +136,7 @@ public final class Sales {
         terms.getRegistration() != SaleTerms.Admission.UNRECOGNIZED, "registration", "is unknown");
     problems.require(terms.getVisibility() != Visibility.UNRECOGNIZED, "visibility", "is unknown");
     problems.within("bidding_opens_at", terms.getBiddingOpensAt(), 0, SizeLimits.MAX_TIME);
-    problems.within("soft_close_ms", terms.getSoftCloseMs(), 0, DAY_MS);
+    problems.within("soft_close_ms", terms.getSoftCloseMs(), 0, SizeLimits.MAX_SOFT_CLOSE_MS);
     problems.within("fair_warning_ms", terms.getFairWarningMs(), 1, DAY_MS);
     problems.within("max_keys_per_bidder", terms.getMaxKeysPerBidder(), 1, Integer.MAX_VALUE);
     problems.within("tax_bps", terms.getTaxBps(), 0, Money.WHOLE_BPS);

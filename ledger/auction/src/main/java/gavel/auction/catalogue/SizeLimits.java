@@ -22,6 +22,8 @@ public final class SizeLimits {
   /** Lots on one bidder's watch list in a sale. */
   public static final int MAX_WATCHED = 500;
 
+  public static final long MAX_SOFT_CLOSE_MS = 86_400_000;
+
   public static final int MAX_ID = 128;
   public static final int MAX_KEY = 255;
 

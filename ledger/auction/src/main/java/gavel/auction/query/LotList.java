@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
-import gavel.auction.state.LotOrder;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SearchTerms;
@@ -15,6 +14,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,27 +51,14 @@ final class LotList {
     return result();
   }
 
-  /** The offerings at which the bidding on these numbers, which are in order, goes on. */
-  Result numbered(List<String> numbers) {
-    var after = new LotOrder(query.getAfter());
-    for (String number : numbers) {
-      if (new LotOrder(number).compareTo(after) > 0 && !add(number, latest(number))) {
+  /** These lots, whose numbers are the cursors. */
+  Result numbered(SortedMap<String, Lot> lots) {
+    for (var each : lots.tailMap(query.getAfter()).entrySet()) {
+      if (!each.getKey().equals(query.getAfter()) && !add(each.getKey(), each.getValue())) {
         break;
       }
     }
     return result();
-  }
-
-  private Lot latest(String number) {
-    Lot lot = stored(number);
-    while (!lot.state.getReofferedAs().isEmpty()) {
-      Lot next = stored(lot.state.getReofferedAs());
-      if (!next.state.getNumber().equals(number)) {
-        break;
-      }
-      lot = next;
-    }
-    return lot;
   }
 
   private Result result() {

@@ -339,7 +339,7 @@ public final class Queries {
     }
     var mine = MyBidPage.newBuilder().addAllBids(page.items).setNext(page.next());
     if (query.getAfter().isEmpty()) {
-      mine.addAllWatching(new WatchLists(workingSet).of(sale, bidder));
+      mine.addAllWatching(new WatchLists(workingSet).numbers(sale, bidder));
     }
     return Result.newBuilder().setMyBids(mine).build();
   }

@@ -66,8 +66,7 @@ public final class LostVoids {
   /** Whether the sale may have re-offered anything. */
   boolean mayHaveReoffers(String saleId) {
     Sale sale = workingSet.findSale(saleId);
-    return kept.any(saleId) != null
-        || (sale != null && (sale.state.getVoided() > 0 || sale.state.getHasSecondOffers()));
+    return kept.any(saleId) != null || (sale != null && sale.mayHaveReoffers());
   }
 
   /** Whether this is a charge in a sale with such a void that is being sent again. */

@@ -103,6 +103,25 @@ final class ClockChanges {
         .setClockChanges(stop - 1);
   }
 
+  /**
+   * Whether a change that moved only some lots may have left one ending after this time. Those
+   * before the newest {@code most} are taken to have.
+   */
+  boolean mayHaveHeldPast(long time, int most) {
+    long last = state.getClockChanges();
+    long shiftedSince = 0;
+    long latest = Long.MIN_VALUE;
+    for (long number = last; number > Math.max(0, last - most) && latest <= time; number--) {
+      ClockChange change = get(number);
+      switch (change.getKind()) {
+        case HOLD, UNLIMITED_HOLD -> latest = change.getAmount() + shiftedSince;
+        case SHIFT_DUE -> latest = change.getUntil() + change.getAmount() + shiftedSince;
+        case PAUSE, RESUME, SHIFT, UNRECOGNIZED -> shiftedSince += change.getAmount();
+      }
+    }
+    return latest > time || last > most;
+  }
+
   private long lastSaved() {
     return state.getClockChanges() - unsaved.size();
   }

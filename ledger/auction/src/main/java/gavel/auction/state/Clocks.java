@@ -132,7 +132,11 @@ public final class Clocks {
       if (first.end() > until || (isShort && amount == 0)) {
         return;
       }
-      if (!gap.getThirdRules()
+      if (gap.hasAllOrNoneSince()) {
+        if (first.isSeen() || ends.mayHideEndBetween(sale, from, until, gap.getAllOrNoneSince())) {
+          shift(sale, ClockChange.Kind.SHIFT, from, amount);
+        }
+      } else if (!gap.getThirdRules()
           || first.isSeen()
           || Ends.hasExtensionBetween(sale, from, until)
           || ends.seesEndPastBacklog(sale, from, until + 1)

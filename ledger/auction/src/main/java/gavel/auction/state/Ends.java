@@ -1,6 +1,7 @@
 package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.store.Import;
 import gavel.protocol.auction.store.ImportPart;
 import java.util.Arrays;
@@ -72,7 +73,11 @@ public final class Ends {
     if (!state.hasExtendedThrough() && shard.rules().bracketsOldSales()) {
       state.setExtendedThrough(0).setBracketedLate(true);
     }
-    boolean isOver = state.getExtendedThrough() + state.getShift() <= shard.previousHeard();
+    long finalThrough =
+        sale.isPaused() && shard.rules().movesAllOrNone()
+            ? Math.min(state.getPausedAt(), shard.previousHeard())
+            : shard.previousHeard();
+    boolean isOver = state.getExtendedThrough() + state.getShift() <= finalThrough;
     if (state.hasExtendedThrough()
         && (isOver || (state.hasExtendedFrom() && saleTime < state.getExtendedFrom()))) {
       state.setExtendedFrom(saleTime);
@@ -100,6 +105,44 @@ public final class Ends {
         new First(
             Math.min(ceiling, Math.max(from + 1, unfiled)), from < unfiled && unfiled < ceiling);
     return read(sale, firstRunningTimer(sale, from), from, first, firstRules);
+  }
+
+  /**
+   * Whether a lot that {@link #first} did not read may end between these times. It errs only by
+   * saying yes.
+   *
+   * @param bracketedSince every extension from this time on is in its sale's bracket
+   */
+  boolean mayHideEndBetween(Sale sale, long after, long by, long bracketedSince) {
+    return hasExtensionBetween(sale, after, by)
+        || mayHaveUnbracketedEndAfter(sale, after, bracketedSince)
+        || read(sale, pastOverdue(sale, after), after, new First(by + 1, false), false).end() <= by
+        || hasUnlistedImport(sale)
+        || hasImportedEndBetween(sale, after, by);
+  }
+
+  /** Formats 2 and 3 kept only the latest extended end, and a sale from format 1 not even that. */
+  private static boolean mayHaveUnbracketedEndAfter(Sale sale, long after, long bracketedSince) {
+    var state = sale.state;
+    long saleTime = after - state.getShift();
+    if (!state.hasExtendedFrom() && state.getExtendedThrough() > saleTime) {
+      return true;
+    }
+    // The sale's soft close may have been longer than it is now.
+    return sale.isFromFirstRules()
+        && ((state.getHasBids() && bracketedSince + SizeLimits.MAX_SOFT_CLOSE_MS > saleTime)
+            || (state.hasOverdueThrough() && state.getOverdueThrough() > saleTime)
+            || sale.clockChanges.mayHaveHeldPast(after, MAX_LOTS_READ));
+  }
+
+  /** Parts are staged in order, so if the next lists its ends, so do the rest. */
+  private boolean hasUnlistedImport(Sale sale) {
+    Import open = sale.state.getImport();
+    if (!sale.isInstalling() || !open.getOfLots() || open.getPartsDone() >= open.getParts()) {
+      return false;
+    }
+    var next = records.get(Keys.importPart(sale.id, open.getPartsDone() + 1), ImportPart.parser());
+    return next.getEndsCount() < next.getIdsCount();
   }
 
   /** Whether a lot that is not among the overdue is seen to end between these times. */

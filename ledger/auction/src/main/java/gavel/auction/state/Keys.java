@@ -189,6 +189,11 @@ public final class Keys {
     return new Keys('w').text(sale).text(bidder);
   }
 
+  /** A WatchChange, for the goods that were first offered as this lot. */
+  public static Keys watchChange(String sale, String bidder, String lot) {
+    return watchList(sale, bidder).lot(lot);
+  }
+
   /** By lot: an OwnBid. */
   public static Keys ownBids(String sale, String bidder) {
     return new Keys('M').text(sale).text(bidder);

@@ -25,7 +25,7 @@ public record Rules(
    * How far format 4 has grown. Its owners log this, so that entries from an earlier build of that
    * format replay as they were answered.
    */
-  public static final int LEVEL = 7;
+  public static final int LEVEL = 8;
 
   public static Rules of(ShardRecordOrBuilder shard) {
     boolean always = shard.getFormat() >= 4;
@@ -332,5 +332,15 @@ public record Rules(
   /** An import lists its lots' ends, so that a gap sees those that have no timer yet. */
   public boolean listsImportedEnds() {
     return level >= 7;
+  }
+
+  /** A gap moves all of a sale's lots if any may be due, and never just some of them. */
+  boolean movesAllOrNone() {
+    return level >= 8;
+  }
+
+  /** A watch concerns every offering of its goods, and the change that was made last stands. */
+  public boolean watchesGoods() {
+    return level >= 8;
   }
 }

@@ -177,6 +177,10 @@ public final class Sale extends Cached {
         : Long.MAX_VALUE;
   }
 
+  public boolean mayHaveReoffers() {
+    return state.getVoided() > 0 || state.getHasSecondOffers();
+  }
+
   /** Whether it was created in format 1. */
   public boolean isFromFirstRules() {
     return !state.hasExtendedThrough() || state.getBracketedLate();

@@ -62,7 +62,11 @@ public final class Shard {
 
   public void raiseLevel(int level) {
     if (state.getFormat() >= 4 && level <= Rules.LEVEL) {
+      boolean before = rules().movesAllOrNone();
       state.setLevel(Math.max(level, state.getLevel()));
+      if (!before && rules().movesAllOrNone()) {
+        state.setAllOrNoneSince(now());
+      }
     }
   }
 
@@ -306,11 +310,13 @@ public final class Shard {
   private void record(GapRecord gap) {
     salesWithGaps.add(gap.getSale());
     state.setGaps(state.getGaps() + 1);
-    records.put(
-        Keys.gap(state.getGaps()),
+    var stored =
         gap.toBuilder()
             .setThirdRules(rules().shiftsOnlyForKnownEnds())
-            .setKeepsSpacing(rules().keepsSpacing())
-            .build());
+            .setKeepsSpacing(rules().keepsSpacing());
+    if (rules().movesAllOrNone()) {
+      stored.setAllOrNoneSince(state.getAllOrNoneSince());
+    }
+    records.put(Keys.gap(state.getGaps()), stored.build());
   }
 }

@@ -18,6 +18,9 @@ import gavel.protocol.auction.LotStatus;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Time is lost while thousands of lots that were due at 20:00 wait to close. */
 class BacklogCostTest {
@@ -126,6 +129,103 @@ class BacklogCostTest {
     assertThatAGapMovesTheSaleWithTheHiddenLot();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,1", "1,3", "2,2", "3,3"})
+  void aHiddenLotThatAnOlderVersionExtendedMovesTheWholeSale(int madeIn, int extendedIn) {
+    stepTo(madeIn);
+    open();
+    stepTo(extendedIn);
+    room.tickUntil(at("19:59:01"));
+    accepted(room.max("A", "4000", 200));
+    room.upgrade();
+    room.tickUntil(at("19:59:50"));
+    accepted(room.max("A", "4001", 200));
+
+    assertThatAGapMovesTheSaleWithTheHiddenLot();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aHiddenLotThatAnOlderVersionsFailoverHeldMovesTheWholeSale(int format) {
+    stepTo(format);
+    open();
+    accepted(room.send(room.staff().setPutLot(lot("held").setEndsAt(at("20:00:01.200")))));
+    room.tickUntil(at("20:00:01"));
+    room.failOver(500);
+    room.upgrade();
+    room.tickUntil(at("20:00:02"));
+    room.failOver(3 * SECOND);
+
+    long moved = room.end("held") - at("20:00:03.500");
+    assertThat(moved).isPositive();
+    assertThat(room.end("last")).isEqualTo(at("20:10:00") + moved);
+  }
+
+  @Test
+  void aHiddenLotThatAnOlderVersionsImportPutOffMovesTheWholeSale() {
+    stepTo(3);
+    open();
+    var rows = list(lot("0").setEndsAt(at("20:00:00")), lot("4000").setEndsAt(at("20:01:01")));
+    ImportSteps.of(room.staff().setPutLots(rows).build(), 1).forEach(room::entry);
+    room.upgrade();
+
+    assertThatAGapMovesTheSaleWithTheHiddenLot();
+  }
+
+  /** Version 0.4.0 gave this answer, so its logs must replay to it. */
+  @Test
+  void aGapFromBeforeTheUpgradeStillMovesAHiddenLotAlone() {
+    stepTo(3);
+    open();
+    room.tickUntil(at("19:59:01"));
+    accepted(room.max("A", "4000", 200));
+    room.tickUntil(at("20:01:00"));
+    room.failOver(3 * SECOND);
+    room.upgrade();
+
+    assertThat(room.end("4000")).isEqualTo(at("20:01:06.999"));
+    assertThat(room.end("last")).isEqualTo(at("20:10:00"));
+  }
+
+  @Test
+  void aDueLotBehindThousandsThatWereExtendedMovesTheWholeSale() {
+    room.upgrade();
+    open();
+    room.tickUntil(at("19:59:58"));
+    IntStream.range(0, 2 * Ends.MAX_LOTS_READ)
+        .forEach(n -> accepted(room.max("A" + n, "" + n, 200)));
+    room.failOver(3 * SECOND);
+
+    long moved = room.end("4000") - at("20:00:00");
+    assertThat(moved).isPositive();
+    assertThat(room.end("last")).isEqualTo(at("20:10:00") + moved);
+  }
+
+  @Test
+  void aBidThatALongPauseRefusesHidesNoOtherExtendedLot() {
+    room.upgrade();
+    open();
+    room.tickUntil(at("19:59:01"));
+    accepted(room.max("A", "4000", 200));
+    room.tickUntil(at("19:59:50"));
+    accepted(room.max("A", "4001", 200));
+    room.tickUntil(at("20:00:10"));
+    room.pause();
+    room.tickUntil(at("20:03:00"));
+    room.max("B", "4001", 300);
+    accepted(room.resume());
+    long due = room.end("4000");
+    room.tickUntil(due - SECOND);
+    room.failOver(3 * SECOND);
+
+    assertThat(room.end("4000")).isGreaterThan(due);
+    assertThat(room.end("4001") - room.end("4000")).isEqualTo(49 * SECOND);
+  }
+
+  private void stepTo(int format) {
+    room.machine.apply(1, room.machine.lastStamp(), List.of(OwnerCommands.upgrade(format)));
+  }
+
   @Test
   void aHiddenLotThatAnImportPutOffMovesTheWholeSale() {
     room.upgrade();
@@ -139,10 +239,12 @@ class BacklogCostTest {
 
   private void assertThatAGapMovesTheSaleWithTheHiddenLot() {
     room.tickUntil(at("20:01:00"));
+    store.reset();
     room.failOver(3 * SECOND);
 
     long moved = room.end("4000") - at("20:01:01");
     assertThat(moved).isPositive();
+    assertThat(store.reads).isLessThan(LOTS);
     assertThat(room.end("last")).isEqualTo(at("20:10:00") + moved);
   }
 
