@@ -67,11 +67,11 @@ public final class Comparison {
    */
   private void disputeAfterSale(Settlement booking) {
     Lot first = reoffers.firstOfferOfLost(booking.getSale(), booking.getLot());
-    if (first == null || !first.isClosed() || !reconciliation.hasUndeliveredAfterSale(first)) {
+    if (first == null || !first.isClosed() || !reconciliation.lots.hasUndeliveredAfterSale(first)) {
       return;
     }
     Settlement afterSale = Settlements.asSent(first).toList().getLast();
-    reconciliation.dropUndeliveredAdjustments(booking.getSale(), first);
+    reconciliation.lots.dropUndeliveredAdjustments(booking.getSale(), first);
     disputes.raise(
         Dispute.newBuilder()
             .setKind(Dispute.Kind.OVERRULED)

@@ -51,7 +51,7 @@ public final class NamedReoffers {
     if (!named.isEmpty() && !result.hasRefusal()) {
       // The resend may have stopped before it, and only what is queued can be taken back.
       new Resending(workingSet, pendingSettlements).resendChain(sale, named);
-      reconciliation.withdrawReoffer(sale, reoffers.chain(sale, named).getLast());
+      reconciliation.lots.withdrawReoffer(sale, reoffers.chain(sale, named).getLast());
     }
     return result;
   }
