@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryRecords {
   private static final int PAGE = 1000;
 
+  /** Over 100,000 sales, and well within what a link carries in one message. */
+  private static final int RECALL_BYTES = 8 << 20;
+
   // The first byte of each key. EpochStore and Renewal have a longer key that begins with 1.
   private static final byte REVISION = 1;
   private static final byte POLICY = 2;
@@ -208,7 +211,7 @@ final class DirectoryRecords {
   void receive(Facts facts) {
     long before = revision;
     merge(facts);
-    if (!facts.getMore() && !facts.getPartial() && facts.getThrough() > before) {
+    if (!facts.getMore() && !facts.getPartial() && facts.getThrough() == revision) {
       if (isPartial()) {
         rows.delete(PARTIAL);
       }
@@ -218,12 +221,20 @@ final class DirectoryRecords {
   }
 
   /**
-   * One page of what a copy has and a replica at this revision lacks. A later epoch would replace
-   * all that the replica holds, so a part of one is not offered.
+   * One page of what a copy has and a replica at this revision lacks. A later epoch replaces all
+   * that the replica holds, so it is offered only if it is whole, and in as few entries as hold it.
    */
   Facts surplusOver(long replica) {
-    boolean replaces = replica > 0 && Epoch.of(replica) < Epoch.of(revision);
-    return replaces && isPartial() ? Facts.getDefaultInstance() : since(replica);
+    if (replica == 0 || Epoch.of(replica) >= Epoch.of(revision)) {
+      return since(replica);
+    }
+    Facts.Builder all = Facts.newBuilder().setMore(!isPartial());
+    for (long bytes = 0; all.getMore() && bytes < RECALL_BYTES; ) {
+      Facts page = since(all.getThrough());
+      all.mergeFrom(page).setMore(page.getMore());
+      bytes += page.getSerializedSize();
+    }
+    return all.build();
   }
 
   /** A copy's answer to another's pull. */

@@ -182,6 +182,31 @@ class RenewalTest {
   }
 
   @Test
+  void anOwnerThatFallsAfterItsFirstRecallOfALaterEpochLeavesAWholeReplica() {
+    Rows survivor = founded();
+    long replica = pull(survivor, new Rows()).revision();
+    lift(original, 7);
+
+    apply(survivor, Change.newBuilder().setRecall(pull(original, copy).surplusOver(replica)));
+    lift(survivor, 9);
+
+    DirectoryRecords renewed = pull(survivor, new Rows());
+    assertThat(IntStream.range(0, SALES).filter(n -> renewed.sale("s" + n) == null).count())
+        .isZero();
+  }
+
+  @Test
+  void aCopyWhoseLastPageWasFullIsWhole() {
+    long replica = pull(founded(), new Rows()).revision();
+    DirectoryRecords whole = pull(original, new Rows());
+    Facts last = whole.since(whole.since(whole.since(0).getThrough()).getThrough());
+    IntStream.range(last.getFactsCount(), 1000).forEach(n -> place(original, "later" + n));
+    lift(original, 7);
+
+    assertThat(pull(original, copy).surplusOver(replica).getFactsCount()).isPositive();
+  }
+
+  @Test
   void anotherHousesClaimDoesNotBringBackAnEarlierEpochsWordThatASaleHasFinished() {
     apply(original, finishing("s0"));
     lift(original, 7);
