@@ -95,9 +95,6 @@ public final class HouseDesk {
    */
   public String receiverOf(Settlement pending) {
     HouseState house = houses.of(pending.getHouse());
-    if (!house.hasAccounts()) {
-      return "";
-    }
     Sale sale = pending.getAdjusts().isEmpty() ? null : workingSet.findSale(pending.getSale());
     Lot lot = sale == null ? null : workingSet.findLot(sale, pending.getLot());
     Settlement close = lot != null && lot.isClosed() ? lot.state.getSettlement() : pending;
@@ -105,7 +102,7 @@ public final class HouseDesk {
     boolean own =
         close.hasBookedByHouse()
             ? close.getBookedByHouse()
-            : close.getClosedAt() >= house.getAccountsFrom();
+            : house.hasAccounts() && close.getClosedAt() >= house.getAccountsFrom();
     return own ? pending.getHouse() : "";
   }
 

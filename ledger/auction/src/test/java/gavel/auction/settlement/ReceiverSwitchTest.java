@@ -54,6 +54,16 @@ class ReceiverSwitchTest {
     assertThat(receiverOf(room, "2")).isEmpty();
   }
 
+  @Test
+  void aCloseThatTheHouseBookedIsNotTheClustersWhileItsShardHasYetToCopyTheHouse() {
+    Settlement booked = close(until("19:21:00"), "2").toBuilder().setBookedByHouse(true).build();
+    var room = new Saleroom();
+    room.entry(OwnerCommands.booked(booked), OwnerCommands.resend(Saleroom.SALE, ""));
+    assertThat(room.machine.pendingSettlements(0, 10))
+        .map(room.machine.houses()::receiverOf)
+        .containsExactly(HOUSE);
+  }
+
   private static Saleroom until(String time) {
     Saleroom room =
         Saleroom.of(
