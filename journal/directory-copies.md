@@ -50,3 +50,16 @@ more than 500 ms old is thrown away. Denying that a sale exists needs the same c
   is safer. The order was deleted.
 - **A second process under a live name** was refused by the directory but kept running, with links
   that other nodes file by name. It now stops itself. For the few seconds before that it is a hazard.
+
+## A copy of a later epoch
+
+After a vouch, the directory's owner recalls into its log whatever its own copy has and its replica lacks. A copy of a later epoch replaces the whole replica, so
+[it is offered only if it is whole](large-clusters.md). A separately run test of that flag found two more faults, on the real records and state machine but not on processes.
+
+| Fault | Fix |
+|---|---|
+| A whole copy was recalled a page at a time. If the owner fell after the first page, its successor had neither epoch whole, and 1,501 of 2,500 sales were lost | The copy is recalled in one entry |
+| A copy whose last page held exactly 1,000 facts stayed partial until the directory next changed, so a vouch passed over it | A whole sender's word that there is no more now completes a copy, even if it brings no fact |
+
+An entry holds 8 MiB of facts, and a larger directory still takes several. Staging the pages in the replica would lift that limit, but needs a new command and rows. It was not built, since the loss also needs
+two recoveries in a row, survivors whose replicas all missed the first, and a third fault within a second.

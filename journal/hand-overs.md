@@ -49,6 +49,10 @@ A close that survives in the log still goes by its time, since that history has 
 `testing/house-drills/run switch` has 16 clerks withdraw lots during the `PUT`, restores an earlier backup, and resends. In one run of each, **39 lots were in both receivers** before the change, and none after.
 It also freezes and then kills the cluster's receiver, and the owner, during a hand-over. The house's settlement waited, said why, and was then booked once.
 
+A separately run test found that the field was read only once the shard had copied the house's address. A vouch can put a lost sale's bookings in a shard that has not yet done so, and a resend in that moment
+would have charged the house's buyers in the cluster's receiver. Such a booking now waits for the address. That was seen on the state machine alone: the drill `lost_sales` restores a backup
+that lacks six sales and resends, and it passed before the fix too, because its shards had copied the house by then.
+
 ## Limits
 
 - One house's lost address holds every house's sales until its admin has given it again. The hold is a shard's, and narrowing it to a house would change every rule that reads it.
