@@ -49,7 +49,7 @@ final class Health {
     }
   }
 
-  /** For a lane whose past only an earlier owner saw. */
+  /** For a lane whose past only an earlier owner saw, or that has had too many {@link Bouts}. */
   void presumeChronic() {
     sickMillis = Deadlines.SICKNESS;
     convalescent = true;

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -240,16 +241,11 @@ public final class Leases {
     if (Math.max(now - anyHeardAt, anyHeardAt - lastHeardAt) >= Deadlines.QUIET) {
       listeningSince = now;
     }
-    Map<String, Long> laggedAt = new HashMap<>();
-    Map<String, Long> refusedAt = new HashMap<>();
+    Map<String, Signs> byGateway = new HashMap<>();
+    lanes.values().forEach(lane -> byGateway.merge(lane.gateway(), lane.signs(), Signs::pool));
     for (TrackedLane lane : lanes.values()) {
-      laggedAt.merge(lane.gateway(), lane.report.laggedAt(), Math::max);
-      refusedAt.merge(lane.gateway(), lane.refusedAt(), Math::max);
-    }
-    for (TrackedLane lane : lanes.values()) {
-      lane.examine(
-          now, at.isClosing() && !at.isStrained(), refusedAt.getOrDefault(lane.gateway(), NEVER));
-      lane.shareLag(laggedAt.getOrDefault(lane.gateway(), NEVER));
+      Signs pooled = Objects.requireNonNull(byGateway.get(lane.gateway()));
+      lane.examine(now, at.isClosing() && !at.isStrained(), pooled);
       // A long silence is one fault, and says no more of a lane than a short one.
       boolean counts = lane.isHeardWithin(Deadlines.SILENCE, now);
       lane.health.pass(counts ? now - Math.max(reviewedAt, listeningSince) : 0, now);
@@ -308,7 +304,9 @@ public final class Leases {
       if (lane.isLeased()) {
         for (var refusal : lane.report.turnedAway().entrySet()) {
           if (refusal.getValue() + Deadlines.GAP > watermark) {
-            owed.turnedAway(refusal.getKey(), refusal.getValue(), at.finalAt());
+            // A revoked lane's bidders have been told to move, and need only the time for that.
+            long since = lane.takesBids() ? at.finalAt() : Gap.JUST_NOW;
+            owed.turnedAway(refusal.getKey(), refusal.getValue(), since);
           }
         }
       }

@@ -22,7 +22,9 @@ final class OwedTime {
     long runSince;
 
     long runUntil = NEVER;
+    boolean runGoesOn;
     boolean owesPiece;
+    long pieceAt = NEVER;
 
     /** When the trouble began for which a gap is owed at once, if one is. */
     long wholeSince = NONE;
@@ -35,14 +37,21 @@ final class OwedTime {
   private final Account everySale = new Account();
   private final Map<String, Account> accounts = new TreeMap<>(Map.of(Gap.EVERY_SALE, everySale));
 
-  /** Notes a bid that was turned away, while ends up to {@code finalAt} were final. */
-  void turnedAway(String sale, long at, long finalAt) {
+  /**
+   * Notes a bid that was turned away.
+   *
+   * @param since how far ends are final, or {@link Gap#JUST_NOW} if it is to lengthen no run
+   */
+  void turnedAway(String sale, long at, long since) {
     if (at <= givenAt(sale)) {
       return;
     }
     Account account = account(sale);
-    if (!account.owesPiece && at > account.runUntil + Deadlines.GAP) {
-      account.runSince = finalAt;
+    if (since != Gap.JUST_NOW) {
+      if (!account.runGoesOn && at > account.runUntil + Deadlines.GAP) {
+        account.runSince = since;
+      }
+      account.runGoesOn = true;
     }
     account.owesPiece = true;
   }
@@ -87,10 +96,13 @@ final class OwedTime {
     List<Gap> gaps = new ArrayList<>();
     accounts.forEach(
         (sale, account) -> {
-          if (account.owesWholeGap() || (account.owesPiece && now >= account.runUntil + spacing)) {
-            long since = Math.min(account.wholeSince, account.owesPiece ? account.runSince : NONE);
+          if (account.owesWholeGap() || (account.owesPiece && now >= account.pieceAt + spacing)) {
+            long since =
+                Math.min(account.wholeSince, account.runGoesOn ? account.runSince : Gap.JUST_NOW);
             gaps.add(new Gap(sale, account.givenAt, since));
-            account.runUntil = account.owesPiece ? now : account.runUntil;
+            account.runUntil = account.runGoesOn ? now : account.runUntil;
+            account.pieceAt = account.owesPiece ? now : account.pieceAt;
+            account.runGoesOn = false;
             account.givenAt = now;
             account.owesPiece = false;
             account.wholeSince = NONE;

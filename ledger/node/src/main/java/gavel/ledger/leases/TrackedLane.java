@@ -34,6 +34,7 @@ final class TrackedLane {
   /** Whether the node still knows it. */
   boolean isKnown;
 
+  private final Bouts bouts = new Bouts();
   private Lease lease = Lease.NONE;
   private long revokedAt;
 
@@ -96,20 +97,23 @@ final class TrackedLane {
     lease = next;
   }
 
-  /** When it last turned a bid away, or moved an end with one that it could not date. */
-  long refusedAt() {
-    return report.turnedAway().values().stream().reduce(movedAnEndAt, Math::max);
+  Signs signs() {
+    long turnedAwayAt = report.turnedAway().values().stream().reduce(NEVER, Math::max);
+    return new Signs(report.laggedAt(), turnedAwayAt, movedAnEndAt, report.heartbeat());
   }
 
   /**
    * Reads the latest report.
    *
    * @param answersForBids whether bids that it keeps or turns away count against it
-   * @param refusedAt when any lane of its gateway last did, since each moves the same ends
+   * @param gateway the signs of all its gateway's lanes, since each moves the same ends
    */
-  void examine(long now, boolean answersForBids, long refusedAt) {
+  void examine(long now, boolean answersForBids, Signs gateway) {
     if (answersForBids) {
-      health.saw(Symptom.REFUSING, refusedAt);
+      health.saw(Symptom.REFUSING, Math.max(gateway.turnedAwayAt(), gateway.movedAnEndAt()));
+      if (bouts.saw(gateway.turnedAwayAt(), gateway.through())) {
+        health.presumeChronic();
+      }
       // Anyone can make a lane keep a bid for less than this, with a token that it cannot check.
       if (report.heartbeat() - report.answered() > Deadlines.ANSWER) {
         health.saw(Symptom.LAGGING, report.heardAt());
@@ -121,6 +125,7 @@ final class TrackedLane {
     } else if (report.heartbeat() != NEVER && now - report.heartbeat() > Deadlines.QUIET) {
       health.saw(Symptom.LAGGING, now);
     }
+    shareLag(gateway.laggedAt());
     if (acknowledgedAt == NEVER && report.leaseLost() && report.heartbeat() > revokedAt) {
       acknowledgedAt = now;
     }
@@ -132,7 +137,7 @@ final class TrackedLane {
    * A lossy machine shows on each of its lanes only now and then, so those that it affects pool
    * what they see.
    */
-  void shareLag(long fellowLaggedAt) {
+  private void shareLag(long fellowLaggedAt) {
     if (fellowLaggedAt - report.laggedAt() < Deadlines.SICKNESS) {
       health.saw(Symptom.LAGGING, fellowLaggedAt);
     }
