@@ -1,6 +1,9 @@
 package gavel.simulator;
 
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +14,12 @@ public final class Measurements {
       usage: simulate traffic LEDGERS GATEWAYS [LANES [CELLS]]   count each node's links and messages
              simulate large LEDGERS GATEWAYS [LANES [CELLS]]     time closes while 2% of the machines are sick
              simulate sick [SICKNESS..]                          time closes and hammers beside a sick gateway
+             simulate evenings FIRST COUNT [SICKNESS..]          count the seeds in which such sales miss an aim
       sicknesses:\s""";
 
   private static final int DEFAULT_LANES = 2;
   private static final long SICK_MILLIS = 300_000;
+  private static final long BRIEF_MILLIS = 60_000;
 
   private Measurements() {}
 
@@ -33,8 +38,17 @@ public final class Measurements {
   private static Runnable parse(List<String> args) {
     List<String> rest = args.subList(1, args.size());
     if (args.getFirst().equals("sick")) {
-      List<Sickness> named = rest.stream().map(Sickness::valueOf).toList();
-      return () -> sick(named.isEmpty() ? List.of(Sickness.values()) : named);
+      List<Sickness> named = sicknesses(rest);
+      return () -> sick(named);
+    }
+    if (args.getFirst().equals("evenings")) {
+      if (rest.size() < 2) {
+        throw new IllegalArgumentException("name the first seed, and then how many to run");
+      }
+      long first = Long.parseLong(rest.get(0));
+      long count = Long.parseLong(rest.get(1));
+      List<Sickness> named = sicknesses(rest.subList(2, rest.size()));
+      return () -> evenings(first, count, named);
     }
     List<Integer> sizes = rest.stream().map(Integer::valueOf).toList();
     if (sizes.size() < 2 || sizes.size() > 4 || sizes.getFirst() < 3) {
@@ -48,6 +62,12 @@ public final class Measurements {
     return args.getFirst().equals("large")
         ? () -> large(sizes.getFirst(), tier, cells)
         : () -> traffic(sizes.getFirst(), tier, cells);
+  }
+
+  private static List<Sickness> sicknesses(List<String> names) {
+    return names.isEmpty()
+        ? List.of(Sickness.values())
+        : names.stream().map(Sickness::valueOf).toList();
   }
 
   private static void traffic(int ledgers, GatewayTier tier, int cells) {
@@ -91,6 +111,24 @@ public final class Measurements {
       return subject + SickEvening.run(new World(0, null), sickness, withClients, SICK_MILLIS);
     } catch (Check.Violation violation) {
       return subject + "broke " + violation.check + ": " + violation.detail();
+    }
+  }
+
+  /** The sick gateway has clients in every other evening. */
+  private static void evenings(long first, long count, List<Sickness> sicknesses) {
+    printHeadings("Sickness | Evenings | Furthest | Seeds that missed");
+    for (Sickness sickness : sicknesses) {
+      var furthest = new LongAccumulator(Math::max, 0);
+      LongPredicate misses =
+          seed -> {
+            Punctuality seen =
+                SickEvening.run(new World(seed, null), sickness, seed % 2 == 0, BRIEF_MILLIS);
+            furthest.accumulate(seen.furthestMove());
+            return !seen.misses().isEmpty();
+          };
+      List<Long> missed =
+          LongStream.range(first, first + count).parallel().filter(misses).boxed().toList();
+      printRow("%s | %d | %s | %s".formatted(sickness, count, furthest, missed));
     }
   }
 

@@ -69,6 +69,10 @@ final class Punctuality {
     }
   }
 
+  long furthestMove() {
+    return Percentiles.of(moves, 100);
+  }
+
   List<Aim> misses() {
     return Arrays.stream(Aim.values()).filter(aim -> !meets(aim)).toList();
   }
@@ -77,7 +81,7 @@ final class Punctuality {
     return switch (aim) {
       case CLOSES -> unclosed == 0 && arePrompt(closeWaits);
       case HAMMERS -> arePrompt(hammerWaits);
-      case ENDS -> Percentiles.of(moves, 100) <= MAX_MOVE_MILLIS;
+      case ENDS -> furthestMove() <= MAX_MOVE_MILLIS;
       case SPACING -> squeezed == 0;
     };
   }
@@ -101,7 +105,7 @@ final class Punctuality {
             moves.size(),
             Percentiles.medianAnd(closeWaits, 99),
             moves.stream().filter(move -> move > 0).count(),
-            Percentiles.of(moves, 100),
+            furthestMove(),
             squeezed);
   }
 }
