@@ -126,8 +126,28 @@ Asking half the proof of a gateway that is just back from probation changed none
 
 Before these changes, the test that pinned the limit at 5% had gone from one seed to four. A second reading found it stricter in what it forbade, and weaker only in showing that the limit existed. Both pins now demand every aim on those four seeds.
 
+## Bouts of refusals
+
+**The cause** of those misses was the unit. Sickness is counted in time, but a refusal costs a whole gap however brief it is. And refusals within 2 s of each other make one run, whose grace grows with
+its length, so four of them could move a sale by 10 s. No weight in one bucket suits both those and a crowd at the door, which must be borne for 10 s.
+
+- **Bouts are now counted, apart from time.** A bout ends when all of the gateway's lanes have reported half a second with no refusal, so a storm whose watermarks come late is still one bout. The third costs the lease, unless a minute passed between two of them.
+  A bid that a lane could not date is no refusal, so the crowd at the door is judged as before.
+- **The third bout fills the record of sickness,** which must then empty. A lane that was revoked on half the proof used to return within seconds, and relapse.
+- **A refusal during the notice lengthens no run.** It still keeps the lot open for 2 s, which is all that promise 7 asks.
+
+The three were measured together. With clients on the refusing gateway:
+
+| Rule | Evenings | Missed an aim | The furthest move in each: p50, p99 and most |
+|---|---|---|---|
+| Before | 200 of a minute | 9 | 7.4, 11.7 and 12.5 s |
+| Bouts | 500 of a minute | 0 | 5.7, 8.4 and 8.7 s |
+| Bouts | 60 of five minutes | 0 | 5.7, 7.9 and 7.9 s |
+
+The price is that a gateway which alone refuses in three brief bouts near an end is out for about 100 s, where it might have been borne.
+
 ## What remains
 
-- A gateway that refuses a few bids is let in again once it has refused none for a while, and each relapse earns more gaps. In 2 of 48 five-minute evenings a sale moved by over 10.5 s, and by 11.6 s at most. Only the sales whose bids were refused move.
+- One unbroken bout is still borne for 10 s, as a storm may pass. That is one gap, but with its grace it moves the refused sales by about 20 s. A new owner counts bouts afresh.
 - A gateway that loses far fewer packets keeps its lease, and a close that meets such a loss waits for it.
 - [The bidder who stays](#the-bidder-who-stays) can lose a bid.
