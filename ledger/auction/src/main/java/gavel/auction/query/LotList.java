@@ -40,8 +40,7 @@ final class LotList {
   }
 
   Result read() {
-    boolean onlyOpen = query.hasClosed() && !query.getClosed();
-    long wanted = onlyOpen ? sale.state.getLots() - sale.closedLots() : sale.closedLots();
+    long wanted = wantsOnlyOpen() ? sale.state.getLots() - sale.closedLots() : sale.closedLots();
     if (query.getSearch().isEmpty() && (!query.hasClosed() || wanted == sale.state.getLots())) {
       records.scanAfter(
           Keys.lots(sale.id), key(query.getAfter()), (_, value) -> add(decode(value)));
@@ -70,9 +69,7 @@ final class LotList {
   private void search() {
     var terms = SearchTerms.of(query.getSearch());
     Lot named = named(terms);
-    if (named != null
-        && query.getAfter().isEmpty()
-        && (!query.hasClosed() || query.getClosed() == named.isClosed())) {
+    if (named != null && query.getAfter().isEmpty() && wants(named)) {
       add(AFTER_NAMED, named);
     }
     String stoppedAfter =
@@ -94,12 +91,33 @@ final class LotList {
         for (Keys prefix : List.of(key(id), Keys.lots(sale.id).lotsLike(id))) {
           var first = records.first(prefix, ByteString.copyFrom(prefix.bytes()));
           if (first != null) {
-            return decode(first.getValue());
+            return soughtOffering(decode(first.getValue()));
           }
         }
       }
     }
     return null;
+  }
+
+  /** A re-offer stands for its lot if it has kept the number, or if only open lots are wanted. */
+  private Lot soughtOffering(Lot named) {
+    Lot lot = named;
+    while (!lot.state.getReofferedAs().isEmpty()) {
+      Lot next = stored(lot.state.getReofferedAs());
+      if (!wantsOnlyOpen() && !(next.state.getNumber().equals(named.id()) && wants(next))) {
+        break;
+      }
+      lot = next;
+    }
+    return lot;
+  }
+
+  private boolean wantsOnlyOpen() {
+    return query.hasClosed() && !query.getClosed();
+  }
+
+  private boolean wants(Lot lot) {
+    return !query.hasClosed() || query.getClosed() == lot.isClosed();
   }
 
   private boolean add(Lot lot) {

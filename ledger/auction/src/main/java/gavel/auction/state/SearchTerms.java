@@ -13,10 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param number all of it, which may name a lot or a paddle
  */
 public record SearchTerms(List<String> words, String number) {
-  private static final Pattern SEPARATORS = Pattern.compile("[\\s,;:\"“”()\\p{Pd}]+");
+  private static final Pattern SEPARATORS = Pattern.compile("[\\s,;:\"“”„«»()\\p{Pd}]+");
   private static final Pattern LOT =
       Pattern.compile("(?i)^(lot( no\\.?)?(?=[\\s#\\d]))?\\s*#?\\s*");
-  private static final Pattern ACCENTS = Pattern.compile("\\p{InCombiningDiacriticalMarks}");
+
+  /** Accents, the vowel marks of Hebrew and Arabic, and invisible marks such as a soft hyphen. */
+  private static final Pattern UNTYPED =
+      Pattern.compile(
+          "[\\p{InCombiningDiacriticalMarks}\\p{Cf}[\\p{Mn}&&[\\p{InHebrew}\\p{InArabic}]]]");
 
   /** Each letter's folding, once it has been met. Threads may race to store equal strings. */
   private static final @Nullable String[] FOLDED = new String[Character.MAX_VALUE + 1];
@@ -59,19 +63,21 @@ public record SearchTerms(List<String> words, String number) {
   private static String foldLetter(int letter) {
     String parts = Normalizer.normalize(Character.toString(letter), Normalizer.Form.NFKD);
     var plain = new StringBuilder();
-    ACCENTS
+    UNTYPED
         .matcher(parts)
         .replaceAll("")
+        .replace('⁄', '/')
         .codePoints()
         .forEach(c -> plain.appendCodePoint(lower(c)));
     return switch (letter == '´' ? "'" : plain.toString()) {
-      case "'", "‘", "’", "ʼ", "`" -> "";
+      case "'", "‘", "’", "ʼ", "ʻ", "`" -> "";
       case "ß" -> "ss";
       case "æ" -> "ae";
       case "œ" -> "oe";
       case "ø" -> "o";
       case "ł" -> "l";
-      case "đ" -> "d";
+      case "đ", "ð" -> "d";
+      case "ħ" -> "h";
       case String other -> other;
     };
   }

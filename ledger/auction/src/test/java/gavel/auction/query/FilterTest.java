@@ -15,6 +15,7 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Withdraw;
 import java.util.ArrayList;
@@ -121,6 +122,30 @@ class FilterTest {
   }
 
   @Test
+  void whatKeyboardsLackNeedNotBeTyped() {
+    String title = "½ Maho\u00adgany Wedg\u200bwood Hawaiʻi Guðmundur Ħamrun שָׁלוֹם مُحَمَّد";
+    accepted(room.send(room.staff().setPutLot(lot("2").setTitle(title))));
+    assertThat("1/2 mahogany „wedgwood“ «hawaii» gudmundur hamrun שלום محمد".split(" ", -1))
+        .allSatisfy(word -> assertThat(found(word)).as(word).containsExactly("2"));
+  }
+
+  @Test
+  void aNumberLeadsToItsLotsReoffer() {
+    accepted(room.send(room.staff().setPutLots(list(lot("2").setTitle("1790"), lot("790")))));
+    var reoffer = Reoffer.newBuilder().setLot("790").setCarryBids(true);
+    accepted(room.send(room.staff().setReoffer(reoffer)));
+    assertThat(found("790")).containsExactly("790-R", "2", "790");
+    assertThat(found("790", true)).containsExactly("790");
+    assertThat(found("lot 0790", false)).containsExactly("790-R");
+
+    reoffer = Reoffer.newBuilder().setLot("790-R").setNewLot("900");
+    accepted(room.send(room.staff().setReoffer(reoffer)));
+    assertThat(found("#790")).containsExactly("790-R", "790");
+    assertThat(found("#790", true)).containsExactly("790-R", "790");
+    assertThat(found("#790", false)).containsExactly("900");
+  }
+
+  @Test
   void searchesAreExactAsLotsAreAddedRetitledAndClosed() {
     var random = new Random(2);
     var words = List.of("oak", "elm", "ash", "jug", "urn", "box", "fan");
@@ -183,6 +208,10 @@ class FilterTest {
 
   private List<String> found(String words) {
     return ids(pages(query(Query.Kind.LOTS).setSearch(words).setLimit(1)));
+  }
+
+  private List<String> found(String words, boolean closed) {
+    return ids(pages(query(Query.Kind.LOTS).setSearch(words).setClosed(closed).setLimit(1)));
   }
 
   private int withdraw(int lot) {
