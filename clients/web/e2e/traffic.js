@@ -123,7 +123,15 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
     ["the lot closes", closeLot, []],
     // Otherwise the answer to the join would race with the ping for the silence.
     ["it hears no more", () => tap.hold(), []],
-    ["it closed 5 s ago", () => wait(5000), B(joinSale(watches("", 0)), PING)],
+    [
+      "it closed 5 s ago",
+      () => {
+        tap.expectState("2");
+        return wait(5000);
+      },
+      B(joinSale(watches("", 0)), PING),
+    ],
+    ["it hears which lot is current", () => tap.release(), []],
   ];
 }
 

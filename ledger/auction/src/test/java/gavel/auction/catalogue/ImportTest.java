@@ -26,10 +26,13 @@ import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lists that come in steps of two rows, with other things happening in between. */
 class ImportTest {
@@ -214,10 +217,13 @@ class ImportTest {
     assertThat(room.end("5")).isEqualTo(at("20:00:00"));
   }
 
-  @Test
-  void aDueLotThatIsNotYetInPlaceMovesTheWholeSale() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aDueLotThatIsNotYetInPlaceMovesTheWholeSale(int row) {
     long soon = room.now + 1_000;
-    commit(lots(lot("3").setEndsAt(soon), lot("5"), lot("4").setEndsAt(soon + 2_000)));
+    var rows = new ArrayList<>(List.of(lot("3").setEndsAt(soon), lot("5")));
+    rows.add(row, lot("4").setEndsAt(soon + 2_000));
+    commit(lots(rows.toArray(LotSpec.Builder[]::new)));
     room.tickUntil(soon + 1_000);
     room.failOver(3_000);
     room.closeDue();
