@@ -27,3 +27,4 @@ high enough, or a new life. Only a link's first pulses are judged, since two lin
 `TwinTest.oneThatHasSyncedLessThanItOnceSaidIsNotHeard` shows it. The race itself was found by reading, and was not run on real processes.
 
 Two narrower gaps could be closed, at a price. A peer that restarts knows the count only as of its own last sync. A restored node that makes up the difference before it meets a peer passes.
+`SecondHistoryTest.aNodeWhoseWitnessWentBackTooIsKnownToBeBelievedByAPeerThatForgot` shows the first, with a peer whose disk has stalled since the snapshot. No test shows the second.

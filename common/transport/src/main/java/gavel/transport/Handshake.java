@@ -40,6 +40,11 @@ final class Handshake {
   private byte[] certificate = {};
 
   Handshake(Identity self, boolean dialer) {
+    this(self, dialer, Release.FORMAT);
+  }
+
+  /** Releases up to 0.4.0 greet with a format of 0. */
+  Handshake(Identity self, boolean dialer, int format) {
     this.self = self;
     this.dialer = dialer;
     stated = self.cluster().get();
@@ -48,7 +53,7 @@ final class Handshake {
     ours =
         Greeting.newBuilder()
             .setVersion(WIRE_VERSION)
-            .setFormat(Release.FORMAT)
+            .setFormat(format)
             .setName(self.name())
             .setRole(self.role().name())
             .setAddress(self.address())

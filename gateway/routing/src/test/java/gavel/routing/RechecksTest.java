@@ -7,6 +7,7 @@ import gavel.ports.Deadlines;
 import gavel.protocol.wire.Message;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Calls that a lane takes 6 s into a cut, when its list of revoked tokens is old. */
@@ -71,6 +72,7 @@ class RechecksTest extends RouterFixture {
   }
 
   @Test
+  @Tag("known-limit")
   void ledgersThatGiveNoListStillGetTheBid() {
     bid("good");
     heal();

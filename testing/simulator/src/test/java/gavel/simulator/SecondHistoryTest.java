@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -140,6 +141,34 @@ class SecondHistoryTest {
 
     house.assertNothingIsProvenOn(house.a);
     house.assertNothingIsLost();
+  }
+
+  /** As above, but the peer restarts before it has saved what it heard. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  @Tag("known-limit")
+  void aNodeWhoseWitnessWentBackTooIsKnownToBeBelievedByAPeerThatForgot(int seed) {
+    var house = new House(seed, 3).founded().bid();
+    house.a.stop(true);
+    SimDisk.Image snapshot = house.a.disk.backUp();
+    long witness = house.a.disk.read();
+    house.c.disk.stall();
+    house.world.run(3000);
+    house.a.start();
+    house.bid();
+
+    house.cluster.machines.forEach(machine -> machine.stop(true));
+    house.c.disk.unstall();
+    house.a.disk.restore(snapshot);
+    house.a.disk.write(witness);
+    List.of(house.a, house.c).forEach(Machine::start);
+
+    assertThatThrownBy(
+            () -> {
+              house.world.run(A_WHILE_MILLIS);
+              house.assertNothingIsLost();
+            })
+        .isInstanceOf(Check.Violation.class);
   }
 
   @ParameterizedTest
