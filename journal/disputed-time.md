@@ -21,6 +21,9 @@ Times are true time, from the lot's end.
 | Two ledgers restart, one of them 8 s slow, and the third stays down | A bid at +4 s buys the lot, whose end has not moved | The lot is open at +11 s. The third ledger starts, a rival's bid at +20 s leads, and the lot closes at its new end |
 | Every clock goes 12 s fast for 3 s | The lot closes at -11.0 s | The shard stands still, takes a bid meanwhile, and closes the lot at +0.0 s |
 
+A separately written script then put the owner and one other ledger 30 s fast, 28 s before a lot's end, and added a fault during the dispute. The owner was killed, frozen for 3 s or restarted, or a gateway was frozen for 4 s or restarted.
+In one run of each, a bid at -3 s bought the lot. It closed 19 to 35 s after its first end.
+
 **Options.** These were reasoned through, not built.
 
 | Rule | Why not |

@@ -94,4 +94,4 @@ looser than the old one. Both bounds now apply. Six stored records, `process-fau
 | The comparison of the page's traffic with the load tool's held back all that a page hears after a close, to end a race between a ping and a join's answer | The race was real, and waiting for the close made "nothing is sent at once" stricter. But neither page was shown the current lot any more, so a message that it caused would have passed | A last step delivers that state, and requires silence. Both pages pass |
 | A case of `ImportTest` became two. It had required a due lot to move alone, which was [the bug](bugs/outage-moved-lots-not-due.md) | Each of its two checks survives in one half, and the ends that must not move are compared exactly. But the due lot also changed rows, so the old case's own file was no longer played | The due lot is tried in each of the three rows. All pass |
 
-Undoing 21 of the fixes of 0.5.0 in a copy failed a test for each. One test had to be written first: only the rule that refuses releases before 0.4.0 was tested, and not that a link applies it. `NettyNetworkTest` now has that.
+Undoing 20 of the fixes of 0.5.0 in a copy failed a test for each. One test had to be written first: only the rule that refuses releases before 0.4.0 was tested, and not that a link applies it. `NettyNetworkTest` now has that.

@@ -61,3 +61,16 @@ rare word reads only the blocks that may have it. Common words that share no tit
 - **The lot that a number names comes first, in the ledger's answer,** so every page and program gets it from one request. Its cursor is `.`, which can be no lot's id. "#1" also matches titles, because of comics.
 - **The page no longer searches by itself.** That costs a small sale a round trip and the 120 ms for which the page waits for the next key. In return there is one matcher, and a page reads 99 entries as it opens, not 200.
 - **Descriptions are not searched.** They are ten to a hundred times as long as titles, which would need a stored index.
+
+## What a separately run test found
+
+A script made 240 random changes to three sales of 700 lots or more, on three real ledgers, and compared about 3,000 searches with the unfiltered list. The changes were edits, imports, deletions, renumberings, withdrawals and re-offers.
+One sale was made by 0.4.0, and was also searched and edited before the format rose. Owners were killed as an import began, or frozen through edits and then given their shard back, and once every ledger was killed.
+The index was never stale. Two other things were wrong:
+
+| What happened | Cause | Fix |
+|---|---|---|
+| After lot 129 was offered again with its bids, "129" put it below other lots, and "lot 0129" found no open lot | The number named the void offering | A number leads to the latest offering that has kept it. Among open lots it leads to any re-offer, since a bidder with the printed catalogue knows only the old number |
+| "mahogany" missed a title with a soft hyphen in that word, and "1/2" missed "½". So it went with a zero-width space, Hebrew and Arabic vowel marks, ð, ħ, ʻ and German quotes | Folding took out only Latin accents | Those are folded too. Taking out every combining mark would be shorter, but Thai and Indic vowels are such marks |
+
+`FilterTest` has both, and a second run of the script, with other changes, then found nothing.

@@ -77,6 +77,9 @@ A separately written generator saved five samples again, and each variant went t
 None misread an amount, time, id or status. Four of the others are a curly apostrophe, which is saved as it was written. Two were my own script failing to print in an ASCII locale, and that variant passed in the later runs.
 The generator calls two of the refused forms ordinary: an added column of remarks, which is now asked about, and `4.0050E+02`, which [may have lost digits](reading-spreadsheets.md#what-generated-variants-found).
 
+A later build, with quantities and closing groups, was given 255 variants of a new catalogue and a new list of bidders, each as CSV and as a workbook. None was misread: 166 gave the same result, 69 were refused, and 20 were changed on purpose and saved so.
+The ordinary forms among the refused were the same two.
+
 ## What a separately run test found
 
 Another 196 variants of three new samples misread nothing. Of 45 files that were written to fall between the new rules, these did:
