@@ -6,6 +6,7 @@ import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.Role;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
+import gavel.ports.Deadlines;
 import gavel.gateway.json.RenderedAnswer;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * Problem} thrown in any of them becomes the reply.
  *
  * <p>Its calls to the ledger share one deadline. Only work that is long by nature puts that off: a
- * step of an import, a page of a long answer, and a wait for an import or a worker.
+ * step of an import or an erasure, a page of a long answer, and a wait for an import or a worker.
  */
 final class ApiCall {
   private static final Logger log = LoggerFactory.getLogger(ApiCall.class);
@@ -178,6 +179,10 @@ final class ApiCall {
     cameAt = lane.loop().millis();
   }
 
+  boolean isOverdue() {
+    return lane.loop().millis() - cameAt >= Deadlines.CALL;
+  }
+
   /** Makes a call to the ledger, within the request's deadline. */
   void route(Consumer<Router> call) {
     Router router = lane.router();
@@ -230,7 +235,8 @@ final class ApiCall {
             bytes -> {
               Result result = Bids.result(bytes);
               Runnable answer = () -> reply(respond(result, render));
-              if (result.getCreated()) {
+              // A retry without a key finds the sale that its first copy made, and must wait too.
+              if (result.getCreated() || (result.hasSale() && result.getSale().getLots() == 0)) {
                 HouseShards.awaitNewSale(this, answer);
               } else {
                 answer.run();

@@ -22,8 +22,8 @@ import java.util.function.Consumer;
 final class HouseShards {
   private static final long LOOK_MILLIS = 25;
 
-  /** How long a change may take to reach every shard before its sender is told to retry. */
-  private static final long WAIT_MILLIS = 10_000;
+  /** How long shards may be at work on an erasure before its sender is told to retry. */
+  private static final long ERASING_MILLIS = 10_000;
 
   private HouseShards() {}
 
@@ -73,10 +73,7 @@ final class HouseShards {
    * finds the sale in the directory, and waits for this shard itself.
    */
   static void awaitNewSale(ApiCall call, Runnable next) {
-    call.renewDeadline();
-    call.lane()
-        .router()
-        .ask(
+    call.route(router -> router.ask(
             ask(call, ReadHouse.newBuilder()),
             outcome ->
                 call.step(
@@ -89,7 +86,7 @@ final class HouseShards {
                       List<String> sale =
                           revision == 0 ? List.of() : List.of(call.request().sale());
                       new Wait(call, revision, "").start(sale, next);
-                    }));
+                    })));
   }
 
   static Query.Builder query(ApiCall call, String sale, Query.Kind kind) {
@@ -123,14 +120,14 @@ final class HouseShards {
     private final ApiCall call;
     private final long revision;
     private final String erased;
-    private final long until;
+    private final long erasingUntil;
     private boolean behind;
 
     Wait(ApiCall call, long revision, String erased) {
       this.call = call;
       this.revision = revision;
       this.erased = erased;
-      until = call.lane().loop().millis() + WAIT_MILLIS;
+      erasingUntil = call.lane().loop().millis() + ERASING_MILLIS;
     }
 
     void start(List<String> sales, Runnable next) {
@@ -151,15 +148,17 @@ final class HouseShards {
     }
 
     private void look(String sale, Runnable done) {
-      call.renewDeadline();
       call.fetch(
           query(call, sale, Query.Kind.HOUSE).setBidder(erased).build(),
           outcome -> {
             Result result = resultOf(outcome);
             Loop loop = call.lane().loop();
+            if (result.getHouse().getErasing() && loop.millis() < erasingUntil) {
+              call.renewDeadline();
+            }
             if (result.getHouse().getRevision() >= revision && !result.getHouse().getErasing()) {
               done.run();
-            } else if (result.hasHouse() && loop.millis() < until) {
+            } else if (result.hasHouse() && !call.isOverdue()) {
               loop.schedule(LOOK_MILLIS * 1_000_000, () -> look(sale, done));
             } else {
               behind = true;

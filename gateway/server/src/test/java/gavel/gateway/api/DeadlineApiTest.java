@@ -29,6 +29,28 @@ class DeadlineApiTest extends ApiFixture {
     assertThat(ledger.millis() - sentAt).isBetween(Deadlines.CALL, Deadlines.ANSWER);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "/v1/bidders/cy  | {\"status\":\"barred\"}",
+        "/v1/sales/later | {\"title\":\"U\",\"currency\":\"GBP\"}"
+      })
+  void aShardThatLacksAHousesChangeCostsOneWaitAndSoDoesARetry(String uri, String body) {
+    timedSale("");
+    ledger.stalled = true;
+    put("/v1/bidders/ben", admin, "{'status':'barred'}").is(503);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      long sentAt = ledger.millis();
+      put(uri, admin, body).is(503, "code=outcome_unknown");
+      assertThat(ledger.millis() - sentAt).isBetween(Deadlines.CALL, Deadlines.ANSWER);
+    }
+
+    ledger.stalled = false;
+    put(uri, admin, body).is(200);
+  }
+
   @Test
   void eachStepOfAnImportHasItsOwn() {
     timedSale("");
