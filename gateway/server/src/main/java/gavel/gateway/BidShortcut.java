@@ -2,6 +2,7 @@ package gavel.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import gavel.gateway.api.Api;
 import gavel.gateway.api.PlainPosts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class BidShortcut extends ChannelInboundHandlerAdapter {
   private static final byte[] STAYS = "\r\n\r\n".getBytes(US_ASCII);
   private static final byte[] CLOSES = "\r\nconnection: close\r\n\r\n".getBytes(US_ASCII);
+  private static final byte[] RECONNECT = ("\r\n" + Api.RECONNECT + ": true").getBytes(US_ASCII);
   private static final byte[] NOTHING = {};
 
   private final HttpConnection connection;
@@ -95,13 +97,14 @@ final class BidShortcut extends ChannelInboundHandlerAdapter {
   }
 
   /** Writes the answer to a bid that it took. */
-  ChannelFuture answer(int status, byte[] json, boolean keepAlive) {
+  ChannelFuture answer(int status, byte[] json, boolean keepAlive, boolean reconnect) {
     ChannelHandlerContext here = Objects.requireNonNull(context);
     byte[] head = posts.head(status);
     byte[] length = Integer.toString(json.length).getBytes(US_ASCII);
+    byte[] mark = reconnect ? RECONNECT : NOTHING;
     byte[] end = keepAlive ? STAYS : CLOSES;
-    byte[] all = new byte[head.length + length.length + end.length + json.length];
-    ByteBuffer.wrap(all).put(head).put(length).put(end).put(json);
+    byte[] all = new byte[head.length + length.length + mark.length + end.length + json.length];
+    ByteBuffer.wrap(all).put(head).put(length).put(mark).put(end).put(json);
     return here.writeAndFlush(here.alloc().ioBuffer(all.length).writeBytes(all));
   }
 }

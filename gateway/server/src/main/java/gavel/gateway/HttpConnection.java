@@ -207,14 +207,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     }
     awaitAnswer(true);
     overtakable = true;
-    lane.place(caller, bid, this::respondByShortcut);
+    String sale = bid.sale;
+    lane.place(caller, bid, (status, json) -> respondByShortcut(sale, status, json));
     return true;
   }
 
-  private void respondByShortcut(int status, byte[] json) {
+  private void respondByShortcut(String sale, int status, byte[] json) {
+    // The lease may have been lost, or the ledgers cut off, while the bid waited.
+    boolean reconnect = status == 503 && lane.api().router().isUnfitFor(sale);
     noteAnswer(status, false);
     boolean stay = decideToStay(true);
-    carryOnAfter(shortcut.answer(status, json, stay), stay);
+    carryOnAfter(shortcut.answer(status, json, stay, reconnect), stay);
   }
 
   /** A browser's own requests say what they are for, and the pages' say that they will be few. */

@@ -176,6 +176,18 @@ class BidDatesTest extends GatewayFixture {
   }
 
   @Test
+  void aBidThatIsWaitingWhenTheLeaseIsLostIsToldToReconnect() throws Exception {
+    watching(stream(), "1");
+    owner.hold();
+    Socket socket = socket();
+    socket.getOutputStream().write(bidBy("a").getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    owner.state(GatewayHeartbeat.Lease.LOST);
+    assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+        .contains("HTTP/1.1 503", "reconnect: true", "connection: close");
+  }
+
+  @Test
   void aBidderWhoOnlyReadsIsToldOfALostLeaseBeforeBidding() throws Exception {
     Socket first = socket();
     first
