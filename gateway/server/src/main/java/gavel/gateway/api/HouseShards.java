@@ -73,20 +73,23 @@ final class HouseShards {
    * finds the sale in the directory, and waits for this shard itself.
    */
   static void awaitNewSale(ApiCall call, Runnable next) {
-    call.route(router -> router.ask(
-            ask(call, ReadHouse.newBuilder()),
-            outcome ->
-                call.step(
-                    () -> {
-                      if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
-                        throw Problem.of(Failure.OUTCOME_UNKNOWN);
-                      }
-                      // A directory of 0.4.0 refuses the question, and no house has said anything.
-                      long revision = answer.getHouse().getRevision();
-                      List<String> sale =
-                          revision == 0 ? List.of() : List.of(call.request().sale());
-                      new Wait(call, revision, "").start(sale, next);
-                    })));
+    call.route(
+        router ->
+            router.ask(
+                ask(call, ReadHouse.newBuilder()),
+                outcome ->
+                    call.step(
+                        () -> {
+                          if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
+                            throw Problem.of(Failure.OUTCOME_UNKNOWN);
+                          }
+                          // A directory of 0.4.0 refuses the question, and no house has said
+                          // anything.
+                          long revision = answer.getHouse().getRevision();
+                          List<String> sale =
+                              revision == 0 ? List.of() : List.of(call.request().sale());
+                          new Wait(call, revision, "").start(sale, next);
+                        })));
   }
 
   static Query.Builder query(ApiCall call, String sale, Query.Kind kind) {
