@@ -53,8 +53,25 @@ A separately run test found that the field was read only once the shard had copi
 would have charged the house's buyers in the cluster's receiver. Such a booking now waits for the address. That was seen on the state machine alone: the drill `lost_sales` restores a backup
 that lacks six sales and resends, and it passed before the fix too, because its shards had copied the house by then.
 
+## One house's hold
+
+The hold was a shard's. So one house's lost address, or its dead receiver, stopped every house's sales and charges until its admin acted.
+But once the cluster's books are confirmed, they name every receiver that can have been sent a charge, and a house's receiver has only that house's lots. The other houses have nothing left to learn.
+
+| Option | Verdict |
+|---|---|
+| End the hold, and keep only that house's settlements waiting | Its staff could sell a lot again that a lost owner had booked late, and its bidders would be told that they had won |
+| A dispute on each of its sales | Likewise, and its staff could release the charges without the books |
+| Keep the shard's hold, with a list of the houses that it concerns | Our first design. A held shard is not archived, and charges wait for the archive. If it is archived, a restore from there reads no books and ends the hold |
+| **A hold of houses that is separate from the shard's** | Chosen. It alone was built |
+
+The entry that ends a shard's hold names the houses that stay held. Their commands, bids, reads, streams, webhooks, settlements and new sales wait as before, and the shard goes on sending their marks.
+Each is released by an export that has its mark. The hold is in the shard's state, so it is archived, and a recovery that reads no books keeps it. One that does read books replaces it.
+A restore writes the houses' names into the log, since a node's copy of the directory may be partial when the cluster's receiver confirms.
+
 ## Limits
 
-- One house's lost address holds every house's sales until its admin has given it again. The hold is a shard's, and narrowing it to a house would change every rule that reads it.
+- Another house may take the id of a held house's lost sale, if the first export has no booking of it. The second export's bookings of that sale are then reported as not restored.
+- `--incomplete-bookings` releases all held houses, and not one alone.
 
-**Tests.** `HouseIT` has the refusals and one whole restore. `testing/house-drills/run` plays both rows above by a backup, by `--until` and by a vouch. The simulator's `ONE_SETTLEMENT` checks the order of the calls.
+**Tests.** `HouseIT` has the refusals and one whole restore, in which another house settles meanwhile and the hold outlasts a restore from the archive. `HeldHouseTest` has the rules. `testing/house-drills/run` plays both rows above by a backup, by `--until` and by a vouch. The simulator's `ONE_SETTLEMENT` checks the order of the calls.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.accounts.Bookings;
 import gavel.ledger.settlement.Marks;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,14 +65,8 @@ class HouseIT {
     var inner = Map.of("accounts", Map.of("url", "http://10.0.0.1/"));
     assertThat(north.sendJson("PUT", "/v1/house", inner).status()).isEqualTo(400);
 
-    // Enough sales that one shares North's shard, and enough lots to fill any shared window.
-    int shard = shardOf(north, "n");
-    String shared;
-    int sales = 0;
-    do {
-      shared = "s" + ++sales;
-      open(south, shared, 300);
-    } while (shardOf(south, shared) != shard);
+    // Enough lots to fill any shared window.
+    String shared = openBesideNorth(300);
     withdraw(south, shared, 1);
     await(() -> lotsOf(souths).size() == 1);
     souths.hangs = true;
@@ -119,6 +114,7 @@ class HouseIT {
   void aRestoreFromBeforeAHousesSystemsAsksForTheirBookingsAndChargesNoOtherReceiver()
       throws Exception {
     open(north, "n", 3);
+    String shared = openBesideNorth(2);
     Path beforeBoth = temp.resolve("before-both");
     gavel("backup", beforeBoth, "--dir", dir).succeeded();
     settleWith(north, souths);
@@ -144,6 +140,21 @@ class HouseIT {
     gavel("restore", beforeBoth, "--dir", dir, first, export("north", norths)).succeeded();
     gavel("up", "--dir", dir, "--detach").succeeded();
     assertThat(failure("/v1/house")).contains("lost the address");
+    withdraw(south, shared, 1);
+    open(south, "new", 1);
+    withdraw(south, "new", 1);
+    await(() -> clustersLots().size() == 2);
+    gavel("vouch", "--dir", dir, first, export("north", norths))
+        .failedWithOneLine("lost the address");
+    assertThat(gavel("status", "--dir", dir).out()).contains("SALES ARE HELD for north only");
+    assertThat(north.api().get("/v1/sales/n/lots/3").status()).isEqualTo(503);
+
+    // This reads no books, and must not end North's hold.
+    LocalCluster.stop(folder, "gateway-1");
+    LocalCluster.stop(folder, "ledger-1");
+    Files.move(folder.dataDir("ledger-1"), temp.resolve("lost-again"));
+    gavel("restore", "--archive", dir.resolve("archive"), "--dir", dir).succeeded();
+    gavel("up", "--dir", dir, "--detach").succeeded();
     assertThat(north.api().get("/v1/sales/n/lots/2").status()).isEqualTo(503);
     settleWith(north, norths);
     // One mark is for shard 0, and one for each other.
@@ -164,7 +175,7 @@ class HouseIT {
         .hasSize(3);
     assertThat(lotsOf(souths)).containsExactly("1");
     assertThat(lotsOf(norths)).containsExactly("2", "3");
-    assertThat(Bookings.read(folder.dataDir("accounts"))).isNotEmpty().allMatch(Marks::isMark);
+    assertThat(clustersLots()).containsExactlyInAnyOrder(shared + "/1", "new/1");
   }
 
   @Test
@@ -199,6 +210,30 @@ class HouseIT {
     assertThat(lotsOf(norths)).hasSize(2);
     await(() -> failure("/v1/webhooks/crm").contains("rehearsal"));
     assertThat(crm.bodies()).hasSize(1);
+  }
+
+  /** Opens sales for South until one is in the shard of North's. */
+  private String openBesideNorth(int lots) throws Exception {
+    int shard = shardOf(north, "n");
+    String sale;
+    int sales = 0;
+    do {
+      sale = "s" + ++sales;
+      open(south, sale, lots);
+    } while (shardOf(south, sale) != shard);
+    return sale;
+  }
+
+  /** Those that the cluster's receiver has booked. */
+  private List<String> clustersLots() {
+    try {
+      return Bookings.read(folder.dataDir("accounts")).stream()
+          .filter(it -> !Marks.isMark(it))
+          .map(it -> it.getSale() + "/" + it.getLot())
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private String failure(String path) throws InterruptedException {

@@ -7,6 +7,7 @@ import gavel.cli.CommandFailure;
 import gavel.directory.Vouching;
 import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
+import gavel.protocol.LostAddress;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -61,18 +62,24 @@ final class Reconciling {
    */
   ExportedBooks finish(Path source) throws IOException, InterruptedException {
     ExportedBooks books = houses.readWith(source);
-    Set<Integer> told = give(books);
+    Map<Integer, List<String>> told = give(books);
     long deadline = System.nanoTime() + Ledgers.OWNER_WAIT.toNanos();
     while (true) {
       Survey survey = ledgers.survey();
-      Set<Integer> held = Vouching.awaitingBooks(survey.statuses());
-      if (held.isEmpty() && told.stream().allMatch(survey::hasOwner)) {
+      Set<Integer> held = survey.holds().keySet();
+      // A hold that has narrowed meanwhile may be of houses whose marks these books have.
+      boolean allTold = told.entrySet().containsAll(survey.holds().entrySet());
+      if (held.isEmpty() && told.keySet().stream().allMatch(survey::hasOwner)) {
         return books;
       }
       if (System.nanoTime() - deadline > 0) {
-        throw new CommandFailure(obstacle(survey, held.isEmpty() ? told : held));
+        throw new CommandFailure(obstacle(survey, held.isEmpty() ? told.keySet() : held));
       }
-      if (!(books.bundled() && houses.areFolders()) && awaitsAnotherExport(survey, held)) {
+      boolean isLastWord = allTold && !(books.bundled() && houses.areFolders());
+      if (isLastWord && allSay(survey, held, LostAddress.ADVICE)) {
+        throw new CommandFailure(obstacle(survey, held));
+      }
+      if (isLastWord && allSay(survey, held, Marks.AWAITS_EXPORT)) {
         throw new CommandFailure(
             Marks.AWAITS_EXPORT
                 + ". Export them once more, and give --house-bookings for each house that has its own accounts system");
@@ -81,16 +88,16 @@ final class Reconciling {
       boolean refused = held.stream().anyMatch(shard -> !survey.settlementTrouble(shard).isEmpty());
       // A file that is being written may have a mark, and not yet all that came before it.
       ExportedBooks newer = refused && books.bundled() ? houses.readWith(source) : books;
-      if (!newer.equals(books) || !told.containsAll(held)) {
+      if (!newer.equals(books) || !allTold) {
         books = newer;
         told = give(books);
       }
     }
   }
 
-  private static boolean awaitsAnotherExport(Survey survey, Set<Integer> held) {
+  private static boolean allSay(Survey survey, Set<Integer> held, String trouble) {
     return !held.isEmpty()
-        && held.stream().map(survey::settlementTrouble).allMatch(Marks.AWAITS_EXPORT::equals);
+        && held.stream().map(survey::settlementTrouble).allMatch(it -> it.contains(trouble));
   }
 
   private static String obstacle(Survey survey, Set<Integer> held) {
@@ -103,7 +110,7 @@ final class Reconciling {
   }
 
   /** Then tells each shard that was waiting for the bookings that it has had all of its own. */
-  private Set<Integer> give(ExportedBooks books) throws InterruptedException {
+  private Map<Integer, List<String>> give(ExportedBooks books) throws InterruptedException {
     for (HandOver each : HandOver.among(books.marks())) {
       owners.askDirectory(Ask.newBuilder().setChangeHouse(each.asLostAddress()).build());
     }
@@ -111,7 +118,7 @@ final class Reconciling {
     List<Settlement> bookings = books.bookings();
     Survey survey = ledgers.survey();
     long epoch = Vouching.lastEpoch(survey.statuses());
-    Set<Integer> vouched = Vouching.awaitingBooks(survey.statuses());
+    Map<Integer, List<String>> holds = survey.holds();
     var bySale =
         bookings.stream().collect(groupingBy(Settlement::getSale, LinkedHashMap::new, toList()));
     for (List<Settlement> ofSale : bySale.values()) {
@@ -123,7 +130,9 @@ final class Reconciling {
     }
     Map<String, Long> settled = new TreeMap<>();
     for (SalePlacement sale : owners.sales()) {
-      if (vouched.contains(sale.getShard())) {
+      // A house that has gone on may have settled more since the export.
+      List<String> only = holds.get(sale.getShard());
+      if (only != null && (only.isEmpty() || only.contains(sale.getHouse()))) {
         var request = Reconcile.newBuilder().setShard(sale.getShard()).setSale(sale.getSale());
         settled.put(sale.getSale(), tell(request).getSettledLots());
       }
@@ -131,7 +140,7 @@ final class Reconciling {
     shortfall.check(bookings, settled);
     var last = Reconcile.newBuilder().setEpoch(epoch).addAllMarks(books.marks());
     shortfall.toConfirm(books).ifPresent(last::setToConfirm);
-    for (int shard : vouched) {
+    for (int shard : holds.keySet()) {
       tell(last.clone().setShard(shard));
     }
     if (receiverDrained) {
@@ -142,7 +151,7 @@ final class Reconciling {
     if (!failures.isEmpty()) {
       throw new CommandFailure(String.join("; ", failures.values()));
     }
-    return vouched;
+    return holds;
   }
 
   /**

@@ -83,6 +83,7 @@ public final class StatusCommand implements Callable<Integer> {
       long openLots,
       long unsettledLots,
       boolean awaitsBookings,
+      List<String> heldHouses,
       @Nullable String settlementTrouble,
       @Nullable String clockTrouble,
       boolean booksLost,
@@ -224,6 +225,7 @@ public final class StatusCommand implements Callable<Integer> {
         view.getOpenLots(),
         view.getUnsettledLots(),
         view.getAwaitsBooks(),
+        view.getHeldHousesList(),
         view.getSettlementTrouble().isEmpty() ? null : view.getSettlementTrouble(),
         view.getClockTrouble().isEmpty() ? null : view.getClockTrouble(),
         view.getSettlementTrouble().startsWith(BooksWatch.LOST),
@@ -330,11 +332,17 @@ public final class StatusCommand implements Callable<Integer> {
     if (!status.serving) {
       return "NOT SERVING: some shard has no owner.";
     }
-    if (status.shards.stream().anyMatch(Shard::awaitsBookings)) {
+    if (status.shards.stream().anyMatch(it -> it.awaitsBookings && it.heldHouses.isEmpty())) {
       return "SALES ARE HELD: a recovery is not finished. If that lasts, run 'gavel vouch' with fresh bookings.";
     }
     if (status.shards.stream().anyMatch(Shard::booksLost)) {
       return "BOOKINGS ARE LOST: start the receiver on the newest copy of its books, and run 'gavel resend'.";
+    }
+    List<String> houses =
+        status.shards.stream().flatMap(it -> it.heldHouses.stream()).distinct().sorted().toList();
+    if (!houses.isEmpty()) {
+      return "SALES ARE HELD for %s only: run 'gavel vouch' with fresh --house-bookings."
+          .formatted(String.join(", ", houses));
     }
     if (status.shards.stream().anyMatch(shard -> shard.clockTrouble != null)) {
       return "CLOCKS DISAGREE: check the time on every ledger and gateway machine.";

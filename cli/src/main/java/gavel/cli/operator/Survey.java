@@ -2,6 +2,7 @@ package gavel.cli.operator;
 
 import gavel.directory.Overview;
 import gavel.directory.Shards;
+import gavel.directory.Vouching;
 import gavel.ports.CellNames;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.ClusterStatus;
@@ -117,6 +118,16 @@ public final class Survey {
   /** How many copies of each shard the cluster is meant to keep. */
   int replicasWanted() {
     return replicas;
+  }
+
+  /** The shards that a recovery holds, each with the only houses that it holds, or none for all. */
+  Map<Integer, List<String>> holds() {
+    Map<Integer, List<String>> holds = new TreeMap<>();
+    for (int shard : Vouching.awaitingBooks(statuses)) {
+      holds.put(
+          shard, view(shard).map(it -> List.copyOf(it.getHeldHousesList())).orElse(List.of()));
+    }
+    return holds;
   }
 
   boolean hasOwner(int shard) {

@@ -181,14 +181,14 @@ public final class AuctionMachine implements StateMachine {
    * next bid overwrites the outcome.
    */
   public @Nullable Outcome answered(BidRequest bid) {
-    Outcome known = awaitsBooks() ? null : commands.answered(bid);
+    Outcome known = shard.awaitsBooksOf(bid.house) ? null : commands.answered(bid);
     workingSet.trim();
     return known;
   }
 
   /** Likewise for a command, if it is a flat bid. A shard that is recovering knows no answers. */
   public @Nullable ByteString knownAnswer(ByteString command) {
-    BidRequest bid = shard.holdsBids() ? null : flat.read(command, 0);
+    BidRequest bid = flat.read(command, 0);
     Outcome known = bid == null ? null : answered(bid);
     return known == null ? null : flat.encode(known);
   }
@@ -198,7 +198,7 @@ public final class AuctionMachine implements StateMachine {
     Result result;
     try {
       Query asked = Query.parseFrom(query);
-      boolean withheld = awaitsBooks() && !showsNoLot(asked);
+      boolean withheld = awaitsBooksFor(asked) && !showsNoLot(asked);
       result = withheld ? Reconciliation.AWAITING_BOOKS : queries.answer(asked);
     } catch (InvalidProtocolBufferException _) {
       result = Code.INVALID.result("the query cannot be decoded");
@@ -218,6 +218,12 @@ public final class AuctionMachine implements StateMachine {
   /** The answer for which {@link #isUndecided} holds. */
   public static ByteString undecided() {
     return OnlineBids.UNDECIDED;
+  }
+
+  private boolean awaitsBooksFor(Query query) {
+    return shard.awaitsBooksOf(query.getActor().getHouse())
+        || holdsSale(query.getSale())
+        || (query.getSalesCount() > 0 && query.getSalesList().stream().anyMatch(this::holdsSale));
   }
 
   private static boolean showsNoLot(Query query) {
@@ -310,6 +316,25 @@ public final class AuctionMachine implements StateMachine {
    */
   public boolean awaitsBooks() {
     return shard.state.getAwaitsBooks();
+  }
+
+  /** Likewise for one house, which may stay held when the others go on. */
+  public boolean holdsHouse(String house) {
+    return shard.awaitsBooksOf(house);
+  }
+
+  public boolean holdsSale(String id) {
+    if (!shard.state.hasHeldHouses()) {
+      return awaitsBooks();
+    }
+    Sale sale = workingSet.findSale(id);
+    workingSet.trim();
+    return holdsHouse(sale == null ? "" : sale.record().getHouse());
+  }
+
+  /** The recovery that is over but for the houses that it names, who may be none. */
+  public BooksGiven heldHouses() {
+    return awaitsBooks() ? BooksGiven.getDefaultInstance() : shard.state.getHeldHouses();
   }
 
   /** The books that the receiver has yet to confirm, if any. */

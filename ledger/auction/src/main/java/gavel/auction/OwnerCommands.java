@@ -7,6 +7,7 @@ import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Settlement;
+import java.util.Collection;
 import java.util.List;
 
 /** Encodes the commands that only a shard's owner may log. {@link OwnerDuties} applies them. */
@@ -93,6 +94,21 @@ public final class OwnerCommands {
   /** After the last of all bookings: lets staff go on after a vouch in this epoch or before it. */
   public static ByteString booksRead(long epoch) {
     return command(OwnerCommand.newBuilder().setBooksRead(epoch));
+  }
+
+  /** The same, but these houses stay held. Before format 4, all others then do too. */
+  public static ByteString booksRead(BooksGiven recovery, Collection<String> houses, int format) {
+    if (format < 4) {
+      return houses.isEmpty() ? booksRead(recovery.getEpoch()) : booksGiven(recovery);
+    }
+    var hold = recovery.toBuilder().clearHouses().addAllHouses(houses);
+    return command(OwnerCommand.newBuilder().setHoldHouses(hold));
+  }
+
+  /** After the last of these houses' bookings, which were gathered in this epoch. */
+  public static ByteString releaseHouses(BooksGiven hold, long epoch, Collection<String> houses) {
+    var shown = BooksGiven.newBuilder().setId(hold.getId()).setEpoch(epoch).addAllHouses(houses);
+    return command(OwnerCommand.newBuilder().setReleaseHouses(shown));
   }
 
   /** Instead of {@link #booksRead}, which the owner then logs once the receiver has been fenced. */

@@ -104,6 +104,8 @@ final class OwnerDuties {
       }
       case BOOKS_READ -> shard.booksRead(command.getBooksRead());
       case BOOKS_GIVEN -> shard.booksGiven(command.getBooksGiven());
+      case HOLD_HOUSES -> shard.holdHouses(command.getHoldHouses());
+      case RELEASE_HOUSES -> shard.releaseHouses(command.getReleaseHouses());
       case OVERRULE_FULLY -> shard.overruleFully(command.getFollowLostLots());
       case UPGRADE -> {
         boolean guessed = shard.rules().guessesReoffers();

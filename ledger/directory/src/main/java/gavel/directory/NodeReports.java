@@ -178,9 +178,12 @@ final class NodeReports {
     return owned != null && !owned.owner.isEmpty() && fresh(owned.at) ? owned : null;
   }
 
-  /** Whether any shard was vouched for, and had not been given the bookings when last heard of. */
-  boolean awaitsBooks() {
-    return shards.values().stream().anyMatch(shard -> shard.status.getAwaitsBooks());
+  /** Whether a recovery held this house in any shard, when that was last heard of. */
+  boolean awaitsBooksOf(String house) {
+    return shards.values().stream()
+        .map(shard -> shard.status)
+        .filter(ReplicaStatus::getAwaitsBooks)
+        .anyMatch(it -> it.getHeldHousesCount() == 0 || it.getHeldHousesList().contains(house));
   }
 
   /**

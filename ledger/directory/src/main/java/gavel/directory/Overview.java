@@ -119,6 +119,7 @@ public final class Overview {
         .setOpenLots(owner.getOpenLots())
         .setUnsettledLots(owner.getUnsettledLots())
         .setAwaitsBooks(owner.getAwaitsBooks())
+        .addAllHeldHouses(owner.getHeldHousesList())
         .setSettlementTrouble(owner.getSettlementTrouble())
         .setClockTrouble(owner.getClockTrouble())
         .addAllSickGateways(owner.getSickGatewaysList())

@@ -34,7 +34,7 @@ final class SaleRequests {
     if (!find.getBooked()
         && records.sale(find.getSale()) == null
         && records.mayLackSales()
-        && nodeReports.awaitsBooks()) {
+        && nodeReports.awaitsBooksOf(find.getHouse())) {
       // It may be a lost sale, whose bookings must reach its shard first.
       reply.accept(ControlAnswers.unavailable("an operator has yet to finish a recovery"));
       return;

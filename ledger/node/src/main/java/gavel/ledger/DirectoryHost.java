@@ -91,7 +91,8 @@ final class DirectoryHost implements Host {
               .setSuspectDisk(heartbeat != null && heartbeat.getSuspectDisk()));
     }
     if (replica.state().machine() instanceof AuctionMachine auction) {
-      status.setFormat(auction.format()).setAwaitsBooks(auction.awaitsBooks());
+      status.setFormat(auction.format()).addAllHeldHouses(auction.heldHouses().getHousesList());
+      status.setAwaitsBooks(auction.awaitsBooks() || status.getHeldHousesCount() > 0);
       status.setLateCloses(replica.lateCloses());
       if (replica.owner() != null) {
         status.setOpenLots(auction.openLots()).setUnsettledLots(auction.unsettledLots());

@@ -54,7 +54,7 @@ public final class OnlineBids {
     if (known != null) {
       return known;
     }
-    if (workingSet.shard.holdsBids()) {
+    if (workingSet.shard.holdsBids(bid.house)) {
       return outcome.whole(AuctionMachine.AWAITING_BOOKS);
     }
     if (place != KeyIndex.UNUSED && isRegistrationKey(sale, bidder, bid.key)) {

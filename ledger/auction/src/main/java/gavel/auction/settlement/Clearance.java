@@ -33,7 +33,9 @@ public final class Clearance {
   }
 
   public boolean mustWait(Settlement pending) {
-    return disputes.holdUp(pending) || awaitsItsSettlement(pending);
+    return shard.awaitsBooksOf(pending.getHouse())
+        || disputes.holdUp(pending)
+        || awaitsItsSettlement(pending);
   }
 
   /**

@@ -65,7 +65,7 @@ public final class Reconciliation {
       // While the books are awaited, every sale is paused.
       return null;
     }
-    if (shard.state.getAwaitsBooks()) {
+    if (shard.awaitsBooksOf(command.getActor().getHouse())) {
       return AWAITING_BOOKS;
     }
     boolean makesLots =

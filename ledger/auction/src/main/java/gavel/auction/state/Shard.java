@@ -7,6 +7,8 @@ import gavel.protocol.auction.LeaseTable;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.store.GapRecord;
 import gavel.protocol.auction.store.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -250,6 +252,43 @@ public final class Shard {
     }
   }
 
+  /**
+   * Ends the hold for all but some houses. Theirs outlasts {@link #booksRead}, which a later
+   * recovery logs on the strength of an archive that lacks their last bookings too.
+   */
+  public void holdHouses(BooksGiven recovery) {
+    if (state.getAwaitsBooks() && recovery.getEpoch() >= state.getRecovered()) {
+      booksRead(recovery.getEpoch());
+      setHeldHouses(recovery, recovery.getHousesList());
+    }
+  }
+
+  public void releaseHouses(BooksGiven shown) {
+    BooksGiven held = state.getHeldHouses();
+    if (shown.getId() == held.getId() && shown.getEpoch() >= state.getRecovered()) {
+      List<String> rest = new ArrayList<>(held.getHousesList());
+      rest.removeAll(shown.getHousesList());
+      setHeldHouses(held, rest);
+    }
+  }
+
+  private void setHeldHouses(BooksGiven recovery, List<String> houses) {
+    if (houses.isEmpty()) {
+      state.clearHeldHouses();
+    } else {
+      state.setHeldHouses(recovery.toBuilder().clearHouses().addAllHouses(houses));
+    }
+  }
+
+  /** Whether a recovery holds this house's sales, alone or with all others. */
+  public boolean awaitsBooksOf(String house) {
+    return state.getAwaitsBooks() || isHeld(house);
+  }
+
+  private boolean isHeld(String house) {
+    return state.hasHeldHouses() && state.getHeldHouses().getHousesList().contains(house);
+  }
+
   /** Holds the sales until the receiver has confirmed these books. A late copy changes nothing. */
   public void booksGiven(BooksGiven given) {
     boolean ofThisRestore =
@@ -271,13 +310,22 @@ public final class Shard {
         .setBookings(given.getBookings())
         .setDigest(given.getDigest())
         .setHousesShown(given.getHousesShown())
+        .addAllHouses(
+            given.getHousesList().stream()
+                .filter(it -> !next.getHousesList().contains(it))
+                .toList())
         .setRestored(given.getRestored() || earlier.getRestored())
         .setByMark(given.getByMark() || earlier.getByMark() || next.getRestore().getByMark());
   }
 
-  /** Whether this is a restore that the receiver has yet to confirm, so another may be selling. */
-  public boolean holdsBids() {
-    return state.getBooksGiven().getHoldsBids() || state.getHeldRestore().getHoldsBidsInAVouch();
+  /**
+   * Whether the house is held, or this is a restore that the receiver has yet to confirm, so that
+   * another may be selling.
+   */
+  public boolean holdsBids(String house) {
+    return isHeld(house)
+        || state.getBooksGiven().getHoldsBids()
+        || state.getHeldRestore().getHoldsBidsInAVouch();
   }
 
   public boolean isHeldByAVouch() {

@@ -48,7 +48,10 @@ final class Succession {
     return owner.equals(replica.owner());
   }
 
-  /** A shard that awaits its bookings may lack settled closes, so no restore may rest on it. */
+  /**
+   * A shard that awaits its bookings may lack settled closes, so no restore may rest on it. A hold
+   * of only some houses is archived, and outlasts a restore.
+   */
   boolean mayArchive() {
     return checked && isOwning() && trouble().isEmpty() && !awaitsBooks();
   }

@@ -15,10 +15,10 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** Keeps a {@link Courier} for each webhook of a shard's houses, while it has one owner. */
 final class Couriers {
@@ -29,11 +29,11 @@ final class Couriers {
   private final HouseDesk desk;
   private final Services services;
   private final LongSupplier wallTime;
-  private final BooleanSupplier mayCall;
+  private final Predicate<String> mayCall;
   private Map<Name, Running> running = new LinkedHashMap<>();
   private long followed = -1;
 
-  Couriers(HouseDesk desk, Services services, LongSupplier wallTime, BooleanSupplier mayCall) {
+  Couriers(HouseDesk desk, Services services, LongSupplier wallTime, Predicate<String> mayCall) {
     this.desk = desk;
     this.services = services;
     this.wallTime = wallTime;
@@ -124,6 +124,7 @@ final class Couriers {
     Function<FeedPosition, FeedPage> feed =
         after -> desk.events(house, after, Courier.EVENTS_A_PAGE, types::contains);
     return new Running(
-        webhook, new Courier(services.loop(), from, feed, post, calls::idOf, mayCall));
+        webhook,
+        new Courier(services.loop(), from, feed, post, calls::idOf, () -> mayCall.test(house)));
   }
 }

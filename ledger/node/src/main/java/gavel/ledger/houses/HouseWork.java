@@ -17,7 +17,7 @@ import gavel.protocol.house.HouseChange;
 import gavel.protocol.wire.Message;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * What the owners on a node do for their houses. It runs on a timer of its own, so that it adds
@@ -91,9 +91,11 @@ public final class HouseWork {
 
   /** A recovered shard sends no event until its history has been settled with the books. */
   private Owned begin(Replica replica, Owner owner, AuctionMachine auction) {
-    BooleanSupplier mayCall =
-        () ->
-            isCurrent(owner) && !auction.awaitsBooks() && services.mayCallReceiver().test(replica);
+    Predicate<String> mayCall =
+        house ->
+            isCurrent(owner)
+                && !auction.holdsHouse(house)
+                && services.mayCallReceiver().test(replica);
     var couriers = new Couriers(auction.houses(), services, replica::wallTime, mayCall);
     return new Owned(owner, new HouseCopier(owner, auction.houses(), services, couriers));
   }

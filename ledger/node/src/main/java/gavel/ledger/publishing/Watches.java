@@ -155,9 +155,11 @@ public final class Watches implements AuctionMachine.Listener {
     }
   }
 
-  /** Whether no watch may begin. That can be so only from the start of an owner's term. */
-  public boolean areWithheld() {
-    return auction != null && auction.awaitsBooks();
+  /**
+   * Whether no watch of a sale may begin. That can be so only from the start of an owner's term.
+   */
+  public boolean areWithheld(String sale) {
+    return auction != null && auction.holdsSale(sale);
   }
 
   /** A topic's LotView, or no bytes if there is no such lot. */

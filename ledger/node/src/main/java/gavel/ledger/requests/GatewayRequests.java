@@ -242,7 +242,7 @@ public final class GatewayRequests {
         (status, view) -> {
           if (status != Status.OK) {
             answer.fail(status);
-          } else if (watches.areWithheld()) {
+          } else if (watches.areWithheld(topic.getSale())) {
             // An older gateway reads only the status, and must try again.
             answer.give(Status.OVERLOADED, AuctionMachine.AWAITING_BOOKS);
           } else if (watches.add(topic, gateway, isMissing(topic, view))

@@ -17,6 +17,7 @@ import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.ShardState;
 import gavel.ledger.settlement.Settler;
 import gavel.ports.Release;
+import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.SickGateway;
 import gavel.protocol.disk.Batch;
@@ -30,6 +31,8 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -186,8 +189,8 @@ public final class Owner {
     return settler != null && settler.knowsOfHandOvers(marks);
   }
 
-  boolean hasHousesMarks(List<Settlement> marks) {
-    return settler != null && settler.hasHousesMarks(marks);
+  Set<String> unshownHouses(BooksGiven recovery, List<Settlement> marks) {
+    return Objects.requireNonNull(settler).unshownHouses(recovery, marks);
   }
 
   boolean awaitsWatermarks() {

@@ -22,7 +22,9 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Logs the bookings that an operator gives a shard's owner after a vouch, or a resend. */
@@ -110,14 +112,15 @@ public final class Reconciler {
     List<ByteString> commands = new ArrayList<>();
     bookings.forEach(booking -> commands.add(OwnerCommands.booked(inShardsFormat(booking))));
     commands.add(OwnerCommands.reconciled(request.getSale()));
-    // With no house that has its own receiver, the command must be one that 0.4.0 can read.
-    boolean housesWhole = owner.hasHousesMarks(request.getMarksList());
-    boolean housesShown = housesWhole && !owner.hasHousesMarks(List.of());
-    BooksGiven.Builder given = request.getToConfirm().toBuilder().setEpoch(request.getEpoch());
-    commands.add(
-        request.hasToConfirm() && !(hasOwnMark() && housesWhole)
-            ? OwnerCommands.booksGiven(given.setHousesShown(housesShown).build())
-            : OwnerCommands.booksRead(request.getEpoch()));
+    commands.add(booksGivenOrRead(owner));
+    BooksGiven hold = auction.heldHouses();
+    if (hold.getHousesCount() > 0 && request.getEpoch() > 0) {
+      List<String> shown = new ArrayList<>(hold.getHousesList());
+      if (request.hasToConfirm()) {
+        shown.removeAll(owner.unshownHouses(hold, request.getMarksList()));
+      }
+      commands.add(OwnerCommands.releaseHouses(hold, request.getEpoch(), shown));
+    }
     if (request.getReceiverDrained()) {
       commands.add(SettlementCommands.fenceShown(auction.clearance().lastDoubt()));
     }
@@ -133,9 +136,24 @@ public final class Reconciler {
     return auction.houses().isOpen() ? booking : booking.toBuilder().clearBookedByHouse().build();
   }
 
-  private boolean hasOwnMark() {
-    BooksGiven given = auction.unconfirmedBooks();
-    return given != null && request.getMarksList().contains(Marks.of(given, request.getShard()));
+  private ByteString booksGivenOrRead(Owner owner) {
+    if (!request.hasToConfirm()) {
+      return OwnerCommands.booksRead(request.getEpoch());
+    }
+    List<Settlement> marks = request.getMarksList();
+    BooksGiven.Builder given = request.getToConfirm().toBuilder().setEpoch(request.getEpoch());
+    // No export has the marks of a recovery that the shard has yet to hear of.
+    BooksGiven recovery = Objects.requireNonNullElse(auction.unconfirmedBooks(), given.build());
+    Set<String> unshown = owner.unshownHouses(recovery, marks);
+    if (marks.contains(Marks.of(recovery, request.getShard()))) {
+      BooksGiven read =
+          recovery.toBuilder().setEpoch(Math.min(recovery.getEpoch(), request.getEpoch())).build();
+      return OwnerCommands.booksRead(read, unshown, auction.format());
+    }
+    // With no house that has its own receiver, the command must be one that 0.4.0 can read.
+    Set<String> houses = owner.unshownHouses(recovery, List.of());
+    given.addAllHouses(houses).setHousesShown(unshown.isEmpty() && !houses.isEmpty());
+    return OwnerCommands.booksGiven(given.build());
   }
 
   private void applied(

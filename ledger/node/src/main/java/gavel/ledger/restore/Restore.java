@@ -203,12 +203,18 @@ public final class Restore {
 
   /** With books to confirm, every shard is held until they are known to be whole. */
   public void booksRead(Optional<BooksGiven> toConfirm) {
+    Set<String> houses =
+        ((DirectoryMachine) state(Shards.DIRECTORY).machine()).houses().accounts().keySet();
     ByteString command =
         toConfirm
             .map(
                 given ->
                     OwnerCommands.restoreHeld(
-                        given.toBuilder().setEpoch(epoch).setNamesHouses(namesHouses).build()))
+                        given.toBuilder()
+                            .setEpoch(epoch)
+                            .setNamesHouses(namesHouses)
+                            .addAllHouses(houses)
+                            .build()))
             .orElse(OwnerCommands.booksRead(epoch));
     homes.stream().filter(this::votesIn).forEach(shard -> apply(state(shard), command));
   }

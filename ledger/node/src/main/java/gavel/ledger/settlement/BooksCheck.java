@@ -10,6 +10,8 @@ import gavel.ports.SettlementSink.BooksRead;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Ends a recovered shard's hold, once the receiver has fenced the lost owners out and has booked
  * nothing of theirs since its books were read. Only the bundled receiver can say so. Any other is
- * sent {@link Marks}, and the hold ends when the operator brings books that have them.
+ * sent {@link Marks}, and the hold ends when the operator brings books that have them. A house that
+ * has its own receiver stays held until that one's books show marks too.
  */
 final class BooksCheck {
   private static final long REST_MILLIS = 500;
@@ -51,6 +54,11 @@ final class BooksCheck {
   }
 
   void drive(Owner owner) {
+    BooksGiven held = auction.heldHouses();
+    if (held.getHousesCount() > 0 && services.loop().millis() >= restsUntil) {
+      restsUntil = services.loop().millis() + REST_MILLIS;
+      houses.drive(owner, held);
+    }
     BooksGiven given = auction.unconfirmedBooks();
     if (given == null || asking || services.loop().millis() < restsUntil) {
       return;
@@ -122,8 +130,14 @@ final class BooksCheck {
     answer = outcome;
     boolean markAnswered = given.getByMark() && outcome != Outcome.FAILED;
     restsUntil = services.loop().millis() + (markAnswered ? MARK_REST_MILLIS : REST_MILLIS);
-    if (outcome == Outcome.BOOKED && !given.getByMark() && !houses.areAwaited(given)) {
-      owner.enqueue(OwnerCommands.booksRead(given.getEpoch()), (_, _) -> asking = false);
+    // An earlier build's restore says that some houses must wait, but not which.
+    boolean allWait =
+        houses.areAwaited(given) && given.getNamesHouses() && given.getHousesCount() == 0;
+    if (outcome == Outcome.BOOKED && !given.getByMark() && !allWait) {
+      Set<String> held =
+          given.getHousesShown() ? Set.of() : houses.unshown(given, List.of(), owner.shard());
+      owner.enqueue(
+          OwnerCommands.booksRead(given, held, auction.format()), (_, _) -> asking = false);
     } else {
       asking = false;
     }

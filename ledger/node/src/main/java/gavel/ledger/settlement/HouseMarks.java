@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -47,15 +49,18 @@ final class HouseMarks {
     this.wallTime = wallTime;
   }
 
-  /** Whether bookings that have these marks lack nothing that any house's receiver was sent. */
-  boolean areAmong(List<Settlement> marks, int shard) {
-    BooksGiven given = auction.unconfirmedBooks();
-    return receivers().entrySet().stream()
-        .allMatch(
-            house ->
-                given != null
-                    && !LostAddress.is(house.getValue())
-                    && marks.contains(Marks.of(given, shard, house.getKey())));
+  /** The houses whose own receivers may have booked what bookings with these marks lack. */
+  SortedSet<String> unshown(BooksGiven recovery, List<Settlement> marks, int shard) {
+    SortedMap<String, Endpoint> receivers = receivers();
+    SortedSet<String> houses = new TreeSet<>(recovery.getHousesList());
+    houses.addAll(receivers.keySet());
+    receivers.forEach(
+        (house, address) -> {
+          if (!LostAddress.is(address) && marks.contains(Marks.of(recovery, shard, house))) {
+            houses.remove(house);
+          }
+        });
+    return houses;
   }
 
   /** Whether the hold must go on for a house's sake. */
@@ -132,12 +137,19 @@ final class HouseMarks {
     services.loop().schedule(REST_MILLIS * 1_000_000, () -> resting.remove(house));
   }
 
-  /** After a restore, the node's copy of the directory may not be whole yet. */
+  /**
+   * Of the houses that are held. After a restore, the node's copy of the directory may not be whole
+   * yet.
+   */
   private SortedMap<String, Endpoint> receivers() {
     SortedMap<String, Endpoint> all = services.houseRecords().get().accounts();
     auction.houses().all().entrySet().stream()
         .filter(house -> house.getValue().hasAccounts())
         .forEach(house -> all.putIfAbsent(house.getKey(), house.getValue().getAccounts()));
+    List<String> onlyHeld = auction.heldHouses().getHousesList();
+    if (!onlyHeld.isEmpty()) {
+      all.keySet().retainAll(onlyHeld);
+    }
     return all;
   }
 }

@@ -11,15 +11,18 @@ import gavel.ports.HouseCalls;
 import gavel.ports.SettlementSink;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.LostAddress;
+import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -156,9 +159,9 @@ public final class Settler {
     destinations.values().forEach(destination -> destination.window().logged(sequences));
   }
 
-  /** Whether bookings that have these marks lack nothing of any house's own receiver. */
-  public boolean hasHousesMarks(List<Settlement> marks) {
-    return booksCheck.houses.areAmong(marks, replica.shard());
+  /** The houses whose own receivers may have booked what bookings with these marks lack. */
+  public Set<String> unshownHouses(BooksGiven recovery, List<Settlement> marks) {
+    return booksCheck.houses.unshown(recovery, marks, replica.shard());
   }
 
   /** Whether this node's copy of the directory has heard of each hand-over among these marks. */
@@ -185,10 +188,14 @@ public final class Settler {
     if (auction.awaitsBooks()) {
       return booksCheck.trouble();
     }
+    String held = auction.heldHouses().getHousesCount() == 0 ? "" : booksCheck.houses.trouble();
     String pending =
-        destinations.keySet().stream()
-            .map(house -> Troubles.ofHouse(house, trouble(house)))
+        Stream.concat(
+                Stream.of(held),
+                destinations.keySet().stream()
+                    .map(house -> Troubles.ofHouse(house, trouble(house))))
             .filter(trouble -> !trouble.isEmpty())
+            .distinct()
             .collect(Collectors.joining("; "));
     return books.areLost() ? BooksWatch.LOST + (pending.isEmpty() ? "" : "; " + pending) : pending;
   }
