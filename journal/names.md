@@ -93,7 +93,7 @@ These changed in classes, variables, Protobuf fields, comments and the manual.
 
 JSON, flags, metrics, the texts of logs, files on disk, Protobuf's field numbers and both clients' documented names are as they were. A log line's `logger` is its
 class's name, and so follows the table. *Witness*, *vouch* and *lane* are not the usual terms, but operators see them, and a second
-word inside the code would be worse, so [the manual defines them](../docs/architecture.md#terms). The simulator and the load tool keep their own
+word inside the code would be worse, so [the manual defines them](../docs/glossary.md). The simulator and the load tool keep their own
 `Lot`, `Bidders` and the like, which model the same things from outside.
 
 ## Packages
