@@ -89,6 +89,8 @@ class Machine:
         load += ["--seconds", self._timetable.seconds_of_lots, "--patience", 300]
         if self._timetable.one_end:
             load += ["--one-end", "--start", self._start]
+        if self._timetable.corrections:
+            load += ["--slips", "--pieces"]
         if self._timetable.for_sickness:
             load += ["--pings", "--pauses"]
         return [*AUDIT, "record", self._site.record, *self._site.client_options, *load]

@@ -98,9 +98,9 @@ def full_disks(t: Timetable) -> None:
         t.hold(14, _named(nodes, "disk full"), TAKEOVER)
 
 
-def cuts(t: Timetable) -> None:
+def cuts(t: Timetable, start: int = 0) -> None:
     for way in ("cut off", "cannot send", "cannot hear"):
-        for nodes in t.minorities:
+        for nodes in t.minorities[start:] + t.minorities[:start]:
             sides = (t.others(nodes), nodes) if way == "cannot hear" else (nodes, t.others(nodes))
             t.inflict("partition" if way == "cut off" else "one_way_partition", *sides)
             t.hold(4, _named(nodes, way), TAKEOVER._replace(replaced=nodes))
@@ -224,12 +224,12 @@ def faults(replicas: int) -> Timetable:
 
 def process_faults(replicas: int) -> Timetable:
     """The part of `faults` that needs no machines of its own."""
-    t = Timetable(replicas, rate=1500)
+    t = Timetable(replicas, rate=1500, corrections=True)
     with t.storm():
         kills_and_pauses(t)
         receiver_faults(t)
     with t.storm():
-        cuts(t)
+        cuts(t, start=1)  # The first ledgers have just been paused, and own no shard yet.
         no_quorum(t)
     with t.storm():
         crashes(t)

@@ -123,6 +123,7 @@ class Timetable:
     busy_loops: int = 0
     one_end: float = 0  # If given, each sale has one lot, and all are due then.
     gateway_count: int = len(GATEWAYS)
+    corrections: bool = False  # Its clerks also correct slips, and price lots by the piece.
     for_sickness: bool = False  # The checker also pings behind its bids, and pauses some sales.
     upgrades: bool = False  # Every node begins on the old release.
     now: float = 0
