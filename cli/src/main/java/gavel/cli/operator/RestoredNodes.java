@@ -40,9 +40,10 @@ final class RestoredNodes implements ArchiveRestore.Destination {
 
   @Override
   public boolean hasBegun(Claim claim) {
-    return !members(ledgers.canvass(), claim).isEmpty()
-        || askAll(INSPECT).values().stream()
-            .anyMatch(it -> it.getInspection().getStatus().getRestoring().equals(claim.name()));
+    // A node loads and then becomes a member, so asking in the other order could miss both.
+    return askAll(INSPECT).values().stream()
+            .anyMatch(it -> it.getInspection().getStatus().getRestoring().equals(claim.name()))
+        || !members(ledgers.canvass(), claim).isEmpty();
   }
 
   private static Set<String> members(Canvass canvass, Claim claim) {
