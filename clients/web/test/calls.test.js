@@ -107,13 +107,25 @@ test("a read goes on the stream, and over HTTP if its answer is too large for th
   assert.deepEqual(fetched, ["one at 1000"]);
 });
 
+/**
+ * The tenths of many line-ups that have each trait, with a fixed run of random numbers.
+ * @param {import("node:test").TestContext} t
+ * @param {() => string} trait
+ */
+function tenths(t, trait) {
+  let seed = 1;
+  t.mock.method(Math, "random", () => (seed = (seed * 48271) % 2147483647) / 2147483647);
+  /** @type {Record<string, number>} */
+  const counts = {};
+  for (const each of Array.from({ length: 2000 }, trait)) counts[each] = (counts[each] ?? 0) + 1;
+  return Object.fromEntries(Object.entries(counts).map(([key, n]) => [key, Math.round(n / 200)]));
+}
+
 test("steered pages are shared out by weight, and try their own gateway last", (t) => {
   const listed = { gateways: [..."abc"], weights: [1, 6, 3] };
-  const orders = [0.09, 0.1, 0.69, 0.7].map((draw) => {
-    t.mock.method(Math, "random", () => draw);
-    return lineUp("o", listed).join("");
-  });
-  assert.deepEqual(orders, ["abco", "baco", "bcao", "cbao"]);
+  const firsts = tenths(t, () => lineUp("o", listed)[0]);
+  assert.deepEqual(firsts, { a: 1, b: 6, c: 3 });
+  assert.equal(lineUp("o", listed)[3], "o");
   assert.deepEqual(lineUp("o", { gateways: [], weights: [] }), ["o"]);
   const known = [..."abco"];
   reorder(known, { gateways: [..."cn"], weights: [1, 1] });
@@ -128,12 +140,14 @@ test("a clerk's command and read on a frozen gateway are copied after 300 ms", a
   assert.deepEqual(fetched, ["one at 0", "one at 0", "two at 300", "two at 300"]);
 });
 
-test("pages of one gateway try each of the others first, and then its neighbours", (t) => {
-  const orders = [0, 0.4, 0.8].map((draw) => {
-    t.mock.method(Math, "random", () => draw);
-    return lineUp("b", { gateways: [..."abcd"] }).join("");
+test("a gateway's pages go on to all the others, even if it was not their first choice", (t) => {
+  const listed = { gateways: [..."oabcdef"] };
+  assert.equal(lineUp("o", listed)[0], "o");
+  const afterC = tenths(t, () => {
+    const others = lineUp("o", listed).slice(1);
+    return others[(others.indexOf("c") + 1) % others.length];
   });
-  assert.deepEqual(orders, ["bacd", "bcda", "bdac"]);
+  assert.deepEqual(afterC, { a: 2, b: 2, d: 2, e: 2, f: 2 });
 });
 
 test("after an answer that says to reconnect, requests go to the next gateway", async (t) => {

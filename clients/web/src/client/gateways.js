@@ -9,29 +9,18 @@ export function gatewaysOf(sale) {
 }
 
 /**
- * Draws one of the gateways by weight, from among some of them.
- * @param {Listed} listed
- * @param {string[]} among
- */
-function draw({ gateways, weights }, among) {
-  const odds = among.map((gateway) => weights?.[gateways.indexOf(gateway)] ?? 1);
-  let left = Math.random() * odds.reduce((sum, each) => sum + each, 0);
-  return among.find((_, i) => (left -= odds[i]) < 0);
-}
-
-/**
- * The order in which to try gateways. The first is drawn by weight, or with no weights is the
- * page's own. The second is drawn too, so that a dead gateway's pages spread over all the rest. Its
- * neighbours follow, which should be in other zones, and last the page's own and its peers.
+ * The order in which to try gateways: drawn by weight, or with no weights the page's own first.
+ * Every place is drawn, so that a dead gateway's pages spread over all the rest however they came
+ * to it. The page's own and its peers are the last resort.
  * @param {string} origin
  * @param {Listed} listed
  */
-export function lineUp(origin, listed) {
-  const first = (listed.weights && draw(listed, listed.gateways)) || origin;
-  const others = listed.gateways.filter((gateway) => gateway !== first);
-  const second = others.indexOf(draw(listed, others) ?? "");
-  const last = [origin, ...(listed.peers ?? [])];
-  return [...new Set([first, ...others.slice(second), ...others.slice(0, second), ...last])];
+export function lineUp(origin, { gateways, weights, peers = [] }) {
+  const drawn = gateways
+    .map((gateway, i) => ({ gateway, wait: -Math.log(1 - Math.random()) / (weights?.[i] ?? 1) }))
+    .sort((a, b) => a.wait - b.wait)
+    .map(({ gateway }) => gateway);
+  return [...new Set([...(weights ? [] : [origin]), ...drawn, origin, ...peers])];
 }
 
 /**

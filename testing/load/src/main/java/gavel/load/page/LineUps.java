@@ -3,6 +3,7 @@ package gavel.load.page;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +21,7 @@ final class LineUps {
     this.random = random;
   }
 
-  /** Its own, and then the others, from a random one on if it {@code spreadsOut}. */
+  /** Its own, and then the others, in a random order if it {@code spreadsOut}. */
   List<Integer> unsteered(int home, boolean spreadsOut) {
     List<Integer> order = new ArrayList<>();
     for (int gateway = 0; gateway < addresses.size(); gateway++) {
@@ -28,8 +29,8 @@ final class LineUps {
         order.add(gateway);
       }
     }
-    if (spreadsOut && order.size() > 1) {
-      Collections.rotate(order, random.nextInt(order.size()));
+    if (spreadsOut) {
+      Collections.shuffle(order, random);
     }
     order.addFirst(home);
     return order;
@@ -37,35 +38,17 @@ final class LineUps {
 
   /** Listed gateways that the run was not given are passed over, so no proxy is gone round. */
   List<Integer> steered(int home, JsonNode listed) {
-    Map<Integer, Long> weights = new LinkedHashMap<>();
+    Map<Integer, Double> waits = new LinkedHashMap<>();
     for (int i = 0; i < listed.path("weights").size(); i++) {
       URI url = URI.create(listed.path("gateways").path(i).asString());
-      weights.put(
-          addresses.indexOf(url.getRawAuthority()), listed.path("weights").path(i).asLong());
+      waits.put(
+          addresses.indexOf(url.getRawAuthority()),
+          random.nextExponential() / listed.path("weights").path(i).asLong());
     }
-    weights.remove(-1);
-    if (weights.isEmpty()) {
-      return unsteered(home, true);
-    }
-    int first = draw(weights);
-    weights.remove(first);
-    List<Integer> order = new ArrayList<>(weights.keySet());
-    if (!order.isEmpty()) {
-      Collections.rotate(order, -order.indexOf(draw(weights)));
-    }
-    order.addFirst(first);
-    order.addAll(unsteered(home, false));
+    waits.remove(-1);
+    List<Integer> order = new ArrayList<>(waits.keySet());
+    order.sort(Comparator.comparing(waits::get));
+    order.addAll(unsteered(home, waits.isEmpty()));
     return List.copyOf(new LinkedHashSet<>(order));
-  }
-
-  private int draw(Map<Integer, Long> weights) {
-    long left = random.nextLong(weights.values().stream().mapToLong(Long::longValue).sum());
-    for (Map.Entry<Integer, Long> each : weights.entrySet()) {
-      left -= each.getValue();
-      if (left < 0) {
-        return each.getKey();
-      }
-    }
-    throw new AssertionError("the weights were summed");
   }
 }
