@@ -36,7 +36,6 @@ final class Feed implements Watcher {
   private final Watch.Parked onlookers = new Watch.Parked();
   private final Watch.Parked bidders = new Watch.Parked();
   private final Watch.Parked unconfirmed = new Watch.Parked();
-  private final Watch.Parked unconfirmedInOrder = new Watch.Parked();
 
   private @Nullable LotView view;
   private Bidders.@Nullable Id leader;
@@ -139,7 +138,7 @@ final class Feed implements Watcher {
 
   void park(Watch watch) {
     if (!isConfirmedFor(watch)) {
-      (watch.urgent ? unconfirmed : unconfirmedInOrder).add(watch);
+      unconfirmed.add(watch);
     } else if (watch.leading || watch.expectant) {
       bidders.add(watch);
     } else {
@@ -201,7 +200,7 @@ final class Feed implements Watcher {
       lane.metrics.staleFeeds.inc(now ? 1 : -1);
       bidders.wake(Turn.FIRST);
       onlookers.wake(Turn.IN_ORDER);
-      wakeUnconfirmed(Turn.IN_ORDER);
+      unconfirmed.wake(Turn.IN_ORDER);
     }
   }
 
@@ -238,7 +237,8 @@ final class Feed implements Watcher {
     }
   }
 
-  private void answered(Outcome<ByteString> outcome) {
+  /** Takes the outcome of the confirmation that was out. */
+  void answered(Outcome<ByteString> outcome) {
     switch (outcome) {
       case Outcome.Done<ByteString>(ByteString found) when !found.isEmpty() -> {
         updated(found);
@@ -249,7 +249,7 @@ final class Feed implements Watcher {
       case Outcome.Failed<ByteString>(Failure why) when why == Failure.NO_SUCH_SALE -> settle(true);
       case Outcome.Failed<ByteString> _ -> {
         unreachable = true;
-        wakeUnconfirmed(Turn.IN_ORDER);
+        unconfirmed.wake(Turn.IN_ORDER);
         lane.loop.schedule(RETRY_NANOS, this::ask);
       }
     }
@@ -261,12 +261,7 @@ final class Feed implements Watcher {
       missing = asked;
     }
     unreachable = false;
-    wakeUnconfirmed(unconfirmed.size() < CROWD_OF_NEWCOMERS ? Turn.FIRST : Turn.IN_ORDER);
+    unconfirmed.wake(unconfirmed.size() < CROWD_OF_NEWCOMERS ? Turn.FIRST : Turn.IN_ORDER);
     ask();
-  }
-
-  private void wakeUnconfirmed(Turn ofTheUrgent) {
-    unconfirmed.wake(ofTheUrgent);
-    unconfirmedInOrder.wake(Turn.IN_ORDER);
   }
 }

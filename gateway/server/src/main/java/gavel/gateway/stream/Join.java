@@ -49,14 +49,12 @@ record Join(String sale, Map<Topic, Long> watched, Set<Topic> followed, @Nullabl
   void applyTo(Screen screen) {
     screen.keepOnly(watched.keySet(), followed);
     boolean started = false;
-    Turn turn = Turn.FIRST;
     for (Map.Entry<Topic, Long> topic : watched.entrySet()) {
       try {
-        started |= screen.watchOnce(topic.getKey(), topic.getValue(), turn);
+        started |= screen.watchOnce(topic.getKey(), topic.getValue());
       } catch (Problem noRoom) {
         screen.send(Messages.error(noRoom, topic.getKey()), Turn.FIRST);
       }
-      turn = Turn.IN_ORDER;
     }
     followed.forEach(screen::followOnce);
     if (id != null) {

@@ -139,12 +139,12 @@ final class Screen extends Swept {
   }
 
   /** Starts a watch unless it is under way, and returns whether it did. */
-  boolean watchOnce(Topic topic, long heldVersion, Turn turn) {
+  boolean watchOnce(Topic topic, long heldVersion) {
     Watch watch = watches.get(topic);
     if (watch != null && watch.visible) {
       return false;
     }
-    reveal(watch, topic, heldVersion, turn).held = heldVersion;
+    reveal(watch, topic, heldVersion).held = heldVersion;
     return true;
   }
 
@@ -153,7 +153,7 @@ final class Screen extends Swept {
     Watch watch = follow(lot, 0);
     if (watch != null && !watch.visible && !watch.followed) {
       watch.followed = true;
-      confirm(watch, Turn.IN_ORDER);
+      confirm(watch);
     }
   }
 
@@ -198,10 +198,10 @@ final class Screen extends Swept {
   }
 
   void watch(Topic topic, long since) {
-    reveal(watches.get(topic), topic, since, Turn.FIRST).held = 0;
+    reveal(watches.get(topic), topic, since).held = 0;
   }
 
-  private Watch reveal(@Nullable Watch existing, Topic topic, long since, Turn turn) {
+  private Watch reveal(@Nullable Watch existing, Topic topic, long since) {
     Watch watch = existing;
     if (watch == null || !watch.visible) {
       if (visible == lane.limits.watches()) {
@@ -220,15 +220,14 @@ final class Screen extends Swept {
     watch.shown = 0;
     watch.shape = 0;
     watch.floor = Math.max(watch.floor, since);
-    confirm(watch, turn);
+    confirm(watch);
     return watch;
   }
 
-  private void confirm(Watch watch, Turn turn) {
+  private void confirm(Watch watch) {
     watch.stated = null;
-    watch.urgent = turn == Turn.FIRST;
     watch.confirmation = watch.feed.confirmAfresh();
-    wake(watch, turn);
+    wake(watch, Turn.FIRST);
   }
 
   void unwatch(Topic topic) {

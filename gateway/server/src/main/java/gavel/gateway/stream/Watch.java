@@ -28,9 +28,6 @@ final class Watch {
   /** Whether the client has asked for its bidder's standings and notices, without the states. */
   boolean followed;
 
-  /** Whether its first state goes ahead of the sweep. */
-  boolean urgent;
-
   /** The version that the client said it holds, until the watch is answered; or 0. */
   long held;
 

@@ -1,7 +1,11 @@
 package gavel.gateway.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import gavel.gateway.json.Fields;
+import gavel.routing.Outcome;
 import gavel.gateway.Limits;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.input.Pressure;
@@ -124,7 +128,8 @@ class ScreenTest implements Pressure {
   void aBeatGoesOutBeforeItsClientWouldPingThoughTicksAreLateAndTheSweepIsHeldUp() {
     Screen screen = screen();
     screen.join("s");
-    screen.watchOnce(Messages.topic("s", "1"), 0, Turn.IN_ORDER);
+    screen.watchOnce(Messages.topic("s", "1"), 0);
+    screen.queuedFirst = false;
     while (!screen.queuedFirst && loop.millis() < 10_000) {
       nanos += 120 * MILLISECOND;
       List<Runnable> due = List.copyOf(ticks);
@@ -132,6 +137,19 @@ class ScreenTest implements Pressure {
       due.forEach(Runnable::run);
     }
     assertThat(loop.millis()).isBetween(1500L, 2400L);
+  }
+
+  @Test
+  void noLotOfAJoinWaitsALapForItsFirstNews() {
+    Screen screen = screen();
+    String join = "{\"sale\":\"s\",\"lots\":[\"1\",\"2\"]}";
+    Join.of(Fields.parse(join.getBytes(UTF_8)), 2).applyTo(screen);
+    screen.write();
+    screen.queuedFirst = false;
+
+    lane.feeds.acquire(Messages.topic("s", "2")).answered(new Outcome.Done<>(ByteString.EMPTY));
+
+    assertThat(screen.queuedFirst).isTrue();
   }
 
   @Test
