@@ -163,7 +163,7 @@ public final class Gateway implements AutoCloseable {
     lanes.forEach(
         (executor, lane) -> executor.submit(() -> open(lane, admissions)).awaitUninterruptibly());
     wayIn.openAfter(config.balancer().joining());
-    Offers.start(lanes.values().iterator().next().api(), wayIn, connections::get, this::capacity);
+    Offers.start(lanes.values().iterator().next().api(), wayIn, connections::get, this::offer);
   }
 
   private Channel listen(ServerBootstrap server, InetSocketAddress at) throws IOException {
@@ -265,6 +265,10 @@ public final class Gateway implements AutoCloseable {
 
   private int capacity() {
     return lanes.values().stream().mapToInt(Lane::capacity).sum();
+  }
+
+  private int offer() {
+    return lanes.values().stream().mapToInt(Lane::offer).sum();
   }
 
   public InetSocketAddress address() {

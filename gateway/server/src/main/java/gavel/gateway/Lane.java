@@ -80,6 +80,11 @@ final class Lane {
     return streams.capacity();
   }
 
+  /** How many it could if it had nothing else to do. For any thread. */
+  int offer() {
+    return streams.offer();
+  }
+
   Turnstile turnstile() {
     return turnstile;
   }

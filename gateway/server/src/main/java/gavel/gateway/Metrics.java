@@ -50,7 +50,7 @@ public final class Metrics {
     gauge(
         registry,
         "gateway_capacity",
-        "Watchers that the lanes can write to in 200 ms, at their recent speed",
+        "Watchers that the lanes reached in 200 ms of their last storm, or 0 before any",
         capacity::getAsInt);
   }
 

@@ -6,6 +6,7 @@ import gavel.gateway.input.Inlet;
 import gavel.gateway.input.Turnstile.Rank;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Sweeper.Turn;
+import gavel.ports.Deadlines;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -45,7 +46,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
 
   /** Time for a bidder to open another stream before this one is closed. */
-  private static final long NOTICE_NANOS = 5_000_000_000L;
+  private static final long NOTICE_NANOS = Deadlines.SHED_NOTICE * 1_000_000L;
 
   /**
    * An anonymous stream may sign in and bid at any time. So it counts as arriving while it sends no

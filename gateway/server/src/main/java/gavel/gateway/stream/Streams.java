@@ -140,8 +140,13 @@ public final class Streams {
     channel.pipeline().addLast("stream", socket);
   }
 
-  /** How many watchers of one lot this lane can keep up to date. For any thread. */
+  /** How many watchers of one lot this lane kept up to date in its last storm. For any thread. */
   public int capacity() {
+    return sweeper.laps.watchersInGoodTime();
+  }
+
+  /** How many it could if it had nothing else to do. For any thread. */
+  public int offer() {
     return sweeper.rate.watchersInGoodTime();
   }
 

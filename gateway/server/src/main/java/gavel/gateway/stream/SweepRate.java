@@ -2,11 +2,12 @@ package gavel.gateway.stream;
 
 /**
  * How fast a lane has lately swept, waits for the network included. Machines of one size differ
- * threefold, and the slowest gateway sets a sale's slowest screens.
+ * threefold, and the slowest gateway sets a sale's slowest screens. Beats measure it before any
+ * storm, so it serves to compare gateways. {@link LapRate} says what one really carries.
  */
 final class SweepRate {
   /** A gateway can carry as many watchers as it writes to in this time. */
-  private static final double GOOD_LAP_NANOS = 200e6;
+  static final double GOOD_LAP_NANOS = 200e6;
 
   /** Until it is measured, a lane is taken to write 50,000 times a second. */
   private static final double FIRST_NANOS_A_WRITE = 20_000;

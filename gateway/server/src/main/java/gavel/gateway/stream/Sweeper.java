@@ -43,6 +43,7 @@ final class Sweeper {
   private static final long REST_RECHECK_NANOS = 4_000_000;
 
   final SweepRate rate = new SweepRate();
+  final LapRate laps = new LapRate();
 
   private final Loop loop;
   private final Abreast.Runner runner;
@@ -222,6 +223,7 @@ final class Sweeper {
     }
     metrics.writes.inc(writes);
     metrics.sweepSeconds.inc((now - start) / 1e9);
+    laps.swept(writes, behind.inCrowds(), now);
     if (isCrowd) {
       rate.swept(writes, paced + now - start);
     }

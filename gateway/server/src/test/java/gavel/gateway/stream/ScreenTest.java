@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.gateway.json.Fields;
-import gavel.routing.Outcome;
 import gavel.gateway.Limits;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.input.Pressure;
+import gavel.gateway.json.Fields;
 import gavel.gateway.stream.Sweeper.Turn;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Topic;
+import gavel.routing.Outcome;
 import gavel.routing.Router;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;

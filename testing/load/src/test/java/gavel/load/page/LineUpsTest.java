@@ -26,7 +26,8 @@ class LineUpsTest {
   @Test
   void pagesSpreadOutFromAGatewayThatWasNotTheirFirstChoice() {
     JsonNode listed =
-        Json.MAPPER.valueToTree(Map.of("gateways", gateways, "weights", Collections.nCopies(12, 1)));
+        Json.MAPPER.valueToTree(
+            Map.of("gateways", gateways, "weights", Collections.nCopies(12, 1)));
 
     assertSpread(() -> lineUps.steered(0, listed));
     assertSpread(() -> lineUps.unsteered(0, true));
