@@ -34,3 +34,18 @@ The entries come from 0.4.0's own tests, fuzzer and simulator. The tests run onc
 | One row of a sender's allowance | A test that writes it behind the machine's back | Expected |
 
 The directory never differed. Neither fault was a changed rule, so a search for missing branches would have found neither. Reads are not compared, since their answers have gained fields.
+
+## The release checks of 0.5.0
+
+**Problem.** The stored archives have one ledger, no backup but a small one, and only bids among their keys. Real processes of two releases met in the gate only without faults, and no test ran a client of 0.4.0.
+
+**Chosen.** [Three drills](../testing/upgrade-drills/README.md) were written apart from the upgrade's code. `data` makes fresh data at each run, from about 3,000 random requests in ten sales of two houses.
+It compares about 1,900 bids' answers to the byte, and 800 other keys and 1,000 reads field by field. It then trades on with the new build, kills it, and compares again.
+
+Its first runs reported three differences. None was a fault, and the drill now allows for each.
+
+| Difference | Cause |
+|---|---|
+| A file that 0.1.0 had imported was imported again under its key | That release ignored the key of a file, and made up its own |
+| A bidder's list from 0.1.0 had gained a lot | Since 0.3.0, a lot that an adjustment gives to a bidder is in their list |
+| A fair warning was gone after a restore | A restore pauses the sale, and a pause ends a warning |

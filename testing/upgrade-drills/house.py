@@ -1,0 +1,1 @@
+../house-drills/house.py
