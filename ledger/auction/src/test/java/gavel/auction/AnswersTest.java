@@ -60,6 +60,17 @@ class AnswersTest {
   }
 
   @Test
+  void aCopyThatWasReadOtherwiseIsKnownOnlyByTheRequestAsSent() {
+    var command = room.staff().setAsSent(ByteString.copyFromUtf8("sent")).setPutLot(lot("2"));
+    var first = accepted(room.send(command));
+
+    command.getPutLotBuilder().setOpening(1);
+    assertThat(room.send(command)).isEqualTo(first);
+    command.setAsSent(ByteString.copyFromUtf8("another"));
+    assertThat(Saleroom.code(room.send(command))).isEqualTo("key_reused");
+  }
+
+  @Test
   void aMemberOfStaffWhoHasUsedUpTheAllowanceGetsOnlyEarlierAnswers() {
     var room = Saleroom.of(Saleroom.terms());
     var used = StaffRecord.newBuilder().setBytes(Answers.ALLOWANCE_BYTES - 1).build();
