@@ -145,3 +145,8 @@ in and out. The price is a limit on what a patch may change, and a deprecated JV
 The first whole run took 6 min 20 s on six busy cores, and none of its 5,000 seeds caught `reuse-half-loaded-space`, though one of 200 had
 on an earlier commit. A start now numbers its spaces from the wall clock, so an overlooked space wastes room but is hardly ever given out
 again. That comes from reading the code; the earlier catch was not traced. No check looks for wasted room, so only its script catches it.
+
+## 1,000 ledger nodes
+
+Before the simulator had many gateways, the large test ran at 1,000 ledger nodes with two lanes and a heap of 12 GB. Two seeds, of about 130 faults and 28,000 bids each, broke no promise.
+At that size it now has 500 sales on 250 gateways, in cells of 21 ledger nodes, and has not been run so.

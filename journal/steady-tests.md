@@ -105,3 +105,15 @@ The gate had reached 1,777 s. Three waits in it checked nothing:
 
 Running modules or `RecoveryIT`'s tests side by side would save more, and was not done: that is the sharing which this page ended. The `faults` step repeats no test of `tests`,
 and spends about 20 s on finding that out.
+
+## How each kind of test keeps time
+
+| Tests | How they keep time |
+|---|---|
+| The Java client | `ManualStopwatch` and `ManualThread` move only when the test says |
+| Gateways | `ScriptedTiming` has a clock each for streams, requests and sockets. Waits under a second that only put work off take real time |
+| The load tool's watchers | `WatchersTest` runs both ends on one thread, and moves the clock at each turn |
+| The load tool's page against the real one | `e2e/traffic.js` moves both clocks step by step, behind proxies that hide a slow cluster |
+| Links between nodes | `Sockets.loops` runs Netty's timers on a `MockTicker` |
+| The command (`*IT`) | They wait for states, and repeat a 503 under the same key |
+| Pages | They wait for states, move the page's stopwatch and hold its requests (`clients/web/e2e/timing.js`). Axe scans in one task, so the page cannot change |
