@@ -330,6 +330,15 @@ test("a gateway that is still sending the lots that it owes is kept", (t) => {
   assert.deepEqual([sockets.length, stream.stale], [1, false]);
 });
 
+test("a gateway that is only slow to answer a watch gets 8 s before any scout", (t) => {
+  const { stream, sockets, passAnswered } = connected(t);
+  stream.watch(["2"]);
+  passAnswered(9);
+  assert.deepEqual([sockets.length, stream.stale], [1, true]);
+  passAnswered(4);
+  assert.equal(sockets.length, 2);
+});
+
 test("a page with no lot to watch still leaves a gateway that has lost the sale", (t) => {
   const { stream, sockets, passAnswered } = connected(t);
   stream.watchSale(() => {});

@@ -8,6 +8,8 @@ export const CURRENT = "";
 
 /** A lot whose watch has had no answer for this long is stale. */
 const ANSWER_MS = 2000;
+/** A gateway that is out of touch says so. One that says nothing is given so long, as it is busy. */
+const BUSY_MS = 8000;
 /** A lot or a sale that is not there is asked for again after this long. */
 const ABSENT_MS = 2000;
 /** How many lots a full gateway still lets a stream watch, beside its sale's editions. */
@@ -75,7 +77,10 @@ export class Watches {
 
   /** A stale lot that another gateway may have. */
   get lost() {
-    return [...this.#stale].find((lot) => this.#started.has(lot));
+    const overdue = performance.now() - BUSY_MS;
+    return [...this.#stale].find(
+      (lot) => this.#started.has(lot) && (this.#asked.get(lot) ?? overdue) <= overdue,
+    );
   }
 
   /** @param {(lot: string) => boolean} test */

@@ -36,6 +36,9 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
   /** A lot whose watch has had no answer for this long is stale. */
   private static final long ANSWER_MICROS = 2_000_000;
 
+  /** A gateway that has said nothing of a lot is taken to be busy for this long. */
+  private static final long SLOW_ANSWER_MICROS = 8_000_000;
+
   /** The least wait after a gateway had no room for a watch, or no keys for a token. */
   private static final long ASK_AGAIN_MICROS = 1_000_000;
 
@@ -70,6 +73,7 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
   long watched;
   private long unanswered;
   private long stale;
+  private long toldStale;
   long refused;
 
   private int gateway;
@@ -305,6 +309,7 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
     askedAt = reactor.now();
     watched |= lots;
     unanswered |= lots;
+    toldStale &= ~lots;
   }
 
   static void forEach(long lots, IntConsumer action) {
@@ -375,7 +380,8 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
       askAgainAt = NEVER;
       askAgain();
     }
-    long lost = stale & ~refused;
+    boolean mayBeBusy = pages.release != Release.V0_4 && now - askedAt < SLOW_ANSWER_MICROS;
+    long lost = stale & ~refused & ~(mayBeBusy ? unanswered & ~toldStale : 0);
     if (lost == 0 || !(answering || pages.release == Release.V0_4)) {
       dialler.stopScouting();
     } else if (dialler.isScoutDue(now)) {
@@ -437,6 +443,7 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
       case "sale" -> edition = message.json().path("edition").asLong();
       case "no_lot" -> settle(CURRENT);
       case "stale" -> {
+        toldStale |= bit(lot);
         stale |= watched & bit(lot);
         if (message.lot() >= 0) {
           listener.stale();
