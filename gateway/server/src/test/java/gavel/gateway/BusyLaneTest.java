@@ -143,6 +143,25 @@ class BusyLaneTest extends GatewayFixture {
   }
 
   @Test
+  void aFirstBidDoesNotWaitBehindOnlookersJoinsThoughTheyHoldTheEnd() throws Exception {
+    BlockingStream onlooker = watching(bidder("bob"), "2");
+    BlockingStream ann = watching(bidder("ann"), "2");
+    String join = json("{'type':'join','sale':'s','lots':['2'],'id':1" + " ".repeat(300) + "}");
+    onlooker.send(join);
+    assertThat(onlooker.receive()).contains("signed_in");
+    assertThat(onlooker.receive()).contains("pong");
+    expectNothing(ann);
+    time.shutTurnstile();
+    onlooker.send(join);
+    assertThat(onlooker.receive()).contains("pong");
+    onlooker.send(join);
+    ann.send(bid("2", 1));
+    expect(ann, "too_low 2 v1");
+    assertThat(owner.watermark().hasLocating()).isTrue();
+    time.openTurnstileAfter(Duration.ZERO);
+  }
+
+  @Test
   void aWatcherWhoSignsInAndBidsAtOnceHoldsTheEndWhileThatWaits() throws Exception {
     BlockingStream other = watching(bidder("bob"), "2");
     BlockingStream watcher = stream();

@@ -22,6 +22,9 @@ public final class Turnstile implements Pressure {
   public enum Rank {
     /** Signed-in streams within their rates, and HTTP connections that have shown a token. */
     BIDDERS(8),
+    /** Long reads of joined streams that have yet to bid. Nearly all are joins. */
+    ONLOOKERS(4),
+
     /** Quiet anonymous streams and other HTTP connections, any of which may yet bring a bid. */
     ARRIVALS(4),
     /** The first step of TLS, which is most of a newcomer's cost. No close waits for these. */
@@ -36,7 +39,7 @@ public final class Turnstile implements Pressure {
     }
 
     boolean holdsCloses() {
-      return this == BIDDERS || this == ARRIVALS;
+      return this == BIDDERS || this == ONLOOKERS || this == ARRIVALS;
     }
   }
 
@@ -238,6 +241,6 @@ public final class Turnstile implements Pressure {
   }
 
   private void count(Rank rank, long nanos) {
-    lowerRanksNanos += rank == Rank.BIDDERS ? 0 : nanos;
+    lowerRanksNanos += rank == Rank.BIDDERS || rank == Rank.ONLOOKERS ? 0 : nanos;
   }
 }

@@ -72,6 +72,10 @@ final class Session {
     return bidder != null;
   }
 
+  boolean hasBid() {
+    return !lastSale.isEmpty();
+  }
+
   int bidsInFlight() {
     return bidsInFlight;
   }

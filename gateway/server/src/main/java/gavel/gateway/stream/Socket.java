@@ -41,6 +41,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   /** The frame of {@code {"type":"bid","sale":"s","lot":"1","key":"k","amount":1}}. */
   private static final int SHORTEST_BID_BYTES = HEADER_BYTES + 56;
 
+  /** A page's bid is shorter, and its join of a screenful of lots is longer. */
+  private static final int LONG_READ_BYTES = 320;
+
   private static final int PROBES_PONG_BYTES = HEADER_BYTES + 1;
   private static final int BYTES_A_UNIT = 256;
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
@@ -78,6 +81,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private State state = State.OPEN;
   private @Nullable ByteArrayOutputStream fragments;
   private boolean chatty;
+  private boolean longRead;
   private boolean throttled;
   private long throttledUntil;
   private int bytesThisTurn;
@@ -206,13 +210,17 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     if (!session.isSignedIn()) {
       return chatty ? Rank.BACKGROUND : Rank.ARRIVALS;
     }
-    boolean overdrawn = session.bucket().isOverdrawnBy(0, lane.loop.nanos());
-    return overdrawn ? Rank.BACKGROUND : Rank.BIDDERS;
+    if (session.bucket().isOverdrawnBy(0, lane.loop.nanos())) {
+      return Rank.BACKGROUND;
+    }
+    // A lot's whole audience joins again when it closes, and no bid should wait for that.
+    return longRead && screen.isJoined() && !session.hasBid() ? Rank.ONLOOKERS : Rank.BIDDERS;
   }
 
   @Override
   public void preview(ByteBuf input) {
     place.heard();
+    longRead = input.readableBytes() >= LONG_READ_BYTES;
   }
 
   /** One that is not being read could not be heard. */

@@ -118,7 +118,7 @@ class TurnstileTest implements Loop {
   @Test
   void eachRankKeepsItsShareWhenAllAreFlooded() {
     List<List<Client>> crowds = Stream.of(Rank.values()).map(it -> crowd(it, 500, 2048)).toList();
-    while (millis() < 800) {
+    while (millis() < 1000) {
       turn();
     }
     assertThat(crowds)
@@ -126,7 +126,7 @@ class TurnstileTest implements Loop {
             crowd ->
                 Math.round(
                     crowd.stream().mapToInt(it -> it.got.size() - it.refused).sum() / 100_000f))
-        .containsExactly(4, 2, 1, 1);
+        .containsExactly(4, 2, 2, 1, 1);
   }
 
   @Test
@@ -301,7 +301,7 @@ class TurnstileTest implements Loop {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"BIDDERS", "ARRIVALS"})
+  @EnumSource(names = {"BIDDERS", "ONLOOKERS", "ARRIVALS"})
   void closesAreHeldBackForEveryByteUntilItIsHandledWhetherOrNotItHasBeenRead(Rank rank) {
     record Sent(Client by, int through, long polledAt) {}
     var random = new Random(2);
