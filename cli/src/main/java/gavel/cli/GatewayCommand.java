@@ -33,8 +33,6 @@ import picocli.CommandLine.Option;
     description = "Runs one gateway in the foreground.",
     footer = NodeOptions.FOOTER)
 final class GatewayCommand implements Callable<Integer> {
-  private static final int CORES = Runtime.getRuntime().availableProcessors();
-
   private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
   private static final int MAX_DRAIN_SECONDS = (int) (Deadlines.LONGEST_DRAIN / 1000);
@@ -63,13 +61,12 @@ final class GatewayCommand implements Callable<Integer> {
 
   @Mixin CellOption cell;
 
-  // A spare core takes the kernel's network work, but of two cores that is too much to leave.
   @Option(
       names = "--lanes",
       paramLabel = "N",
       description =
-          "Threads that serve clients: two on two cores, and one fewer than the cores on more.")
-  int lanes = Math.max(Math.min(2, CORES), CORES - 1);
+          "Threads that serve clients: one fewer than the cores, but two on two unless --listen is on a TUN or TAP device.")
+  @Nullable Integer lanes;
 
   @Option(
       names = "--max-connections",
@@ -212,7 +209,7 @@ final class GatewayCommand implements Callable<Integer> {
             secrets.pinnedCluster(),
             secrets.token(),
             providers.stream().map(IdentityProvider::parse).toList(),
-            lanes,
+            lanes != null ? lanes : DefaultLanes.at(listen),
             tls(secrets),
             !http.exposes(listen),
             demo,
