@@ -118,7 +118,7 @@ The first of these storms had a median receipt slower than 0.4.0's, and one gate
 | 4 pings and one lane | 842 | 48 | 107 | 118 |
 
 The longer queue bought about a tenth more writes, and gave it all back in waiting. So the queue is 4 pings of 64 writes, near where it began.
-One lane was better still for receipts and closes, in its one run. Two stay the default, because they gain wherever a gateway really has two cores. A gateway does not yet notice that it has not.
+One lane was better still for receipts and closes, in its one run. Two stay the default, because they gain wherever a gateway really has two cores. A gateway [now has one beside a tunnel](weak-gateways.md#one-lane-beside-a-tunnel).
 
 ### Against the aims
 
