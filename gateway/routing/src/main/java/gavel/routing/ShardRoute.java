@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardRoute {
   final int id;
   final Window window = new Window();
-  final OpenBids bids = new OpenBids();
+  final ShardBids bids = new ShardBids();
   final TurnedAway turnedAway = new TurnedAway();
   final Lease lease = new Lease();
   final Set<Subscription> subscriptions = new LinkedHashSet<>();

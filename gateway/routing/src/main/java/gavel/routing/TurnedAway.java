@@ -22,6 +22,11 @@ final class TurnedAway {
     }
   }
 
+  /** Of those that were last listed. It is {@code Long.MIN_VALUE} for any other sale. */
+  long lastAt(String sale) {
+    return sales.getOrDefault(sale, Long.MIN_VALUE);
+  }
+
   /** Lists the recent ones. Returns the last recent time for which it had no room, if any. */
   OptionalLong report(Watermark.Builder watermark, NodeClock clock, long now) {
     long since = now - Deadlines.LAST_WORD;

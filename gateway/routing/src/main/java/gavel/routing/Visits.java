@@ -106,7 +106,7 @@ final class Visits {
           }
         });
     for (ShardRoute shard : List.copyOf(visited)) {
-      if (now - shard.visitedAt >= cell.visitMillis() && shard.bids.oldest(_ -> false) == null) {
+      if (now - shard.visitedAt >= cell.visitMillis() && shard.bids.isEmpty()) {
         shard.isVisited = false;
         visited.remove(shard);
         listener.ended(shard);

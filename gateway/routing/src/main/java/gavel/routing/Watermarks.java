@@ -123,7 +123,8 @@ final class Watermarks {
     var watermark =
         Watermark.newBuilder().setLane(lane).setHeartbeat(node.heartbeat.getClock()).setSentAt(now);
     watermark.getWallClockBuilder().setGateway(gateway).setTime(loop.wallMillis());
-    var unrouted = new Unrouted(statesLeases(node.heartbeat));
+    boolean readsSales = statesLeases(node.heartbeat);
+    var unrouted = new Unrouted(readsSales);
     locating.report(unrouted);
     intake.report(unrouted);
     unrouted.report(watermark, clock);
@@ -135,7 +136,7 @@ final class Watermarks {
           .addAllShards(shardsOf(node).filter(id -> shards.apply(id).isVisited).toList());
     }
     for (GatewayHeartbeat.Owned owned : node.heartbeat.getOwnedList()) {
-      report(watermark, shards.apply(owned.getShard()), clock, now);
+      report(watermark, shards.apply(owned.getShard()), readsSales, clock, now);
     }
     watermark.setStarting(starting).setLeaving(starting || !wayIn || leaving).setStopping(stopping);
     link.send(Message.newBuilder().setWatermark(watermark).build());
@@ -147,14 +148,15 @@ final class Watermarks {
   }
 
   private static void report(
-      Watermark.Builder watermark, ShardRoute shard, NodeClock clock, long now) {
-    Call oldest = shard.bids.oldest(_ -> false);
+      Watermark.Builder watermark, ShardRoute shard, boolean readsSales, NodeClock clock, long now) {
     OptionalLong unlisted = shard.turnedAway.report(watermark, clock, now);
-    if (oldest != null || unlisted.isPresent() || shard.lease.isLost()) {
+    OptionalLong oldest =
+        shard.bids.holdFrom(readsSales ? shard.turnedAway::lastAt : _ -> Long.MIN_VALUE);
+    if (oldest.isPresent() || unlisted.isPresent() || shard.lease.isLost()) {
       var report =
           watermark.addShardsBuilder().setShard(shard.id).setLeaseLost(shard.lease.isLost());
-      if (oldest != null) {
-        report.setOldest(clock.earliest(oldest.reading.from()));
+      if (oldest.isPresent()) {
+        report.setOldest(clock.earliest(oldest.getAsLong()));
       }
       unlisted.ifPresent(at -> report.setTurnedAwayAt(clock.earliest(at)));
     }
