@@ -10,9 +10,15 @@ import java.util.function.IntConsumer;
  * Tells each lane how many commands it may have unanswered at one owner. Together the lanes may
  * queue what the owner has lately logged in a quarter of a second, so the owner is never idle under
  * overload, and spends no time on refusals. An owner that keeps up sends no grants at all.
+ *
+ * <p>A queue that never runs low only makes every sale of the shard wait. So that quarter second is
+ * halved while the queue stands, and grows back while it does not, as when the lanes are far away.
  */
 public final class Credits {
-  private static final long PERIOD_MILLIS = 250;
+  private static final int PERIOD_MILLIS = 250;
+
+  /** What the queue may grow by in a period, and the least to which it is cut. */
+  private static final int STEP_MILLIS = 25;
 
   /** So that an owner which has been idle or stalled has full batches to start with. */
   private static final int LEAST_ROOM = 2 * CommandQueue.BATCH_COMMANDS;
@@ -24,6 +30,8 @@ public final class Credits {
   public final class Account {
     private final IntConsumer tell;
     private int granted = StateMachine.FIRST_CREDIT;
+    private long grantedAt;
+    private int receivedSince;
     private int unanswered;
     private int queued;
     private boolean changed;
@@ -39,6 +47,7 @@ public final class Credits {
     /** Counts a command until the answer that this returns is given. */
     Completion received(Completion answer) {
       active += unanswered++ == 0 ? 1 : 0;
+      receivedSince++;
       touch();
       return (status, result) -> {
         active -= --unanswered == 0 ? 1 : 0;
@@ -72,9 +81,25 @@ public final class Credits {
       int credit = unanswered + Math.max(step, ASSURED - queued);
       boolean wanted = credit > granted && 2 * unanswered >= granted;
       if (wanted || (credit < granted && isCrowded())) {
-        granted = credit;
-        tell.accept(credit);
+        grant(credit);
+      } else if (mayBeStarved()) {
+        grant(Math.min(granted + Math.ceilDiv(granted, 2), StateMachine.FIRST_CREDIT));
       }
+    }
+
+    /** Most of a distant lane's credit is in the network, so the owner never sees it used up. */
+    private boolean mayBeStarved() {
+      long age = loop.millis() - grantedAt;
+      return granted < StateMachine.FIRST_CREDIT
+          && Math.min(age, loop.millis() - crowdedAt) >= PERIOD_MILLIS
+          && (long) receivedSince * PERIOD_MILLIS >= granted * age;
+    }
+
+    private void grant(int credit) {
+      granted = credit;
+      grantedAt = loop.millis();
+      receivedSince = 0;
+      tell.accept(credit);
     }
   }
 
@@ -85,10 +110,14 @@ public final class Credits {
   private long periodFrom;
   private int drained;
   private int drainedBefore;
+  private int queueMillis = PERIOD_MILLIS;
+  private boolean ranLow;
+  private long crowdedAt;
 
   Credits(Loop loop) {
     this.loop = loop;
     periodFrom = loop.millis();
+    crowdedAt = periodFrom;
   }
 
   /** Opens an account, whose grants go to {@code tell}. */
@@ -98,13 +127,21 @@ public final class Credits {
 
   /** Call once the owner has logged all that it can for now. */
   void review() {
+    ranLow |= !isCrowded();
+    crowdedAt = isCrowded() ? loop.millis() : crowdedAt;
     long elapsed = loop.millis() - periodFrom;
     if (elapsed >= PERIOD_MILLIS) {
       periodFrom += elapsed;
       drainedBefore = (int) (drained * PERIOD_MILLIS / elapsed);
+      // A stall is no sign that the queue is too long.
+      boolean stood = !ranLow && drained > 0;
+      int next = stood ? queueMillis / 2 : queueMillis + STEP_MILLIS;
+      queueMillis = Math.clamp(next, STEP_MILLIS, PERIOD_MILLIS);
+      ranLow = false;
       drained = 0;
     }
-    int free = Math.max(LEAST_ROOM, Math.max(drained, drainedBefore)) - allQueued;
+    int room = Math.max(drained, drainedBefore) * queueMillis / PERIOD_MILLIS;
+    int free = Math.max(LEAST_ROOM, room) - allQueued;
     toReview.forEach(account -> account.review(free));
     toReview.clear();
   }

@@ -25,6 +25,7 @@ class CreditsTest {
   private final Credits credits = new Credits(loop);
   private final List<Lane> lanes = new ArrayList<>();
   private final TreeMap<Long, List<Runnable>> due = new TreeMap<>();
+  private long awayMillis = 5;
   private long commitMillis = 5;
   private long longestWait;
   private int grants;
@@ -43,7 +44,7 @@ class CreditsTest {
 
     void granted(int commands) {
       grants++;
-      after(5, () -> credit = commands);
+      after(awayMillis, () -> credit = commands);
     }
 
     void send() {
@@ -56,7 +57,7 @@ class CreditsTest {
 
     void answered(Status status) {
       refused += status == Status.OK ? 0 : 1;
-      after(5, () -> unanswered--);
+      after(awayMillis, () -> unanswered--);
     }
   }
 
@@ -71,11 +72,23 @@ class CreditsTest {
     longestWait = 0;
     pass(8000);
     assertThat(refused).isZero();
-    assertThat(longestWait).isLessThan(400);
+    assertThat(longestWait).isLessThan(175);
     assertThat(commandQueue.isFull()).isTrue();
     int all = 8 * LOGGED_A_SECOND;
     assertThat(lanes.stream().mapToInt(lane -> lane.sent).sum()).isGreaterThan(all * 95 / 100);
     assertThat(lanes).allSatisfy(lane -> assertThat(lane.sent).isGreaterThan(all / count * 2 / 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 70", "4, 70", "4, 110", "4, 150", "48, 150", "480, 40"})
+  void lanesThatAreFarAwayKeepItBusyToo(int count, int away) {
+    awayMillis = away;
+    Stream.generate(() -> new Lane(Math.ceilDiv(200, count))).limit(count).forEach(lanes::add);
+    pass(4000);
+    lanes.forEach(lane -> lane.sent = 0);
+    pass(8000);
+    assertThat(lanes.stream().mapToInt(lane -> lane.sent).sum())
+        .isGreaterThan(8 * LOGGED_A_SECOND * 80 / 100);
   }
 
   @Test
