@@ -116,8 +116,13 @@ public final class DiskHealth {
     return race.wantsSync();
   }
 
+  /** How long the last sync took, or the age of the one under way if that is more. */
+  public int syncMillis() {
+    return race.syncTicks() * Replicas.TICK_MILLIS;
+  }
+
   public void describe(PeerHeartbeat.Builder heartbeat) {
-    heartbeat.setSuspectDisk(isSuspect()).setSyncMillis(race.syncTicks() * Replicas.TICK_MILLIS);
+    heartbeat.setSuspectDisk(isSuspect()).setSyncMillis(syncMillis());
     heartbeat.setDatabaseBehind(ticksBehind > 0);
   }
 

@@ -88,6 +88,7 @@ public final class Replicas {
     diskHealth.tick(
         services.walWriter().isSyncing(), services.walWriter().syncs(), this::rivalTicks);
     diskHealth.tickDatabase(services.keyspaces().isBehind());
+    services.inFlightLimit().syncTakes(diskHealth.syncMillis());
     if (diskHealth.wantsSync()) {
       services.walWriter().probe(this::queueTurn);
     }

@@ -5,7 +5,10 @@ package gavel.ledger.requests;
  * no longer be refused, so it must be little enough to apply in time, however slow the machine.
  */
 public final class InFlightLimit {
-  private static final long WORTH_NANOS = 100_000_000;
+  /** Under overload every command waits behind this much, so it only just covers a commit. */
+  private static final long LEAST_MILLIS = 40;
+
+  private static final long MOST_MILLIS = 100;
 
   /** A smaller entry's time is mostly its overhead, or one long command. */
   private static final int TELLING_COMMANDS = 64;
@@ -17,6 +20,12 @@ public final class InFlightLimit {
   private double commands = 1000;
   private double nanos = 20_000_000;
   private long logged;
+  private long worthMillis = LEAST_MILLIS;
+
+  /** A slow disk needs more in flight for the same rate. */
+  public void syncTakes(long millis) {
+    worthMillis = Math.clamp(millis, LEAST_MILLIS, MOST_MILLIS);
+  }
 
   /** Notes how long an entry took to apply, on this node's owner or follower. */
   public void measured(int entryCommands, long entryNanos) {
@@ -35,6 +44,6 @@ public final class InFlightLimit {
   }
 
   boolean isSpent() {
-    return logged * nanos >= WORTH_NANOS * commands;
+    return logged * nanos >= worthMillis * 1e6 * commands;
   }
 }

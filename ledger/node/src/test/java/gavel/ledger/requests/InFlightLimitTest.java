@@ -8,18 +8,27 @@ class InFlightLimitTest {
   private final InFlightLimit inFlightLimit = new InFlightLimit();
 
   @Test
-  void coversATenthOfASecondOfApplyingOnAnyMachine() {
+  void coversFortyMillisecondsOfApplyingOnAnyMachine() {
     apply(500, 5_000);
-    assertThat(room()).isBetween(19_000, 21_000);
+    assertThat(room()).isBetween(7_600, 8_400);
     apply(500, 100_000);
-    assertThat(room()).isBetween(950, 1_050);
+    assertThat(room()).isBetween(380, 420);
   }
 
   @Test
   void isNotMisledByOneLongCommand() {
     apply(500, 5_000);
     apply(1, 300_000_000);
+    assertThat(room()).isBetween(7_600, 8_400);
+  }
+
+  @Test
+  void coversASlowSyncUpToATenthOfASecond() {
+    apply(500, 5_000);
+    inFlightLimit.syncTakes(700);
     assertThat(room()).isBetween(19_000, 21_000);
+    inFlightLimit.syncTakes(0);
+    assertThat(room()).isBetween(7_600, 8_400);
   }
 
   private void apply(int commands, long nanosEach) {
