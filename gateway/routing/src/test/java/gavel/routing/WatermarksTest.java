@@ -84,6 +84,19 @@ class WatermarksTest extends RouterFixture {
   }
 
   @Test
+  void aBidHoldsTheWatermarkFromItsOwnSalesLastRefusal() {
+    bid();
+    cluster.pass(300);
+    router.turnedAway("sale");
+    cluster.pass(100);
+    assertThat(watermark().getShards(0).getOldest()).isEqualTo(6300);
+    assertThat(watermark().getSales(0).getTurnedAwayAt()).isEqualTo(6300);
+
+    a.lease = GatewayHeartbeat.Lease.UNSTATED;
+    assertThat(watermark().getShards(0).getOldest()).isEqualTo(6000);
+  }
+
+  @Test
   void aBidWhoseSaleIsStillBeingLocatedIsReportedUntilItFails() {
     List.of(a, b, c).forEach(node -> node.locates = null);
     router.bid("sale", BID, this::hear);

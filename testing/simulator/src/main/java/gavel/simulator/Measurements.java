@@ -2,7 +2,7 @@ package gavel.simulator;
 
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -119,15 +119,19 @@ public final class Measurements {
     printHeadings("Sickness | Evenings | Furthest | Seeds that missed");
     for (Sickness sickness : sicknesses) {
       var furthest = new LongAccumulator(Math::max, 0);
-      LongPredicate misses =
+      Function<Long, Stream<String>> misses =
           seed -> {
-            Punctuality seen =
-                SickEvening.run(new World(seed, null), sickness, seed % 2 == 0, BRIEF_MILLIS);
-            furthest.accumulate(seen.furthestMove());
-            return !seen.misses().isEmpty();
+            try {
+              Punctuality seen =
+                  SickEvening.run(new World(seed, null), sickness, seed % 2 == 0, BRIEF_MILLIS);
+              furthest.accumulate(seen.furthestMove());
+              return seen.misses().stream().map(aim -> seed + " " + aim);
+            } catch (Check.Violation violation) {
+              return Stream.of(seed + " broke " + violation.check);
+            }
           };
-      List<Long> missed =
-          LongStream.range(first, first + count).parallel().filter(misses).boxed().toList();
+      List<String> missed =
+          LongStream.range(first, first + count).parallel().boxed().flatMap(misses).toList();
       printRow("%s | %d | %s | %s".formatted(sickness, count, furthest, missed));
     }
   }

@@ -40,6 +40,9 @@ final class SimNetwork {
   /** The node, if any, whose peer heartbeats are all lost. */
   String peerHeartbeatsLostFrom = "";
 
+  /** The gateway, if any, whose requests are all lost, though its watermarks arrive. */
+  String requestsLostFrom = "";
+
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<List<String>, Long> slowed = new HashMap<>();

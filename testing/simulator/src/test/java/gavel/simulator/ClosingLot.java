@@ -13,6 +13,7 @@ import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Watermark;
+import gavel.routing.ConfirmedOwner;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,23 @@ abstract class ClosingLot {
         Command.newBuilder().setPutSale(terms),
         _ -> clients.staff(LOT.sale(), lot, _ -> cluster.gateways.forEach(g -> g.watch(LOT))));
     world.run(2000);
+  }
+
+  String anotherSaleInTheShard() {
+    List<String> others = new ArrayList<>();
+    while (others.isEmpty() || shardOf(others.getLast()) != shardOf(LOT.sale())) {
+      others.add("other" + others.size());
+      clients.staff(others.getLast(), Command.newBuilder().setPutSale(terms()), _ -> {});
+      world.run(200);
+    }
+    return others.getLast();
+  }
+
+  private int shardOf(String sale) {
+    List<Outcome<ConfirmedOwner>> found = new ArrayList<>();
+    cluster.gateways.get(1).tell(router -> router.owner(sale, found::add));
+    world.run(50);
+    return ((Outcome.Done<ConfirmedOwner>) found.getFirst()).value().shard();
   }
 
   static SaleTerms.Builder terms() {

@@ -64,6 +64,15 @@ class LiveHammerTest extends ClosingLot {
   }
 
   @Test
+  void aHammerWaitsForAnUnansweredBidThoughALaterOneIsTurnedAway() {
+    Gateway full = cluster.gateways.get(1);
+    at(-200, () -> cluster.network.requestsLostFrom = full.process.name);
+    at(100, () -> full.tell(router -> router.turnedAway(LOT.sale())));
+    at(1500, () -> cluster.network.requestsLostFrom = "");
+    assertTheBidComesFirst(bidAt(-110, 1));
+  }
+
+  @Test
   void aHammerWaitsForTheRetryOfABidThatWasTurnedAway() {
     at(
         -3000,

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
-import gavel.routing.ConfirmedOwner;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,14 +107,9 @@ class LostLeaseTest extends ClosingLot {
 
   @Test
   void bidsThatAreTurnedAwayInAnotherSaleOfTheShardMoveNoEnd() {
-    List<String> others = new ArrayList<>();
-    while (others.isEmpty() || shardOf(others.getLast()) != shardOf(LOT.sale())) {
-      others.add("other" + others.size());
-      clients.staff(others.getLast(), Command.newBuilder().setPutSale(terms()), _ -> {});
-      world.run(200);
-    }
+    String other = anotherSaleInTheShard();
     for (long at = -3000; at < 3000; at += 50) {
-      at(at, () -> sick.tell(router -> router.turnedAway(others.getLast())));
+      at(at, () -> sick.tell(router -> router.turnedAway(other)));
     }
     assertClosesOnTime(100);
   }
@@ -163,13 +157,6 @@ class LostLeaseTest extends ClosingLot {
                       outcome instanceof Outcome.Done ? 0 : 1000, () -> send(bid, 0, answers)));
         });
     return answers;
-  }
-
-  private int shardOf(String sale) {
-    List<Outcome<ConfirmedOwner>> found = new ArrayList<>();
-    sick.tell(router -> router.owner(sale, found::add));
-    world.run(50);
-    return ((Outcome.Done<ConfirmedOwner>) found.getFirst()).value().shard();
   }
 
   private List<String> ledgers() {
