@@ -36,7 +36,9 @@ The storms do not notice a pre-vote that is counted as a late vote, so `aLateVot
 **What remains.** A bid may wait for two syncs, so from about 1.15 s a sync many get 503 and must be retried.
 With one of three nodes dead, a later test saw a failover take 17 s at 1.2 s a sync, and no receipt in 25 s with one disk at 2.5 s. The simulator then ran both, with 12 seeds each and 50 bids a second.
 The election is not the cause: it took about four syncs, which is 4.3 to 5.5 s and 9.6 s. No bid was then answered in 40 s. A gateway waits 2.3 s, which is less than two syncs of 1.2 s or one of 2.5 s,
-and a retry also waits for an entry to commit. Confirming a known answer by a round of heartbeats, as a read is, would let retries through. That was not built.
+and a retry also waited for an entry to commit. While an entry has been in flight for 0.5 s, a known answer is now confirmed by a round of heartbeats, as a read is.
+In `retriesAreAnsweredThoughEveryCommitOutlastsThem`, bids that were retried had their answers in 5.3 s at 1.2 s a sync, and in 7.7 and 8.1 s at 2.5 s. Before, they were still waiting after 60 s. This was not run on real processes.
+Always doing so would take a storm's retries out of its batches and its credit. The election's four syncs remain.
 
 **A second gap,** found when new messages shifted that test's seeds. The slow node won, and resigned a second later because three other disks were fast, though it knew that one of those nodes was unproven.
 Nobody else could win without it, and it stood again between two syncs, so the shard could go without an owner for minutes. That happened in 2 of 40 seeds, and in 1 of 240 on an earlier build. A leader now leaves out the

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -136,6 +137,21 @@ class SlowDiskTest {
     List<Long> tokens = sale.tokens();
     sale.world.run(20_000);
     assertThat(sale.tokens()).isEqualTo(tokens);
+  }
+
+  /** No commit is then quick enough for the gateway that is waiting for it. */
+  @ParameterizedTest
+  @CsvSource({"0, 1200", "1, 1200", "2, 2500", "3, 2500"})
+  void retriesAreAnsweredThoughEveryCommitOutlastsThem(int seed, int syncMillis) {
+    var sale = new CalmSale(seed, 3, true);
+    sale.owner().stop(false);
+    sale.cluster.machines.forEach(machine -> machine.disk.delay(syncMillis));
+    sale.world.run(10L * syncMillis);
+
+    List<Bidders.Bid> bids = sale.staff.lots().stream().map(sale.bidders::bid).toList();
+    bids.forEach(bid -> bid.insistent = true);
+    sale.world.run(8L * syncMillis);
+    assertThat(bids).isNotEmpty().allMatch(bid -> bid.answer != null);
   }
 
   /** Two stand, and the pre-votes of three come before the vote of the fourth. */

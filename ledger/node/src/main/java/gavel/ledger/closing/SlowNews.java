@@ -17,7 +17,7 @@ import java.util.SequencedMap;
  */
 public final class SlowNews {
   /** Sound disks and followers take a small part of this. */
-  private static final long SLOW_COMMIT_MILLIS = 500;
+  public static final long SLOW_COMMIT_MILLIS = 500;
 
   /** A price is remembered for this long after the end that it was bid against. */
   private static final long MEMORY_MILLIS = 60_000;

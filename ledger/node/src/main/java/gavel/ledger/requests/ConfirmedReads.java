@@ -26,6 +26,9 @@ final class ConfirmedReads {
   record Reader(Crowd crowd, String name) {
     static final Reader NODE = of("", Actor.getDefaultInstance(), false);
 
+    /** Bids whose answers are known already. */
+    static final Reader RETRIES = new Reader(new Crowd("", "", Actor.Role.BIDDER, false), "");
+
     static Reader of(String sale, Actor actor, boolean isList) {
       return new Reader(
           new Crowd(sale, actor.getHouse(), actor.getRole(), isList), actor.getSubject());

@@ -238,12 +238,34 @@ public final class Owner {
       answer.give(Status.OK, Formats.TOO_NEW);
     } else if (hammers != null && readAt == Long.MAX_VALUE && hammers.offer(command, answer)) {
       replica.wake();
-    } else {
+    } else if (!isLogSlow() || !answerAsARead(command, answer)) {
       waiting.offer(command, readAt, sender, answer);
       if (!waiting.mayGather() || !services.groupCommit().willWake(wake)) {
         replica.wake();
       }
     }
+  }
+
+  /**
+   * Takes a retry whose answer is known, and returns whether it did. Its gateway might give up
+   * before another entry commits, but a read waits for no disk.
+   */
+  private boolean answerAsARead(ByteString command, Completion answer) {
+    ByteString known = knownAnswer(command);
+    if (known != null) {
+      Completion answerAndSend =
+          (status, result) -> {
+            answer.give(status, result);
+            replica.wake();
+          };
+      read(ConfirmedReads.Reader.RETRIES, known.size(), () -> known, answerAndSend);
+    }
+    return known != null;
+  }
+
+  private boolean isLogSlow() {
+    Proposal oldest = inFlight.peek();
+    return oldest != null && services.loop().millis() - oldest.at() >= SlowNews.SLOW_COMMIT_MILLIS;
   }
 
   /** Logs one of the owner's own commands, which are few, whatever else is waiting. */
@@ -383,8 +405,8 @@ public final class Owner {
   }
 
   /**
-   * The answer to a bid whose key has been applied, or null. It is given only once the entry has
-   * committed, since an owner that a recovery has replaced may hold answers that were given up.
+   * The answer to a bid whose key has been applied, or null. It is given only once a quorum has
+   * confirmed the owner, by a commit or as for a read, since an owner that a recovery has replaced may hold answers that were given up.
    */
   private @Nullable ByteString knownAnswer(ByteString command) {
     return established && replica.state().machine() instanceof AuctionMachine auction
