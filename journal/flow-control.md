@@ -79,6 +79,20 @@ No run had a `no_quorum`, an `outcome_unknown` or an election.
 - After the load, every bidder still has a retry in flight for up to 10 s. A new bid waits for a round of those, which is the bidders divided by the capacity.
 - Over HTTP the excess fails in the crowd's own pool of 16,000 connections, so the gateway refused nothing. In the last such row the gateway, and not the ledgers, was probably the limit.
 
+### With a shorter queue at the owner
+
+The owner now [queues and logs less](beside-an-overloaded-sale.md). The layout which that most affects ran three more times, beside other trials. The other four were not run again.
+
+| Limit, way | Capacity, thousands a second | Decided in 3 s, % of capacity: at 2x | 5x | 10x | All in 3 s again after | Also 99% in 0.5 s after | Slowest error |
+|---|---|---|---|---|---|---|---|
+| Ledgers, 3,000 streams | 31, 37, 59 | 92, 111, 64 | 104, 106, 76 | 105, 81, 78 | 1 to 2 s | 1 s in eight steps, and over 5 s in one | 2.1 s |
+
+| Aim | Verdict |
+|---|---|
+| No collapse, and no `no_quorum` from a sound cluster | Met. In the first test's burst, 607,999 of 608,000 bids were decided, and no second passed without a decision |
+| 80% of capacity at 2, 5 and 10 times | Missed in one run of the three, which found a capacity of 59,000. It still decided the most in all, at 37,000 to 45,000 a second. Capacity is the best second of a ramp, and overload is a mean of eight. The earlier table's misses stand |
+| Normal 2 s after the load | Met in eight of these nine steps. The ninth was in a run whose machine was short of CPU. Met for a gateway with 3,000 streams. Missed with 12,500 and over HTTP, where the crowd's retries are themselves an overload for up to 10 s. Serving new bids before retries was not tried, since a retry has only 2 s to reach its lot |
+
 ## What it cost the storm
 
 `GAVEL_CORES=2 RUNS=2 bench/storm hot-lot --watchers 50000` ran alternately on the same kind of machine, with silent watchers. The new build also had the other fixes made since 0.4.0,

@@ -8,12 +8,12 @@ Real processes ran once each on one quiet machine of 32 cores, unless a row says
 
 | Aim | Seen | Verdict |
 |---|---|---|
-| Beside a sick gateway, closes are within 300 ms at p99, and ends move by three gaps at most | In the simulator, with 500 nodes: 24 ms, and 5.0 s. [Leases](leases.md) has each sickness | Met |
+| Beside a sick gateway, closes are within 300 ms at p99, and ends move by three gaps at most | In the simulator, with 500 nodes: 24 ms, and 5.0 s. [Leases](leases.md#every-sickness-on-many-seeds) has each sickness on many seeds | Met. Beside a freeze of 0.3 s in each second, hammers can take just over 300 ms |
 | In other cells, no end moves | None did, but for sales in the shard of one that had sick guests | Met, with that exception |
 | Idle links and CPU with 48 ledger nodes and 96 gateways in eight cells are within 1.25 times those with 6 and 12 | Ledger nodes: 19 links against 19.5, and 7.4% of a core against 6.3%. Gateways: 6 links in both, and 1.5 to 1.9% against 1.5% | Met, in the last window of 8 s. Earlier ones still showed the start |
 | The same for links and messages in the simulator, 1,000 nodes against 50 | Idle, the median ledger node has 36 links against 35, and 668 messages a second against 676. A gateway has 22 links in both, and 330 against 332. The directory's owner has 467 and 1,435, and one other node had 371 links just after the cluster formed | Met |
 | Receipt p99 with 48 ledger nodes is within 1.5 times that with 3 | 5,698, 3,318 and 1,047 ms in successive loads, against 294, 144 and 90 ms on two cores. Unsteered, 1,057 ms | Missed. The machine was full, and the load tool itself ran 477 ms late in the last steered load. CPU for each node was level there: 4.3 s against 4.7 for a ledger node, and 2.4 against 2.7 for a gateway, or 3.9 unsteered. It needs separate machines |
-| A sale in the shard of an overloaded one closes within 1 s, and has a receipt p99 of 250 ms | `bench/busy-sales neighbour 300000`: 3.5 s after the planned end, and 848 ms | Missed. See [below](#beside-an-overloaded-sale) |
+| A sale in the shard of an overloaded one closes within 1 s, and has a receipt p99 of 250 ms | `bench/busy-sales neighbour 300000`: in three runs, at most 1.2 to 1.9 s after the planned end, and 316 to 577 ms | Missed, by about half as much as [at first](beside-an-overloaded-sale.md) |
 | Two busy sales are parted in 60 s, with no error | `bench/busy-sales parting 24000`: 16 s, and no 503 in 960,000 bids | Met |
 | Tonight's sales are listed among 100,000 in 100 ms | [22 ms at worst](sale-lists.md#tonights-sales-among-100000), in an earlier run on a busy machine | Met |
 | Ten evenings on up to 1,000 machines | [Four on 97 machines](separate-machines.md#four-evenings-again) took at most 1.47 times as long as one, with none sick | Open |
@@ -104,27 +104,6 @@ stopped or emptied. None of 1,080,000 bids got an error, and neither checker fou
 
 An earlier run overloaded its four cores so that its lots did not close in time to be judged. It did show a hand-over to a starved node being ordered again with every report, and a shard logs nothing while it is handed over.
 An owner now rests for 10 s after one that failed.
-
-## Beside an overloaded sale
-
-Three ledger nodes shared one core, and were offered 300,000 bids a second, of which a tenth were decided in time. The quiet sale's receipts were as slow through a gateway of its own (848 ms) as through
-a busy one (879 ms), so the wait is at the owner. Sales take turns in a lane, but the owner has one queue of a quarter of a second's work, ahead of what it has logged.
-
-Taking turns there was not built. Stamps follow the order of arrival, so a bid that jumped the queue would make those behind it late.
-
-The closes came 3.2 s after their planned ends at the median and 3.5 s at worst. I guessed at one gap and that same queue, which was wrong: no end moved, and no quiet bid was turned away.
-A separately run test logged the owner's steps for ten lots, in one run, with the gateways and crowds on three more cores of a shared machine.
-
-| Step | Median, ms | Range |
-|---|---|---|
-| From the end until the watermark passes it | 2,070 | 1,901 to 3,230 |
-| The entry that makes the end final is applied | 235 | 115 to 379 |
-| The close joins the back of the owner's queue, and is applied | 460 | 355 to 540 |
-
-The first is the cause. A lane reports one oldest unanswered bid for a whole shard, so the quiet sale's end waits for every bid that the busy sale had read by then. The limits allow such a bid a second
-for its turn at the gateway, and then its wait for credit and at the owner.
-
-Putting the close at the head of the queue would save only part of the last row, so it was not built. Meeting the aim needs a watermark and a final time for each sale, which changes what is logged.
 
 ## What remains
 

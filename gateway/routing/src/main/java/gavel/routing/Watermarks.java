@@ -148,7 +148,11 @@ final class Watermarks {
   }
 
   private static void report(
-      Watermark.Builder watermark, ShardRoute shard, boolean readsSales, NodeClock clock, long now) {
+      Watermark.Builder watermark,
+      ShardRoute shard,
+      boolean readsSales,
+      NodeClock clock,
+      long now) {
     OptionalLong unlisted = shard.turnedAway.report(watermark, clock, now);
     OptionalLong oldest =
         shard.bids.holdFrom(readsSales ? shard.turnedAway::lastAt : _ -> Long.MIN_VALUE);

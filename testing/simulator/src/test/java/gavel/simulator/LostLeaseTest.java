@@ -3,7 +3,6 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
 import gavel.routing.Outcome;

@@ -406,7 +406,8 @@ public final class Owner {
 
   /**
    * The answer to a bid whose key has been applied, or null. It is given only once a quorum has
-   * confirmed the owner, by a commit or as for a read, since an owner that a recovery has replaced may hold answers that were given up.
+   * confirmed the owner, by a commit or as for a read, since an owner that a recovery has replaced
+   * may hold answers that were given up.
    */
   private @Nullable ByteString knownAnswer(ByteString command) {
     return established && replica.state().machine() instanceof AuctionMachine auction
