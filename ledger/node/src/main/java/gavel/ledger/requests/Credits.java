@@ -132,7 +132,7 @@ public final class Credits {
     long elapsed = loop.millis() - periodFrom;
     if (elapsed >= PERIOD_MILLIS) {
       periodFrom += elapsed;
-      drainedBefore = (int) (drained * PERIOD_MILLIS / elapsed);
+      drainedBefore = (int) ((long) drained * PERIOD_MILLIS / elapsed);
       // A stall is no sign that the queue is too long.
       boolean stood = !ranLow && drained > 0;
       int next = stood ? queueMillis / 2 : queueMillis + STEP_MILLIS;
