@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
 import { startCluster } from "../e2e/cluster.js";
 import { timeCommands } from "./commands.js";
+import { timeCorrecting } from "./correcting.js";
+import { timeHouse } from "./house.js";
 import { timePages } from "./pages.js";
 import { Plan } from "./plan.js";
+import { timePreparing } from "./preparing.js";
 import { timeReading } from "./reading.js";
 import { timeRunning } from "./running.js";
 import { Stopwatch } from "./stopwatch.js";
@@ -18,6 +21,16 @@ import { caller } from "./wire.js";
  * @property {Stopwatch} watch
  */
 
+const PARTS = [
+  timeRunning,
+  timeReading,
+  timePreparing,
+  timeHouse,
+  timePages,
+  timeCorrecting,
+  timeCommands,
+];
+
 /** @param {number} lots */
 async function measure(lots) {
   assert.ok(lots >= 100 && lots % 100 === 0, "a size is a multiple of 100 lots");
@@ -26,7 +39,7 @@ async function measure(lots) {
   try {
     const staff = caller(cluster.gateways[0], `${cluster.staff.token}`);
     const rig = { cluster, staff, plan: new Plan(lots), watch };
-    for (const part of [timeRunning, timeReading, timePages, timeCommands]) await part(rig);
+    for (const part of PARTS) await part(rig);
     return watch.rows;
   } finally {
     await watch.stopNeighbour();

@@ -60,6 +60,13 @@ export async function timePages({ cluster, staff, plan, watch }) {
       ".lots td",
       plan.title(11),
     );
+    await open("Bidder's page of a sale to come", "/sales/autumn", token, ".lots li", "Lot");
+    await time(
+      "Bidder's page: the watch list",
+      () => press(page, "Watch list"),
+      ".lots li",
+      plan.title(100),
+    );
     await open("Room display", "/sales/live/room", "", "body", plan.title(1));
     await open("Clerk's console", "/sales/live/clerk", staff.token, ".queue li", plan.title(4));
 
@@ -71,6 +78,7 @@ export async function timePages({ cluster, staff, plan, watch }) {
     await visit("invoices", "sales/timed/invoices", ".invoices", "client-");
     await visit("the dealer's invoice", "sales/timed/invoices/dealer", ".invoice", "dealer@");
     await visit("the busiest lot", "sales/timed/lots/1", "td", "bid accepted");
+    await visit("the book", "sales/autumn/book", "td", plan.title(25));
     await browser.reset();
   } finally {
     await browser.stop();

@@ -75,6 +75,14 @@ export class Plan {
     ];
   }
 
+  /**
+   * One of those whom the list approves. Neighbouring numbers give different bidders.
+   * @param {number} n
+   */
+  approved(n) {
+    return this.bidders[(2 * n) % this.bidders.length];
+  }
+
   /** A tenth of them are left waiting for approval. */
   bidderList() {
     const rows = this.bidders.map((id, n) => [

@@ -31,6 +31,12 @@ export async function timeReading({ staff, plan, watch }) {
     open.map(({ lot }) => Number(lot)),
     plan.lots.slice(plan.closed.length),
   );
+  for (const name of ["The sale's first search", "Search for the last lot"]) {
+    const matches = await watch.time(name, () =>
+      dealer.all(`${TIMED}/lots`, "lots", { search: "narwhal" }),
+    );
+    assert.deepEqual(matches, lots.slice(-1));
+  }
   const results = await list("List every result", "/results", "lots");
   assert.deepEqual(
     results.filter(({ status }) => status === "sold").map(({ settlement }) => settlement.buyer),
@@ -71,11 +77,6 @@ export async function timeReading({ staff, plan, watch }) {
   const history = await list("The sale's history", "/history", "events");
   assert.ok(history.some(({ type }) => type.includes("paused")));
 
-  const sales = await watch.time("List every sale", () => staff.all("/v1/sales", "sales"));
-  assert.equal(
-    sales.filter(({ sale, title }) => sale.startsWith("weekly") && title).length,
-    plan.otherSales.length,
-  );
   const { nodes } = await watch.time("The cluster's state", () => staff.get("/v1/cluster"));
   assert.deepEqual(
     nodes.map((/** @type {any} */ node) => node.up),
