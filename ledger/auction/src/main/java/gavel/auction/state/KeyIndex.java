@@ -120,7 +120,7 @@ public final class KeyIndex {
       filter.add(bidder.state.getKeyHashes(i));
     }
     bidder.keyFilter = filter;
-    cache.reweigh(bidder, bidder.bytes + filter.bytes() - (kept == null ? 0 : kept.bytes()));
+    cache.reweigh(bidder, bidder.bytes + Weights.of(filter) - Weights.of(kept));
     return filter;
   }
 

@@ -3,6 +3,7 @@ package gavel.auction.state;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.auction.store.LotRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much heap a decoded record takes in the {@link Cache}, erring high. References take eight
@@ -40,9 +41,13 @@ final class Weights {
   }
 
   static int of(Bidder bidder, BidderRecord record) {
-    KeyFilter filter = bidder.keyFilter;
     int text = bidder.id.length() * 2 + record.getSerializedSize();
-    return BIDDER + 2 * text + (filter == null ? 0 : filter.bytes());
+    return BIDDER + 2 * text + of(bidder.keyFilter);
+  }
+
+  /** It errs as a lot's weight does, or the heap would grow as filters take the lots' room. */
+  static int of(@Nullable KeyFilter filter) {
+    return filter == null ? 0 : filter.bytes() * 7 / 5;
   }
 
   static int of(EventLog log) {
