@@ -152,12 +152,13 @@ public final class Catalogue {
     var put = PutLots.newBuilder().addAllLots(lots).setFile(about);
     List<Row> rows = entries.stream().map(Entry::row).toList();
     ZoneId zone = Objects.requireNonNullElse(zone(sale, hints), ZoneId.of("UTC"));
+    long firstClose = about.getFirstClose();
     return new Listing<>(
         table,
         rows,
         lots,
         Command.newBuilder().setPutLots(put),
-        read -> Preview.ofLots(read, sale, zone));
+        read -> Preview.ofLots(read, sale, zone, firstClose));
   }
 
   /** A lot has an amount, and a number too if the file's lots are numbered. */

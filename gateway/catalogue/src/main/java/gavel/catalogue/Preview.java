@@ -71,7 +71,9 @@ public final class Preview<T> {
     }
   }
 
-  static List<Line> ofLots(Preview<LotSpec> lots, SaleView sale, ZoneId zone) {
+  /** {@code firstClose} is 0 if none was given. */
+  static List<Line> ofLots(Preview<LotSpec> lots, SaleView sale, ZoneId zone, long firstClose) {
+    LongFunction<String> localTime = time -> TIME.format(Instant.ofEpochMilli(time).atZone(zone));
     lots.showRows(
         lot -> "lot " + lot.getLot() + ", " + Faults.quote(lot.getTitle()),
         List.of(
@@ -92,7 +94,10 @@ public final class Preview<T> {
                 "latest",
                 lot -> lot.getEndsAt() != 0,
                 LotSpec::getEndsAt,
-                time -> TIME.format(Instant.ofEpochMilli(time).atZone(zone)))));
+                localTime)));
+    if (firstClose != 0 && lots.items.stream().anyMatch(lot -> lot.getEndsAt() == 0)) {
+      lots.lines.add(new Line(lots.rows.getFirst().number(), "first close", localTime.apply(firstClose)));
+    }
     lots.showSellers(LotSpec::getConsignor, LotSpec::getLot, "sells lot");
     return lots.lines;
   }

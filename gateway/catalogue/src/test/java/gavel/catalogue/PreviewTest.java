@@ -54,6 +54,18 @@ class PreviewTest {
             line -> assertThat(line).contains("2 first", "latest end", "1 July 2030 19:00:00 BST"));
   }
 
+  /** A published sale's ends never move earlier, so a mistyped year must be seen in time. */
+  @Test
+  void showsAFirstCloseThatSomeLotWillUse() throws BadFile {
+    Hints hints = hints("first_close=2300-07-01T18:00Z");
+    byte[] untimed = "Lot,Title,Opening\n2,a,5\n1,b,5\n".getBytes(UTF_8);
+    assertThat(lines(Catalogue.read(untimed, LONDON, hints)))
+        .contains("3 first close: 1 July 2300 19:00:00 BST");
+    byte[] timed = "Lot,Title,Opening,Ends\n1,a,5,2030-07-01 19:00\n".getBytes(UTF_8);
+    assertThat(lines(Catalogue.read(timed, LONDON, hints)))
+        .noneMatch(line -> line.contains("first close"));
+  }
+
   @Test
   void showsWhoBecomesASeller() throws BadFile {
     String rows =
