@@ -22,6 +22,7 @@ import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
@@ -85,13 +86,21 @@ public final class Gavel {
     }
     var gavel = new CommandLine(new Gavel());
     commandsFor(args).forEach(gavel::addSubcommand);
+    var help = gavel.getHelpSectionMap();
+    help.put(UsageMessageSpec.SECTION_KEY_OPTION_LIST, Gavel::options);
     return gavel
+        .setHelpSectionMap(help)
         .registerConverter(InetSocketAddress.class, Addresses::convert)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setOverwrittenOptionsAllowed(true)
         .setParameterExceptionHandler(Gavel::misused)
         .setExecutionExceptionHandler(Gavel::failed)
         .execute(args);
+  }
+
+  /** Picocli would show an empty list as the default of each option that can be repeated. */
+  private static String options(CommandLine.Help help) {
+    return help.optionList().replaceAll("(?m)^ *Default: \\[]\\R", "");
   }
 
   /** Only the command that is named, if one is: loading them all would slow every start. */

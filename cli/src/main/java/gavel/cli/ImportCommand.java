@@ -235,7 +235,7 @@ final class ImportCommand implements Callable<Integer> {
         long saved = progress.path("saved").asLong(0);
         long done = saved > 0 ? saved : progress.path("checked").asLong(0);
         String state =
-            "%s %,d of %,d %s".formatted(saved > 0 ? "saved" : "checked", done, rows, noun());
+            "%s %,d of %,d %s".formatted(saved > 0 ? "saved" : "checked", done, rows, noun(rows));
         System.err.printf("%d s: %s%n", seconds, rows == 0 ? "working" : state);
       }
     } catch (InterruptedException finished) {
@@ -243,8 +243,8 @@ final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private String noun() {
-    return bidders ? "bidders" : "lots";
+  private String noun(long count) {
+    return (bidders ? "bidder" : "lot") + (count == 1 ? "" : "s");
   }
 
   private void printFault(JsonNode fault) {
@@ -295,7 +295,7 @@ final class ImportCommand implements Callable<Integer> {
       System.out.printf(
           "Row %d, %s %s: %s from %s to %s%n",
           change.path("row").asInt(),
-          bidders ? "bidder" : "lot",
+          noun(1),
           change.path("id").asString(),
           change.path("field").asString().replace('_', ' '),
           shown(change.path("from"), terms.body()),
@@ -316,7 +316,7 @@ final class ImportCommand implements Callable<Integer> {
         "%s %,d %s into %s: %,d new, %,d changed, %,d unchanged.%n",
         dryRun ? "Dry run, nothing saved. Would import" : "Imported",
         result.path("rows").asLong(),
-        noun(),
+        noun(result.path("rows").asLong()),
         sale,
         result.path("created").asLong(),
         result.path("updated").asLong(),

@@ -30,7 +30,7 @@ class ImportRetryIT {
   @Test
   void aFileWhoseAnswerWasLostIsSentAgainUnderItsKey() throws Exception {
     var saved = new Reply(200, "{\"rows\": 1, \"created\": 1, \"updated\": 0, \"unchanged\": 0}");
-    assertThat(importThrough(LOST, saved).succeeded()).contains("1 new");
+    assertThat(importThrough(LOST, saved).succeeded()).contains("Imported 1 lot into s: 1 new");
     String key = uploads.getFirst().key();
     assertThat(key).isNotBlank();
     assertThat(uploads)
