@@ -37,3 +37,28 @@ the whole shard was rejected on paper: it must be sized in advance, for every sh
 About half of what remains is the rules, mostly protobuf encoding and decoding, and most of the rest is
 inserting into the store's sorted map. With more bidders than the cache's 65,536, each bid also reads its
 bidder back, and the table is lost.
+
+## The step, exactly
+
+[The manual](../docs/rules.md#a-bid) teaches this by example. It is stated here for whoever writes a second judge of it, as the checkers do.
+`next(x)` is the first rung above x, or under a sale's own table x plus its step.
+
+A lot has a price P, a leader with a secret maximum M, an opening price O and perhaps a secret reserve
+R. The ask is O before the first bid and `next(P)` after it. A bid of m is `exact` or `max`, and is
+resolved in one step:
+
+1. A known key gets its stored answer.
+2. It is refused as `closed`, `not_open_yet`, `hammered`, `not_on_block`, `paused`, `lot_changed`, `own_lot`, `not_approved` or
+   `over_limit`, in that order.
+3. From the leader, if on the ladder: a maximum above M replaces M, and an exact bid above M that
+   meets an unmet reserve makes M and P equal to m. Anything else is `already_leading`.
+4. From anyone else: `too_low` if m is under the ask, then `off_increment` if it is off the ladder.
+   Otherwise M is first [cut](../docs/rules.md#maximums-left-earlier) to what the leader may still bid.
+5. The first bid leads, at the ask if it is a maximum and at m if it is exact.
+6. If m > M the lead changes, at `min(m, next(M))` for a maximum and at m for an exact bid.
+7. If m <= M the leader stays, at `min(M, next(m))`. The bid gets a receipt that says `outbid`.
+8. If P < R <= M, then P becomes R.
+
+The version rises with each change that watchers can see, and only then. A leader who raises a maximum
+without moving the price changes neither the version, the count of bids nor the clock. `reserve_met` is
+true for a lot with no reserve.

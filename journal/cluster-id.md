@@ -122,3 +122,9 @@ The check is in the handshake, and adds a read of one field to each message. Its
 
 **Tests.** `RestoreTest`, `FoundingTest`, `EarlierClusterTest`, `GainingAnIdTest` and `OldStateTest` in the simulator, and `InitIT`, `ServedClusterTest` and `DataFolderTest`.
 With the comparison of ids and the hold taken out, eight of the tests in `RestoreTest` and three in `EarlierClusterTest` failed.
+
+## The receiver's fence after a recovery
+
+A shard that was recovered from the bundled receiver's books sends it a signed `PUT /v1/settlements`, with the number of bookings that were read, their digest and the recovery's random id.
+If earlier owners have booked no more, the receiver raises the shard's token, or after a restore every shard's. That is why its books need no second export.
+Otherwise it answers 422, or 412 if another recovery has reached that epoch, and changes nothing.

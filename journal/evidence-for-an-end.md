@@ -49,3 +49,30 @@ a close is as late as the slowest lane that still speaks, where it used to be ab
 | `evening --seconds 15`: close lateness p50 | 16, 12 ms | 28, 13 ms |
 | Its p99 | 127, 28 ms | 147, 45 ms |
 | Its lots extended by a gap | 0, 0 | 0, 0 |
+
+## How each gap is measured
+
+[The rules](../docs/rules.md#gaps) say what a gap does to a sale. This is how version 0.5.0 finds its length. The gaps in the first table concern every running sale in the shard, since any may have lost a bid.
+
+| Gap | Its length |
+|---|---|
+| A change of owner | From the last time that the old owner had made final to the new one's first entry. So it includes any wait for a slow gateway just before |
+| A frozen owner | Any 2 s between two entries, because an owner with open timed lots logs one every second |
+| No gateway reaches the owner for 1.5 s, or all that do are starting or stopping | Until one that takes clients does |
+| The clocks [dispute the shard's time](../docs/architecture.md#time) | Until they agree |
+| A gateway's [lease](../docs/architecture.md#leases) expires, as after 1.5 s of silence | It counts as under 2 s |
+
+These concern only the bid's own sale:
+
+| Gap | Its length |
+|---|---|
+| Bids get a 503 from a gateway that holds the lease | From the first until the last. It is recorded each second while it lasts, so the ends move ahead of it. Once the lease is revoked, each further 503 counts as under 2 s |
+| A bid is accepted in a lot's last 2 s, and took 0.5 s to commit or 1.5 s in all. Each price counts once | It counts as under 2 s |
+| A bid may have come before its lot's end or after it, because its gateway stalled or has a slow link | It counts as under 2 s |
+
+Any other delay moves no end: the close waits for it instead. A gateway that is stopped in good order is no gap while another runs.
+
+Gaps that are less than 100 ms apart add up, and the one that takes their sum to 2 s counts as long. If a gateway is silent when staff pause, the time lost counts from the start of its silence.
+Behind over 1,000 overdue or extended lots, a sale [may get more time back](timer-index.md#bounding-the-fold) than it lost, but never less.
+
+A bid that was read before the end and delayed past it is stamped 1 ms before the end. One that was read after the end is refused only once no such bid can still extend the lot.

@@ -98,3 +98,41 @@ much for nothing, so the cache was dropped.
 Loading only the subcommand that is named, and reading each distinct amount once, brought four imports in a row on a new
 cluster to 2.7, 1.9, 1.7 and 1.6 s, and 100,000 lots to 9.6 s, at a load of 68. The first is the slowest because the
 gateway and the ledger have not yet compiled this code.
+
+## The rarer refusals
+
+[The manual](../docs/import.md#amounts-and-times) has the doubts that staff often meet. These are the others in version 0.5.0.
+
+| Cell | Why it is refused | What settles it |
+|---|---|---|
+| `1,200` in a file that has `25,00`; or `25,0000` | The odd one may be a slip | Correct it, or give `--decimal` |
+| `250,50` or `250,-` in a file that has `1.2` | A spreadsheet may have made `1.2` of `1.200`, and `25` of `25.000` | Check the amounts, and use one mark |
+| `1,200` without quotes, as in `1,Vase,1,200` under four headings | One amount or two cells. Refused if every row is like it, or if some rows are short | Quotes, or `1.00,200` |
+| `01/07/2030 19:00` | January or July | Other dates in the file with a day after the 12th, or `--dates dmy` or `mdy`. It takes two to settle more than one cell |
+| `10:00-11:00` | A span or an offset | One time, or `10:00 UTC-11:00` |
+| In a London summer: a time under `End Time (UTC)`, in a format that adds `Z`, or beside a Time Zone of `EST` | It would be read in another zone | `--zone UTC`, or an offset in the cell |
+| In a GBP sale: `$50`, a cell formatted in euros, a heading `Opening (USD)`, or a Currency of `USD` | Another currency | |
+| Over amounts, a remark or a format with `%`, `cents`, `'000`, `lakhs` or any other word that is not known | It may be another unit. Known are the sale's currency and words such as `excl. VAT` and `if any` | Take it out |
+| Over times, a remark such as `(NYC)`, or such a Time Zone | It may be another zone. Known are the zone's own names and words such as `local` and `dd/mm/yyyy` | `--zone`, and take it out |
+| In a workbook: the date 7 November among text such as `13/07/2030`; the text `1.200,50 €`, `250.50` or `1.000.000` among numbers under 1,000 | The spreadsheet may have converted half the column by another country's rules | Check the column, and make it all of one kind. For a column of amounts that is all text, `--decimal` is enough |
+| A bare `25` in a row with text such as `£30,000` or `30.000 - 40.000`: an opening of at most a thousandth of that, or another amount of at most a five-hundredth. An opening of `1` is always 1 | A spreadsheet may have made it of `25,000` | Correct it, write `£25`, or format the column as currency |
+| In a workbook: a date whose format shows `11/07/2030` month first, with `--dates dmy`; or the reverse | The spreadsheet may have swapped every day and month | Check the column, and show its months by name |
+| `10.0051` in a GBP sale | Too many decimal places | |
+| An id or consignor `1-Feb` or `1.2E+11`, or a workbook's number that has over 15 digits or is shown as `V0012` | The cell does not hold what was typed or is shown | Format the column as text |
+
+`1,200` is twelve hundred, unless the file shows a decimal comma elsewhere or the currency has three decimal places.
+A date with dots has its day first, unless another date has its month first or the zone is in the Americas; then it needs settling too.
+
+A file's shape and its ids can be in doubt too:
+
+| Refused | Why |
+|---|---|
+| A last row that is cut short, or a quote mark that takes in the rows below | Cells or rows may have been lost |
+| A second header that differs from the first. One that repeats it is skipped | The columns may have moved |
+| Two columns for one field, or a cell that is merged across two fields | Either may be meant |
+| Numbered image columns that are out of order, or lack one | The order of the pictures is in doubt |
+| A remark that names another field, as in `Estimate (reserve)` | The column may be either, so it counts as unknown |
+| `Y`, `x` or `0` as a bidder's Consignor. `N/A`, `none`, `nil`, `?` or a dash counts as empty | It may say only whether they sell |
+| A first or last name alone, which the stored name neither begins nor ends with | It would replace a whole name with half of one. A name that came from the same column alone may be replaced |
+| A consignor `123` where the sale has `00123`, or a lot `1.1` with the title of the sale's `1.10` | A spreadsheet may have respelt it. To have both lots, list both |
+| A cell that differs from a limit that 0.3.0 or earlier saved, or from a name or email in a sale of 0.2.0 | Nothing shows whether staff had edited it. Set it by hand |

@@ -111,3 +111,8 @@ The wrong guess was that round trips were the cost. A ledger's loop spends about
 - In a browser, 50,000 lots are sent through a gateway that is killed, and again while the owner is killed.
 - The code for short lists was rearranged to share its checks. A throwaway program gave the released classes and these
   the same 225,000 random entries, with 48,880 lists accepted: every answer and every stored byte was equal.
+
+## Retries and rivals
+
+A gateway carries an import over a change of owner, with 20 further attempts over at least 10 s. After a 503 the command sends the file again up to 20 times, and the page three times.
+A second import of one sale waits for the first. It is then refused if it lists the same kind of thing and is based on a time before the first, since it could undo that work.

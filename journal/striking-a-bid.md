@@ -73,6 +73,8 @@ Meanwhile a second clerk strikes, the first retries, the leader raises and bids 
 | Is a bid held to the ask and the ladder again? | No. A bid of 1,150 on the clerk's ask would be lost with that ask. It stands, and is outbid if it is too small |
 | When does a cut or a lowering apply? | From the start. In its place in the order, a mistyped 20,000 would first jump to a reserve that was lowered later |
 | An exact bid after the struck one | It becomes a maximum, or its bidder would pay 1,200 because of the slip |
+| A leader's bid over their own, once the rival's bid between them is dropped | It too becomes a maximum |
+| An override | It still wins its tie |
 | An ask over the struck price | It is left out, for the same reason |
 | Bids that were refused as too low | They stay refused. Their bidders were told so, and may have spent the money elsewhere |
 | Editions | They are not checked again. The bid was accepted for these goods, and keeps the charges that it had |

@@ -1,4 +1,4 @@
-"""The auction rules, written again from docs/rules.md."""
+"""The auction rules, written again from docs/rules.md and journal/bid-hot-path.md."""
 
 from dataclasses import dataclass
 

@@ -96,7 +96,8 @@ public final class Preview<T> {
                 LotSpec::getEndsAt,
                 localTime)));
     if (firstClose != 0 && lots.items.stream().anyMatch(lot -> lot.getEndsAt() == 0)) {
-      lots.lines.add(new Line(lots.rows.getFirst().number(), "first close", localTime.apply(firstClose)));
+      lots.lines.add(
+          new Line(lots.rows.getFirst().number(), "first close", localTime.apply(firstClose)));
     }
     lots.showSellers(LotSpec::getConsignor, LotSpec::getLot, "sells lot");
     return lots.lines;

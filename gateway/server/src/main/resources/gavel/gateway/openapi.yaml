@@ -766,7 +766,7 @@ paths:
       security: [bearer: [bidder]]
       parameters:
         - $ref: "#/components/parameters/key"
-        - {name: made_at, in: query, description: When the bidder made this change. It gives way to any that was made later., schema: {type: string, format: date-time}}
+        - {name: made_at, in: query, description: "When the bidder made this change, by the server's clock; by default, on arrival. It gives way to any that was made later, and `watching` then says what stands. Over a minute ahead gets 400.", schema: {type: string, format: date-time}}
         - {name: based_on, in: query, description: It never refuses this., schema: {type: integer, format: int64}}
       responses:
         "200":
@@ -780,7 +780,7 @@ paths:
       security: [bearer: [bidder]]
       parameters:
         - $ref: "#/components/parameters/key"
-        - {name: made_at, in: query, description: When the bidder made this change. It gives way to any that was made later., schema: {type: string, format: date-time}}
+        - {name: made_at, in: query, description: "When the bidder made this change, by the server's clock; by default, on arrival. It gives way to any that was made later, and `watching` then says what stands. Over a minute ahead gets 400.", schema: {type: string, format: date-time}}
         - {name: based_on, in: query, description: It never refuses this., schema: {type: integer, format: int64}}
       responses:
         "200":
@@ -1563,7 +1563,7 @@ components:
         price: {type: [integer, "null"], format: int64}
         ask: {type: integer, format: int64}
         bids: {type: integer, format: int64}
-        reserve_met: {type: boolean}
+        reserve_met: {type: boolean, description: Also true if the lot has no reserve.}
         ends_at: {type: [string, "null"], format: date-time}
         paused_at: {$ref: "#/components/schemas/Time"}
         fair_warning_ends_at: {$ref: "#/components/schemas/Time"}
@@ -1632,7 +1632,7 @@ components:
         dry_run: {type: boolean}
         rows: {type: integer, format: int64}
         approved: {type: integer, format: int64}
-        still_declined: {type: integer, format: int64}
+        still_declined: {type: integer, format: int64, description: "Bidders who stay declined whatever the file says, because no file is known to have declined them."}
         ignored_columns: {type: array, items: {type: string}}
         encoding: {type: string, description: "What the file was read as, if that was assumed."}
         preview:
@@ -1990,6 +1990,9 @@ components:
         reason: {type: string}
     Adjust:
       type: object
+      description: >-
+        Naming a buyer or a hammer price works out afresh whichever of the premium and the tax is not given.
+        Otherwise a premium alone gets the tax that follows from it, and a tax alone leaves the premium as it is.
       additionalProperties: false
       properties:
         outcome: {enum: [sold, cancelled], description: "cancelled takes no buyer and no amounts. To sell a passed or cancelled lot, give a buyer and a hammer price."}
