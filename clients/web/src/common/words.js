@@ -127,17 +127,27 @@ export function when(time, timeZone) {
 }
 
 /**
+ * By zone, since a format is too slow to make for each row of an audit trail.
+ * @type {Map<string | undefined, Intl.DateTimeFormat>}
+ */
+const instants = new Map();
+
+/**
  * A time of day to the millisecond, as a dispute needs it.
  * @param {string} time
  * @param {string} [timeZone]
  */
 export function instant(time, timeZone) {
-  return new Date(time).toLocaleTimeString(undefined, {
-    hour: "2-digit",
-    minute: "2-digit",
-    second: "2-digit",
-    fractionalSecondDigits: 3,
-    hourCycle: "h23",
-    timeZone,
-  });
+  const format =
+    instants.get(timeZone) ??
+    new Intl.DateTimeFormat(undefined, {
+      hour: "2-digit",
+      minute: "2-digit",
+      second: "2-digit",
+      fractionalSecondDigits: 3,
+      hourCycle: "h23",
+      timeZone,
+    });
+  instants.set(timeZone, format);
+  return format.format(new Date(time));
 }
