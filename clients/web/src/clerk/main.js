@@ -46,11 +46,15 @@ boot(async (http) => {
   const api = path`/v1/sales/${sale.sale}`;
   const pauses = new Pauses(http, api, await patiently(() => http.get(`${api}/summary`)));
   catalogue.saleRevision = pauses.revision;
-  await patiently(() => running.read());
+  await patiently(() => running.readStart());
+  const rest =
+    running.whole || patiently(() => running.read()).then(() => board.onchange(), console.warn);
   const editions = new Editions(stream, sale, catalogue, { inCrowd: false });
   const next = () => {
     if (editions.behind) throw new Error("The catalogue is changing. Press N again");
-    return running.upcoming.at(0)?.lot;
+    const lot = running.upcoming(1).at(0)?.lot;
+    if (!lot && !running.whole) throw new Error("The catalogue is being read. Press N again");
+    return lot;
   };
   const book = new Book(http, api, board, QUEUE + 1);
   const refreshBook = me.role === "viewer" ? () => {} : book.refresh;
@@ -108,6 +112,7 @@ boot(async (http) => {
   };
   editions.catchUp = async (lots) => {
     refreshEntry();
+    await rest;
     if (!lots?.every((lot) => running.has(lot))) await running.read();
   };
 
@@ -177,16 +182,13 @@ boot(async (http) => {
   let drawn = "";
   let listed = "";
   const draw = () => {
-    const upcoming = running.upcoming.slice(0, QUEUE);
+    const upcoming = running.upcoming(QUEUE);
+    const none = running.whole ? "No more lots." : "Reading the catalogue…";
     stream.watch([CURRENT, ...upcoming.map(({ lot }) => lot)]);
-    const versions = JSON.stringify(
-      upcoming.map((it) => [it.lot, it.version, book.line(it)?.maximum]),
-    );
+    const versions =
+      none + JSON.stringify(upcoming.map((it) => [it.lot, it.version, book.line(it)?.maximum]));
     if (versions !== listed)
-      fill(
-        queue,
-        upcoming.length ? upcoming.map(queued) : h("li", { class: "quiet" }, "No more lots."),
-      );
+      fill(queue, upcoming.length ? upcoming.map(queued) : h("li", { class: "quiet" }, none));
     listed = versions;
     const state = rostrum.show();
     if (!state) return;

@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { RunningOrder } from "../src/clerk/running-order.js";
+
+/**
+ * @param {number} size
+ * @param {string[]} upcoming all other lots are sold
+ */
+async function opened(size, upcoming) {
+  const lots = Array.from({ length: size }, (_, n) => `${n + 1}`);
+  /** @type {any} */
+  const catalogue = {
+    forgetOrder() {},
+    find: async (/** @type {unknown} */ _, most = 0) => lots.slice(0, most),
+  };
+  /** @type {any} */
+  const board = {
+    state: (lot = "") => ({ lot, status: upcoming.includes(lot) ? "upcoming" : "sold" }),
+  };
+  const order = new RunningOrder(catalogue, board);
+  await order.readStart();
+  /** @param {string} current */
+  const after = (current) => {
+    board.current = current;
+    return order.upcoming(3).map(({ lot }) => lot);
+  };
+  return { order, after };
+}
+
+test("a short sale is whole at once, and comes round to the lots that were skipped", async () => {
+  const { order, after } = await opened(999, ["2", "3", "998", "999"]);
+  assert.ok(order.whole);
+  assert.deepEqual(after("500"), ["998", "999", "2"]);
+});
+
+test("a long sale offers no lot out of turn while its catalogue is being read", async () => {
+  const { order, after } = await opened(2500, ["2", "1000", "1001", "2400"]);
+  assert.deepEqual([order.whole, after("999"), after("2000")], [false, ["1000"], []]);
+  await order.read();
+  assert.deepEqual(after("999"), ["1000", "1001", "2400"]);
+  assert.deepEqual(after("2000"), ["2400", "2", "1000"]);
+});
