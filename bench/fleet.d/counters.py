@@ -73,7 +73,7 @@ def measure(machine: Machine, start: float, seconds: float) -> Figures:
     figures = rates(machine.pid(), start, seconds)
     time.sleep(0.2)
     after = gateway_metrics(machine)
-    figures |= {name: before[name] for name in GAUGES if name in before}
+    figures |= {name: value for name, value in (before | after).items() if name in GAUGES}
     return figures | {n: after[n] - before[n] for n in TOTALS if n in before and n in after}
 
 
