@@ -6,13 +6,13 @@ A run on 97 separate machines then found worse: with no fault at all, gateways c
 ## Where each aim stands
 
 "Idle" is `bench/arrivals` on an otherwise idle 32-vCPU EPYC virtual machine, with prepared nodes, TLS and three or four cases side by side. Each run is a new cluster's first storm, and none had a violation or an unanswered bid.
-"Shared" is six cores of a busy Xeon machine, so those figures are hints. The storm of 300,000 on separate machines is not measured here.
+"Shared" is six cores of a busy Xeon machine, so those figures are hints. The aims for the storm of 300,000 are [with its runs on separate machines](separate-machines.md#against-the-aims).
 
 | Case | Must | Result | Where | Verdict |
 |---|---|---|---|---|
 | One gateway, 12,500 pages | Twice the floor, and ahead of Bun | p99 60, 57, 113 ms. The floor 40, 42, 81; Bun's `publish` 97, 76, 133 | Shared, [the C rig](joined-streams.md#measured), alternating | Met. Bun with Gavel's sweep, and no bids, is still ahead: 47, 50, 107 |
 | The same at 100 Mbit/s | 170 ms | 127, 130, 136 ms | The same | Met there. `bench/arrivals narrow` gave **280 ms** in its one run, which was not traced |
-| One of 24 gateways dies | 1.5 s | 543 more pages are current at p99 after 107, 107, 91 ms | Idle | Met with two whole cores. **Missed** on [weak gateways](weak-gateways.md#the-roofline), at 4 to 9 s |
+| One of 24 gateways dies | 1.5 s | 543 more pages are current at p99 after 107, 107, 91 ms | Idle | Met with two whole cores. **Missed** on [weak gateways](weak-gateways.md#the-roofline), at 2.8 to 4.9 s with half a core |
 | Eight of 24 die | 6 s, none refused | p99 8.8, 8.9, 8.4 s, none refused | Idle, as one of three, before the last step below | **Missed** |
 | 12,500 join 6,000 | 10 s, under two dials each | 11.2, 11.8, 10.4 s; 1.8, 1.9, 1.7 dials | Idle | **Missed** on time |
 | The others' p99 meanwhile | 3 times their usual | 3.8, 2.5, 3.6 times | Idle | **Missed** |

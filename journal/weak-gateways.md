@@ -25,7 +25,7 @@ The rest was flatter still. No one cut is worth a tenth, so the work went into t
 
 ## A dead gateway's pages went to its neighbours
 
-The first guess was that arrivals got too little of a sweeping lane. In the tunnel rig 543 pages were current in 335 ms at p99, at full tilt, so that was wrong.
+The first guess was that arrivals got too little of a sweeping lane. In the tunnel rig 543 pages were current in 335 ms at p99, beside a sweep that filled the network, so that was not the main cause.
 
 The real run's counters had a clue. Three of the 23 survivors were too busy to serve their metrics, and all three were among the four that followed the dead one in the list. By chance that happens once in 440.
 A page drew only its first two gateways, and then went down the list. A crowd's dials wait for over 600 ms, so many pages settle on their second choice, and all of those shared a third. **Every place is now drawn.**
@@ -36,7 +36,7 @@ A page drew only its first two gateways, and then went down the list. A crowd's 
 | **All drawn** | 4.6, 3.4, 2.7 | 9.1, 7.9, 7.3 | 21,007, 17,657, 15,655 |
 
 That is a small gain. This rig has only seven survivors, and fewer pages wait at each door as it fills, so it does not prove the cause. A run with twice the pages did not finish in its time.
-The first run of the second row, on a host that was short of CPU, **reported three violations, and its traces were not kept.** The other five had none, and all six used the same servers.
+The first run of the second row, on a host that was short of CPU, reported three violations. This fault counts each `overloaded` as one, and that run had three. Its traces were not kept. The other five runs had neither.
 
 ## A slow gateway made its own crowd
 
@@ -56,11 +56,28 @@ Now onlookers' joins have their own line, which still holds closes back, since T
 
 Sharing the arrivals' line was the first try. A new connection passes through it three times, so bids on new connections timed out.
 
+On the idle machine, with half a core, the three builds ran side by side, three times. The collapse came only in the first round.
+
+| Each adds to the one before | Receipt p50, ms | Receipt p99, ms | Errors | Connected pages' dials | Newcomers' p99, s |
+|---|---|---|---|---|---|
+| First states go ahead | 5,292, 47, 33 | 10,109, 119, 131 | 911, 0, 0 | 3,710, 250, 248 | 10.4, 4.6, 3.3 |
+| No scouts for a slow answer | 1,742, 51, 41 | 5,489, 581, 681 | 321, 0, 2 | 296, 246, 243 | 7.6, 4.4, 3.8 |
+| **Onlookers have their own line** | 64, 40, 30 | 188, 129, 87 | 0, 0, 0 | 246, 250, 248 | 4.9, 3.6, 2.8 |
+
+Nobody scouted in the later rounds, so there the first two rows differ only by chance.
+
 Sending first states ahead gained nothing measurable alone: on the idle machine the newcomers' p99 was 3.8 and 5.2 s against 4.0 and 3.6. It stays because it removes step 3 and a second queue.
 
 ## One lane beside a tunnel
 
-The real machines' one run with one lane had the best receipts and closes of nine, and as many writes. The tunnel rig agrees. Each row is one pair of runs on the shared machine, with 12,500 pages:
+The real machines' one run with one lane had the best receipts and closes of ten, and as many writes. The tunnel rig agrees. These have 12,500 pages, and a tunnel that takes 13 µs a packet. The second build also has the last two changes above.
+
+| Idle, side by side | Bid-to-screen p99, ms | Receipt p50, ms | Receipt p99, ms | Thousands of writes |
+|---|---|---|---|---|
+| Two lanes | 508, 527, 487 | 31, 32, 28 | 94, 137, 105 | 116, 124, 121 |
+| **One** | 517, 424, 422 | 26, 25, 24 | 45, 45, 52 | 111, 119, 119 |
+
+Each of these rows is a pair of runs of one build, on the shared machine:
 
 | Two lanes, one lane | Bid-to-screen p99, ms | Receipt p50, ms | Receipt p99, ms | Thousands of writes |
 |---|---|---|---|---|
@@ -79,7 +96,7 @@ The optimising compiler takes a tenth to a fifth of a gateway's CPU in its first
 
 | Tried | Result |
 |---|---|
-| `gavel prepare` with 4,000 arrivals in place of 576, and audiences large enough to be swept | The compiler's share of the storm did not fall. On the idle machine, two runs of three ran out of time and the third was twice as slow as its parent's |
+| `gavel prepare` with 4,000 arrivals in place of 576, and audiences large enough to be swept | The compiler's share of the storm did not fall. On the idle machine, two runs of three ran out of time, against one of its parent's, and the third was twice as slow |
 | The compiler's thread in Linux's idle class, so that a waking lane prefers its core to the tunnel's | Receipt p99 313, 484, 955 ms against 65, 232, 592, alternating on a shared machine that grew busier |
 
 JDK 25 has no supported way to have recorded methods optimised before they are called, short of [interpreting them until then](warm-up.md).
