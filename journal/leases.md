@@ -146,8 +146,18 @@ The three were measured together. With clients on the refusing gateway:
 
 The price is that a gateway which alone refuses in three brief bouts near an end is out for about 100 s, where it might have been borne.
 
+## Every sickness on many seeds
+
+`simulate evenings 0 204` runs 204 one-minute evenings of each of the 20 sicknesses, half of them with clients on the sick gateway. It was run in three parts, the first on a slightly later build.
+No end moved by over 9.0 s, and 18 sicknesses missed nothing. Both exceptions also show on the build from before bouts.
+
+| Sickness | Evenings | What happened |
+|---|---|---|
+| Frozen for 0.3 s in each second | 14 | The six that were examined missed only the aim for hammers, whose p99 in four of them was 305 to 323 ms. A hammer that meets the start of a freeze waits for all of it, and then for its commit. The lease stays, probably because few heartbeats come early enough in a freeze to take 250 ms. A lower threshold would also catch lanes that are merely busy |
+| 40% of packets lost | 1, seed 34 | A bid got `closed`, which broke `IN_TIME`. The lease expired with its gap, the lane learnt of it 0.4 s later, and the bid came to it 1.8 s after the expiry. That is [the bidder who stays](#the-bidder-who-stays). The check excuses a lane only from 2 s after it learns, and was left as it is |
+
 ## What remains
 
-- One unbroken bout is still borne for 10 s, as a storm may pass. That is one gap, but with its grace it moves the refused sales by about 20 s. A new owner counts bouts afresh.
+- One unbroken bout is still borne for 10 s, as a storm may pass. That is one gap, but by arithmetic its grace moves the refused sales by about 20 s. A new owner counts bouts afresh.
 - A gateway that loses far fewer packets keeps its lease, and a close that meets such a loss waits for it.
 - [The bidder who stays](#the-bidder-who-stays) can lose a bid.
