@@ -36,7 +36,7 @@ A page drew only its first two gateways, and then went down the list. A crowd's 
 | **All drawn** | 4.6, 3.4, 2.7 | 9.1, 7.9, 7.3 | 21,007, 17,657, 15,655 |
 
 That is a small gain. This rig has only seven survivors, and fewer pages wait at each door as it fills, so it does not prove the cause. A run with twice the pages did not finish in its time.
-The first run of the second row, on a host that was short of CPU, reported three violations. This fault counts each `overloaded` as one, and that run had three. Its traces were not kept. The other five runs had neither.
+The first run of the second row, on a host that was short of CPU, reported three violations. This fault counts each `overloaded` as one, and that run had three. Its traces were not kept. The other five runs had neither, and a harsher run on the shared machine had 102 of each.
 
 ## A slow gateway made its own crowd
 
@@ -104,7 +104,7 @@ JDK 25 has no supported way to have recorded methods optimised before they are c
 ## Capacity
 
 `gavel_gateway_capacity` timed only the slices of a sweep, and before a storm only beats, which fit in the network's queue. It said 22,600 where a storm reached about 5,500 watchers in 200 ms.
-It now goes by the clock while a lane has a crowd waiting, and is 0 until then. Steering keeps the old figure, since it needs one before any storm and mostly compares gateways.
+It now goes by the clock while a lane has a crowd waiting, and is 0 until then. In the tunnel rig it said 6,670, at about 35,000 writes a second. Steering keeps the old figure, since it needs one before any storm and mostly compares gateways.
 
 ## Still open
 
