@@ -220,6 +220,11 @@
                 </goals>
                 <configuration>
                   <finalName>gavel-${project.version}</finalName>
+                  <!-- Root's tar would give the files to whoever has the builder's uid. -->
+                  <overrideUid>0</overrideUid>
+                  <overrideUserName>root</overrideUserName>
+                  <overrideGid>0</overrideGid>
+                  <overrideGroupName>root</overrideGroupName>
                   <descriptors>
                     <descriptor>src/main/assembly/release.xml</descriptor>
                   </descriptors>

@@ -94,7 +94,7 @@ class MistakesIT {
   @Test
   void aSuggestedCommandCanBePastedIntoAShell() throws Exception {
     Path odd = temp.toRealPath().resolve("Ann's $HOME sale");
-    String hint = gavel("status", "--dir", odd).err().split("or run: ", -1)[1];
+    String hint = gavel("start", "ledger-1", "--dir", odd).err().split("or run: ", -1)[1];
     Run words = Run.of(Run.command(Path.of("bash"), "-c", "printf '%s\\n' " + hint));
     assertThat(words.succeeded().lines())
         .containsExactly(Run.GAVEL.toString(), "up", "--dir", odd.toString());

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
 import tools.jackson.databind.json.JsonMapper;
 
 /** What operators copy from the guide. */
@@ -25,7 +26,7 @@ class OperationsGuideTest {
   private static final String MOCKS =
       """
       restarts=0
-      ssh() { [ "$SSH_WORKS" = true ] && restarts=$((restarts + 1)); }
+      ssh() { [[ $SSH_WORKS == true && $* == *gavel@ledger ]] && restarts=$((restarts + 1)); }
       gavel() { [[ $* == *--check* ]] || return 0; [ $restarts -lt $DOWN_AFTER ]; }
       curl() { :; }
       sleep() { exit 1; }
@@ -71,6 +72,23 @@ class OperationsGuideTest {
       String file = "@../deploy/systemd/" + command.getCommandName() + ".conf";
       assertThat(command.parseArgs(file).hasMatchedOption("--listen")).isTrue();
     }
+  }
+
+  @Test
+  void theStatusTakesTheOperatorsOptions() {
+    var parsed = new CommandLine(new StatusCommand()).parseArgs("@../deploy/systemd/operator.conf");
+
+    assertThat(parsed.matchedOptionsSet())
+        .extracting(OptionSpec::longestName)
+        .containsExactly("--ledger", "--secrets");
+  }
+
+  @Test
+  void anOperatorWhoNamesNoClusterIsNotToldToStartANewOne(@TempDir Path noCluster) {
+    var status = new StatusCommand();
+    new CommandLine(status).parseArgs("--dir=" + noCluster);
+
+    assertThatThrownBy(status::call).hasMessageEndingWith("--ledger and --secrets");
   }
 
   private static String block(String containing) throws IOException {

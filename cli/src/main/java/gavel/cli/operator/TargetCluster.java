@@ -28,7 +28,7 @@ final class TargetCluster {
 
   /** The processes of a local cluster. Of any other, only the directory knows. */
   List<ClusterFile.Node> localNodes() throws IOException {
-    return ledgers.isEmpty() ? folder.read().nodes() : List.of();
+    return ledgers.isEmpty() ? local().read().nodes() : List.of();
   }
 
   Secrets secrets() throws IOException {
@@ -39,6 +39,16 @@ final class TargetCluster {
     if (ledgers.isEmpty() != (secrets == null)) {
       throw new CommandFailure("--ledger and --secrets go together");
     }
-    return secrets == null ? Ledgers.of(folder) : Ledgers.of(ledgers, Secrets.read(secrets));
+    return secrets == null ? Ledgers.of(local()) : Ledgers.of(ledgers, Secrets.read(secrets));
+  }
+
+  /** Unlike the folder's own failure, this does not advise 'gavel up' on a production machine. */
+  private ClusterFolder local() throws IOException {
+    if (!folder.exists()) {
+      throw new CommandFailure(
+          "there is no cluster in %s; name one with --dir, or with --ledger and --secrets"
+              .formatted(folder.path()));
+    }
+    return folder;
   }
 }
