@@ -150,6 +150,7 @@ final class ArchiveRestore {
   }
 
   private void restore(String cluster) throws IOException, InterruptedException {
+    Stores.requireLedgersUser(url, cluster);
     Claim claim;
     try (Destination nodes =
         options.target.ledgers.isEmpty()

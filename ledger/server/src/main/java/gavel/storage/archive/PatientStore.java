@@ -6,9 +6,12 @@ import gavel.ports.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A store as a restore uses it: it repeats failed calls for a while, and fetches side by side. */
 public final class PatientStore implements ObjectStore {
+  private static final Logger LOG = LoggerFactory.getLogger(PatientStore.class);
   private static final Duration REST = Duration.ofMillis(200);
 
   private final ObjectStore store;
@@ -21,12 +24,15 @@ public final class PatientStore implements ObjectStore {
 
   private <T> T insist(Background.Job<T> call) throws IOException {
     long deadline = System.nanoTime() + patience.toNanos();
-    while (true) {
+    for (boolean first = true; ; first = false) {
       try {
         return call.run();
       } catch (IOException e) {
         if (e instanceof DamagedException || System.nanoTime() - deadline > 0) {
           throw e;
+        }
+        if (first) {
+          LOG.atWarn().addKeyValue("cause", e).log("the restore waits for the archive");
         }
       }
       SideBySide.rest(REST);

@@ -1,5 +1,6 @@
 package gavel.storage.archive;
 
+import gavel.files.Draft;
 import gavel.ports.ObjectStore;
 import java.io.IOException;
 import java.net.URI;
@@ -7,6 +8,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -34,6 +36,25 @@ public final class Stores {
   public static ObjectStore open(String url, List<String> secrets) throws IOException {
     ObjectStore store = url.startsWith(S3) ? s3(url) : new FolderStore(Path.of(canonical(url)));
     return new EncryptedStore(store, secrets);
+  }
+
+  /**
+   * Fails if the ledgers could not read what this process writes, since a folder's objects are
+   * private. It writes a file to find out, because a network file system may map users.
+   */
+  public static void requireLedgersUser(String url, String cluster) throws IOException {
+    if (url.startsWith(S3)) {
+      return;
+    }
+    Path objects = Path.of(canonical(url), cluster);
+    UserPrincipal owner = Files.getOwner(objects);
+    try (var draft = new Draft(objects.resolve("probe"))) {
+      if (!Files.getOwner(draft.path()).equals(owner)) {
+        throw new IOException(
+            "%s belongs to the user %s; run this as the ledgers' user, who must own the archive"
+                .formatted(objects, owner.getName()));
+      }
+    }
   }
 
   /** Its client's thirty jars are kept off the class path, which every process searches. */
