@@ -34,6 +34,15 @@ The first plan logged the policy after the first snapshot. It is logged before, 
 
 The policy names the store by a random id. Otherwise `--archive /var/archive`, on machines that do not share that folder, would pass for an archive.
 
+## How often it writes
+
+A busy node writes five objects a second, however many shards it owns, and lists a few names after each. It writes sooner when a settlement is waiting. An idle node lists them every 2 s.
+
+A shard takes a snapshot when the log since its last one outweighs both that snapshot and 128 MB, and at least once a day. Once its owner has had fewer than 1,000 requests a second for 5 s,
+an eighth of that snapshot and 4 MB are enough. Expired objects are deleted every six hours.
+
+Shards are archived separately, so a house's last change may have reached a shard's archive and not the directory's. A restore keeps it, and the house's history shows it as made by `restore`.
+
 ## The seal and the claim
 
 A writer lists the control objects after each write, and counts the write only then. A recovery writes its seal, and only then reads. So either the writer sees the seal and settles nothing, or the recovery sees the write.

@@ -50,7 +50,19 @@ A new pod gets a new address and an empty `/dev/shm`. A bidder sends five bids a
 
 The lot settled, and its history had each of 538 receipts once. A real API server and its controllers, of 1.34.3, also made all six pods under the `restricted` policy.
 
+Buildah built the image on a base of Debian 12 and Temurin 25. Its default base, a registry, scheduling, CoreDNS, real volumes and the limits on memory were not tried.
+
 A pod's witness could be kept on the host, so that a replaced pod would vote at once. That needs `hostPath`, which the policy forbids, and a rolling update did not need it.
+
+## How a gateway stops
+
+| After the drain | A gateway |
+|---|---|
+| New connections | Refuses them at once, so the balancer must try another gateway (`option redispatch`) |
+| HTTP | Answers the request in hand, or else the next one, with `Connection: close`. It closes a connection that has been idle for 5 s |
+| Streams | Sheds 200 a second, or faster if that would take over 15 s. A bidder is told to reconnect, and may bid on the old stream for 5 s more |
+
+A request that crosses the close of an idle connection was never read, and the clients send it again.
 
 ## Metrics that cost a bid nothing
 

@@ -29,6 +29,11 @@ The ledgers cannot fetch the books themselves: a house's own receiver has only t
 [confirms that they are whole](bugs/late-booking-after-recovery.md), and raises its fence, before the hold ends. Any other is sent a mark, which the export must have. So whole books show every epoch in which anything could be sold, and
 the next recovery starts above them. A recovery that old books have led into a used epoch [stays held](bugs/old-books-confirmed-twice.md).
 
+## What the books decide
+
+An adjustment that was booked ahead of its settlement closes the lot at its own figures, and that settlement is never sent. The books also overrule a close or adjustment that a surviving disk holds
+but never delivered. A later change of buyer keeps the booked amounts, unless that buyer has a surviving bid with lower charges.
+
 ## What cannot come back
 
 After a restore or a lost majority, some facts are on no disk that the cluster has.

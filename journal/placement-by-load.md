@@ -8,6 +8,24 @@ Beside one hot sale, a quiet one had a receipt p99 of 184 ms on the owner's node
 
 The floor for parting is the time needed to tell a load from a storm, and then three moves of a replica.
 
+## The rules
+
+A follower works about 85% as hard as an owner, so a node's load counts every shard that it holds. A node is **busy** once that has stayed above
+5,000 commands a second for 10 s, and a shard is busy from 500. A shorter storm moves nothing.
+
+| On a busy node | What happens to it |
+|---|---|
+| A quiet shard with open lots | Its replica moves first, to a node that would stay under 4,000 commands a second, if there is one |
+| A busy shard that the node follows | Its replica moves to a node that would then carry at most 80% of this one's load |
+| A busy shard that the node owns | It is handed to an idler replica, and then moves as a follower |
+| A shard that is over 60% of the node's load | It stays, since it would be as heavy anywhere |
+
+A replica stays in its cell, and never moves so that its shard is less well spread over zones. To part two sales fully, each zone therefore needs two nodes.
+No hand-over for load or counts begins within 5 s of the end of one of the shard's lots, or while a hammer is falling. Counts stay uneven for five to ten minutes
+after the load has gone, so that a lull moves nothing back. Two sales in one shard cannot be parted.
+
+With a preferred zone, owners return a minute after that zone does, or 10 s for a busy shard. A shard that has no replica there stays where it is.
+
 ## The options
 
 Only the chosen side of each was built.

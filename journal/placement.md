@@ -7,6 +7,23 @@ the build ended with 58 of 64 leaders on one node when nothing steered them.
 `Placement` and `Ownership` map the cluster as it is to the next few changes. Tests run them until
 they have nothing left to do, and assert that they then stay still.
 
+## The rules
+
+| Rule | Detail |
+|---|---|
+| Shards | 4 for each node (`--shards-per-node`, fixed at founding). They are never merged |
+| Replicas | Spread over zones first, then evenly: those with sales, then the empty ones. A node holds about 12, so it has at most about 24 peers |
+| A move | Add a learner, let it catch up, promote it, remove the old voter. One node in four receives at a time, one replica each |
+| Warming up | For its first 3 s, while it compiles its code, a node gets no replica for balance, and owns no sale that a warm node could |
+| Flapping | A node that returns twice within a minute is given no shard for balance, until it has stayed for a minute |
+| A lost owner | Its shards are shared among their other replicas |
+| A new sale | Goes to the shard with the fewest live sales, away from busy nodes and from shards that a recovery holds, and stays there |
+| Owners, by count | Evened out, but only for shards under 500 commands a second |
+| Load | [Busy sales are parted](placement-by-load.md#the-rules), and their quiet neighbours move away |
+| Quiet | A shard with sales keeps its owner for 60 s after any failover, transfer or return of a member. A busy one keeps it for 10 s |
+| A stuck move | A replica that does not catch up in 2 minutes goes to another node, if there is one to spare. In a cluster of under 8 nodes, it holds up all other moves but those that replace a lost node |
+| New shards | At most 128 a second |
+
 ## Replicas
 
 - **Hashing was ruled out** on paper. It moves data whenever membership changes, and knows nothing of

@@ -28,6 +28,13 @@ years in steps of five minutes. Two restores within one step need `--after-epoch
 A [vouch](vouching.md) can start an epoch too, in one shard alone. So a restore looks at every shard in the backup, where
 it once read only the directory, and takes the step after the clock's, since a vouch is likely to be tried just before it.
 
+The new epoch is also above any that the bookings show, or the note `FILE.epoch` that each restore leaves beside its backup.
+
+## The first start
+
+The restored node asks its seeds, and gives silent ones 8 s. If any is in another cluster, or was restored too, it serves nothing and calls no receiver. That hold ends when they come back
+empty, or when it is restarted after they have been stopped. If another user ran the restore, or the machine has rebooted since, the node has no witness, and waits for another node to join or for a vouch.
+
 ## Reconciling
 
 The first idea was to pause the sales and have staff compare them with the books. Nothing would have

@@ -45,6 +45,22 @@ A vouch can lose revocations. Running gateways would then refuse tokens that res
 a new epoch compares the lists, and writes back what is missing. A restore makes a new cluster, which only restarted gateways
 join, so it loses the revocations since its backup unless the bundled receiver, which runs the same feed, gives them back.
 
+## Under each fault
+
+| When | What happens |
+|---|---|
+| A gateway starts | It answers tokens with 503 `keys_unavailable` until it has read the list. Any one ledger node can give it, with no quorum |
+| A gateway is frozen for 3 s or more | When it wakes, requests wait until it has read the list again, for at most 1.8 s. Bids keep their dates |
+| A gateway reaches no ledger node, or only a minority | After about 3 s, a sale's bids, commands and queries wait until the directory's owner has given the list again, and those of a revoked token are never sent. Other reads with a token get 503 until then. Bids keep their dates, and every request is still answered within 3 s. Whatever it issues to a revoked admin is refused by the other gateways |
+| A gateway has reached a sale's ledgers for 1.5 s, but neither it nor they can reach the directory | It goes on with the list that they have. The directory may be down, and that must not stop the bidding |
+| The directory has no quorum | Earlier revocations hold, and a new one gets 503. Issuing a token takes a second |
+| Every ledger node and gateway crashes | Until the directory has a quorum again, gateways know only what the running nodes had saved. A node saves a revocation within about a second, unless it is down or cut off |
+| An upgrade from 0.4.0 is under way | A revocation gets 503 `upgrading` |
+| A vouch loses revocations | Gateways that go on running write them back |
+| A backup is restored | Its revocations hold. The bundled receiver writes later ones back if it kept running. Repeat any that `GET /v1/revocations` lacks |
+
+A provider's `iat` is in whole seconds, so a token from the second of a revocation counts as older. So does any token with no date, such as one from 0.4.0.
+
 ## What a separately run test found
 
 It used three ledgers, two gateways and the receiver, on three cores of a busy machine, so the times are hints.

@@ -64,7 +64,7 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--until",
       paramLabel = "TIME",
       description =
-          "With --archive: leave out what came after this time, such as 2026-05-01T18:30:00Z.")
+          "With --archive: leave out what came after this time, such as 2026-05-01T18:30:00Z. Every node must hold the bookings in memory.")
   @Nullable OffsetDateTime until;
 
   @Option(

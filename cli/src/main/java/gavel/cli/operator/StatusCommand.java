@@ -36,7 +36,20 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "status",
-    description = "Shows nodes, shards, owners, tokens and lag. Works without a quorum.")
+    description = "Shows nodes, shards, owners, tokens and lag. Works without a quorum.",
+    footerHeading = "%nIn the JSON:%n",
+    footer = {
+      "  serving        Every shard has an owner.",
+      "  healthy        Every shard also has replicas_wanted replicas, current and",
+      "                 not moving. No recovery is unfinished, no bookings are lost,",
+      "                 and neither the clocks nor the archive are in trouble.",
+      "  caught_up      In each of its shards, this ledger is proven, and within 32",
+      "                 log entries of the owner that it follows.",
+      "  waiting        Why this node waits after a start.",
+      "  waits_for      The silent members that this shard waits for.",
+      "  sick_gateways  Gateways that hold up this shard's closes, or have lost its",
+      "                 lease. They do not affect 'healthy'."
+    })
 public final class StatusCommand implements Callable<Integer> {
   private static final Status UNKNOWN =
       new Status(null, false, false, 0, "", 0, List.of(), List.of(), List.of(), null);
