@@ -15,7 +15,9 @@ public final class Seeds {
              simulate SEED          replay one seed, printing every message and fault""";
 
   /** The gate's seeds that show an open bug, and are expected to fail. Each is still reported. */
-  private static final Map<Long, Check> OPEN_BUGS = Map.of();
+  private static final Map<Long, Check> OPEN_BUGS =
+      // A bid at a gateway that reached only a minority for 4.5 s: see docs/promises.md.
+      Map.of(1258L, Check.IN_TIME);
 
   private Seeds() {}
 
