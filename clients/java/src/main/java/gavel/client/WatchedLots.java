@@ -27,7 +27,9 @@ final class WatchedLots {
   private static final class Watch {
     long version = -1;
     @Nullable LotState shown;
-    boolean followsReoffer;
+
+    /** Cleared once the re-offer is watched, so that a repeated state cannot undo its unwatch. */
+    boolean awaitsReoffer;
 
     /** Whether the gateway has yet to confirm the state. */
     boolean stale;
@@ -75,15 +77,14 @@ final class WatchedLots {
 
   void follow(LotId id) {
     Watch watch = watchOf(id);
-    if (!watch.followsReoffer) {
-      watch.followsReoffer = true;
-      followReoffer(watch);
-    }
+    watch.awaitsReoffer = true;
+    followReoffer(watch);
   }
 
   private void followReoffer(Watch watch) {
     LotState state = watch.shown;
-    if (watch.followsReoffer && state != null && state.reofferedAs() != null) {
+    if (watch.awaitsReoffer && state != null && state.reofferedAs() != null) {
+      watch.awaitsReoffer = false;
       follow(new LotId(state.sale(), state.reofferedAs()));
     }
   }

@@ -111,8 +111,12 @@ abstract class LotStreamFixture implements LotStream.Listener {
     return next(socket, "token");
   }
 
-  /** Reads the client's short, masked frames as far as one with this field, and gives its value. */
   static String next(Socket socket, String field) throws IOException {
+    return nextWith(socket, field).get(field).asString();
+  }
+
+  /** Reads the client's short, masked frames as far as one with this field. */
+  static JsonNode nextWith(Socket socket, String field) throws IOException {
     var in = new DataInputStream(socket.getInputStream());
     while (true) {
       int length = in.readShort() & 0x7F;
@@ -123,7 +127,7 @@ abstract class LotStreamFixture implements LotStream.Listener {
       }
       JsonNode message = Json.MAPPER.readTree(text);
       if (message.has(field)) {
-        return message.get(field).asString();
+        return message;
       }
     }
   }

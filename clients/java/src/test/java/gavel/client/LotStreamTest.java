@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Connections, and the states of lots. */
 class LotStreamTest extends LotStreamFixture {
@@ -28,6 +29,56 @@ class LotStreamTest extends LotStreamFixture {
     assertThat(watched).isEqualTo("1-R");
     send(first, state("1-R", 2));
     assertThat(heard.take()).isEqualTo("version 2");
+  }
+
+  @Test
+  void anUnwatchedLotIsNotShownUntilItIsWatchedAgain() throws Exception {
+    send(first, 1);
+    assertThat(heard.take()).isEqualTo("version 1");
+    stream.watch("s", "2");
+    stream.unwatch("s", "1");
+    assertThat(watchesUpTo(first, "unwatch 1")).endsWith("watch 2", "unwatch 1");
+    send(first, 2);
+    send(first, state("2", 7));
+    assertThat(heard.take()).isEqualTo("version 7");
+
+    stream.watch("s", "1");
+    assertThat(watchesUpTo(first, "watch 1")).containsExactly("watch 1");
+    send(first, 2);
+    assertThat(heard.take()).isEqualTo("version 2");
+  }
+
+  @Test
+  void anUnwatchedLotIsNotWatchedOnTheNextConnection() throws Exception {
+    stream.watch("s", "2");
+    stream.unwatch("s", "1");
+    try (Socket second = upgrade(acceptAfter(Backoff.DEFAULT.first()))) {
+      assertThat(watchesUpTo(second, "watch 2")).containsExactly("watch 2");
+    }
+  }
+
+  @Test
+  void anUnwatchedReofferStaysSoWhenTheOldLotIsShownAgain() throws Exception {
+    String reoffered = state("1", 7).replace("}", json(",'reoffered_as':'1-R'}"));
+    stream.follow("s", "1");
+    send(first, reoffered);
+    assertThat(heard.take()).isEqualTo("version 7");
+    stream.unwatch("s", "1-R");
+
+    send(first, json("{'type':'stale','sale':'s','lot':'1'}"));
+    send(first, reoffered);
+    assertThat(take(2)).containsExactly("stale", "version 7");
+    stream.watch("s", "2");
+    assertThat(watchesUpTo(first, "watch 2")).endsWith("watch 1-R", "unwatch 1-R", "watch 2");
+  }
+
+  private static List<String> watchesUpTo(Socket socket, String last) throws IOException {
+    List<String> sent = new ArrayList<>();
+    while (!sent.contains(last)) {
+      JsonNode message = nextWith(socket, "lot");
+      sent.add(message.get("type").asString() + " " + message.get("lot").asString());
+    }
+    return sent;
   }
 
   @Test
