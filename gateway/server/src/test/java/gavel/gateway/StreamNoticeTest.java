@@ -211,6 +211,27 @@ class StreamNoticeTest extends GatewayFixture {
   }
 
   @Test
+  void theCurrentLotsWinnerIsToldOnceOfTheCloseAndOnceOfEachAdjustment() throws IOException {
+    owner.set(lot("1", 2).setLeader("a"));
+    owner.set(lot("1", 2).setLeader("a").setTurn(1));
+    BlockingStream a = bidder("a");
+    a.send(watch(""));
+    expect(a, "lot 1 v2", "leading 1 v2");
+    LotView.Builder sold = lot("1", 3).setLeader("a").setStatus(LotStatus.SOLD);
+    owner.change(sold);
+    expect(a, "won 1 v3");
+    owner.change(sold.clone().setTurn(1));
+    expect(a, "lot 1 v3");
+    // A second notice would follow a question to the owner, and so come before this one's answer.
+    watching(a, "2");
+    expectNothing(a);
+
+    owner.change(sold.setAdjustments(1).setAdjustedHammer(70));
+    owner.change(sold.clone().setTurn(1));
+    expect(a, "lot 1 v3", "won 1 v3");
+  }
+
+  @Test
   void theLeaderIsHiddenFromWatchersAndFromANamesakeInAnotherHouse() throws IOException {
     BlockingStream namesake = watching(bidder("elsewhere", "alice"), "1");
     owner.change(lot("1", 2).setLeader("alice"));
