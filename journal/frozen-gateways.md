@@ -73,3 +73,13 @@ the tool did too, but it waited. It now does the same.
 That cause had been guessed for an earlier miss of 8.3 s, wrongly: that watcher had been waiting out an outage. A first trial on
 loopback, without TLS, also showed little: 3.6 s before, and 3.2 and 3.4 s after. A connection whose handshake was delayed starts with a
 long retransmission timer, which a second dial does not cure. The bundled clients leave such a connection after 3 s, and the tool does not.
+
+## The bundled clients' waits
+
+[The manual](../docs/stream.md#a-silent-gateway) has the waits that any client needs. The bundled ones refine them.
+
+- A page pings once a command has had no answer, and the stream no message, for 100 ms. If it then hears nothing for 200 ms and a round trip, it sends its first copy at once.
+- A page allows a new stream 8 s for its first message, and as long for a watch's first answer. A gateway that has just opened a stream is not frozen, but may be busy with a crowd.
+- Each further dial follows after 600 ms plus a growing, random wait. A page makes one at a time to an address, and gives it 2 to 4 s, doubling to between 8 and 16 s. The Java client gives each 10 s.
+- The wait before another gateway is asked for a stale lot also grows to between 8 and 16 s. A bidder waits half as long if the lot is live or ends within 6 s.
+- The Java client copies any command of up to 1 KiB as it does a bid. It takes an answer to have stalled when 10 s bring neither its end nor another 16 KiB.

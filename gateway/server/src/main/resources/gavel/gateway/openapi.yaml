@@ -7,8 +7,9 @@ info:
     milliseconds. An unknown field or parameter is an error, but /healthz and /readyz ignore their
     parameters. A null in a request counts as left out, whether or not the schema lists it, except
     that a bidder's limit may not be null. Each operation's security names the least role that it
-    needs; among staff, admin includes clerk, and clerk includes viewer. The WebSocket at
-    /v1/stream is described in docs/stream.md.
+    needs; among staff, admin includes clerk, and clerk includes viewer. In another house's sale,
+    staff see only what the public sees, and get 404 for the rest. The WebSocket at /v1/stream is
+    described in docs/stream.md.
 servers:
   - url: /
 
@@ -21,6 +22,9 @@ paths:
       operationId: listLotBids
       tags: [Lots]
       summary: A lot's accepted bids, newest first
+      description: >-
+        It lists the bid_accepted and ask_set events, with the sequences by which a re-offer strikes
+        them.
       security: [bearer: [viewer]]
       parameters:
         - $ref: "#/components/parameters/after"
@@ -40,7 +44,7 @@ paths:
         - $ref: "#/components/parameters/based_on"
         - name: Edition
           in: header
-          description: The sale's edition as the bidder saw it. The bid is refused as charges_changed if a rate that it could pay has since risen, and as lot_changed if the lot's title has since changed or the edition is from before a recovery.
+          description: The sale's edition as the bidder saw it. The bid is refused as charges_changed if a rate that it could pay has since risen, and as lot_changed if the lot's title or quantity has since changed, or the edition is from before a recovery or has yet to be reached. It counts in place of Made-At and Made-Ago.
           schema: {type: integer, format: int64, minimum: 0, maximum: 999999999999999999}
         - name: Max-Total
           in: header
@@ -52,7 +56,7 @@ paths:
           schema: {type: integer, format: int64, minimum: 1, maximum: 999999999999999999}
         - name: Made-At
           in: header
-          description: When the bid was made, in Unix milliseconds of server time. If a rate of premium or tax rose before a gateway read it, the bid is refused as charges_changed. If the title has changed, it is refused as lot_changed.
+          description: When the bid was made, in Unix milliseconds of server time. If a rate of premium or tax rose before a gateway read it, the bid is refused as charges_changed. If the title or quantity has changed, it is refused as lot_changed.
           schema: {type: integer, format: int64, minimum: 1, maximum: 999999999999999999}
       requestBody:
         required: true
@@ -103,6 +107,8 @@ paths:
       operationId: deleteLot
       tags: [Lots]
       summary: Delete a lot from a draft
+      description: >-
+        In any other sale it gets 409 not_draft.
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/key"
@@ -120,6 +126,8 @@ paths:
       operationId: renumberLot
       tags: [Lots]
       summary: Give a draft's lot another id
+      description: >-
+        In any other sale it gets 409 not_draft.
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/key"
@@ -247,6 +255,8 @@ paths:
       operationId: getLotHistory
       tags: [Lots]
       summary: A lot's audit trail
+      description: >-
+        Oldest first. Only clerks and admins see the maximums on an unsold lot.
       security: [bearer: [viewer]]
       parameters:
         - $ref: "#/components/parameters/names"
@@ -390,6 +400,9 @@ paths:
       operationId: lowerMaximum
       tags: [Rostrum]
       summary: Lower the leader's maximum, to no less than the price
+      description: >-
+        An amount under the price gets 409 too_low, and one over the maximum gets 409
+        maximum_raised.
       security: [bearer: [clerk]]
       parameters:
         - $ref: "#/components/parameters/key"
@@ -461,6 +474,10 @@ paths:
       operationId: listSales
       tags: [Sales]
       summary: The house's sales
+      description: >-
+        Oldest first by default. A change to a finished sale may take a second to show in which
+        lists have it. A sale that cannot be read just now has only its id and unavailable, and so
+        meanwhile has an id whose PUT was refused.
       security: [bearer: [viewer]]
       parameters:
         - {name: finished, in: query, description: "Whether the sale has lots, and all of them have closed.", schema: {type: boolean}}
@@ -573,6 +590,9 @@ paths:
       operationId: adjust
       tags: [Money]
       summary: Correct or cancel a lot's sale, or sell a lot that was passed
+      description: >-
+        After a recovery it may get 409 terms_unknown, unless it gives both premium and tax. A retry
+        of an adjustment or a close that the books overruled gets 409 booking_differs.
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/key"
@@ -624,6 +644,9 @@ paths:
       operationId: listResults
       tags: [Money]
       summary: Lots with their settlements
+      description: >-
+        All the pages show who owed what when the first was read. A lot that has closed since is
+        listed as open, with its bidding as it is now.
       security: [bearer: [viewer]]
       parameters:
         - $ref: "#/components/parameters/after"
@@ -642,6 +665,12 @@ paths:
       operationId: exportResults
       tags: [Money]
       summary: One row a lot, with amounts in major units
+      description: >-
+        The file is UTF-8, and shows who owed what when it was begun. Open and unsold lots have rows
+        too, each with its consignor, quantity and closing group. Amounts and status follow
+        adjustments, so a status may be cancelled. Text that a spreadsheet would run as a formula
+        gets a leading apostrophe, also after a semicolon, tab or line break. Other control
+        characters are dropped. After a 413, page through the results instead.
       security: [bearer: [viewer]]
       parameters:
         - $ref: "#/components/parameters/bom"
@@ -657,6 +686,9 @@ paths:
       operationId: listInvoices
       tags: [Money]
       summary: Every buyer's invoice
+      description: >-
+        All the pages show who owed what when the first was read. A lot that has closed since is on
+        no invoice.
       security: [bearer: [viewer]]
       parameters:
         - $ref: "#/components/parameters/after"
@@ -700,6 +732,8 @@ paths:
       operationId: register
       tags: [Bidding]
       summary: Register for a sale
+      description: >-
+        Only staff can change a name or email that has been given. Another gets 409 bidder_exists.
       security: [bearer: [bidder]]
       parameters:
         - $ref: "#/components/parameters/key"
@@ -864,6 +898,8 @@ paths:
       operationId: putBidder
       tags: [Bidders]
       summary: Register, approve, decline or limit a bidder
+      description: >-
+        A new id that is a registered one with spaces around it gets 409 bidder_exists.
       security: [bearer: [clerk]]
       parameters:
         - $ref: "#/components/parameters/key"
@@ -910,6 +946,9 @@ paths:
       operationId: issueToken
       tags: [Tokens]
       summary: Issue a token in the caller's house
+      description: >-
+        It lasts a day by default, and a staff token never outlives the one that asked for it. A
+        token names everyone through whom it was issued, and one that would be too long gets 403.
       security: [bearer: [admin]]
       requestBody:
         required: true
@@ -1133,7 +1172,7 @@ paths:
       operationId: revokeTokens
       tags: [Tokens]
       summary: End a person's tokens and links so far, and those that they issued
-      description: Within 5 s they get 401 token_revoked at every gateway, on open streams too.
+      description: Within 5 s they get 401 token_revoked at every gateway, on open streams too. based_on is accepted, but never refuses a revocation.
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/based_on"
@@ -1153,6 +1192,8 @@ paths:
       operationId: issueLink
       tags: [Tokens]
       summary: Issue a sign-in link that works once, as /sales/SALE#link=LINK
+      description: >-
+        It lasts a day by default. The token that it is exchanged for expires when the link does.
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/key"
@@ -1185,6 +1226,9 @@ paths:
       operationId: beginSession
       tags: [Tokens]
       summary: Exchange an identity provider's token for one that lasts a bidder 7 days, or staff 12 hours
+      description: >-
+        The new token has the same person and role. It never ends before the provider's would have,
+        and cannot be exchanged again. Withdrawing the provider's key does not end it.
       security: [bearer: []]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/SessionRequest"}}}
@@ -1320,7 +1364,21 @@ components:
       in: query
       description: >-
         The revision in the sale's summary, read before what this request is based on; 0 for a sale
-        that must be new. If staff have since written what it writes, it gets 409 edited_meanwhile.
+        that must be new. If staff have since written what it writes, even to the value that it had,
+        it gets 409 edited_meanwhile.
+
+
+        A save of the terms conflicts with another. A write to a lot (a save, deletion, renumbering,
+        withdrawal, re-offer or adjustment, or a lower reserve or maximum) conflicts with any of
+        those on that lot, and with an import of lots. A write to a bidder conflicts with another to
+        that bidder, and with an import of bidders. A list or a file conflicts as each of its rows
+        would. Ending a sale conflicts with any other write. A pause or a resume conflicts with
+        either, unless the sale is already as asked.
+
+
+        Writes to lots and bidders are also refused after a change of currency, kind or time zone,
+        and all writes after a recovery. Bids and the rostrum do not raise the revision, but a
+        clerk's bid for a client is refused after a write to its lot.
       schema: {type: integer, format: int64, minimum: 0}
     webhook: {name: webhook, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     feed_after:
@@ -1363,7 +1421,11 @@ components:
     lot_search:
       name: search
       in: query
-      description: Words of a lot's title in any order, or a lot's number, which puts that lot first. Case, accents and apostrophes do not matter.
+      description: >-
+        Finds lots whose title has every word, whole or in part and in any order. A number, such as
+        "412", "#412" or "lot 412", also finds that lot and puts it first. Its re-offer comes in its
+        place if that has kept the number, or with closed=false. Case, accents and apostrophes do
+        not matter.
       schema: {type: string, maxLength: 1000}
     closed:
       name: closed
@@ -1456,7 +1518,7 @@ components:
     Time: {type: string, format: date-time}
     LocalTime:
       type: string
-      description: RFC 3339, or without an offset, a time in the sale's time_zone.
+      description: RFC 3339, or without an offset, a time in the sale's time_zone. That is refused if the sale has no zone, or if its clocks skip or repeat the time.
     BidKind: {enum: [exact, max]}
     LotStatus: {enum: [upcoming, open, hammered, sold, passed, withdrawn, void]}
     Document: {type: object}
@@ -1749,15 +1811,15 @@ components:
       properties:
         version: {type: integer, format: int64}
         new_lot: {$ref: "#/components/schemas/Id"}
-        carry_bids: {type: boolean, description: Replays the lot's bids on the new one. The lot may then be passed or withdrawn.}
+        carry_bids: {type: boolean, description: Replays the lot's bids on the new one. It may be a lot that was passed or withdrawn or whose sale was cancelled.}
         strike:
           type: array
-          description: The bids to leave out, by the sequences of their bid_accepted events.
+          description: The bids to leave out, by the sequences of their bid_accepted or ask_set events.
           maxItems: 1000
           items: {type: integer, format: int64, minimum: 1}
         paddles:
           type: array
-          description: Bids from the rostrum that were another paddle's.
+          description: Bids that staff entered under the wrong paddle.
           maxItems: 1000
           items:
             type: object
