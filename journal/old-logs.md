@@ -42,10 +42,11 @@ The directory never differed. Neither fault was a changed rule, so a search for 
 **Chosen.** [Three drills](../testing/upgrade-drills/README.md) were written apart from the upgrade's code. `data` makes fresh data at each run, from about 3,000 random requests in ten sales of two houses.
 It compares about 1,900 bids' answers to the byte, and 800 other keys and 1,000 reads field by field. It then trades on with the new build, kills it, and compares again.
 
-Its first runs reported three differences. None was a fault, and the drill now allows for each.
+Its first runs reported four differences. None was a fault, and the drill now allows for each.
 
 | Difference | Cause |
 |---|---|
 | A file that 0.1.0 had imported was imported again under its key | That release ignored the key of a file, and made up its own |
-| A bidder's list from 0.1.0 had gained a lot | Since 0.3.0, a lot that an adjustment gives to a bidder is in their list |
+| A bidder's list from 0.1.0 had gained a lot | Since 0.3.0, a lot that an adjustment or a recovery gives to a bidder is in their list |
+| The editions of a cluster that 0.3.0 had restored jumped | Since format 3, an edition carries its epoch. It still only rises |
 | A fair warning was gone after a restore | A restore pauses the sale, and a pause ends a warning |
