@@ -20,6 +20,18 @@ final class StoredArchives {
 
   /** Unpacks an archive, and starts a cluster on it. */
   static ClusterFile start(Path archive, Path dir) throws Exception {
+    return up(unpack(archive, dir), dir);
+  }
+
+  /** Likewise, but from the backup or the continuous archive in it. No house's books are asked. */
+  static ClusterFile restore(Path archive, Path dir, String source) throws Exception {
+    ClusterFolder folder = unpack(archive, dir);
+    Files.move(folder.dataDir("ledger-1"), dir.resolve("lost"));
+    gavel("restore", source, "--incomplete-bookings", "--dir", dir).succeeded();
+    return up(folder, dir);
+  }
+
+  private static ClusterFolder unpack(Path archive, Path dir) throws Exception {
     Run.of(Run.command(Path.of("tar"), "-xf", archive, "-C", dir)).succeeded();
     var folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
     String port = "--port=" + FreePorts.range();
@@ -29,6 +41,16 @@ final class StoredArchives {
     // As a restart, which unlike a founding does not wait for the ledger to warm up.
     Secrets.generate(folder.secretsFile());
     folder.write(plan.applyTo(folder, null).asFormed());
+    Path kept = dir.resolve("archive-secret");
+    if (Files.exists(kept)) {
+      String secrets = Files.readString(folder.secretsFile());
+      Files.writeString(
+          folder.secretsFile(), secrets.replaceFirst("(?m)^archive=.*\n", Files.readString(kept)));
+    }
+    return folder;
+  }
+
+  private static ClusterFile up(ClusterFolder folder, Path dir) throws Exception {
     gavel("up", "--dir", dir, "--detach").succeeded();
     return folder.read();
   }
