@@ -77,3 +77,30 @@ No storm has been timed in mid-upgrade.
 
 **Levels.** Format 4 went on growing after builds had written folders in it. A close that now names its consignor would have replayed with other bytes than the receiver had booked.
 So a take-over, and the step itself, log a level, and `Rules` has such features only from then on. A format 5 would have needed a second agreement of the whole cluster.
+
+## Format 4 is frozen
+
+Version 0.5.0 has format 4 at level 8, and neither may grow again. Levels kept the folders of earlier builds readable, but they do not let two builds run together: a replica ignores a level that it does not know,
+and would diverge in silence. So a new command, a new field or another result needs format 5, with its own agreement and its own range of field numbers.
+
+| How to hold later builds to that | Verdict |
+|---|---|
+| A checksum of the rules' source | It would fail at every renaming, and soon be updated without thought |
+| [Lockstep](old-logs.md#two-builds-in-lockstep) with 0.5.0 in the gate | It notices the most, but takes minutes and needs the git history. It stays a check for each release |
+| Only a stored data folder | One day's trade meets few of the rules, and none of a recovery's |
+| **Logs recorded from the tests, with their answers, and a list of the fields** | Chosen |
+
+`FrozenFormatTest` replays about 2,500 logs with 93,000 commands, which take under 1 MB. They came from the tests of the rules, the directory, the HTTP interface and the simulator, and hold every kind of command.
+It compares each answer to the byte, and a checksum of the rows that each log leaves. Reads and the messages between nodes are not compared, since they may gain fields.
+
+To see what it notices, each of the 61 named features of `Rules` was inverted in format 4, one at a time.
+
+| The record | Inversions noticed |
+|---|---|
+| Up to 30 KB of each test's logs, and the shortest log for each field and refusal | 55 |
+| With the HTTP interface's tests too | 56 |
+| With one log of every test, even a long one | 58 |
+
+The three that it misses are the search for a free paddle, the refusal of a respelt id, and the guess at a recovered close's terms.
+
+`cli/src/test/stored/` also has data folders of 0.5.0, beside those of the earlier releases. The one whose log is unapplied has that day's backup and continuous archive too, and `UnappliedLogIT` restores both.

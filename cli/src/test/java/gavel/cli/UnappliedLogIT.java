@@ -48,7 +48,8 @@ class UnappliedLogIT {
   static Stream<Arguments> restores() throws IOException {
     return archives().stream()
         .skip(BEFORE_THE_ARCHIVE)
-        .flatMap(it -> Stream.of(arguments(it, "%s/backup"), arguments(it, "--archive=%s/archive")));
+        .flatMap(
+            it -> Stream.of(arguments(it, "%s/backup"), arguments(it, "--archive=%s/archive")));
   }
 
   @AfterEach
@@ -75,7 +76,8 @@ class UnappliedLogIT {
       for (String line : lines) {
         JsonNode then = Json.MAPPER.readTree(line);
         String key = then.get("key").asString();
-        String where = then.get("bidder").asString() + " " + then.get("path").asString() + " " + key;
+        String where =
+            then.get("bidder").asString() + " " + then.get("path").asString() + " " + key;
         Answer now = lastingAnswer(http, request(then, cluster));
         compare(where, then.get("answer"), now.json(), restored && key.isEmpty());
         if (then.has("bytes")) {
@@ -107,7 +109,11 @@ class UnappliedLogIT {
     var staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
     return bidder.isEmpty()
         ? cluster.staffToken()
-        : staff.sendJson("POST", "/v1/tokens", Map.of("bidder", bidder)).body().get("token").asString();
+        : staff
+            .sendJson("POST", "/v1/tokens", Map.of("bidder", bidder))
+            .body()
+            .get("token")
+            .asString();
   }
 
   private static Answer lastingAnswer(HttpClient http, HttpRequest request)

@@ -11,7 +11,10 @@ import java.io.IOException;
 
 /** What sets this release apart from the previous one, which alone may run beside it. */
 public final class Release {
-  /** The newest format of records and rules that this release knows. */
+  /**
+   * The newest format of records and rules that this release knows. It is frozen: a new command or
+   * field, or another result of an old one, needs the next format. See journal/rule-formats.md.
+   */
   public static final int FORMAT = 4;
 
   public static final String PREVIOUS = "0.4.0";

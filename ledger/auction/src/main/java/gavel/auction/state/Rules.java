@@ -22,8 +22,8 @@ public record Rules(
   public static final int NEWEST = Release.FORMAT;
 
   /**
-   * How far format 4 has grown. Its owners log this, so that entries from an earlier build of that
-   * format replay as they were answered.
+   * How far format 4 grew before 0.5.0 froze it. Its owners log this, so that entries from an
+   * earlier build replay as they were answered. Never raise it: 0.5.0 ignores a higher level.
    */
   public static final int LEVEL = 8;
 

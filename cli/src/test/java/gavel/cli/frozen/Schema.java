@@ -1,0 +1,65 @@
+package gavel.cli.frozen;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.store.ShardRecord;
+import gavel.protocol.directory.Change;
+import gavel.protocol.disk.Batch;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The Protobuf fields of what is logged and stored. */
+final class Schema {
+  private static final List<Descriptor> LOGGED =
+      List.of(Batch.getDescriptor(), Command.getDescriptor(), Change.getDescriptor());
+
+  private Schema() {}
+
+  /** One line for each field of an entry, a command or a row. */
+  static List<String> lines() {
+    List<Descriptor> rows = ShardRecord.getDescriptor().getFile().getMessageTypes();
+    Set<FieldDescriptor> found = new HashSet<>();
+    Stream.concat(LOGGED.stream(), rows.stream()).forEach(message -> collect(message, found));
+    return found.stream().map(Schema::line).sorted().toList();
+  }
+
+  private static String line(FieldDescriptor field) {
+    Object type =
+        switch (field.getJavaType()) {
+          case MESSAGE -> field.getMessageType().getFullName();
+          case ENUM ->
+              field.getEnumType().getValues().stream()
+                  .map(it -> it.getName() + "=" + it.getNumber())
+                  .toList();
+          default -> field.getType();
+        };
+    String count = field.isRepeated() ? "repeated " : field.hasPresence() ? "optional " : "";
+    return field.getFullName() + " = " + field.getNumber() + ": " + count + type;
+  }
+
+  private static void collect(Descriptor message, Set<FieldDescriptor> found) {
+    for (FieldDescriptor field : message.getFields()) {
+      if (found.add(field) && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+        collect(field.getMessageType(), found);
+      }
+    }
+  }
+
+  /** The full names of the fields and enum values that are set in a value, at any depth. */
+  static Stream<String> usedBy(Object value) {
+    return switch (value) {
+      case Message message ->
+          message.getAllFields().entrySet().stream()
+              .flatMap(
+                  it -> Stream.concat(Stream.of(it.getKey().getFullName()), usedBy(it.getValue())));
+      case List<?> list -> list.stream().flatMap(Schema::usedBy);
+      case EnumValueDescriptor constant -> Stream.of(constant.getFullName());
+      default -> Stream.empty();
+    };
+  }
+}
