@@ -15,6 +15,7 @@ The user was new and not root, with an empty Maven repository and Java 17 first 
 | The two bidding links, in Chromium | Each tab's bid got a receipt, and the second outbid the first |
 | The walk-through with `curl`, then `down` and `up` | It was back after 16 s with the lot still sold. Ctrl-C left no process |
 | The release archive, then `./gavel up` | It was up after 84 s. The walk-through, a restart and a restore from the archive all worked |
+| `mvn verify` | Every unit test and ten classes of end-to-end tests had passed when we stopped it after 21 minutes. The other classes did not run |
 | `./gavel load hot-lot --fault kill-owner` | **It failed three times of three** |
 
 That last command sent 20,000 bids in 3 s from the two cores that also ran six nodes. Between 525 and 2,345 attempts got `overloaded`, and the drill allows no error, so it counted each as a violation.
