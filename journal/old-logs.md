@@ -57,9 +57,9 @@ The runs were made on three cores of a busy machine, so they give no times. Thos
 |---|---|---|
 | `data` | 0.1.0, 0.3.0 and 0.4.0, each in all four ways. Only the differences above | One way for each release, with no difference |
 | `roll` | Seven storms of 20,000 requests, and 4,766 other keys. No violation, unanswered bid or changed answer | The same, with storms of 8,000 and 3,939 keys |
-| `clients` | The walk-through and both bidders passed | They passed with the clients of 0.4.0 |
+| `clients` | The walk-through and both bidders passed | The same |
 | The outside checker's `upgrade-11` | 70,197 requests amid sick gateways, and no miss | Not repeated |
 | The pages of 0.4.0 and their browser tests, on the new servers | 104 of 106 passed. One met the refusal of an unknown column, and one a new title among a dry run's changes. The changelog has both | Not repeated |
-| Lockstep with 0.4.0 | Not run | **Unfinished.** In 31 of the rules' 32 test classes in format 3, only the expected differences showed. The directory, formats 1 and 2 and the simulator were not reached |
+| Lockstep with 0.4.0 | Not run | **Unfinished.** The first pass compared 2.3 million commands, nearly all in format 3, and 5,940 of the directory's. Only the expected differences showed. The passes in formats 1 and 2 and the simulator were not completed |
 
 One run of `data` after the freeze stopped when `gavel up` found a killed ledger's port still in use. The machine's load was over 100, so the process was probably still exiting, but that was not shown. Its seed was then run again.
