@@ -32,6 +32,7 @@ final class Offers {
         .setUrl(config.url())
         .setCapacity(isReady ? capacity : 0)
         .setClients(clients)
+        .setPlaces(config.limits().connections())
         .build();
   }
 }

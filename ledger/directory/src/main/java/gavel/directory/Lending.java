@@ -33,6 +33,9 @@ final class Lending {
    */
   private static final int FULL = 100;
 
+  /** The rest of a gateway's places are left for requests, and for a dead neighbour's clients. */
+  private static final double STEERED_PLACES = 0.85;
+
   /**
    * @param coming the clients that it can expect before a list that is made now takes effect
    */
@@ -47,7 +50,17 @@ final class Lending {
 
     /** How many more would fill it to this share. It may be negative. */
     long roomUpTo(double fill) {
-      return Math.round(fill * offer.getCapacity()) - expected();
+      return Math.min(Math.round(fill * offer.getCapacity()), most()) - expected();
+    }
+
+    boolean isOutOfPlaces() {
+      return expected() >= most();
+    }
+
+    private long most() {
+      return offer.getPlaces() == 0
+          ? Long.MAX_VALUE
+          : Math.round(STEERED_PLACES * offer.getPlaces());
     }
   }
 
@@ -61,12 +74,11 @@ final class Lending {
     open.forEach(it -> (CellNames.meet(cell, it.offer.getCell()) ? home : lenders).add(it));
     long lacking = -home.stream().mapToLong(it -> it.roomUpTo(borrowAbove)).sum();
     // A cell that has just lent to a crowd grows fast too, but is not yet fuller than the rest.
-    boolean borrows =
-        lacking > 0 && fill(home, Gateway::present) > MARGIN * fill(open, Gateway::present);
+    boolean isFuller = fill(home, Gateway::present) > MARGIN * fill(open, Gateway::present);
+    boolean borrows = lacking > 0 && (isFuller || home.stream().anyMatch(Gateway::isOutOfPlaces));
     Map<String, Long> weights = new TreeMap<>();
     home.forEach(
-        it ->
-            add(weights, it.offer, it.roomUpTo(borrows ? borrowAbove : Math.max(1, borrowAbove))));
+        it -> add(weights, it, it.roomUpTo(borrows ? borrowAbove : Math.max(1, borrowAbove))));
     int wanted = home.isEmpty() ? LEAST_BORROWED : 0;
     if (borrows) {
       // Those who are coming to other cells may all be this one's.
@@ -85,7 +97,7 @@ final class Lending {
     for (Gateway lender : lenders) {
       long spare = lender.roomUpTo(lendUpTo);
       if ((wanted > 0 || lacking > 0) && (spare > 0 || home.isEmpty())) {
-        add(weights, lender.offer, spare);
+        add(weights, lender, spare);
         lacking -= Math.max(0, spare);
         wanted--;
       }
@@ -105,7 +117,8 @@ final class Lending {
     return gateways.stream().mapToLong(it -> it.offer.getCapacity()).sum();
   }
 
-  private static void add(Map<String, Long> weights, GatewayOffer offer, long room) {
-    weights.merge(offer.getUrl(), Math.max(room, offer.getCapacity() / FULL), Long::sum);
+  private static void add(Map<String, Long> weights, Gateway gateway, long room) {
+    long least = gateway.isOutOfPlaces() ? 0 : gateway.offer.getCapacity() / FULL;
+    weights.merge(gateway.offer.getUrl(), Math.max(room, least), Long::sum);
   }
 }

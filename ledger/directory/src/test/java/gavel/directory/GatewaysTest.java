@@ -74,6 +74,14 @@ class GatewaysTest {
   }
 
   @Test
+  void aFastCellIsNotFilledBeyondItsPlacesWhileSlowOnesHaveSome() {
+    offers.forEach(
+        (name, offer) -> offer.setPlaces(19_000).setCapacity(name.startsWith("a") ? 15_000 : 5000));
+    arrive("a", 144_000);
+    assertThat(offers.values()).allMatch(it -> it.getClients() > 9000 && it.getClients() < 18_000);
+  }
+
+  @Test
   void weightsFollowRoomAndABalancersAreAdded() {
     offers.forEach((name, offer) -> offer.setUrl(name.matches("a[12]") ? "balancer" : name));
     offers.values().forEach(offer -> offer.setClients(1000));

@@ -6,7 +6,7 @@ package gavel.gateway.stream;
  */
 final class LapRate {
   /** Fewer may be a tick's beats, which fit in the network's queue and so say little about it. */
-  private static final int CROWD = 1_000;
+  static final int CROWD = 1_000;
 
   private static final long SAMPLE_NANOS = 1_000_000_000;
 

@@ -2,8 +2,9 @@ package gavel.gateway.stream;
 
 /**
  * How fast a lane has lately swept, waits for the network included. Machines of one size differ
- * threefold, and the slowest gateway sets a sale's slowest screens. Beats measure it before any
- * storm, so it serves to compare gateways. {@link LapRate} says what one really carries.
+ * threefold, and the slowest gateway sets a sale's slowest screens. Only long sweeps count: beats
+ * cost less the more there are, so they would make a full gateway look fast. {@link LapRate} says
+ * what one really carries.
  */
 final class SweepRate {
   /** A gateway can carry as many watchers as it writes to in this time. */

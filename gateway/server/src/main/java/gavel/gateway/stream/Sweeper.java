@@ -194,7 +194,7 @@ final class Sweeper {
     long paced = held ? start - heldSince : 0;
     metrics.pacedSeconds.inc(paced / 1e9);
     behind.setCrowdArriving(input.isCrowdArriving());
-    boolean isCrowd = behind.inCrowds() > Pacer.SOCKETS_A_PROBE;
+    boolean isCrowd = behind.inCrowds() >= LapRate.CROWD;
     long length = sliceNanos(start - slicePlannedAt);
     held = pacer.isFull(start);
     int writes = 0;

@@ -200,6 +200,11 @@ final class JoiningPage extends Page {
     }
   }
 
+  @Override
+  void keepScouted(Message state) {
+    keepBase(state.current() ? CURRENT : board.numberOf(state), state);
+  }
+
   /** Another gateway may have given the same reference to another lot. */
   private void keepBase(int watch, Message state) {
     for (int i = 0; i < bases.length; i++) {

@@ -142,6 +142,9 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
     return false;
   }
 
+  /** Updates to the state that a scout was given may be on their way. */
+  void keepScouted(Message state) {}
+
   void receive(Update update) {
     messages.reject(Promise.RIGHT_ANSWERS, visit.bidder() + " did not ask for " + update);
   }
