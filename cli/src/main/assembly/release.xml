@@ -36,10 +36,9 @@
         <!-- What those pages link to. -->
         <include>journal/**</include>
         <include>bench/**/README.md</include>
-        <include>testing/checker/README.md</include>
+        <include>testing/*/README.md</include>
         <include>experiments/**/README.md</include>
         <include>testing/known-issues/expected-failures.txt</include>
-        <include>testing/model/README.md</include>
       </includes>
     </fileSet>
   </fileSets>
