@@ -82,6 +82,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Recovering from long outages](long-outages.md)
 - [A lane at the edge of its capacity](busy-lane.md)
 - [Flow control](flow-control.md)
+- [A quiet sale beside an overloaded one](beside-an-overloaded-sale.md)
+- [Gateways that are short of CPU](weak-gateways.md)
 - [Input that a lane has left waiting](unread-input.md)
 - [Joined streams, and both cores](joined-streams.md)
 - [Arriving](arriving.md)
@@ -111,6 +113,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Scaling out](scale.md)
 - [Large clusters](large-clusters.md)
 - [Containers, packages and metrics](deploying.md)
+- [Installing it as a newcomer would](installing.md)
 
 ## Speed
 
@@ -142,6 +145,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Many gateways in the simulator, and sick ones](many-gateways-in-the-simulator.md)
 - [The checker and the faults](checker.md)
 - [A check from outside](independent-check.md)
+- [Checking 0.5.0 from outside](checking-0.5.0.md)
+- [Faults that are common in auction software](common-faults.md)
 - [Sick gateways, checked from outside](sick-gateway-drills.md)
 - [Two rare alarms from separate checkers](two-false-alarms.md)
 - [What the loosened checks had hidden](loosened-checks.md)

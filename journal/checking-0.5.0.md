@@ -1,7 +1,7 @@
 # Checking 0.5.0 from outside
 
 [The earlier checks](independent-check.md) were written before leases, cells, the archive and most of the staff's commands. Their last runs raised alarms that were put down to the checkers, mostly unread.
-So someone who had written none of the product listed the promises again, extended a separately written checker to cover them, and traced every kind of alarm.
+So a check made apart from the product's code listed the promises again, extended a separately written checker to cover them, and traced every kind of alarm.
 
 Everything here ran on one machine, with real processes on prepared builds. Each cluster had its own network namespace and cores. The runs judge answers; [benchmarks](../docs/performance.md) judge times.
 
