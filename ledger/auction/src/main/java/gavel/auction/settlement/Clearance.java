@@ -72,6 +72,18 @@ public final class Clearance {
     return disputes.doubtedFence();
   }
 
+  /**
+   * A recovery as the houses' own receivers must hear of it. A vouch takes over any restore that
+   * still holds houses, since their receivers may have yet to shut the whole lost cluster out.
+   */
+  public BooksGiven forHouses(BooksGiven recovery) {
+    BooksGiven held = shard.state.getHeldHouses();
+    BooksGiven restore = held.getRestored() ? held : held.getRestore();
+    return recovery.getRestored() || recovery.hasRestore() || !restore.getRestored()
+        ? recovery
+        : recovery.toBuilder().setRestore(restore).build();
+  }
+
   /** Books that have passed through these have all that the shard has settled. */
   public List<BooksPosition> booksPositions() {
     return new BooksPositions(shard.state).all();

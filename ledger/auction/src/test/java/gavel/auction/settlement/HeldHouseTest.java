@@ -68,6 +68,26 @@ class HeldHouseTest {
     accepted(room.resume());
   }
 
+  @Test
+  void eachVouchThatReplacesTheHoldStillTellsTheHousesOfTheRestore() {
+    BooksGiven restore = RESTORE.toBuilder().setEpoch(EPOCH + 1).setRestored(true).build();
+    room.entry(
+        OwnerCommands.restored(EPOCH + 1),
+        OwnerCommands.restoreHeld(restore),
+        OwnerCommands.booksRead(restore, NORTH, AuctionMachine.FORMAT));
+
+    for (long epoch : List.of(EPOCH + 2, EPOCH + 3)) {
+      long vouchedToken = (epoch << 32) + (1L << 31);
+      room.machine.apply(vouchedToken, room.now, List.of(OwnerCommands.takeOver(false)));
+      BooksGiven vouch = BooksGiven.newBuilder().setEpoch(epoch).setId(epoch).build();
+      BooksGiven hold = room.machine.clearance().forHouses(vouch);
+      room.entry(OwnerCommands.booksRead(hold, NORTH, AuctionMachine.FORMAT));
+
+      assertThat(room.machine.heldHouses().getId()).isEqualTo(vouch.getId());
+      assertThat(room.machine.heldHouses().getRestore().getEpoch()).isEqualTo(restore.getEpoch());
+    }
+  }
+
   private void assertThatOnlyNorthIsHeld() {
     assertThat(Histories.sendable(room)).extracting(Settlement::getHouse).containsExactly("south");
     assertThat(code(room.resume())).isEqualTo("recovering");

@@ -65,7 +65,7 @@ final class BooksCheck {
     }
     asking = true;
     if (!given.getHousesShown()) {
-      houses.drive(owner, given);
+      houses.drive(owner, auction.clearance().forHouses(given));
     }
     Consumer<Outcome> done = outcome -> answered(owner, given, outcome);
     if (!given.getRestored() && !given.hasRestore()) {
@@ -136,8 +136,9 @@ final class BooksCheck {
     if (outcome == Outcome.BOOKED && !given.getByMark() && !allWait) {
       Set<String> held =
           given.getHousesShown() ? Set.of() : houses.unshown(given, List.of(), owner.shard());
+      BooksGiven hold = auction.clearance().forHouses(given);
       owner.enqueue(
-          OwnerCommands.booksRead(given, held, auction.format()), (_, _) -> asking = false);
+          OwnerCommands.booksRead(hold, held, auction.format()), (_, _) -> asking = false);
     } else {
       asking = false;
     }
