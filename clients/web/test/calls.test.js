@@ -125,7 +125,10 @@ test("steered pages are shared out by weight, and try their own gateway last", (
   const listed = { gateways: [..."abc"], weights: [1, 6, 3] };
   const firsts = tenths(t, () => lineUp("o", listed)[0]);
   assert.deepEqual(firsts, { a: 1, b: 6, c: 3 });
-  assert.equal(lineUp("o", listed)[3], "o");
+  const seconds = tenths(t, () => lineUp("o", listed)[1]);
+  assert.deepEqual(seconds, { a: 2, b: 3, c: 5 });
+  const rests = tenths(t, () => lineUp("o", listed).slice(3).join(""));
+  assert.deepEqual(rests, { o: 10 });
   assert.deepEqual(lineUp("o", { gateways: [], weights: [] }), ["o"]);
   const known = [..."abco"];
   reorder(known, { gateways: [..."cn"], weights: [1, 1] });
@@ -142,7 +145,14 @@ test("a clerk's command and read on a frozen gateway are copied after 300 ms", a
 
 test("a gateway's pages go on to all the others, even if it was not their first choice", (t) => {
   const listed = { gateways: [..."oabcdef"] };
-  assert.equal(lineUp("o", listed)[0], "o");
+  const starts = tenths(t, () =>
+    lineUp("c", { gateways: [..."abcdef"] })
+      .slice(0, 2)
+      .join(""),
+  );
+  assert.deepEqual(starts, { ca: 2, cb: 2, cd: 2, ce: 2, cf: 2 });
+  const members = tenths(t, () => lineUp("o", listed).sort().join(""));
+  assert.deepEqual(members, { abcdefo: 10 });
   const afterC = tenths(t, () => {
     const others = lineUp("o", listed).slice(1);
     return others[(others.indexOf("c") + 1) % others.length];

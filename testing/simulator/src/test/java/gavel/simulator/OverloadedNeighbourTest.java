@@ -3,8 +3,13 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Resume;
+import gavel.routing.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -53,6 +58,27 @@ class OverloadedNeighbourTest extends ClosingLot {
     at(100, () -> full.tell(router -> router.turnedAway(LOT.sale())));
     at(100 + after, () -> owner.kill(false));
     assertCounts(bidAt(-110, 1));
+  }
+
+  /** No gap moves a paused sale, so the pause itself must keep the end from passing. */
+  @ParameterizedTest
+  @ValueSource(longs = {-50, 50, 300, 490, 510})
+  void itCountsThoughTheRefusalFallsInAPause(long pausedAt) {
+    var pause = staffAt(pausedAt, Command.newBuilder().setPause(Pause.newBuilder()));
+    at(500, () -> full.tell(router -> router.turnedAway(LOT.sale())));
+    staffAt(1200, Command.newBuilder().setResume(Resume.newBuilder()));
+    assertCounts(bidAt(-110, 1));
+    ByteString paused = ((Outcome.Done<ByteString>) pause.getFirst()).value();
+    assertThat(Messages.parse(Result.parser(), paused)).matches(Result::hasSale);
+  }
+
+  private List<Outcome<ByteString>> staffAt(long fromEnd, Command.Builder body) {
+    body.setActor(Messages.STAFF);
+    ByteString command = body.setSale(LOT.sale()).setKey(clients.newKey()).build().toByteString();
+    List<Outcome<ByteString>> answers = new ArrayList<>();
+    Gateway sound = cluster.gateways.getFirst();
+    at(fromEnd, () -> sound.tell(router -> router.command(LOT.sale(), command, answers::add)));
+    return answers;
   }
 
   private void assertCounts(List<Result> answers) {

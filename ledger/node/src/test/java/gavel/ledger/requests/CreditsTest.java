@@ -80,15 +80,15 @@ class CreditsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 70", "4, 70", "4, 110", "4, 150", "48, 150", "480, 40"})
-  void lanesThatAreFarAwayKeepItBusyToo(int count, int away) {
+  @CsvSource({"1, 70, 95", "4, 70, 95", "4, 110, 95", "4, 150, 85", "48, 150, 95", "480, 40, 95"})
+  void lanesThatAreFarAwayKeepItBusyToo(int count, int away, int percent) {
     awayMillis = away;
     Stream.generate(() -> new Lane(Math.ceilDiv(200, count))).limit(count).forEach(lanes::add);
     pass(4000);
     lanes.forEach(lane -> lane.sent = 0);
     pass(8000);
     assertThat(lanes.stream().mapToInt(lane -> lane.sent).sum())
-        .isGreaterThan(8 * LOGGED_A_SECOND * 80 / 100);
+        .isGreaterThan(8 * LOGGED_A_SECOND * percent / 100);
   }
 
   @Test
