@@ -33,3 +33,7 @@ and if they differ shows the new one and asks again.
 own list now includes lots that an adjustment gave them.
 
 **Left as it is.** Terms are frozen at the close, not at the bid, so a new premium applies to maximums already left. Open pages say so; a bidder who is away is not told.
+
+**A separate test.** Six clients that were written from the manual kept their own copies of a catalogue, on three ledgers and two gateways. Staff made 189 changes: titles, descriptions, new lots, lists of up to 400, re-offers and premiums.
+The owner was killed three times and a gateway once, and the cluster was restored from an older backup. At all 42 checks every copy matched the ledger's, and no edition went back in 939 messages.
+A stream's bid that named a lost edition, or a future one, got `lot_changed`. It ran once.

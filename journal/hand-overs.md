@@ -69,9 +69,26 @@ The entry that ends a shard's hold names the houses that stay held. Their comman
 Each is released by an export that has its mark. The hold is in the shard's state, so it is archived, and a recovery that reads no books keeps it. One that does read books replaces it.
 A restore writes the houses' names into the log, since a node's copy of the directory may be partial when the cluster's receiver confirms.
 
+### A separate test, and what it found
+
+A script that was written apart restored three ledgers from a backup, with two houses held and a third free. One held house had a charge pending and its receiver down. The other had sold a lot, and another in a sale
+that the backup lacked, after its first export. They were released one at a time, and their clerks then tried to sell those lots again. Each of these ran once, on real processes:
+
+| The cluster's receiver | During the hold |
+|---|---|
+| The bundled one | Each ledger killed in turn; a vouch with bookings; a backup and its restore |
+| Only a webhook | A vouch from the archive; a vouch with bookings; a restore from the archive |
+
+In every run all 15 charges were booked once, to the right buyer and receiver. The held houses' reads, feeds and commands got 503, and their webhooks were silent and then caught up. The free house went on selling.
+
+**The bug.** Both vouches with bookings replaced the hold with one that had forgotten the restore. The receiver that had been down was therefore never sent the mark from shard 0, and its house was released all the same.
+A lost owner of a shard that the backup lacked could still have booked there, after the export. No run had such an owner. A vouch's hold now takes the restore over.
+The owner adds it when it logs the hold, so old logs replay as before. It is sent only to the houses' receivers, since the cluster's has had it. The drill `vouch_in_a_hold` failed before the fix and passes after it.
+
 ## Limits
 
 - Another house may take the id of a held house's lost sale, if the first export has no booking of it. The second export's bookings of that sale are then reported as not restored.
+- While any held house's receiver is down, `gavel vouch` waits 30 s and fails, even if it has released another house.
 - `--incomplete-bookings` releases all held houses, and not one alone.
 
 **Tests.** `HouseIT` has the refusals and one whole restore, in which another house settles meanwhile and the hold outlasts a restore from the archive. `HeldHouseTest` has the rules. `testing/house-drills/run` plays both rows above by a backup, by `--until` and by a vouch. The simulator's `ONE_SETTLEMENT` checks the order of the calls.

@@ -95,3 +95,21 @@ looser than the old one. Both bounds now apply. Six stored records, `process-fau
 | A case of `ImportTest` became two. It had required a due lot to move alone, which was [the bug](bugs/outage-moved-lots-not-due.md) | Each of its two checks survives in one half, and the ends that must not move are compared exactly. But the due lot also changed rows, so the old case's own file was no longer played | The due lot is tried in each of the three rows. All pass |
 
 Undoing 20 of the fixes of 0.5.0 in a copy failed a test for each. One test had to be written first: only the rule that refuses releases before 0.4.0 was tested, and not that a link applies it. `NettyNetworkTest` now has that.
+
+## The last changed tests of 0.5.0, read a second time
+
+| Change | Verdict | Now |
+|---|---|---|
+| `HouseIT`'s restore lets the cluster's receiver book another house's lots | As strict: it names the two that are allowed. The release now follows a second restore, so a release straight after the first is left to the house drills | Unchanged |
+| `InFlightLimitTest` expects 40 ms where it expected 100 | As strict: the margin is still 5%, and the old figure is required of a slow disk | Unchanged |
+| `CreditsTest` asked 80% of all distant lanes, after one case measured 86% | Too loose. Its old checks stand or are tighter, but the other five cases could have lost a fifth unnoticed | They must reach 95%, as near lanes must. That one case must reach 85%, which records [a real loss](beside-an-overloaded-sale.md) |
+| The planted bug `ignore-unanswered-bids` | The same bug in the new code. Its script and seed 1 both catch it | Unchanged |
+| Two tests of a page's line-up count random draws, where they compared whole orders | Looser. The second place's odds and the presence of every gateway went unchecked, and the page's own gateway was now first in the list anyway | All three are checked again |
+| `TurnstileTest` runs for 1,000 ms where it ran for 800 | As strict: a turn grew from 16 ms to 20, so it has the same 50 turns and the same rounding | Unchanged |
+| `ScreenTest`'s beat test clears a flag that a join now sets | As strict: with the beat put back in the sweep's order, it fails | Unchanged |
+| `process-faults` begins its cuts with the second minority | As strict, by reading: the same cuts have the same aims, including that each strikes an owner. Corrections add checks | Unchanged |
+
+**Seed 1258** is listed as an open bug, and it is the first limit of [promise 7](../docs/promises.md#bids-at-the-end-of-a-lot). From 5.7 s to 10.2 s one gateway reached only a ledger that was frozen or cut off too.
+A bid that was read at 9.6 s got `no_quorum`, and its lot ended at 10.1 s. The seed fails alike with the old watermark, or with the old queue and in-flight limit.
+It passes if retries are never answered as reads, but one such answer at 7.7 s shifts the random numbers, so every fault from 8.6 s on is another.
+With `FAULTS=OLD_OWNER_WAKES,DISK_SLOW,ISOLATION`, none of 400 seeds fails, with those changes or without them.

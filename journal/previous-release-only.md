@@ -20,6 +20,9 @@ And a lane redials at once if a link has worked, so a refused link is muted, and
 
 With real builds of 0.3.0, all three pairings were refused with the reason in the log, and bids got 503. Once every process was upgraded, the same folders reached format 4.
 
+A separate test then replaced the three ledgers and two gateways of a running 0.3.0, one at a time. At each step only the gateways that matched most of the ledgers answered bids, and the others gave 503.
+An old gateway that came back afterwards was refused, and an old ledger exited. All 44 answers were the same when their keys were retried at the end.
+
 ## Shutting 0.4.0 out afterwards
 
 Once format 4 has begun, ledgers refuse a gateway of 0.4.0 in the handshake. A separately run test started one late, beside a late ledger of 0.4.0, and it went on answering reads, about one a second:

@@ -106,6 +106,15 @@ JDK 25 has no supported way to have recorded methods optimised before they are c
 `gavel_gateway_capacity` timed only the slices of a sweep, and before a storm only beats, which fit in the network's queue. It said 22,600 where a storm reached about 5,500 watchers in 200 ms.
 It now goes by the clock while a lane has a crowd waiting, and is 0 until then. In the tunnel rig it said 6,670, at about 35,000 writes a second. Steering keeps the old figure, since it needs one before any storm and mostly compares gateways.
 
+## A separate test
+
+Both parts ran on real processes, on four cores of a very busy machine.
+
+In each of 12 rounds, 6,000 signed-in streams on one lane sent one to three joins of 50 lots, just before an end. Two more streams sent their first bids 0.2 s before it. All 24 bids won their lots.
+Those of about 85 bytes had receipts in 0.01 to 0.13 s. Those of about 336 bytes, with the longest key allowed, waited with the onlookers for 0.4 to 3.3 s. In four rounds the end moved, by 3.4 to 5.1 s.
+
+A gateway that is out of touch does say so. With every ledger frozen, or just the followers, each of 16 new watches was told `stale` within 2.3 s, even in a sale that the gateway had never looked up.
+
 ## Still open
 
 - Eight of 24 gateways cannot die under 300,000 pages where a process may open 20,000 files. The other 16 have 304,000 places.

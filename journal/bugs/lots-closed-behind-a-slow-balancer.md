@@ -27,3 +27,6 @@ was booked 125 s after that gateway's start, since the minute's wait is then giv
 before the balancer has noticed.
 
 **Tests.** The gateway's `WayInTest` checks what owners are told, and the simulator's checks what they do with it.
+
+**A separate test** repeated both runs once on real processes. The stopping gateway failed `/readyz` and still took a bid. The unused one, which had seen only checks and `/`, took a bid 10 s after the planned end.
+A killed gateway that was back took one 16 s after the end, though the ledger had restarted meanwhile too.

@@ -148,7 +148,8 @@ public final class Reconciler {
     if (marks.contains(Marks.of(recovery, request.getShard()))) {
       BooksGiven read =
           recovery.toBuilder().setEpoch(Math.min(recovery.getEpoch(), request.getEpoch())).build();
-      return OwnerCommands.booksRead(auction.clearance().forHouses(read), unshown, auction.format());
+      return OwnerCommands.booksRead(
+          auction.clearance().forHouses(read), unshown, auction.format());
     }
     // With no house that has its own receiver, the command must be one that 0.4.0 can read.
     Set<String> houses = owner.unshownHouses(recovery, List.of());
