@@ -10,12 +10,13 @@ FENCED = 412
 
 
 def deliveries_repeat(deliveries: list[Delivery]) -> Iterator[str]:
-    firsts: dict[tuple[str, str], Delivery] = {}
+    firsts: dict[tuple[str, str, str], Delivery] = {}
     for delivery in deliveries:
         body = json.loads(delivery.body)
         if not body["id"] == delivery.id == delivery.key:
             yield f"the body and the headers name different ids: {delivery}"
-        first = firsts.setdefault((body["sale"], body["lot"]), delivery)
+        adjustment = body["id"] if body.get("adjusts") else ""
+        first = firsts.setdefault((body["sale"], body["lot"], adjustment), delivery)
         if first.body != delivery.body:
             yield f"one lot was delivered as other bytes: {first}, then {delivery}"
 

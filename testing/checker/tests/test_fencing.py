@@ -36,6 +36,15 @@ class Fencing(unittest.TestCase):
             "other bytes", found(delivery("a", 1), second._replace(body=second.body + " "))
         )
 
+    def test_only_an_adjustment_may_follow_a_lots_settlement(self) -> None:
+        def second(**more: object) -> Delivery:
+            body = json.dumps({"id": "st_b", "sale": "s", "lot": "a", **more})
+            return delivery("b", 1)._replace(body=body)
+
+        self.assertEqual("", found(delivery("a", 1), second(adjusts="st_a")))
+        self.assertIn("other bytes", found(delivery("a", 1), second(adjusts=None)))
+        self.assertIn("other bytes", found(second(adjusts="st_a"), second(adjusts="st_a", tax=1)))
+
     def test_two_owners_with_one_token(self) -> None:
         self.assertIn("also used", found(delivery("a", 1), delivery("b", 1)._replace(source="x")))
 
