@@ -113,3 +113,16 @@ Undoing 20 of the fixes of 0.5.0 in a copy failed a test for each. One test had 
 A bid that was read at 9.6 s got `no_quorum`, and its lot ended at 10.1 s. The seed fails alike with the old watermark, or with the old queue and in-flight limit.
 It passes if retries are never answered as reads, but one such answer at 7.7 s shifts the random numbers, so every fault from 8.6 s on is another.
 With `FAULTS=OLD_OWNER_WAKES,DISK_SLOW,ISOLATION`, none of 400 seeds fails, with those changes or without them.
+
+## The rewritten promises, and the operators' tests
+
+The new [promises](../docs/promises.md) were compared with those of `93c33c25`, sentence by sentence. All seven promises, all seven assumptions and all 31 cases outside them are still there.
+
+| Change | Verdict | Now |
+|---|---|---|
+| Promise 1 says that a retry gets the same bytes after a refusal too | The same: the old table said so in its second column. But its reason, that a quorum syncs each bid "before it is answered", is untrue of a 503 | It speaks of receipts, as it did |
+| A gateway without its lease had told all its bidders to move | Stronger. Only streams are told unasked, and an HTTP client learns from its next answer | It says so again |
+| Three more cases lie outside: an unpinned id, an archive whose newest objects were deleted, and an overloaded sale in the same shard | No weaker, since the README already listed all three | Unchanged |
+| `MistakesIT` takes its pasted hint from `gavel start`, where it used `gavel status` | As strict: the same code quotes the same odd path, and the words are compared exactly. `status` no longer advises `up`, which a new test requires | Unchanged |
+| The mock `ssh` of `OperationsGuideTest` succeeds only for `gavel@ledger` | Stricter. The four cases and their outcomes are the same | Unchanged |
+| One case of the new `ArchiveOwnerTest` needs root | As root, both cases pass. As `nobody`, one passes and the other is reported as not run, with its reason | Unchanged |
