@@ -107,7 +107,7 @@ and restored onto six with two cores each. This table is the **first run**, and 
 | Receipts lost | 2 s | 0.5 s | **Met.** The oldest was 67 ms old |
 | Lots booked twice, or settled and then missing | None | | **Met.** None of 29, and every open lot came back |
 | Serving again | 2 minutes | 30 s | **88 s**, from starting the empty nodes. Loading was 79 s of it, and settling had caught up at 93 s. The goal is missed |
-| Faster with more nodes | Yes | | **Not shown.** See below |
+| Faster with more nodes | Yes | | Not in this run. **Met** in [the second](#after-a-lull-onto-three-sizes): 32, 26 and 22 s on 3, 6 and 12 ledgers |
 | Cost to a ledger's CPU, and to the storm's receipt p99 | 10% | 3% | 2, 9 and 1%, and none that showed, [as measured earlier](cost-of-a-bid.md#the-storm-with-pages) |
 | A store that is slow, down or losing replies | | | `ArchiveTest`, and the drill on SeaweedFS 4.18 |
 | A damaged object | | | `ArchiveRestoreTest`, and the drill on a folder |
@@ -118,7 +118,7 @@ and restored onto six with two cores each. This table is the **first run**, and 
 Lowering the threshold outright would put a snapshot into every storm. So a node now takes one after 4 MB, or an eighth of the last, but only once it has not been busy for 5 s.
 For 300,000 bids and 160,000 lots, `gavel restore --check` on one core of a busy machine took 10.2, 11.2 and 11.3 s straight after the load, and 3.3, 3.2 and 3.7 s after a lull of 14 s. A node that never has a lull gains nothing.
 
-**More nodes were no faster.** With one replica and one core each, 500,000 bids took 26.7 s onto one node and 27.3 s onto two. A plan kept each shard on its former voters whenever their names were all there, which left any added node idle.
+**At first, more nodes were no faster.** With one replica and one core each, 500,000 bids took 26.7 s onto one node and 27.3 s onto two. A plan kept each shard on its former voters whenever their names were all there, which left any added node idle.
 It now deals the shards afresh if any node is new. That was found by reading after the run.
 That deal at first went by the order of addresses, so a shard could span cells or sit in one zone until placement had copied it again. `RestoredVoters` keeps it in its cell and spreads it over zones.
 
@@ -138,7 +138,9 @@ Each time all 2,000,001 open lots came back, and none of 29 booked lots was miss
 
 - **Six ledgers meet the two minutes, and after a lull the goal of 30 s.** The build and the lull both differ from the first run, so the gain is not split between them. This build was not timed without a lull.
 - **More nodes are faster, but far from in proportion:** four times as many saved under a third. The times fit about 19 s that no node shares and 40 s that they divide. We did not profile the 19 s. All the nodes shared one disk.
-- **The archive was 856 MB, against 138 MB.** The likely cause is the more frequent snapshots, but we did not list its objects.
+- **The archive was 856 MB, against 138 MB.** The benchmark stores its bids in bursts, and each pause is now a lull in which shards take snapshots, all of which are kept for a week.
+  We counted the objects of a smaller run, with 600,000 lots and five bursts of 300,000 bids on one ledger. Its log grew to 22 MB, and its snapshots to 31, 51, 63, 101 and 126 MB, so the whole was about seven times the log. The full size was not counted.
+  That is the price of the quicker restore, and we kept it. The rule bounds it: apart from the daily one, a snapshot waits for log of an eighth of the last one's size.
 
 ## Tests
 

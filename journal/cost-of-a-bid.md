@@ -8,7 +8,7 @@ The aim was twice Valkey's capacity on the same small machines. Four changes fol
 
 ## Method
 
-[The manual](../docs/performance.md#bids-beside-valkey) has every run's figures. `bench/bids` ran three rounds on an otherwise idle 32-vCPU EPYC virtual machine. In each, the new build had nine cores, and 0.4.0 and then Valkey had nine others.
+[Earlier runs](earlier-runs.md#bids-beside-valkey) has every run's figures, and [a later entry](measuring-0.5.0.md) the finished release's. `bench/bids` ran three rounds on an otherwise idle 32-vCPU EPYC virtual machine. In each, the new build had nine cores, and 0.4.0 and then Valkey had nine others.
 The two sides shared one disk, and changed cores after each round. The host kept the processors waiting for 0.5, 0.6 and 36 s in all, in rounds of about 220 s, so the third is the least sound.
 
 - **The driver was mended first.** It used to pipeline HTTP requests once an answer was late, which no browser does, and so it timed the gateway's general parser. A bid now waits for a free connection while its time runs.

@@ -80,7 +80,8 @@ A request that crosses the close of an idle connection was never read, and the c
 | 6,667 | 381, 401, 389 | 374, 367, 384 | 28, 57, 53 | 40, 30, 32 |
 | 30,000 | 122, 123, 123 | 119, 119, 120 | 201, 190, 173 | 467, 284, 160 |
 
-The CPU did not rise. The p99 at the higher rate was worse in two runs of three, and no cause was found.
+The CPU did not rise. The p99 at the higher rate was worse in two runs of three, but that did not repeat. Five more runs of afa014a3, the commit with the metrics, took 126, 94, 106, 116 and 119 ms, and 113 to 120 µs.
+They had an idle machine and `GAVEL_CORES=4`. A sixth's output was lost, and the parent commit did not build, so they have no pair. That commit adds nothing to a decided bid's path but the timing of each sync, so we put the two slow runs down to the machine.
 
 The test that every named metric is served found that the histogram of bids did not exist before the first bid, so a rate would have missed a first storm.
 

@@ -23,7 +23,7 @@ Each row is the largest replica's memory under `bench/bids --soak`, with all pro
 | The same | Full | 530 at minute 8, 545 at 20 and 576 at 30. In a second run, 532, 549, and 556 at 27 |
 | 25 to 45% free, and only regions under 40% live are collected | Full | About 900 from minute 11 |
 
-With a full cache it still gains 1 to 2 MB a minute, while 30,000 lots and 500,000 bids are added. That was not traced. Up to three of these clusters shared the cores, and in one such minute 5,659 bids failed, the first as `overloaded`.
+With a full cache it still gained 1 to 2 MB a minute, while 30,000 lots and 500,000 bids were added. That is [traced below](#the-slow-rise). Up to three of these clusters shared the cores, and in one such minute 5,659 bids failed, the first as `overloaded`.
 
 **The wrong guess** was the last row. The log dies in order, so I expected it to free whole regions with no copying. But cached records are promoted among its entries and outlive them, and the heap grew to its limit.
 
@@ -39,3 +39,26 @@ The heap's and malloc's settings were only run together. In one run to 10 millio
 A cycle takes 0.1 to 0.3 s of another core. Each used to stop the node for 20 to 30 ms to look for classes to unload. That is now off, and the stop takes 0.5 ms.
 
 **Not tried.** Halving the kept log or RocksDB's cache would reach 500 MB. The first would send a lagging replica a snapshot sooner, and the second would slow a node with millions of lots.
+
+## The slow rise
+
+Two more soaks ran on four shared cores, for 50 and 42 minutes, with no failed bid. Each minute we read every ledger's mappings and the JVM's own account of its memory. Every five we counted one ledger's live objects, which forces a full collection on that one.
+
+| Part | Growth of each ledger from minute 10 to 40, MB | Why | What bounds it |
+|---|---|---|---|
+| Heap | 5 to 16 | Key filters take the lots' room in the cache, and G1 seldom gives back what a bad moment made it take | The cache's budget, and 35% of free heap |
+| malloc | 7 to 22 | Not traced further. Nearly all of it came before minute 25 | Presumably RocksDB's 160 MB. It had reached about 135 |
+| Compiled code and the JVM's tables | 2 to 4 | Rarer methods reach the optimising compiler | It slows, and had nearly stopped |
+
+**One part was a fault.** A lot's weight in the cache errs high, at about 815 bytes for 575, while a filter's was exact. Filters grow by 1.3 MB a minute here, so a cache that was always "full" held more and more. A filter now weighs 1.4 times its bytes.
+The price is that the cache has room for the filters of 30 million keys, where it had 40.
+
+| MB | Minute 10 | 20 | 30 | 40 | Last |
+|---|---|---|---|---|---|
+| Live heap, before | 181 | 186 | 186 | 190 | 192 at 45 |
+| Live heap, after | 176 | 176 | 177 | 172 | |
+| The largest ledger's resident memory, before | 546 | 550 | 557 | 565 | 581 at 50 |
+| After | 540 | 551 | 581 | 580 | 584 at 42 |
+
+**The live heap is now flat, but the process was no smaller.** I had expected it to be. Between minutes 20 and 30, while other clusters starved the same cores, G1 grew two heaps by about 20 MB and kept that.
+From minute 30 to 42 the largest gained 3 MB. No leak was found, and nothing ran for hours. The stated bound is 650 MB: the 584, with room for RocksDB's budget and for another such step of the heap.

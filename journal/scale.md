@@ -6,7 +6,7 @@ The first half of this file is from one machine. [The runs on separate machines]
 nodes, a million watchers, and 1,000 small nodes. **None of it ran.** Machines were asked for at least five times in an hour,
 once as few as six, and none could be started. What follows used one 32-vCPU machine, which was free of
 other work for eleven minutes. So most figures are single runs, and a million watchers were not tried: 300,000 already
-fill that machine. The current figures are in [docs/sizing.md](../docs/sizing.md).
+fill that machine. The figures are in [Earlier runs](earlier-runs.md#from-the-page-on-sizing).
 
 ## What "uneven traffic" can mean
 
@@ -95,7 +95,7 @@ average of 59 to 86. The noise is larger than any difference, and memory was the
 
 ## On separate machines
 
-Machines could be had on a later try: 171, then 1,000, then 346. [docs/sizing.md](../docs/sizing.md) has the tables. This
+Machines could be had on a later try: 171, then 1,000, then 346. [Earlier runs](earlier-runs.md#from-the-page-on-sizing) has the tables. This
 is what they leave out.
 
 **The first thing that they showed** was that the sweep [overflowed the network](pacing.md), which no run on loopback could

@@ -15,7 +15,24 @@ sales of 500 and 50,000 lots, while it bids in another sale. The current figures
 Two of these brought faults of their own, which [a later reading](review.md#a-fourth-reading) found. A search that matched nothing
 escaped the owner's budget for reads, and could depose it. And a class archive with a hole in it crashed the JVM.
 
+## The features of 0.5.0
+
+The benchmark now also covers drafts, previews, commission bids, watch lists, closing groups, strikes, after-sales, the feed, lists of sales, a house's bidders and revocation.
+It had stopped working unnoticed, because its workbook lacked a part that the reader had come to need.
+
+A gap is time that grows with the sale although the answer does not. None of the new commands had one. The worst was an old one that had grown.
+"Before" is one run on 50,000 lots, and "after" three in a later sitting, in which most other rows were somewhat slower.
+
+| Gap | Cause | Change | Before, ms | After |
+|---|---|---|---|---|
+| Opening the clerk's console | It read the whole catalogue to show the next few lots, and copied that list at each draw | It opens on the first 1,000 lots, and reads the rest meanwhile | 2,477 | 381, 381, 361 |
+| A lot's audit trail of 1,000 rows | A fifth of a profile went on making a format of times for each row | The format is kept | 828 | 718, 680, 689 |
+
+Asking the ledger for just the next lots would also have spared the reading, but needed a new filter. Until the list is whole, the console never wraps round to a skipped lot, and says so if it cannot yet know the next.
+
 ## Left as it is
 
-- The clerk's console takes 1.4 s to open on 50,000 lots. No auctioneer sells that many at a sitting.
-- `gavel down` takes 5.5 s whatever the size. It was not profiled.
+- A search for a bidder takes 0.5 s among 20,000, since bidders have no index as lots do. Only staff search them.
+- The page of a dealer with bids on 5,000 lots takes 1.3 s. In a profile, the largest parts were layout, and noting each lead in the browser's storage.
+- A change to a house takes about 0.2 s, because a node reads the directory every 125 ms. Changes that are sent together share that wait.
+- `gavel down` takes 5.5 s whatever the size, and under 2 s with no client connected. That fits the 5 s of notice that a gateway gives its clients.

@@ -31,5 +31,5 @@ A gateway that served HTTPS used to rehearse in plain text. On a busy machine it
 ## With direct writes
 
 The same three rounds at 41df0d0, on a faster machine, after [TLS writes left the pipeline](write-cost.md#tls-had-more-to-give). The
-figures are in [docs/performance.md](../docs/performance.md#tls-and-five-replicas). Bid-to-screen is still about 1.5 times as long,
+figures are in [Earlier runs](earlier-runs.md#tls-and-five-replicas). Bid-to-screen is still about 1.5 times as long,
 with the load tool's decrypting in it, but receipts no longer suffer.
