@@ -215,7 +215,7 @@ final class Dialler {
       if (equals(scout)) {
         if (message.state() != null) {
           adopt();
-          page.keepScouted(message);
+          page.keepBase(message);
         }
         return;
       }

@@ -191,22 +191,19 @@ final class JoiningPage extends Page {
       case "signed_in" -> board.signedIn(message);
       case "answer" -> takeAnswer(message.json());
       default -> {
-        int watch = message.current() ? CURRENT : board.numberOf(message);
-        if (message.state() != null && watch >= 0) {
-          keepBase(watch, message);
-        }
+        keepBase(message);
         super.receive(message);
       }
     }
   }
 
   @Override
-  void keepScouted(Message state) {
-    keepBase(state.current() ? CURRENT : board.numberOf(state), state);
-  }
-
-  /** Another gateway may have given the same reference to another lot. */
-  private void keepBase(int watch, Message state) {
+  void keepBase(Message state) {
+    int watch = state.current() ? CURRENT : board.numberOf(state);
+    if (state.state() == null || watch < 0) {
+      return;
+    }
+    // Another gateway may have given the same reference to another lot.
     for (int i = 0; i < bases.length; i++) {
       Message base = bases[i];
       bases[i] = base != null && base.ref() == state.ref() ? null : base;

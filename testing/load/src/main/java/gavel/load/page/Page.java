@@ -142,8 +142,8 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
     return false;
   }
 
-  /** Updates to the state that a scout was given may be on their way. */
-  void keepScouted(Message state) {}
+  /** Keeps a whole state, even a scout's, since updates to it may be on their way. */
+  void keepBase(Message state) {}
 
   void receive(Update update) {
     messages.reject(Promise.RIGHT_ANSWERS, visit.bidder() + " did not ask for " + update);
