@@ -126,3 +126,31 @@ The new [promises](../docs/promises.md) were compared with those of `93c33c25`, 
 | `MistakesIT` takes its pasted hint from `gavel start`, where it used `gavel status` | As strict: the same code quotes the same odd path, and the words are compared exactly. `status` no longer advises `up`, which a new test requires | Unchanged |
 | The mock `ssh` of `OperationsGuideTest` succeeds only for `gavel@ledger` | Stricter. The four cases and their outcomes are the same | Unchanged |
 | One case of the new `ArchiveOwnerTest` needs root | As root, both cases pass. As `nobody`, one passes and the other is reported as not run, with its reason | Unchanged |
+
+## The outside checker's new rules, read a second time
+
+These are the rules that [the check of 0.5.0](checking-0.5.0.md#alarms-that-were-the-checkers) replaced, as they were first written. The rules about leases were also tried on kept records. The others were only read.
+
+| Rule | Verdict |
+|---|---|
+| The amount of a cut | The old rule lacked a clause, and the new one is as strict |
+| Creating a sale is not a failed bid | Right, since the sale has no shard yet |
+| A resume counts from `paused_at` | Right. Both bounds move, and only after a fault |
+| Answers within 3 s, and ends in an outage | Both cover more than they did |
+| A bid that was lost at a gateway without its lease | The old rule was wrong, but the new one was too loose. Any earlier fault at the gateway satisfied "struck 1.9 s before the end", so a planted violation passed in all three records that were tried. The promise also implies 3.5 s |
+| A healthy gateway has its lease | It is new, but weak. A ledger's cuts counted against each gateway, which was thus excusable for 37% to 100% of two evenings |
+| A clerk's bid for a client is left out of promise 7 | That describes the code, which dates only a bidder's own bid from its reading. The promises made no such exception |
+| The drill of a killed restore accepts a refusal once two nodes have joined | The refusal is right, and the recovery is checked as before. But any other failure of the command at that point passes too, since its words are not compared |
+
+## The last fixes of 0.5.0, read for counter-examples
+
+| Change | Verdict |
+|---|---|
+| A vouch during a house's hold (`f883a84a`) | None was found. Both places that replace a hold carry the restore over |
+| A house's recovered close (`f68962fd`) | None was found. Until the shard knows the house's receiver, the close waits and goes nowhere |
+| Recalling an epoch in one entry (`308d0dbd`) | None was found under [its limit of 8 MiB](directory-copies.md) |
+| The rewritten `UnappliedLogIT` | As strict for the old releases, with the same comparison and retries. Only the new cases of a restore skip fields, and only in reads |
+| Steering within a gateway's places (`d5a6f764`, `bb3fe0b9`) | One was found, by calling `Lending.targets`. It gives no wrong answer, but steers a crowd to a full gateway |
+
+Take three gateways in three cells, each with 19,000 places. The sale's own has 19,000 clients, the second has 16,150, and the third is slow, with a capacity of 6,000 and as many clients.
+The list then names only the first, though the third has 13,000 free places. The lenders' share is spread over the second too, which can take none of it.
