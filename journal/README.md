@@ -136,6 +136,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Restarts and backlogs of closes](restart-and-backlogs.md)
 - [20,000 lots due together](mass-close.md)
 - [What a ledger keeps resident](resident-memory.md)
+- [Measuring 0.5.0 as finished](measuring-0.5.0.md)
+- [Earlier runs](earlier-runs.md)
 
 ## Checking it
 

@@ -25,7 +25,7 @@ for its turn at the gateway, and then its wait for credit and at the owner.
 already earns that sale a gap before the watermark can pass it. That gap moves every end of the sale that is not yet final, and puts its hammers off. So the lane reports each open bid as if it had been turned away with the last
 one and retried at once, which promise 7 has always allowed. The bid keeps its true date. No message or record is new, and no further gap is logged. An owner of 0.4.0 is told the true time, as before.
 `OverloadedNeighbourTest` has the cases, and the planted bug `pass-neighbours-bids` fails it. The Spin model has one sale and one bid, and does not cover this.
-A second reader looked for a refusal whose gap moves nothing. No gap moves a paused sale, but a pause counts from the last final time, so its ends stop too. That test now has the case.
+A separate review looked for a refusal whose gap moves nothing. No gap moves a paused sale, but a pause counts from the last final time, so its ends stop too. That test now has the case.
 
 **The owner's queue shrinks while it stands.** A close makes up to four trips through it: a gap that is under way, the next gap, the entry that makes the end final, and the close. The quarter second is halved for each period
 in which the queue never ran below a batch, and otherwise grows by 25 ms. A fixed 50 ms was simpler, but distant lanes and a storm's bursts need the room.
