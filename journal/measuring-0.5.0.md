@@ -21,12 +21,19 @@ Ratios are of medians, with each round's own in brackets.
 | Replicas' CPU at 30,000 a second | 0.4 of 0.4.0 | Half of Valkey | Warm, 0.37 (0.40, 0.33, 0.46), and 0.75 of Valkey. In a new cluster's third load, 0.52 | Met when warm, in the median |
 | At 6,667 a second | 0.5 of 0.4.0 | 0.7 of Valkey | Warm, 0.32, and 0.80 of Valkey. In the first storm, 1.7 | Met when warm, **missed** when new |
 | A first storm's receipt p99 | 0.35 of 0.4.0 | Valkey's | 0.15 (0.15, 0.23, 0.06) | Met |
-| Capacity with 10 million stored, restarted | 80% | 95% | 83%, in one run | Met |
-| Disk written for a bid by then | 400 bytes | 150 | 399, and 436 on the way, in one run | On the line |
+| Capacity with 10 million stored, restarted | 80% | 95% | 83%, in [the one whole run](#three-more-runs-with-10-million-bids) | Met |
+| Disk written for a bid by then | 400 bytes | 150 | 399, 420, 403, 373 | **Missed** in two runs of four |
 | Close lateness p99 of 20,000 lots | 0.8 s | 0.3 s | 0.74, 0.61, 0.57 s | Met |
 | A ledger's start | Half of 0.4.0 | 2 s | 0.33, which is 3.0 s | Met |
 | Its idle CPU | Half of 0.4.0 | 1% | 0.93 after half a minute, or 0.56 without the compiler. Straight after all the loads, 6.0, 6.6 and 2.8%, against 12.2, 5.1 and 6.9 | **Missed** that early. [Quiet shards](quiet-shards.md) has the other runs |
 | Its memory | Flat, under a bound | 250 and 500 MB | 216 MB when ready, 581 at minute 30 and 584 at 42 | Under 650. [The live heap is flat, and the process nearly](resident-memory.md#the-slow-rise) |
+
+## Three more runs with 10 million bids
+
+These ran side by side on f3302ead, while the host kept the processors waiting for 502 s in 247. Two missed the first rate of 89,500 when fresh, and the third's line was lost, so they give no ratio.
+After the restart they took 107,400, 89,500 and 107,400 a second. On the way to 10 million they wrote 401, 389 and 395 bytes for a bid, where the first run wrote 436.
+
+Their restarts took 7.3, 4.0 and 7.5 s, and the first run's 4.1. In the first storm after the one of 4.0 s, **3,486 bids failed,** the first as `overloaded`. So [the slow first seconds](cost-of-a-bid.md#the-first-seconds-after-a-restart) can still come on a machine that is short of CPU.
 
 ## What is worse
 
