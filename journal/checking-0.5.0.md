@@ -84,6 +84,7 @@ Each replaced rule is still judged from clients' records and the list of faults,
 | A healthy gateway had no lease | All were guests, from 1.5 s into an outage of the shard until its end | That is allowed, and excuses no close |
 | A power cut left a table file empty | The test had copied that node's old disk and not synced the copy | The test syncs it |
 | Prices, versions and pauses were wrong after a strike or a vouch | The new model lacked documented cases, such as a raised ask that a struck bid met | It has them |
+| One lot was delivered as other bytes | The drill had never met an adjustment. Each id had one body, and each lot one settlement | An adjustment may have its own id |
 | A drill's cut struck no owner | The node had just been paused, and owned nothing | The same cuts begin with another node |
 
 ### A close within 2 s of a 503
@@ -92,11 +93,14 @@ The records of the 293 earlier alarms had not been kept. The unchanged checker w
 In 119, a gateway that had been frozen for seconds said at once that it had lost its lease. In the other it said so after 650 ms, to a bid that was sent 246 ms after it woke, and that bid was accepted.
 Both are [documented limits](../docs/promises.md) of promise 7.
 
-The old rule also let two whole classes of lost bid pass as known bugs. The new one excuses a copy of a bid only if its own gateway was struck at least 1.9 s before the end, and one of these holds:
+The old rule also let two whole classes of lost bid pass as known bugs. The new one excuses a copy of a bid only if its own gateway was struck at least 3.4 s before the end, its probation could still have been running, and one of these holds:
 
-- It said within 0.5 s that it had no lease, with `Reconnect: true` over HTTP, and its probation could still have been running.
+- It said within 0.5 s that it had no lease, with `Reconnect: true` over HTTP.
 - It had been cut from most of the shard's replicas for 1.4 s, and refused the bid as promptly.
 - It was no more than 0.4 s back from a cut or a stall of 1.9 s.
+
+A second reader found that the first version took any earlier fault at that gateway, however old, and allowed 1.9 s where the promise is 3.5 s. Both were tightened.
+The rule is still weak late in an evening, when most gateways could be on probation, so that a gateway's own word is mostly believed. A bid that a clerk enters is not held to promise 7, since the rules count it from when it is logged.
 
 **Wrong guess.** The empty table file looked like a snapshot that RocksDB had taken in without syncing. The node's log showed that it had installed none, and this machine leaves unsynced pages in memory for ten minutes.
 
@@ -106,7 +110,20 @@ The old rule also let two whole classes of lost bid pass as known bugs. The new 
 |---|---|---|
 | 801308ec | Three evenings, while their checker was being written; two of the old checker; `process-faults-3`; `close-owner-frozen` | The first three faults of Gavel's above, and most of the checkers' |
 | 801308ec | Eight storms | Not counted. The script kept only the last one's verdict, which was clean |
-| 6b276f4e | 20 of the runs above | The killed restore, the two resumes, the raised ask, and `close-overloaded` |
+| 6b276f4e | 21 of the runs above | The killed restore, the two resumes, the raised ask, and `close-overloaded` |
+| 617764b4 | `process-faults-3` and `-5`, and the evening of 5 replicas in two cells | **All three failed.** See below. Six more were stopped, as were the first three on the next build, to take in a late fix |
 
 **`close-overloaded` reported 49 violations of promise 7 on six cores, and does not count as a pass.** The load tool's workers stalled for up to 3.8 s. No request that was written after 4.2 s got a 503, and the lot ended at 8.1 s.
 But one worker read some 503s at 6.9 s, and its checker takes a 503 to be at most 0.5 s old. A second client on the same gateways had its last 503 at 4.25 s, and none slower than 1.9 s. The check is unchanged, and that run now has 14 cores.
+
+**The runs on 617764b4 were starved,** with the whole machine 99% busy. The evening's client stalled for 89 s in all, against 3 s before, and a gateway took 21 s to start. The drills missed over 150 aims, with gaps of up to 13 s after a failover.
+No check of receipts, closes or bookings failed, but for the adjustments above. Their other alarms were these:
+
+| Alarm | What the record and the logs showed |
+|---|---|
+| 16 requests with no final answer | A storm began late, and so ended among the next one's outages. The one bidder who was traced was still retrying a backlog, one bid at a time, when the tool gave up |
+| Two lots had under 2 s after a failover | The logs show no failover. A starved owner had logged nothing for 310 ms |
+| One end moved 281 ms too far after an outage of 14 s | Not traced |
+| 37 closes within 2 s of a 503, at a gateway that had no lease | It had been revoked for lagging. At least one bid there got `closed` |
+| One such answer had no `Reconnect: true` | The next answer was a decision, so the lease had probably just come back. That is now allowed |
+| A bidder's list had the wrong maximum | The model forgot a cut on the lot before the re-offer |
