@@ -72,6 +72,9 @@ final class Lending {
     List<Gateway> home = new ArrayList<>();
     List<Gateway> lenders = new ArrayList<>();
     open.forEach(it -> (CellNames.meet(cell, it.offer.getCell()) ? home : lenders).add(it));
+    if (!home.isEmpty()) {
+      lenders.removeIf(Gateway::isOutOfPlaces);
+    }
     long lacking = -home.stream().mapToLong(it -> it.roomUpTo(borrowAbove)).sum();
     // A cell that has just lent to a crowd grows fast too, but is not yet fuller than the rest.
     boolean isFuller = fill(home, Gateway::present) > MARGIN * fill(open, Gateway::present);

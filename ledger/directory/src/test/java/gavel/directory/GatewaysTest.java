@@ -82,6 +82,19 @@ class GatewaysTest {
   }
 
   @Test
+  void aSlowCellLendsWhenTheFastOnesAreOutOfPlaces() {
+    offers.values().forEach(it -> it.setPlaces(19_000).setCapacity(19_000).setClients(17_000));
+    offers.values().stream().filter(it -> it.getCell().equals("d")).forEach(it -> it.setCapacity(6000).setClients(7000));
+    assertThat(weights("a")).containsKeys("d1", "d2", "d3").doesNotContainKeys("b1", "c1");
+  }
+
+  @Test
+  void aBusyClusterLetsACrowdInThroughEveryGatewayWithRoom() {
+    offers.forEach((name, offer) -> offer.setClients(name.startsWith("a") ? 5000 : 4000));
+    assertThat(weights("a")).hasSize(12);
+  }
+
+  @Test
   void weightsFollowRoomAndABalancersAreAdded() {
     offers.forEach((name, offer) -> offer.setUrl(name.matches("a[12]") ? "balancer" : name));
     offers.values().forEach(offer -> offer.setClients(1000));
