@@ -136,6 +136,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Restarts and backlogs of closes](restart-and-backlogs.md)
 - [20,000 lots due together](mass-close.md)
 - [What a ledger keeps resident](resident-memory.md)
+- [Ten evenings on 500 machines](ten-evenings.md)
 - [Measuring 0.5.0 as finished](measuring-0.5.0.md)
 - [Earlier runs](earlier-runs.md)
 
@@ -148,6 +149,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [The checker and the faults](checker.md)
 - [A check from outside](independent-check.md)
 - [Checking 0.5.0 from outside](checking-0.5.0.md)
+- [Old bugs, tried on 0.5.0](old-bugs-on-0.5.0.md)
 - [Faults that are common in auction software](common-faults.md)
 - [Sick gateways, checked from outside](sick-gateway-drills.md)
 - [Two rare alarms from separate checkers](two-false-alarms.md)

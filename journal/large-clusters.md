@@ -16,7 +16,7 @@ Real processes ran once each on one quiet machine of 32 cores, unless a row says
 | A sale in the shard of an overloaded one closes within 1 s, and has a receipt p99 of 250 ms | `bench/busy-sales neighbour 300000`: in three runs, at most 1.2 to 1.9 s after the planned end, and 316 to 577 ms | Missed, by about half as much as [at first](beside-an-overloaded-sale.md) |
 | Two busy sales are parted in 60 s, with no error | `bench/busy-sales parting 24000`: 16 s, and no 503 in 960,000 bids | Met |
 | Tonight's sales are listed among 100,000 in 100 ms | [22 ms at worst](sale-lists.md#tonights-sales-among-100000), in an earlier run on a busy machine | Met |
-| Ten evenings on up to 1,000 machines | [Four on 97 machines](separate-machines.md#four-evenings-again) took at most 1.47 times as long as one, with none sick | Open |
+| Ten evenings on up to 1,000 machines | [On 500 machines](ten-evenings.md), with 2% sick, they took 0.97 to 1.60 times as long as one, with no error. With a million on one lot, some crowds never got in | Missed |
 
 ## Where a crowd goes
 

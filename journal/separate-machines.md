@@ -103,7 +103,29 @@ All four evenings' closes were late by the same amount. Cells that lend each oth
 
 ## 300,000 pages
 
-[docs/performance.md](../docs/performance.md#on-separate-machines) has the final runs.
+The storm had 300,000 pages over TLS on 24 two-core gateways, three four-core ledger nodes, 40 sales, no archive and default settings. The builds and a bare C write loop took turns on the same machines,
+and each run was a new cluster's first storm. `bench/fleet` ran them, with this load:
+
+    gavel load hot-lot --watchers 300000 --sales 40 ...    # as in load.md, "On many machines"
+
+| ms | Two lanes, shortly before 0.5.0 | 0.4.0 and its pages | The bare loop |
+|---|---|---|---|
+| Bid-to-screen p50 | 304, 322, 360 | 372, 360, 362 | 77, 73, 72, 75 |
+| **Bid-to-screen p99** | **875, 898, 944** | 2,341, 1,776, 1,666 | 328, 193, 195, 217 |
+| Receipt p50 | 72, 69, 90 | 63, 48, 47 | |
+| Receipt p99 | 190, 173, 196 | 1,041, 838, 866 | |
+| Close lateness p99, of all 196 lots | 320, 267, 318 | 3,265, 454, 451 | |
+
+The bare loop has no TLS and no bids. It and 0.4.0 write to one machine each, which costs the tunnel less than steered pages on all 24 do.
+
+These runs are one each, with faults at the peak. No bid went unanswered.
+
+| | Pages cut off | Current again, p50 and p99 | Receipt p99 | Close lateness p99 |
+|---|---|---|---|---|
+| One gateway is killed | 13,887 | 1.1 s, 8.5 s | 1.0 s | 3.3 s |
+| Eight are, which leaves the other 16 at their limit of connections | 108,512 | 13 s; over 1% were not back after 50 s | 22 s | 3.9 s |
+
+[Ten evenings](ten-evenings.md) has the later runs, and answers the fifth question.
 
 ### The longer queue was a mistake
 

@@ -84,7 +84,9 @@ class GatewaysTest {
   @Test
   void aSlowCellLendsWhenTheFastOnesAreOutOfPlaces() {
     offers.values().forEach(it -> it.setPlaces(19_000).setCapacity(19_000).setClients(17_000));
-    offers.values().stream().filter(it -> it.getCell().equals("d")).forEach(it -> it.setCapacity(6000).setClients(7000));
+    offers.values().stream()
+        .filter(it -> it.getCell().equals("d"))
+        .forEach(it -> it.setCapacity(6000).setClients(7000));
     assertThat(weights("a")).containsKeys("d1", "d2", "d3").doesNotContainKeys("b1", "c1");
   }
 
