@@ -127,3 +127,26 @@ No check of receipts, closes or bookings failed, but for the adjustments above. 
 | 37 closes within 2 s of a 503, at a gateway that had no lease | It had been revoked for lagging. At least one bid there got `closed` |
 | One such answer had no `Reconnect: true` | The next answer was a decision, so the lease had probably just come back. That is now allowed |
 | A bidder's list had the wrong maximum | The model forgot a cut on the lot before the re-offer |
+
+## The last run
+
+Every run in the table of faults was played, on 21 to 32 cores of a machine that was otherwise busy. Six were on 426c6f30, and the rest on 5a6da3e8, whose servers differ in one constant of steering.
+**No record shows a broken promise outside the documented limits, and no retried request was left undecided. But the run was not clean:** 22 of its 28 parts raised no alarm, and these six did.
+
+| Run | Alarms | Cause |
+|---|---|---|
+| The evening of 3 replicas in two cells, seed 116191 | A bid that was read in time got `closed`; two closes came within 2 s of a 503; a lowered maximum | The bidder stayed on a gateway that had been cut off 3.5 s before the end, after being told to reconnect. That is a documented limit, which the rule had put too narrowly. The last was the model's. The same record now passes |
+| The evening of 3 replicas in one cell, seed 907261 | The checker failed | An outage had kept a lot from being made. The same record now passes |
+| The evening of 5 replicas in two cells, seed 318614 | 29 bids were never decided, and a gateway lacked leases for 70 s | Their bidders ignored `Reconnect` until the test stopped them. Each new owner counts a probation's spell of health afresh |
+| The same seed, with bidders who move on at the end | Three answers had no `Reconnect: true`; a bidder's list | The three came as a guest was regaining its lease, and **still raise the alarm**. The list was [a known mistake of the checker's](two-false-alarms.md) |
+| `process-faults-5` | No violation in 1,780,690 requests, but **33 missed aims**, with gaps of up to 8.7 s | At the worst, two restarted ledgers took 5 s to start, so four of five were down. Pauses of two cost 1.5 to 3.2 s, which was not traced. Five bids that were written in time were read 140 to 290 ms later, and got `closed` |
+| `bench/outages` | No violation or unanswered bid in 933,380, but **an error took 7.9 s** | The load tool stalled for 3.1 s at a time, which is the likely cause. It was not repeated |
+| `restore`, on three cores and then on seven | No violation, but **9 and then 2 missed aims** | On three, the command took 42 s against 1.8 s. In both, bids got the documented 503 `recovering`, which the drill's aim does not list. Five and nine bids from after the backup met it, and were next sent after their lots had closed |
+
+`process-faults-3` met every aim in 1,751,627 requests. `close-overloaded` passed on 14 cores, but no bid was refused there, so it did not test an overload.
+
+Two parts that raised no alarm missed their times. At ten times its capacity a gateway decided 55% of that capacity, and 64% in the earlier run, against an aim of 80%.
+After a restart with 2 million timers, the first receipt took 7.2 s and 6.3 s on six cores, against 5 s.
+
+Several rules were changed after they had raised these alarms, each to match a sentence of the documents or the behaviour described above. The second reader's objections came before those changes.
+The planted violations were all still caught, but none was planted for the late changes themselves.
