@@ -130,8 +130,8 @@ No check of receipts, closes or bookings failed, but for the adjustments above. 
 
 ## The last run
 
-Every run in the table of faults was played, on 21 to 32 cores of a machine that was otherwise busy. Six were on 426c6f30, and the rest on 5a6da3e8, whose servers differ in one constant of steering.
-**No record shows a broken promise outside the documented limits, and no retried request was left undecided. But the run was not clean:** 22 of its 28 parts raised no alarm, and these six did.
+Every run in the table of faults was played, on 21 to 32 cores of a machine that was otherwise busy. Six were on 426c6f30, and the rest on 5a6da3e8, whose servers differ in one constant of steering. Three more lines of steering came afterwards, and were not run. A cluster that a stopped drill had left behind shared three of the cores.
+**No record shows a broken promise outside the documented limits, and no retried request was left undecided. But the run was not clean:** 23 of its 29 parts raised no alarm, and these six did.
 
 | Run | Alarms | Cause |
 |---|---|---|
