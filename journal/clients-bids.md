@@ -18,3 +18,18 @@ A file of 2,000 bids on 2,000 lots, from 300 clients, took its shard 85 ms when 
 they are hints. It is less than a strike on a hot lot takes, and is the reason for the ceiling.
 
 The rostrum's `source` had shared its enum with the history's, and a logged command may gain no enum value. It now has one of its own, with the same numbers.
+
+## At the end of a lot
+
+Because a client's bid was a staff command, promise 7 missed it. In a simulated cluster whose owner froze from 240 ms before a lot's end until 20 ms after,
+a clerk's bid that was read 150 ms before the end got `closed`, where an online bid got a receipt. The gateway neither dated the bid nor held its watermark for it,
+and the rules kept it waiting until the end was final.
+
+| Option | Result |
+|---|---|
+| Date it back in the rules, as an online bid is | This would move no end, but entries of format 4 would get other answers. A field to mark new entries needs a new format too |
+| Only have the gateway route it as a bid | The test still failed. The bid waits for the end to be final, and the end waits for the bid |
+| Also have the owner log a short gap, if such a bid is undecided and was read before its lot's end | Chosen. An online bid that its gateway cannot date is treated so already, and nothing new is logged |
+
+The cost is that the sale's lots which are about to end get about 2 s more. A bid that is prompt, or was read after the end, moves nothing. `ClientBidInTimeTest` has these cases.
+A gateway without its lease now sends a clerk's bid elsewhere, as it does any bid. A file is still a staff command, since it can take seconds to read.

@@ -208,6 +208,35 @@ class BidDatesTest extends GatewayFixture {
         .doesNotContain("HTTP/1.1 503");
   }
 
+  @Test
+  void aClerksBidForAClientIsDated() throws Exception {
+    watching(stream(), "1");
+    owner.hold();
+    socket().getOutputStream().write(clerksBid().getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    assertThat(owner.readTimes).hasSize(1);
+    owner.resume();
+  }
+
+  @Test
+  void aClerksBidIsToldToReconnectWhenTheLeaseIsLost() throws Exception {
+    watching(stream(), "1");
+    owner.hold();
+    Socket socket = socket();
+    socket.getOutputStream().write(clerksBid().getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    owner.state(GatewayHeartbeat.Lease.LOST);
+    assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+        .contains("HTTP/1.1 503", "reconnect: true", "connection: close");
+  }
+
+  private static String clerksBid() {
+    String body = "{\"amount\":20,\"bidder\":\"a\",\"source\":\"telephone\"}";
+    return "POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nIdempotency-Key: k\r\nAuthorization: Bearer "
+        + TOKENS.issue("h", "kit", Role.CLERK, Duration.ofHours(1))
+        + "\r\nContent-Length: %d\r\n\r\n%s".formatted(body.length(), body);
+  }
+
   private static String statusesOn(Socket socket) throws IOException {
     String answers = new String(socket.getInputStream().readAllBytes(), UTF_8);
     return STATUS.matcher(answers).results().map(it -> it.group(1)).collect(joining(" "));

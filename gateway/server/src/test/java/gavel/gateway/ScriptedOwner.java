@@ -81,6 +81,9 @@ final class ScriptedOwner extends StandInOwner {
     if (message.getRequest().hasCommand()) {
       lastCommand = message.getRequest().getCommand();
     }
+    if (message.getRequest().hasReadAt()) {
+      readTimes.add(message.getRequest().getReadAt());
+    }
     lastHeard = link;
     if (message.getRequest().hasBids()) {
       SentBids.read(

@@ -211,6 +211,16 @@ final class ApiCall {
     request.onItsBehalf(router, () -> router.bid(bid.sale, bid.bidder, Bids.encode(bid), done));
   }
 
+  /** As {@link #command}, for a clerk's bid, which no lot closes without. */
+  void bidForClient(Command bid, Function<Result, FullHttpResponse> render) {
+    ByteString command = bid.toByteString();
+    ImportWait.outlast(
+        lane.loop(),
+        done -> route(router -> router.bid(request.sale(), request.callerName(), command, done)),
+        this::renewDeadline,
+        rendering(render));
+  }
+
   /** As {@link #command}, for one that may be the sale's first. */
   void create(Command command, Function<Result, FullHttpResponse> render) {
     SaleClaim.check(

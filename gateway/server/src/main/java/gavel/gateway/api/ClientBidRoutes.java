@@ -46,7 +46,7 @@ final class ClientBidRoutes {
             .setAmount(fields.money("amount"))
             .setKind(fields.optionalChoice("kind", telephone ? kinds : kinds.reversed()))
             .setTelephone(telephone);
-    call.command(
+    call.bidForClient(
         request.command(fields).setClientBid(bid).build(),
         result -> Responses.of(RenderedAnswer.of(result.getReceipt())));
   }

@@ -81,12 +81,12 @@ final class Request {
     return caller != null ? caller : bearer();
   }
 
-  /** Whether it is about a sale, and has a good token of one of that sale's bidders. */
+  /** Whether it is about a sale, and is from one of its bidders or is a clerk's bid for one. */
   boolean isFromBidderInSale() {
     try {
       return route.segments().contains("{sale}")
           && headers.contains(HttpHeaderNames.AUTHORIZATION)
-          && caller().role() == Role.BIDDER
+          && (caller().role() == Role.BIDDER || route.equals(Routes.CLIENT_BID))
           && caller().covers(sale());
     } catch (Problem _) {
       return false;

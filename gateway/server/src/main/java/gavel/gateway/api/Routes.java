@@ -25,7 +25,7 @@ final class Routes {
   private static final String WEBHOOK = "/v1/webhooks/{webhook}";
 
   private static final Route BID = Route.of(POST, LOT + "/bids", BIDDER, LotRoutes::bid);
-  private static final Route CLIENT_BID =
+  static final Route CLIENT_BID =
       Route.of(POST, LOT + "/bids", CLERK, ClientBidRoutes::one).conditional();
 
   /** Searched in order, so the busiest come first. */

@@ -90,6 +90,11 @@ public final class Undecided {
       // Nobody can know whether it was in time, so it is neither refused nor let win unanswered.
       finality.oweShortGap(commandOf(command).getSale());
       finality.movedAnEnd(vague.lane());
+    } else if (isForAClient(command)
+        && !command.sender().barred()
+        && endsAfter(command, command.readAt())) {
+      // The rules do not date a clerk's bid back, so the end must move for it.
+      finality.oweShortGap(commandOf(command).getSale());
     }
     if (held.size() < MAX_HELD) {
       held.add(new Held(command, result));
@@ -195,14 +200,21 @@ public final class Undecided {
   /** Whether it is a bid whose lot ends after this time on the loop's clock. */
   private boolean endsAfter(CommandQueue.Waiting waiting, long time) {
     Command command = commandOf(waiting);
+    if (!command.hasBid() && !command.hasClientBid()) {
+      return false;
+    }
+    String lot = command.hasBid() ? command.getBid().getLot() : command.getClientBid().getLot();
     try {
-      ByteString view =
-          command.hasBid() ? auction.view(command.getSale(), command.getBid().getLot()) : null;
+      ByteString view = auction.view(command.getSale(), lot);
       return view != null
           && LotView.parseFrom(view).getEndsAt() > time + clock.now() - loop.millis();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a lot cannot be decoded", e);
     }
+  }
+
+  private static boolean isForAClient(CommandQueue.Waiting waiting) {
+    return !FlatBid.is(waiting.command()) && commandOf(waiting).hasClientBid();
   }
 
   private static Command commandOf(CommandQueue.Waiting waiting) {
