@@ -146,6 +146,7 @@ class BusyLaneTest extends GatewayFixture {
   void aFirstBidDoesNotWaitBehindOnlookersJoinsThoughTheyHoldTheEnd() throws Exception {
     BlockingStream onlooker = watching(bidder("bob"), "2");
     BlockingStream ann = watching(bidder("ann"), "2");
+    BlockingStream newcomer = stream();
     String join = json("{'type':'join','sale':'s','lots':['2'],'id':1" + " ".repeat(300) + "}");
     onlooker.send(join);
     assertThat(onlooker.receive()).contains("signed_in");
@@ -157,6 +158,7 @@ class BusyLaneTest extends GatewayFixture {
     onlooker.send(join);
     ann.send(bid("2", 1));
     expect(ann, "too_low 2 v1");
+    ping(newcomer);
     assertThat(owner.watermark().hasLocating()).isTrue();
     time.openTurnstileAfter(Duration.ZERO);
   }

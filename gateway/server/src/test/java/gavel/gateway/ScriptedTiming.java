@@ -119,12 +119,21 @@ final class ScriptedTiming implements Timing {
 
       @Override
       public void execute(Runnable task) {
-        var _ = turnstileOpen.thenRun(() -> lane.execute(task));
+        var _ = turnstileOpen.thenRun(() -> lane.execute(() -> runIfOpen(task)));
       }
 
       @Override
       public void schedule(long delayNanos, Runnable task) {
-        inRealTime(lane, delayNanos, task);
+        inRealTime(lane, delayNanos, () -> runIfOpen(task));
+      }
+
+      // A turn whose end was planned before the turnstile shut must not end after it.
+      private void runIfOpen(Runnable task) {
+        if (turnstileOpen.isDone()) {
+          task.run();
+        } else {
+          execute(task);
+        }
       }
     };
   }
