@@ -26,8 +26,8 @@ class LimitsPageTest {
             row("its round trip exceeds", Deadlines.LAG),
             row("this much sickness", Deadlines.SICKNESS),
             row("have this long to move", Deadlines.NOTICE),
-            row("within a minute, after health for", Deadlines.SECOND_SPELL),
-            row("a third time, after health for", Deadlines.LAST_SPELL),
+            row("again within a minute", Deadlines.SECOND_SPELL),
+            row("The same, the third time", Deadlines.LAST_SPELL),
             row("after its last bidder for", Deadlines.VISIT));
   }
 
