@@ -62,8 +62,12 @@ async function goWhereSteered(world) {
   });
   const page = await world.browser.device({ steered: true });
   const other = listed.gateways.find((/** @type {string} */ url) => !sale.home.startsWith(url));
-  const draw = listed.gateways.indexOf(other) === 0 ? 0 : 0.999_999;
-  await page.addInitScript((draw) => void (Math.random = () => draw), draw);
+  // Each gateway gets a draw, and the lowest for its weight wins.
+  const [first, factor] = listed.gateways.indexOf(other) === 0 ? [1e-14, 8] : [0.5, 1 / 8];
+  await page.addInitScript(
+    ([draw, factor]) => void (Math.random = () => (draw = Math.min(0.5, draw * factor))),
+    [first, factor],
+  );
   const sent = record(page);
   await sale.open("a", page);
   await until(() => sent.some(({ type }) => type === "read"));
