@@ -1,6 +1,5 @@
 package gavel.cli.operator;
 
-import gavel.auction.AuctionMachine;
 import gavel.cli.CommandFailure;
 import gavel.cli.Poll;
 import gavel.directory.Vouching;
@@ -162,7 +161,6 @@ public final class VouchCommand implements Callable<Integer> {
             "no node that answers is waiting for that word; see 'gavel status'");
       }
       survey.statuses().values().stream()
-          .filter(status -> status.getFormat() >= AuctionMachine.FORMAT)
           .filter(status -> status.getReplicasCount() > 0)
           .map(status -> ledgers.ask(status.getNode().getAddress(), word))
           .toList()

@@ -15,7 +15,7 @@ public final class RelayedLink implements Link {
   private long sent;
   private long received;
   private long heardAt;
-  private int peerFormat = Release.PREVIOUS_FORMAT;
+  private int peerFormat;
   private boolean closed;
 
   /**

@@ -12,41 +12,55 @@ import java.io.IOException;
 /** What sets this release apart from the previous one, which alone may run beside it. */
 public final class Release {
   /**
-   * The newest format of records and rules that this release knows. It is frozen: a new command or
-   * field, or another result of an old one, needs the next format. See journal/rule-formats.md.
+   * The newest format of records and rules that this release knows. Once that is released, a new
+   * command or field, or another result of an old one, needs the next. A feature names the format
+   * that it came with, and never this. See journal/rule-formats.md.
    */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
-  public static final String PREVIOUS = "0.4.0";
-  public static final int PREVIOUS_FORMAT = 3;
+  public static final String PREVIOUS = "0.5.0";
+  public static final int PREVIOUS_FORMAT = 4;
 
-  /** In every message, the fields from this number up came with {@link #FORMAT}. */
-  public static final int FIRST_NEW_FIELD = 500;
+  /** An owner takes an older shard to this format ahead of any client's command. */
+  public static final int OLDEST_SERVED_FORMAT = 3;
 
   /** As in protobuf's own parser. */
   private static final int MAX_DEPTH = 100;
 
   private Release() {}
 
-  /** The older of the two formats, unless the encoded message has a new field at any depth. */
+  /** In every message, the fields from this number up came after this format. */
+  public static int firstFieldAfter(int format) {
+    return switch (format) {
+      case 0, 1, 2, 3 -> 500;
+      case 4 -> 1500;
+      default -> Integer.MAX_VALUE;
+    };
+  }
+
+  /** The oldest format in service that has all of an encoded message's fields, at any depth. */
   public static int formatOf(ByteString message, Descriptor type) {
-    return withoutNewFields(message, type).size() < message.size() ? FORMAT : PREVIOUS_FORMAT;
+    int format = OLDEST_SERVED_FORMAT;
+    while (withoutFieldsAfter(format, message, type).size() < message.size()) {
+      format++;
+    }
+    return format;
   }
 
   /**
-   * Leaves the new fields out of an encoded message, unless it cannot be decoded. Every bid comes
+   * Leaves the later fields out of an encoded message, unless it cannot be decoded. Every bid comes
    * this way during an upgrade, so it skims the tags and uses no reflection.
    */
-  public static ByteString withoutNewFields(ByteString message, Descriptor type) {
+  public static ByteString withoutFieldsAfter(int format, ByteString message, Descriptor type) {
     try {
-      return withoutNewFields(message, type, 0);
+      return withoutFieldsFrom(firstFieldAfter(format), message, type, 0);
     } catch (IOException _) {
       return message;
     }
   }
 
-  private static ByteString withoutNewFields(ByteString message, Descriptor type, int depth)
-      throws IOException {
+  private static ByteString withoutFieldsFrom(
+      int first, ByteString message, Descriptor type, int depth) throws IOException {
     CodedInputStream in = message.newCodedInput();
     in.enableAliasing(true);
     ByteString done = ByteString.EMPTY;
@@ -56,12 +70,12 @@ public final class Release {
       int tag = in.readTag();
       FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
       ByteString replacement = null;
-      if (field != null && field.getNumber() >= FIRST_NEW_FIELD) {
+      if (field != null && field.getNumber() >= first) {
         in.skipField(tag);
         replacement = ByteString.EMPTY;
       } else if (field != null && holdsAMessage(field, tag) && depth < MAX_DEPTH) {
         ByteString whole = in.readBytes();
-        ByteString kept = withoutNewFields(whole, field.getMessageType(), depth + 1);
+        ByteString kept = withoutFieldsFrom(first, whole, field.getMessageType(), depth + 1);
         replacement = kept.size() < whole.size() ? asField(field.getNumber(), kept) : null;
       } else {
         in.skipField(tag);

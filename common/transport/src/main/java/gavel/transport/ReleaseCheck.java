@@ -28,7 +28,7 @@ final class ReleaseCheck {
     TOO_OLD
   }
 
-  private int format = Release.PREVIOUS_FORMAT;
+  private int format = 3;
   private Verdict verdict = Verdict.UNKNOWN;
 
   void greeted(Greeting greeting) {
@@ -62,7 +62,7 @@ final class ReleaseCheck {
       case LEDGER ->
           switch (message.getBodyCase()) {
             case PEER_HEARTBEAT ->
-                recentIf(message.getPeerHeartbeat().getFormat() >= Release.PREVIOUS_FORMAT);
+                recentIf(message.getPeerHeartbeat().getFormat() >= 3);
             case LEDGER_LIST, BODY_NOT_SET -> Verdict.RECENT;
             default -> message.getControl().hasAnswer() ? Verdict.UNKNOWN : Verdict.TOO_OLD;
           };

@@ -31,7 +31,9 @@ public final class Formats {
    */
   public static int neededBy(ByteString command) {
     int format = Release.formatOf(command, Command.getDescriptor());
-    return format == Release.FORMAT && !parse(command).hasBid() ? format : Release.PREVIOUS_FORMAT;
+    return format > Release.OLDEST_SERVED_FORMAT && parse(command).hasBid()
+        ? Release.OLDEST_SERVED_FORMAT
+        : format;
   }
 
   /** The format to which a command moves its shard, or 0. */
@@ -40,23 +42,24 @@ public final class Formats {
   }
 
   /**
-   * Decodes a logged command. Before format 4 it is read as 0.4.0 reads it, since an owner of that
-   * release logs whatever a newer gateway sends.
+   * Decodes a logged command. It is read as its format's own release reads it, since an owner of
+   * that release logged whatever a newer gateway sent.
    */
   static Command read(ByteString logged, int format) throws InvalidProtocolBufferException {
     Command command = Command.parseFrom(logged);
     // The step itself goes only to replicas that know the new format.
-    if (Math.max(format, command.getOwner().getUpgrade()) >= Release.FORMAT) {
+    int known = Math.max(format, command.getOwner().getUpgrade());
+    if (known >= Release.FORMAT) {
       return command;
     }
-    ByteString old = Release.withoutNewFields(logged, Command.getDescriptor());
+    ByteString old = Release.withoutFieldsAfter(known, logged, Command.getDescriptor());
     if (old.size() == logged.size()) {
       return command;
     }
     // A bid has no digest, so it is spared the reflection.
     return command.hasBid()
         ? Command.parseFrom(old)
-        : unknownFrom(Release.FIRST_NEW_FIELD, command);
+        : unknownFrom(Release.firstFieldAfter(known), command);
   }
 
   /** Likewise before format 3, except that the rules themselves ignore a bid's newer fields. */

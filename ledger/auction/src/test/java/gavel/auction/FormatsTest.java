@@ -56,9 +56,9 @@ class FormatsTest {
                 .filter(field -> field.getType() == FieldDescriptor.Type.ENUM)
                 .flatMap(field -> field.getEnumType().getValues().stream()))
         .isNotEmpty()
-        .allMatch(value -> value.getNumber() < Release.FIRST_NEW_FIELD);
+        .allMatch(value -> value.getNumber() < Release.firstFieldAfter(3));
     assertThat(Bid.getDescriptor().getFields())
-        .allMatch(field -> field.getNumber() < Release.FIRST_NEW_FIELD);
+        .allMatch(field -> field.getNumber() < Release.firstFieldAfter(3));
   }
 
   private static void collect(Descriptor type, Set<Descriptor> types) {

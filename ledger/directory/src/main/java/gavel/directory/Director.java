@@ -2,7 +2,6 @@ package gavel.directory;
 
 import gavel.ports.Affiliations;
 import gavel.ports.Loop;
-import gavel.ports.Release;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -88,7 +87,7 @@ final class Director {
       String id = charter.id(nodeReports.statuses().values());
       changes = List.of(Change.newBuilder().setIdentify(id).build());
     } else if (records.mayLackSales()
-        && policy.getFormat() >= Release.FORMAT
+        && records.rules().logsReconciliations()
         && nodeReports.areAllReconciled()) {
       changes = List.of(Change.newBuilder().setReconciled(Epoch.of(records.revision())).build());
     } else {
@@ -115,7 +114,7 @@ final class Director {
     Change.Builder change = Change.newBuilder();
     if (lost.getFactsCount() > 0) {
       change.setRecall(lost);
-    } else if (records.agreedFormat() < Release.FORMAT) {
+    } else if (!records.rules().liftsEpochs()) {
       change.setRenew(epoch);
     } else {
       change.setLift(epoch);

@@ -45,7 +45,8 @@ final class DirectoryLog {
         && !change.hasAgree()
         && !change.hasRecall()
         && records.agreedFormat() < Release.FORMAT
-        && DirectoryMachine.formatOf(change.toByteString()) == Release.FORMAT;
+        && DirectoryMachine.formatOf(change.toByteString())
+            > Math.max(records.agreedFormat(), Release.OLDEST_SERVED_FORMAT);
   }
 
   /** Calls back with whether all were logged and are in the copy. */

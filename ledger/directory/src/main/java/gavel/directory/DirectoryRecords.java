@@ -97,6 +97,10 @@ final class DirectoryRecords {
     return policy == null ? 0 : policy.getFormat();
   }
 
+  DirectoryRules rules() {
+    return new DirectoryRules(agreedFormat());
+  }
+
   /**
    * Whether the directory's own last recovery may have lost sales that bookings will bring back.
    */

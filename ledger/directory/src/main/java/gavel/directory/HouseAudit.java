@@ -1,6 +1,5 @@
 package gavel.directory;
 
-import gavel.ports.Release;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
@@ -112,7 +111,7 @@ final class HouseAudit {
                     FindSale.newBuilder().setSale(id).setHouse(truth.getHouse()).setPlace(true)));
       } else if (settled && agree(listed.getSale(), truth)) {
         tenure.doubted.remove(id);
-      } else if (copy.agreedFormat() >= Release.FORMAT) {
+      } else if (copy.rules().relistsSales()) {
         tenure.doubted.put(id, listed.getRevision());
         relist
             .addSalesBuilder()

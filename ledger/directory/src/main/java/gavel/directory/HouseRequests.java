@@ -1,6 +1,5 @@
 package gavel.directory;
 
-import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.HouseIds;
@@ -29,7 +28,7 @@ final class HouseRequests {
       return;
     }
     // A gateway may have to start in mid-upgrade, when the log cannot hold the mark.
-    HouseIds logged = records.agreedFormat() < Release.FORMAT ? ids : guarded;
+    HouseIds logged = records.rules().guardsClaims() ? guarded : ids;
     log.change(Change.newBuilder().setClaimIds(logged).build(), reply, verdict);
   }
 

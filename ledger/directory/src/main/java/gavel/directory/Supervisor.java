@@ -1,6 +1,5 @@
 package gavel.directory;
 
-import gavel.ports.Release;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Change;
@@ -61,7 +60,7 @@ final class Supervisor {
     List<Change> changes = new ArrayList<>();
     // In mid-upgrade the log cannot hold a cell, and a new address must not wait for that.
     NodeRecord node =
-        records.policy() != null && records.agreedFormat() < Release.FORMAT
+        records.policy() != null && !records.rules().hasCells()
             ? status.getNode().toBuilder().clearCell().build()
             : status.getNode();
     NodeRecord known = records.node(node.getName());

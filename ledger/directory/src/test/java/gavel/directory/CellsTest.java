@@ -107,7 +107,7 @@ class CellsTest {
   @Test
   void noCellIsLoggedWhileAnOlderReleaseMayReadTheLog() {
     var cluster = new ToyCluster(6, 3, 3, index -> "c" + index / 3);
-    cluster.setFormat(Release.FORMAT - 1);
+    cluster.setFormat(3);
     cluster.run(20_000);
     assertThat(copy(cluster).getNodesList()).hasSize(6).allMatch(node -> node.getCell().isEmpty());
     cluster.setFormat(Release.FORMAT);

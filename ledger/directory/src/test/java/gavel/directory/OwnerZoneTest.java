@@ -94,7 +94,7 @@ class OwnerZoneTest {
 
   @Test
   void anUnknownZoneAGatewayAndAClusterInMidUpgradeAreRefused() {
-    ToyCluster cluster = serving(3, Release.FORMAT - 1);
+    ToyCluster cluster = serving(3, 3);
     assertThat(prefer(cluster, "z9").getDetail())
         .isEqualTo("no ledger node is in a zone named 'z9'");
     assertThat(prefer(cluster, "z1").getUpgrading()).isTrue();

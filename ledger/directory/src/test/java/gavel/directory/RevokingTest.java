@@ -45,7 +45,7 @@ class RevokingTest {
 
   @Test
   void nothingIsRevokedUntilTheUpgradeIsComplete() {
-    ToyCluster cluster = cluster(Release.FORMAT - 1);
+    ToyCluster cluster = cluster(3);
     assertThat(revoke(cluster, "one").getUpgrading()).isTrue();
     assertThat(revocations(list(cluster, 0, true).getFacts())).isEmpty();
   }

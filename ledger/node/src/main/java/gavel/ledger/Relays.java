@@ -73,8 +73,8 @@ final class Relays implements Link.Listener {
 
   /** The node in between may be of an older release too, and so have let an old gateway in. */
   private boolean isAdmitted(Relayed first) {
-    int format = Math.max(first.getFormat(), Release.PREVIOUS_FORMAT);
-    return node.admitsRelease(Link.Role.GATEWAY, format);
+    return first.getFormat() >= Release.PREVIOUS_FORMAT
+        && node.admitsRelease(Link.Role.GATEWAY, first.getFormat());
   }
 
   void closeSilent() {

@@ -11,7 +11,6 @@ import gavel.ledger.requests.Owner;
 import gavel.ports.Affiliations;
 import gavel.ports.Loop;
 import gavel.ports.OwnCluster;
-import gavel.ports.Release;
 import gavel.protocol.archive.ArchiveNote;
 import gavel.protocol.directory.ArchivePolicy;
 import gavel.protocol.directory.ArchiveStatus;
@@ -31,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * closes may be settled. A node with no archive of its own still obeys the cluster's policy.
  */
 public final class Archiver {
+  /** The first format whose shards are archived. */
+  private static final int FORMAT = 4;
+
   private static final long TICK_MILLIS = 50;
 
   /** Between two attempts to log a policy. */
@@ -127,7 +129,7 @@ public final class Archiver {
   }
 
   private boolean takesNotes(Replica replica) {
-    return !clusterId().isEmpty() && replica.state().format() >= Release.FORMAT;
+    return !clusterId().isEmpty() && replica.state().format() >= FORMAT;
   }
 
   /**

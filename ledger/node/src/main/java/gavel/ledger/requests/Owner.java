@@ -119,7 +119,7 @@ public final class Owner {
       }
       format = auction.format();
       // No node that can link is older, so no client's command meets the rules before these.
-      stepTo(Release.PREVIOUS_FORMAT);
+      stepTo(Release.OLDEST_SERVED_FORMAT);
       upgrade();
       doubtedFence = auction.clearance().lastDoubt();
       doubtFence();

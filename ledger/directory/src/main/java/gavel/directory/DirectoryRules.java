@@ -1,0 +1,29 @@
+package gavel.directory;
+
+/** The features of the format that the cluster has agreed on. */
+record DirectoryRules(int format) {
+  /** The log says when every shard's sales have been listed again after a recovery. */
+  boolean logsReconciliations() {
+    return format >= 4;
+  }
+
+  /** An epoch begins without rewriting the facts. See {@link Renewal}. */
+  boolean liftsEpochs() {
+    return format >= 4;
+  }
+
+  /** A claim fails if its new prefix covers ids that a recorded one can give. */
+  boolean guardsClaims() {
+    return format >= 4;
+  }
+
+  /** A node's record names its cell. */
+  boolean hasCells() {
+    return format >= 4;
+  }
+
+  /** A sale's record says whether it is finished, and public. */
+  boolean relistsSales() {
+    return format >= 4;
+  }
+}
