@@ -3,6 +3,7 @@ package gavel.ledger.disk;
 import com.google.protobuf.ByteString;
 import gavel.ports.Store;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -83,9 +84,10 @@ public final class Keyspace implements Store {
   /** Every pair as it is now, whatever is written later. */
   public Database.Cursor snapshot() {
     settle();
-    var changes = new TreeMap<>(writing.all());
-    changes.putAll(fresh.all());
-    return new OverlayCursor(database.cursor(id, new byte[0], null), changes);
+    var changes = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
+    writing.copyTo(changes);
+    fresh.copyTo(changes);
+    return new OverlayCursor(database.cursor(id, new byte[0], null), changes.entrySet().iterator());
   }
 
   /** Runs {@code done} once the database has every change so far, which may be at once. */

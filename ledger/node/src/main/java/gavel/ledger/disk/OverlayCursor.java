@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor with newer changes laid over it. */
@@ -18,9 +17,9 @@ final class OverlayCursor implements Database.Cursor {
   private byte[] key = {};
   private byte[] value = {};
 
-  OverlayCursor(Database.Cursor under, SortedMap<byte[], byte[]> changes) {
+  OverlayCursor(Database.Cursor under, Iterator<Map.Entry<byte[], byte[]>> changes) {
     this.under = under;
-    this.changes = changes.entrySet().iterator();
+    this.changes = changes;
   }
 
   @Override

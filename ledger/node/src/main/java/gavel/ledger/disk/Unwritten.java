@@ -1,9 +1,11 @@
 package gavel.ledger.disk;
 
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -41,8 +43,12 @@ final class Unwritten {
   }
 
   private final Map<Key, byte[]> rows = new HashMap<>();
-  private final SortedMap<byte[], byte[]> sorted = new TreeMap<>(Arrays::compareUnsigned);
-  private final BitSet scanned = new BitSet();
+
+  /**
+   * The tables that have been scanned, since most are only written or looked up. Each has its own
+   * map, so that sorting one disturbs no scan of another.
+   */
+  private final Map<Integer, SortedMap<byte[], byte[]>> sorted = new HashMap<>();
 
   boolean isEmpty() {
     return rows.isEmpty();
@@ -50,8 +56,9 @@ final class Unwritten {
 
   /** Returns how many more bytes it now holds. */
   int put(byte[] key, byte[] value) {
-    if (scanned.get(table(key))) {
-      sorted.put(key, value);
+    SortedMap<byte[], byte[]> table = sorted.get(table(key));
+    if (table != null) {
+      table.put(key, value);
     }
     byte[] replaced = rows.put(Key.of(key), value);
     return value.length + (replaced == null ? key.length : -replaced.length);
@@ -61,27 +68,48 @@ final class Unwritten {
     return rows.isEmpty() ? null : rows.get(Key.of(key));
   }
 
-  SortedMap<byte[], byte[]> between(byte[] from, byte[] to) {
-    return sorted(table(from), table(to)).subMap(from, to);
+  /** In order. Nothing may be put until it is done with. */
+  Iterator<Map.Entry<byte[], byte[]>> between(byte[] from, byte[] to) {
+    return new Iterator<>() {
+      private int nextTable = table(from);
+      private Iterator<Map.Entry<byte[], byte[]>> rest = Collections.emptyIterator();
+
+      @Override
+      public boolean hasNext() {
+        while (!rest.hasNext() && nextTable <= table(to)) {
+          rest =
+              sorted
+                  .computeIfAbsent(nextTable++, Unwritten.this::sort)
+                  .subMap(from, to)
+                  .entrySet()
+                  .iterator();
+        }
+        return rest.hasNext();
+      }
+
+      @Override
+      public Map.Entry<byte[], byte[]> next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        return rest.next();
+      }
+    };
   }
 
-  SortedMap<byte[], byte[]> all() {
-    return sorted(0, 255);
+  void copyTo(Map<byte[], byte[]> copy) {
+    rows.forEach((key, value) -> copy.put(key.bytes(), value));
   }
 
-  /** Sorts only the tables that have been scanned, since most are only written or looked up. */
-  private SortedMap<byte[], byte[]> sorted(int firstTable, int lastTable) {
-    if (scanned.nextClearBit(firstTable) <= lastTable) {
-      rows.forEach(
-          (key, value) -> {
-            int table = table(key.bytes());
-            if (table >= firstTable && table <= lastTable && !scanned.get(table)) {
-              sorted.put(key.bytes(), value);
-            }
-          });
-      scanned.set(firstTable, lastTable + 1);
-    }
-    return sorted;
+  private SortedMap<byte[], byte[]> sort(int table) {
+    SortedMap<byte[], byte[]> ofTable = new TreeMap<>(Arrays::compareUnsigned);
+    rows.forEach(
+        (key, value) -> {
+          if (table(key.bytes()) == table) {
+            ofTable.put(key.bytes(), value);
+          }
+        });
+    return ofTable;
   }
 
   /** A table is the keys that share a first byte. */

@@ -208,13 +208,16 @@ public final class GatewayRequests {
     StateMachine machine = replica.state().machine();
     if (!LongPages.mayBeLong(query)) {
       owner.read(
-          reader, bytes.size(), () -> bytes.isEmpty() ? bytes : machine.query(bytes), answer);
+          reader,
+          bytes.size(),
+          () -> bytes.isEmpty() ? bytes : GuardedRead.orRefusal(() -> machine.query(bytes)),
+          answer);
       return;
     }
     owner.read(
         reader,
         bytes.size(),
-        () -> LongPages.ifShort(machine, query),
+        () -> GuardedRead.orRefusal(() -> LongPages.ifShort(machine, query)),
         (status, page) -> {
           if (status == Status.OK && page.isEmpty()) {
             longReads.add(new LongReads.Read(reader, replica, owner, bytes, answer));

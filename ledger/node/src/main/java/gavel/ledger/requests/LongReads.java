@@ -79,7 +79,11 @@ final class LongReads {
     ByteString[] page = {ByteString.EMPTY};
     keyspace.readWritten(
         store ->
-            page[0] = new AuctionMachine(store, AuctionMachine.Listener.NONE).query(read.query()),
+            page[0] =
+                GuardedRead.orRefusal(
+                    () ->
+                        new AuctionMachine(store, AuctionMachine.Listener.NONE)
+                            .query(read.query())),
         () -> {
           reading = false;
           if (read.isStillOwned()) {

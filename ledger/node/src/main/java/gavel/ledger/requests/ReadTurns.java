@@ -100,8 +100,12 @@ public final class ReadTurns {
       refuse(read, Status.OVERLOADED);
       return 0;
     }
+    ByteString result = GuardedRead.orNull(read.look());
+    if (result == null) {
+      refuse(read, Status.OVERLOADED);
+      return 0;
+    }
     charge(read, -read.bytes());
-    ByteString result = read.look().get();
     read.answer().give(Status.OK, result);
     return result.size();
   }

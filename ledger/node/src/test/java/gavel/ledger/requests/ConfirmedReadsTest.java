@@ -1,12 +1,15 @@
 package gavel.ledger.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import gavel.ledger.StillLoop;
+import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.requests.ConfirmedReads.Reader;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.wire.Reply.Status;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -188,5 +191,34 @@ class ConfirmedReadsTest {
     turns.turn();
     assertThat(otherSale).containsExactly(Status.OK);
     assertThat(sameSale).containsExactly(Status.OK);
+  }
+
+  @Test
+  void aReadThatThrowsIsRefusedAndTheNextIsAnswered() {
+    reads.add(
+        CROWD,
+        0,
+        () -> {
+          throw new IllegalStateException("a bug");
+        },
+        (status, _) -> answers.add(status));
+    add(reads, 1, 200, 0);
+    reads.confirmed(1);
+    turns.turn();
+    assertThat(answers).containsExactly(Status.OVERLOADED, Status.OK);
+  }
+
+  @Test
+  void aReadThatFindsTheDiskDamagedStillStopsTheNode() {
+    var damage = new DamagedDiskException("a bad checksum", new IOException());
+    reads.add(
+        CROWD,
+        0,
+        () -> {
+          throw damage;
+        },
+        (_, _) -> {});
+    reads.confirmed(1);
+    assertThatThrownBy(turns::turn).isSameAs(damage);
   }
 }
