@@ -3,6 +3,7 @@
 Version 0.4.0 let every earlier release run beside it. Three known bugs lay in those programs, which cannot be changed: ledgers of 0.3.0
 [sold after a vouch](bugs/old-ledger-owned-a-vouched-shard.md), its gateways [kept lost routes](bugs/stale-routes-after-vouch.md), and crossing edits went unguarded until the last ledger was upgraded.
 Version 0.5.0 refuses everything before 0.4.0. Data folders and backups still open.
+Version 0.6.0 likewise refuses everything before 0.5.0, by the format in its greeting alone. The rest of this page is about 0.5.0.
 
 ## Telling 0.4.0 from the rest
 

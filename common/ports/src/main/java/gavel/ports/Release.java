@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import gavel.protocol.directory.Ask;
 import java.io.IOException;
 
 /** What sets this release apart from the previous one, which alone may run beside it. */
@@ -45,6 +46,13 @@ public final class Release {
       format++;
     }
     return format;
+  }
+
+  /** The oldest format whose directory would skip no part of a gateway's change. */
+  public static int neededBy(Ask ask) {
+    return ask.hasRevoke() || ask.hasChangeHouse() || ask.hasClaimIds()
+        ? formatOf(ask.toByteString(), Ask.getDescriptor())
+        : OLDEST_SERVED_FORMAT;
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import gavel.ports.Affiliations;
 import gavel.ports.Deadlines;
 import gavel.ports.Link;
+import gavel.ports.Release;
 import gavel.protocol.handshake.Greeting;
 import gavel.protocol.wire.Envelope;
 import gavel.protocol.wire.Message;
@@ -70,7 +71,7 @@ final class NettyLink implements Link {
   private final boolean dialer;
   private final String remote;
   private final Handshake handshake;
-  private final ReleaseCheck release = new ReleaseCheck();
+  private int peerFormat;
   private final List<Message> queued = new ArrayList<>();
   private final Runnable endOfTurn = this::flushWhenDue;
 
@@ -124,12 +125,12 @@ final class NettyLink implements Link {
 
   @Override
   public int peerFormat() {
-    return release.format();
+    return peerFormat;
   }
 
   @Override
   public void send(Message message) {
-    if (state != State.OPEN || release.isTooOld()) {
+    if (state != State.OPEN) {
       return;
     }
     int size = CodedOutputStream.computeMessageSize(Envelope.MESSAGES_FIELD_NUMBER, message);
@@ -199,9 +200,6 @@ final class NettyLink implements Link {
       if (quietTicks >= OPENING_TICKS) {
         end();
       }
-    } else if (release.isTooOld()) {
-      // Not at once, because it would redial without a pause.
-      abandon(ReleaseCheck.TOO_OLD);
     } else if (quietTicks >= SILENT_TICKS) {
       // Waiting longer would leave a healed link at the mercy of TCP's doubling retransmissions.
       if (network.self().role() == Role.TOOL) {
@@ -285,13 +283,16 @@ final class NettyLink implements Link {
 
   private void answer(byte[] theirs) throws IOException, CertificateEncodingException {
     Greeting greeting = Greeting.parseFrom(theirs);
-    release.greeted(greeting);
+    peerFormat = greeting.getFormat();
+    boolean tooOld = peerFormat < Release.PREVIOUS_FORMAT;
     if (!dialer) {
-      if (!listener.admitsRelease(Role.valueOf(greeting.getRole()), release.format())) {
+      if (tooOld || !listener.admitsRelease(Role.valueOf(greeting.getRole()), peerFormat)) {
         write(ReleaseCheck.REFUSAL.toByteArray());
-        throw new ProtocolException(ReleaseCheck.LEFT_BEHIND);
+        throw new ProtocolException(tooOld ? ReleaseCheck.TOO_OLD : ReleaseCheck.LEFT_BEHIND);
       }
       write(handshake.greeting());
+    } else if (tooOld && !greeting.equals(ReleaseCheck.REFUSAL)) {
+      throw new ProtocolException(ReleaseCheck.TOO_OLD);
     }
     byte[] proof = handshake.prove(theirs, listenerCertificate());
     // A write that failed has closed the link.
@@ -367,9 +368,7 @@ final class NettyLink implements Link {
 
   private void deliver(Envelope envelope) {
     for (int i = 0; i < envelope.getMessagesCount() && state == State.OPEN; i++) {
-      if (release.passes(peer.role(), envelope.getMessages(i))) {
-        listener.received(this, envelope.getMessages(i));
-      }
+      listener.received(this, envelope.getMessages(i));
     }
   }
 

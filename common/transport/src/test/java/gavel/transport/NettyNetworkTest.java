@@ -9,9 +9,9 @@ import com.google.protobuf.ByteString;
 import gavel.ports.Affiliations;
 import gavel.ports.Link;
 import gavel.ports.OwnCluster;
-import gavel.protocol.wire.Envelope;
+import gavel.ports.Release;
+import gavel.protocol.handshake.Greeting;
 import gavel.protocol.wire.Message;
-import gavel.protocol.wire.PeerHeartbeat;
 import gavel.protocol.wire.Request;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.MockTicker;
@@ -297,25 +297,21 @@ class NettyNetworkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, false", "3, true"})
-  void hearsAnEarlierReleaseOnlyIfItIsThePrevious(int format, boolean heard) throws Exception {
+  @CsvSource({"0, false", Release.PREVIOUS_FORMAT + ", true"})
+  void greetsAnEarlierReleaseOnlyIfItIsThePrevious(int format, boolean greeted) throws Exception {
     End b = new End("b", false, "secret");
-    Message first =
-        Message.newBuilder().setPeerHeartbeat(PeerHeartbeat.newBuilder().setFormat(format)).build();
     try (Socket peer = new Socket(InetAddress.getLoopbackAddress(), b.listen())) {
       peer.setSoTimeout(60_000);
       var in = new DataInputStream(peer.getInputStream());
-      var out = new DataOutputStream(peer.getOutputStream());
-      var handshake =
-          new Handshake(new Identity("a", Link.Role.LEDGER, "a:1", List.of("secret")), true, 0);
-      writeFrame(out, handshake.greeting());
-      writeFrame(out, handshake.prove(in.readNBytes(in.readInt()), new byte[0]));
-      assertThat(b.next()).isInstanceOf(Link.class);
+      var self = new Identity("a", Link.Role.LEDGER, "a:1", List.of("secret"));
+      writeFrame(
+          new DataOutputStream(peer.getOutputStream()),
+          new Handshake(self, true, format).greeting());
 
-      writeFrame(out, Envelope.newBuilder().addMessages(first).build().toByteArray());
-      peer.shutdownOutput();
+      Greeting answer = Greeting.parseFrom(in.readNBytes(in.readInt()));
 
-      assertThat(b.next()).isEqualTo(heard ? first : "closed");
+      assertThat(answer.getName()).isEqualTo(greeted ? "b" : "");
+      assertThat(answer.equals(ReleaseCheck.REFUSAL)).isEqualTo(!greeted);
     }
   }
 

@@ -1,8 +1,12 @@
 package gavel.routing;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import gavel.ports.Link;
+import gavel.ports.Release;
 import gavel.ports.StateMachine;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Query;
 import gavel.protocol.bids.FlatBid;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
@@ -102,6 +106,12 @@ final class Call {
 
   boolean isFlat() {
     return isBid && FlatBid.is(bytes);
+  }
+
+  /** Whether a release of this format would skip a part. A bid's new fields may be skipped. */
+  boolean isNewerThan(int format) {
+    Descriptor type = kind == Kind.COMMAND ? Command.getDescriptor() : Query.getDescriptor();
+    return format < Release.FORMAT && !isBid && Release.formatOf(bytes, type) > format;
   }
 
   /** The id of its latest forwarding. */

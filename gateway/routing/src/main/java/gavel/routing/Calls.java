@@ -336,6 +336,12 @@ final class Calls implements Locator.Listener {
   }
 
   private void forward(Call call, ShardRoute shard, Link owner) {
+    if (call.isNewerThan(owner.peerFormat())) {
+      remove(call);
+      Failure why = call.inDoubt() ? Failure.OUTCOME_UNKNOWN : Failure.UPGRADING;
+      loop.execute(() -> call.end(new Outcome.Failed<>(why)));
+      return;
+    }
     boolean flat = call.isFlat() && shard.flatUnder == shard.fencingToken;
     call.earlierInDoubt |= call.link != null;
     call.link = owner;

@@ -10,6 +10,8 @@ public enum Failure {
   OVERLOADED,
   /** A recovery withholds the lot. Only a read or a watch of one lot ends this way. */
   RECOVERING,
+  /** The owner's release would skip part of the request. */
+  UPGRADING,
   /** The call's {@link Permit} turned out to have been revoked. */
   REVOKED,
   /** The command may be in the log, and may yet commit. Reads never end this way. */

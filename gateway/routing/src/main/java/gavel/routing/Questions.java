@@ -3,6 +3,7 @@ package gavel.routing;
 import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
+import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
@@ -21,12 +22,14 @@ final class Questions {
     final Control control;
     final Consumer<Outcome<Answer>> done;
     final long deadline;
+    final int format;
     long retryAt = Long.MIN_VALUE;
 
     Question(Control control, Consumer<Outcome<Answer>> done, long deadline) {
       this.control = control;
       this.done = done;
       this.deadline = deadline;
+      format = Release.neededBy(control.getAsk());
     }
   }
 
@@ -72,7 +75,12 @@ final class Questions {
 
   private void send(Question question) {
     Link link = ledgers.next();
-    if (link != null) {
+    if (link != null && link.peerFormat() < question.format) {
+      var upgrading =
+          new Outcome.Failed<Answer>(
+              question.retryAt == Long.MIN_VALUE ? Failure.UPGRADING : Failure.NO_QUORUM);
+      loop.execute(() -> end(question.control.getId(), upgrading));
+    } else if (link != null) {
       question.retryAt = loop.millis() + RETRY_MILLIS;
       link.send(Message.newBuilder().setControl(question.control).build());
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.ports.Deadlines;
 import gavel.ports.StateMachine;
+import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.Command;
 import gavel.protocol.wire.LedgerList;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
@@ -337,5 +339,30 @@ class CommandRoutingTest extends CommandFixture {
     router.bid("sale", BID, this::hear);
     cluster.pass(300);
     assertThat(heard).containsExactly("NO_QUORUM");
+  }
+
+  private static final ByteString OF_FORMAT_4 =
+      Command.newBuilder().setAdjust(Adjust.newBuilder().setPremium(0)).build().toByteString();
+
+  @Test
+  void sendsAnOlderOwnerNoCommandOfWhichItWouldSkipAPart() {
+    a.releaseFormat = 3;
+    router.command("sale", OF_FORMAT_4, this::hear);
+    ByteString old =
+        Command.newBuilder().setAdjust(Adjust.newBuilder().setLot("1")).build().toByteString();
+    router.command("sale", old, this::hear);
+    assertThat(theRequestAt(a).getCommand()).isEqualTo(old);
+    assertThat(heard).containsExactly("UPGRADING");
+  }
+
+  @Test
+  void aNewCommandStaysInDoubtIfAnOlderOwnerSucceedsTheOneThatHadIt() {
+    b.releaseFormat = 3;
+    router.command("sale", OF_FORMAT_4, this::hear);
+    theRequestAt(a);
+    b.own(2);
+    cluster.pass(500);
+    assertThat(b.requests()).isEmpty();
+    assertThat(heard).containsExactly("OUTCOME_UNKNOWN");
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
+import gavel.ports.Release;
 import gavel.protocol.wire.Echo;
 import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Located;
@@ -115,6 +116,7 @@ final class FakeCluster implements Loop, Network {
     long fencingToken;
     long clockError;
     int format;
+    int releaseFormat = Release.FORMAT;
     long heartbeatDelay;
     boolean silent;
 
@@ -213,6 +215,11 @@ final class FakeCluster implements Loop, Network {
     Wire(Ledger ledger, Listener listener) {
       this.ledger = ledger;
       this.listener = listener;
+    }
+
+    @Override
+    public int peerFormat() {
+      return ledger.releaseFormat;
     }
 
     @Override

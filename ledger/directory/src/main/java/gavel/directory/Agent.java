@@ -248,6 +248,8 @@ public final class Agent {
       reply.accept(ControlAnswers.of(copy.revocationsSince(ask.getListRevocations().getSince())));
     } else if (ask.hasSteer() && !ask.getDirect()) {
       targets.serve(ask.getSteer(), reply);
+    } else if (Release.neededBy(ask) > Math.max(agreedFormat(), Release.PREVIOUS_FORMAT)) {
+      reply.accept(ControlAnswers.UPGRADING);
     } else if (!ask.getDirect()) {
       client.ask(ask, reply);
     } else if (director == null) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.auction.AuctionMachine;
 import gavel.directory.Overview;
 import gavel.directory.Shards;
-import gavel.ports.Affiliations;
 import gavel.ports.Link;
 import gavel.ports.Release;
 import gavel.protocol.directory.NodeStatus;
@@ -251,10 +250,10 @@ class UpgradeTest {
   void anOwnerLeavesTheRulesOfEarlierReleasesWithoutWaitingForAnAgreement() {
     world = new World(0, null);
     cluster = new Cluster(world, Scenario.calm(1), new Evidence(world, true));
-    cluster.machines.getFirst().format = OLD - 1;
+    cluster.machines.getFirst().format = Release.OLDEST_SERVED_FORMAT - 1;
     world.run(15_000);
 
-    assertThat(formats()).containsOnly(OLD);
+    assertThat(formats()).containsOnly(Release.OLDEST_SERVED_FORMAT);
   }
 
   @Test
@@ -264,6 +263,7 @@ class UpgradeTest {
     world.run(10_000);
 
     assertThat(isRelayedFor(0)).isFalse();
+    assertThat(isRelayedFor(OLD)).isFalse();
     assertThat(isRelayedFor(AuctionMachine.FORMAT)).isTrue();
   }
 
@@ -273,7 +273,7 @@ class UpgradeTest {
     var caller = new Caller(List.of(opening.build()));
     var between =
         new SimProcess(world, cluster.network, "old" + statedFormat, Link.Role.LEDGER, () -> 0);
-    between.cluster.set(Affiliations.WITHOUT_ID);
+    between.cluster.set(cluster.machines.getFirst().affiliation());
     between.dial(cluster.machines.getFirst().name, caller);
     world.run(1000);
     return caller.heard().stream().anyMatch(Message::hasRelayed);

@@ -49,6 +49,11 @@ public final class Problem extends RuntimeException {
               503, "no_quorum", "the ledgers have no quorum, and this attempt was not recorded");
       case OVERLOADED ->
           new Problem(503, "overloaded", "a queue is full, and this attempt was not recorded");
+      case UPGRADING ->
+          new Problem(
+              503,
+              "upgrading",
+              "this request must wait until every ledger node and gateway has been upgraded");
       case RECOVERING ->
           new Problem(
               503, "recovering", "the sale is held until an operator has finished a recovery");
