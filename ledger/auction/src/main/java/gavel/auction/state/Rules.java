@@ -299,6 +299,66 @@ public record Rules(
     return format >= 3;
   }
 
+  /** A replay keeps what was said at the hammer, and makes no hand in the room a maximum. */
+  public boolean replaysTheRoom() {
+    return format >= 5;
+  }
+
+  /** A correction cannot erase a leader's raise that its sender had not seen. */
+  public boolean guardsRaises() {
+    return format >= 5;
+  }
+
+  /** A deleted or renumbered id keeps its revision and its version. */
+  public boolean remembersRemovedLots() {
+    return format >= 5;
+  }
+
+  /** A lot's description, condition and images stand for its goods, on a re-offer too. */
+  public boolean guardsGoods() {
+    return format >= 5;
+  }
+
+  /** A save that is not from a file sets the reserve that it names, even a lowered one. */
+  public boolean obeysSavedReserves() {
+    return format >= 5;
+  }
+
+  /** An old bid, a close and an after-sale each have the charges of their own time. */
+  public boolean datesCharges() {
+    return format >= 5;
+  }
+
+  /** A leader's bid is refused for its charges before the reserve is consulted. */
+  public boolean hidesReserves() {
+    return format >= 5;
+  }
+
+  /** The shard lists its long strikes, so that feeds and houses' changes can wait for them. */
+  public boolean listsStrikes() {
+    return format >= 5;
+  }
+
+  /** The house's approval counts wherever a bidder is checked. */
+  public boolean admitsOnEveryPath() {
+    return format >= 5;
+  }
+
+  /** A passed or withdrawn lot can be offered again without its bids. */
+  public boolean reoffersUnsoldLotsAfresh() {
+    return format >= 5;
+  }
+
+  /** Before a live sale starts, the re-offer of its first lot is still first. */
+  public boolean keepsReofferFirst() {
+    return format >= 5;
+  }
+
+  /** A lot whose time was up when staff paused its sale closes during the pause. */
+  public boolean closesDuringPauses() {
+    return format >= 5;
+  }
+
   /** A passed lot can be sold by an adjustment. */
   public boolean hasAfterSales() {
     return level >= 1;
