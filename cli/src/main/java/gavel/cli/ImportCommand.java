@@ -60,7 +60,9 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--skip-unknown", description = "Leave out every column that is not known.")
   boolean skipUnknown;
 
-  @Option(names = "--same-goods", description = "Allow a new title on a lot that has bids.")
+  @Option(
+      names = "--same-goods",
+      description = "Allow a new title, description, condition or images on a lot that has bids.")
   boolean sameGoods;
 
   @Option(names = "--first-close", paramLabel = "TIME", description = "When the first lot closes.")

@@ -1376,6 +1376,10 @@ components:
         either, unless the sale is already as asked.
 
 
+        A leader's raise of their maximum also moves the revision. It conflicts with a withdrawal, a
+        lower maximum, a re-offer without bids, and ending the sale.
+
+
         Writes to lots and bidders are also refused after a change of currency, kind or time zone,
         and all writes after a recovery. Bids and the rostrum do not raise the revision, but a
         clerk's bid for a client is refused after a write to its lot.
@@ -1444,7 +1448,7 @@ components:
     same_goods:
       name: same_goods
       in: query
-      description: Says that each new title names the same goods as the old one. Without it, a new title on a lot that has bids is refused as lot_conflict.
+      description: Says that each changed lot is still the same goods. Without it, a lot that has bids is refused as lot_conflict if its title changes, or its description, its condition or all of its images are replaced.
       schema: {type: boolean}
     dry_run:
       name: dry_run
@@ -1576,7 +1580,7 @@ components:
         errors: {type: array, items: {$ref: "#/components/schemas/FileError"}}
         questions: {type: array, items: {$ref: "#/components/schemas/FileQuestion"}}
         encoding: {type: string, description: "What a refused file was read as, if that was assumed."}
-        needs_same_goods: {type: boolean, description: A refused file gives a lot with bids a new title.}
+        needs_same_goods: {type: boolean, description: A refused file needs same_goods for a lot with bids.}
     ItemProblem:
       type: object
       required: [index, id, field, detail]

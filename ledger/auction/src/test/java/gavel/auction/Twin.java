@@ -45,7 +45,7 @@ final class Twin {
   }
 
   /** An accepted bid, or what cuts and lowerings have left of it. */
-  record Placed(String bidder, long amount, boolean exact) {}
+  record Placed(String bidder, long amount, boolean exact, long priceAfter) {}
 
   /** What staff have decided about a bidder, and what the bidder watches. */
   static final class Person {
@@ -177,7 +177,7 @@ final class Twin {
       lot.bids++;
       lot.version++;
     }
-    lot.placed.add(new Placed(bidder, amount, exact));
+    lot.placed.add(new Placed(bidder, amount, exact, lot.price));
     return lot.leader.equals(bidder) ? "leading" : "outbid";
   }
 
@@ -197,7 +197,7 @@ final class Twin {
     lot.placed.replaceAll(
         bid ->
             bid.bidder().equals(lot.leader) && bid.amount() > maximum
-                ? new Placed(bid.bidder(), maximum, bid.exact())
+                ? new Placed(bid.bidder(), maximum, bid.exact(), bid.priceAfter())
                 : bid);
   }
 
@@ -237,7 +237,8 @@ final class Twin {
         continue;
       }
       boolean leads = bid.bidder().equals(lot.leader);
-      boolean exact = bid.exact() && !pastAStrike && !(leads && lot.placed.size() < i);
+      boolean answersASlip = pastAStrike && ask(lot) < next(old.placed.get(i - 1).priceAfter());
+      boolean exact = bid.exact() && !answersASlip && !(leads && lot.placed.size() < i);
       long least = exact ? bid.amount() : Math.max(ask(lot), leads ? lot.maximum + 1 : 0);
       long amount = bid.amount();
       while (amount > least && objection(lot, bid.bidder(), amount).equals("over_limit")) {
@@ -245,7 +246,7 @@ final class Twin {
       }
       boolean useful = amount == bid.amount() || amount >= least;
       if (useful && objection(lot, bid.bidder(), amount).isEmpty()) {
-        replay(lot, new Placed(bid.bidder(), amount, exact));
+        replay(lot, new Placed(bid.bidder(), amount, exact, 0));
       }
     }
   }
@@ -264,7 +265,7 @@ final class Twin {
       lot.maximum = bid.amount();
     }
     stepEight(lot);
-    lot.placed.add(bid);
+    lot.placed.add(new Placed(bid.bidder(), bid.amount(), bid.exact(), lot.price));
     if (lot.price != price) {
       lot.bids++;
       lot.version++;
@@ -323,6 +324,7 @@ final class Twin {
     lot.status = sold ? LotStatus.SOLD : LotStatus.PASSED;
     if (sold) {
       sell(lot, lot.leader, lot.price * lot.pieces);
+      lot.formerBuyers.add(lot.leader);
     }
     lot.version++;
   }
@@ -343,9 +345,11 @@ final class Twin {
   }
 
   private static void sell(Item lot, String buyer, long hammer) {
+    if (buyer.isEmpty()) {
+      lot.formerBuyers.add(lot.buyer);
+    }
     lot.buyer = buyer;
     lot.hammer = hammer;
-    lot.formerBuyers.add(buyer);
   }
 
   void pause(long now) {

@@ -156,6 +156,7 @@ class TwinTest {
         command.setPutSale(terms.setDefaultLimit(twin.defaultLimit));
       } else if (choice == 12) {
         var spec = Objects.requireNonNull(specs.get(command.getSale() + "/" + id)).toBuilder();
+        spec.setReserve(lot.reserve);
         command.setPutLot(
             spec.setConsignor(pick("", "A", "B", "V1")).setClosingGroup(pick("", "pair")));
         lot.group = twin.isOver(lot, room.now) ? lot.group : spec.getClosingGroup();
@@ -172,7 +173,7 @@ class TwinTest {
       } else if (choice == 38) {
         String key = command.getSale() + "/" + id;
         var spec = Objects.requireNonNull(specs.get(key)).toBuilder();
-        spec.setConsignor(lot.consignor).setClosingGroup(lot.group);
+        spec.setConsignor(lot.consignor).setClosingGroup(lot.group).setReserve(lot.reserve);
         if (twin.recount(lot, Math.max(1, spec.setQuantity(pick(0, 2)).getQuantity()), room.now)) {
           specs.put(key, spec.build());
         }

@@ -21,6 +21,9 @@ import java.util.function.IntUnaryOperator;
 
 /** Words the answers to an uploaded file. */
 final class ImportAnswers {
+  private static final List<String> NAME_THE_GOODS =
+      List.of("title", "description", "condition", "images");
+
   private ImportAnswers() {}
 
   static FullHttpResponse of(Listing<?> listing, Result result, List<Change> changes) {
@@ -105,14 +108,14 @@ final class ImportAnswers {
 
   private static FullHttpResponse refusedBySale(Listing<?> listing, Refusal refusal) {
     List<Refusal.Problem> problems = refusal.getProblemsList();
-    boolean retitles =
+    boolean changesGoods =
         refusal.getCode().equals("lot_conflict")
-            && problems.stream().anyMatch(problem -> problem.getField().equals("title"));
+            && problems.stream().anyMatch(problem -> NAME_THE_GOODS.contains(problem.getField()));
     return refusal(
         problems.stream().map(listing::locate).sorted(Comparator.comparingInt(Fault::row)).toList(),
         refusal.getUnlistedProblems(),
         out -> {
-          if (retitles) {
+          if (changesGoods) {
             out.flag("needs_same_goods", true);
           }
         });

@@ -1,5 +1,6 @@
 package gavel.auction.bidding;
 
+import gavel.auction.catalogue.Revisions;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.settlement.PendingSettlements;
 import gavel.auction.state.Bidder;
@@ -30,6 +31,7 @@ public final class Bidding {
   private final WorkingSet workingSet;
   private final Eligibility eligibility;
   private final Charges charges;
+  private final Revisions revisions;
 
   /** Nearly every refusal in a storm. It has no words, and must not be changed. */
   private final Refusal.Builder underAsk = Code.TOO_LOW.refusal("");
@@ -38,6 +40,7 @@ public final class Bidding {
     this.workingSet = workingSet;
     eligibility = new Eligibility(workingSet);
     charges = new Charges(workingSet);
+    revisions = new Revisions(workingSet);
   }
 
   /**
@@ -77,6 +80,9 @@ public final class Bidding {
       }
       long price = lot.state.getPrice();
       accept(sale, lot, bidder, event);
+      if (leading) {
+        revisions.noteRaise(sale, lot, lot.state.getPrice() == price);
+      }
       if (sale.isTimed() && lot.state.getPrice() != price) {
         long softClose = workingSet.shard.now() + sale.terms().getSoftCloseMs();
         lot.state.setEndsAt(Math.max(lot.state.getEndsAt(), softClose));
@@ -111,6 +117,10 @@ public final class Bidding {
     if (refusal == null && bidder != null) {
       refusal =
           eligibility.check(sale, lot, bidder, amount - (leading ? lot.state.getMaximum() : 0));
+    }
+    // Or bids that cannot be placed would find the reserve by how they are refused.
+    if (refusal == null && leading && workingSet.shard.rules().hidesReserves()) {
+      refusal = charges.check(sale, lot, lot.whole(amount), consent);
     }
     if (refusal == null && event.getOverride()) {
       refusal = checkOverride(sale, lot, bidder, amount);
@@ -160,6 +170,40 @@ public final class Bidding {
     }
     workingSet.history.add(sale, lot, event);
     return null;
+  }
+
+  /**
+   * Places a bid again when only paddles are corrected. It is not checked again, and it brings the
+   * price at least to where it brought it before.
+   *
+   * @param event as it was on the old lot, but with the right bidder
+   * @param hammer if not 0, the lot was knocked down at this price, and no bid's standing may
+   *     change
+   */
+  void repeat(Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event, long hammer) {
+    long before = lot.state.getPrice();
+    long price = event.getPrice();
+    boolean led = event.getLeading();
+    boolean underOwn = leads(bidder, lot) && event.getAmount() < lot.state.getMaximum();
+    if (underOwn) {
+      lot.previousLeader = lot.state.getLeader();
+      event.setLeading(false);
+    } else {
+      accept(sale, lot, bidder, event);
+    }
+    if (hammer != 0 && led && !event.getLeading()) {
+      lead(sale, lot, bidder, event.getAmount());
+      event.setLeading(true);
+    }
+    long now = lot.state.getPrice();
+    lot.state.setPrice(Math.max(price, hammer == 0 ? now : Math.min(now, hammer)));
+    if (now == before && lot.state.getPrice() != before) {
+      countBid(lot);
+    }
+    if (bidder != null && !underOwn) {
+      OwnBids.remember(workingSet.records, sale, lot, bidder, event);
+    }
+    workingSet.history.add(sale, lot, event);
   }
 
   /** Refuses a lot that has closed, or whose time is up. */
@@ -218,7 +262,7 @@ public final class Bidding {
     return sale.isPaused() ? Code.PAUSED.refusal("the sale is paused") : null;
   }
 
-  private static Refusal.@Nullable Builder checkGoods(Sale sale, Lot lot, Consent consent) {
+  private Refusal.@Nullable Builder checkGoods(Sale sale, Lot lot, Consent consent) {
     if (consent.isOfUnknownEdition(sale)) {
       return Code.LOT_CHANGED.refusal(
           "the bid names no edition of this sale, or one from before a recovery");
@@ -228,9 +272,11 @@ public final class Bidding {
       return Code.LOT_CHANGED.refusal("the lot's quantity has changed since the bidder saw it");
     }
     long edition = lot.state.getTitleEdition();
-    return (edition > 0 && consent.missed(lot.state.getTitleChangedAt(), edition))
-        ? Code.LOT_CHANGED.refusal("the lot's title has changed since the bidder saw it")
-        : null;
+    if (edition == 0 || !consent.missed(lot.state.getTitleChangedAt(), edition)) {
+      return null;
+    }
+    String what = workingSet.shard.rules().guardsGoods() ? "title or description" : "title";
+    return Code.LOT_CHANGED.refusal("the lot's " + what + " has changed since the bidder saw it");
   }
 
   /** Nobody is told of a close while the books may yet undo it. */
@@ -320,12 +366,16 @@ public final class Bidding {
     }
     lot.meetReserve();
     if (state.getPrice() != before || wins != led) {
-      state.setBids(state.getBids() + 1).clearClerkAsk().clearFairWarningEndsAt();
-      state.clearTakenBackFrom();
-      lot.newVersion();
+      countBid(lot);
     }
     sale.state.setHasBids(true);
     bid.setType(Event.Type.BID_ACCEPTED).setLeading(wins);
+  }
+
+  private static void countBid(Lot lot) {
+    lot.state.setBids(lot.state.getBids() + 1).clearClerkAsk().clearFairWarningEndsAt();
+    lot.state.clearTakenBackFrom();
+    lot.newVersion();
   }
 
   /** Moves the lead, and with it the sum that counts against a spending limit. */

@@ -17,7 +17,10 @@ import gavel.protocol.auction.store.ChargeTerms;
 import gavel.protocol.auction.store.FormerCharges;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.OwnBid;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,11 +115,13 @@ public final class Charges {
     note(bid, number, formerCode);
   }
 
-  /** Keeps those of the carried bid that leads a re-offer. */
-  void carry(Sale sale, Lot lot, Event.Builder bid) {
+  /** Keeps those of the bid from the old lot that leads its re-offer. */
+  void carry(Sale sale, Lot old, Lot lot, Event.Builder bid) {
     boolean formerCode = bid.getBeforeTaxCode();
     long hammer = lot.whole(lot.state.getPrice());
-    int number = numberOfBid(sale, lot, bid.getChargeChanges(), formerCode, hammer);
+    Supplier<@Nullable Event> event =
+        () -> workingSet.history.of(sale, old).find(bid.getCarriedFrom());
+    int number = numberOfBid(sale, old, bid.getChargeChanges(), formerCode, hammer, event);
     lot.state.setChargeChanges(number).setLedBeforeTaxCode(formerCode);
   }
 
@@ -163,17 +168,72 @@ public final class Charges {
       return null;
     }
     boolean formerCode = bid.getBeforeTaxCode();
-    int number = numberOfBid(sale, lot, bid.getChargeChanges(), formerCode, hammer);
+    int number =
+        numberOfBid(
+            sale, lot, bid.getChargeChanges(), formerCode, hammer, () -> last(sale, lot, bidder));
     return terms(sale, lot, number, formerCode);
   }
 
-  /** Before format 4 every bid was stored with 0, so that stands for the cheapest of that time. */
-  private int numberOfBid(Sale sale, Lot lot, int stored, boolean formerCode, long hammer) {
+  /** Those in force when a lot was sold. Its record has its buyer's, which may be older. */
+  public ChargeTerms atClose(Sale sale, Lot lot) {
+    long closedAt = lot.state.getSettlement().getClosedAt();
+    int number = numberAt(sale, (changedAt, _) -> closedAt <= changedAt);
+    int ofBid = lot.state.getChargeChanges();
+    return number > ofBid || (number == ofBid && lot.state.getLedBeforeTaxCode())
+        ? terms(sale, lot, number, false)
+        : lot.state.getCharges();
+  }
+
+  /**
+   * Before format 4 every bid was stored with 0, so its event's time must tell. Where that leaves a
+   * doubt, the cheapest apply.
+   */
+  private int numberOfBid(
+      Sale sale,
+      Lot lot,
+      int stored,
+      boolean formerCode,
+      long hammer,
+      Supplier<@Nullable Event> event) {
+    int first = stored;
     int last = stored > 0 ? stored : numberAt(sale, (_, edition) -> edition > 0);
-    return IntStream.rangeClosed(stored, last)
+    Event bid =
+        first < last && workingSet.shard.rules().datesCharges()
+            ? original(sale, lot, event.get())
+            : null;
+    if (bid != null) {
+      last = Math.min(last, numberAt(sale, (changedAt, _) -> bid.getAt() < changedAt));
+      first = Math.min(last, numberAt(sale, (changedAt, _) -> bid.getAt() <= changedAt));
+    }
+    return IntStream.rangeClosed(first, last)
         .boxed()
         .min(Comparator.comparingLong(it -> total(terms(sale, lot, it, formerCode), hammer)))
         .orElseThrow();
+  }
+
+  /** A bidder's last accepted bid on a lot, or null if it is too far back. */
+  private @Nullable Event last(Sale sale, Lot lot, Bidder bidder) {
+    List<Event> found = new ArrayList<>();
+    Moves.walk(
+        workingSet.history.of(sale, lot),
+        Moves.newest(lot),
+        Moves.MAX_READ,
+        move -> {
+          if (move.getType() == Event.Type.BID_ACCEPTED && move.getBidder().equals(bidder.id)) {
+            found.add(move);
+          }
+          return found.isEmpty();
+        });
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** A bid as it was first placed, since a carried one has the time of its replay. */
+  private @Nullable Event original(Sale sale, Lot lot, @Nullable Event bid) {
+    while (bid != null && bid.getCarriedFrom() != 0) {
+      lot = workingSet.peekLot(sale, lot.state.getReofferOf());
+      bid = workingSet.history.of(sale, lot).find(bid.getCarriedFrom());
+    }
+    return bid;
   }
 
   /** A close that charged more than these came before format 3, which did not record them. */

@@ -44,15 +44,22 @@ public final class Clerk {
 
   public Result act(Sale sale, Lot lot, Command command) {
     Rostrum rostrum = command.getRostrum();
+    boolean admits = workingSet.shard.rules().admitsOnEveryPath();
     Bidder bidder = null;
     if (!rostrum.getBidder().isEmpty() || rostrum.getPaddle() != 0) {
-      bidder = registry.find(sale, rostrum.getBidder(), rostrum.getPaddle());
+      bidder =
+          admits
+              ? eligibility.named(registry, sale, rostrum.getBidder(), rostrum.getPaddle())
+              : registry.find(sale, rostrum.getBidder(), rostrum.getPaddle());
       if (bidder == null) {
         return Code.noSuchBidder();
       }
     }
     var refusal = check(sale, lot, rostrum);
     if (refusal == null) {
+      if (admits && bidder != null) {
+        registry.admitIfOpen(sale, bidder);
+      }
       refusal =
           switch (rostrum.getAction()) {
             case OPEN -> open(sale, lot, command);

@@ -3,6 +3,7 @@ package gavel.auction.bidding;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Problems;
 import gavel.auction.catalogue.Registry;
+import gavel.auction.catalogue.Revisions;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.query.Views;
 import gavel.auction.settlement.Reoffers;
@@ -13,6 +14,7 @@ import gavel.auction.state.History;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
+import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Command;
@@ -56,7 +58,7 @@ public final class Corrections {
   }
 
   public Result withdraw(Sale sale, Lot lot, Command command) {
-    var refusal = check(sale, lot, command.getWithdraw().getVersion());
+    var refusal = checkErasing(sale, lot, command, command.getWithdraw().getVersion());
     if (refusal != null) {
       return Code.result(refusal);
     }
@@ -70,10 +72,16 @@ public final class Corrections {
    */
   public Result reoffer(Sale sale, Lot lot, Command command) {
     Reoffer reoffer = command.getReoffer();
-    var refusal =
-        (reoffer.getCarryBids() && lot.isLeftUnsold()) || lot.isCancelled()
-            ? checkSecondOffer(lot, reoffer)
-            : check(sale, lot, reoffer.getVersion());
+    Rules rules = workingSet.shard.rules();
+    Refusal.Builder refusal;
+    if (lot.isCancelled()
+        || (lot.isLeftUnsold() && (reoffer.getCarryBids() || rules.reoffersUnsoldLotsAfresh()))) {
+      refusal = checkSecondOffer(lot, reoffer);
+    } else if (reoffer.getCarryBids()) {
+      refusal = check(sale, lot, reoffer.getVersion());
+    } else {
+      refusal = checkErasing(sale, lot, command, reoffer.getVersion());
+    }
     if (refusal != null) {
       return Code.result(refusal);
     }
@@ -90,11 +98,16 @@ public final class Corrections {
     if (problems.any()) {
       return problems.refusal();
     }
-    var progress = StrikeRecord.newBuilder();
+    var progress = StrikeRecord.newBuilder().setReplaysTheRoom(rules.replaysTheRoom());
     var replay = new Replay(workingSet, bidding, sale, lot, command, progress);
     refusal = replay.prepare(registry);
     if (refusal != null) {
       return Code.result(refusal);
+    }
+    if (rules.admitsOnEveryPath()) {
+      progress
+          .getRightBiddersList()
+          .forEach(id -> registry.admitIfOpen(sale, workingSet.bidder(sale, id)));
     }
     if (replay.isLong()) {
       progress.setCommand(command.toByteString());
@@ -178,8 +191,17 @@ public final class Corrections {
       record.setNumber(
           number.isEmpty() && (reoffer.getCarryBids() || lot.isClosed()) ? lot.id() : number);
     }
-    if (reoffer.getCarryBids() && lot.state.hasTaxCodeChange()) {
+    // A bid that was made for the old lot may follow it here.
+    boolean guardsGoods = workingSet.shard.rules().guardsGoods();
+    if ((reoffer.getCarryBids() || guardsGoods) && lot.state.hasTaxCodeChange()) {
       record.setTaxCodeChange(lot.state.getTaxCodeChange());
+    }
+    if (guardsGoods) {
+      record
+          .setTitleChangedAt(lot.state.getTitleChangedAt())
+          .setTitleEdition(lot.state.getTitleEdition())
+          .setQuantityChangedAt(lot.state.getQuantityChangedAt())
+          .setQuantityEdition(lot.state.getQuantityEdition());
     }
     if (!sale.isTimed() && hasTheBlock(sale, lot)) {
       record.setStatus(LotStatus.OPEN);
@@ -209,7 +231,7 @@ public final class Corrections {
     if (!SizeLimits.isAmount(amount)) {
       return Code.INVALID.result("amount " + SizeLimits.AMOUNT_RULE);
     }
-    var refusal = check(sale, lot, lower.getVersion());
+    var refusal = checkErasing(sale, lot, command, lower.getVersion());
     if (refusal == null) {
       refusal = checkLowering(sale, lot, lower);
     }
@@ -287,6 +309,12 @@ public final class Corrections {
   private Refusal.@Nullable Builder check(Sale sale, Lot lot, long seen) {
     var over = bidding.checkNotOver(sale, lot);
     return over != null ? over : checkSeen(lot, seen);
+  }
+
+  /** The same for a command that would erase a leader's raise, which no version shows. */
+  private Refusal.@Nullable Builder checkErasing(Sale sale, Lot lot, Command command, long seen) {
+    var refusal = check(sale, lot, seen);
+    return refusal != null ? refusal : new Revisions(workingSet).checkRaise(lot, command, seen);
   }
 
   private Refusal.@Nullable Builder checkSeen(Lot lot, long seen) {

@@ -1,5 +1,7 @@
 package gavel.auction.bidding;
 
+import gavel.auction.catalogue.Registry;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
@@ -10,6 +12,7 @@ import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.house.HouseBidder;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,8 @@ public final class Eligibility {
     if (workingSet.houses.statusOf(sale, bidder) == HouseBidder.Status.BARRED) {
       return Code.NOT_APPROVED.refusal("the house has barred this bidder");
     }
-    if (!bidder.isApproved()) {
+    if (!bidder.isApproved()
+        && !(workingSet.shard.rules().admitsOnEveryPath() && isAdmittedByBidding(sale, bidder))) {
       return Code.NOT_APPROVED.refusal(
           switch (bidder.state.getStatus()) {
             case PENDING -> "the registration for this sale is waiting for approval";
@@ -50,6 +54,22 @@ public final class Eligibility {
               + sale.money(bidder.limit(sale)));
     }
     return null;
+  }
+
+  /** Whether the house has approved someone on whom the sale has yet to decide. */
+  boolean isAdmittedByBidding(Sale sale, Bidder bidder) {
+    return (!bidder.isRegistered() || bidder.state.getStatus() == RegistrationStatus.PENDING)
+        && workingSet.houses.statusOf(sale, bidder) == HouseBidder.Status.APPROVED;
+  }
+
+  /** Whom staff name for a bid. Even where registration is open, a mistyped id is nobody. */
+  @Nullable Bidder named(Registry registry, Sale sale, String id, int paddle) {
+    Bidder known = registry.find(sale, id, paddle);
+    if (known != null || paddle != 0 || !SizeLimits.isId(id)) {
+      return known;
+    }
+    Bidder stranger = workingSet.bidder(sale, id);
+    return isAdmittedByBidding(sale, stranger) ? stranger : null;
   }
 
   /**

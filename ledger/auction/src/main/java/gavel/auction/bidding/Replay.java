@@ -11,6 +11,7 @@ import gavel.auction.state.Sale;
 import gavel.auction.state.Timeline;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.Outcomes;
+import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.Command;
@@ -50,13 +51,16 @@ final class Replay {
   private final StrikeRecord.Builder progress;
   private final Set<Long> struck;
 
-  /** Those who have bought the old lot, and whose purchase no longer stands. */
+  /** The old lot's winner, and any later buyer whose sale was cancelled. */
   private final Set<String> formerBuyers = new HashSet<>();
 
   /** By the sequences of the bids that had the wrong paddle. */
   private final Map<Long, String> rightBidders = new HashMap<>();
 
   private final Map<String, Long> ceilings = new TreeMap<>();
+
+  /** Those of the ceilings that staff set. The rest were set for a bidder, and not for a bid. */
+  private final Map<String, Long> lowered = new TreeMap<>();
 
   /** The part in hand of the old lot's bids and asks, newest first. */
   private final List<Event> moves = new ArrayList<>();
@@ -90,8 +94,17 @@ final class Replay {
       rightBidders.put(reoffer.getPaddles(i).getSequence(), progress.getRightBidders(i));
     }
     progress.getCeilingsList().forEach(cut -> ceilings.put(cut.getBidder(), cut.getAmount()));
-    formerBuyers.add(old.state.getSettlement().getBuyer());
-    old.state.getAdjustmentsList().forEach(it -> formerBuyers.add(it.getBuyer()));
+    progress.getLoweredList().forEach(cut -> lowered.put(cut.getBidder(), cut.getAmount()));
+    String buyer = old.state.getSettlement().getBuyer();
+    formerBuyers.add(buyer);
+    for (Adjustment adjustment : old.state.getAdjustmentsList()) {
+      if (!progress.getReplaysTheRoom()) {
+        formerBuyers.add(adjustment.getBuyer());
+      } else if (adjustment.getBuyer().isEmpty()) {
+        formerBuyers.add(buyer);
+      }
+      buyer = adjustment.getBuyer();
+    }
     formerBuyers.remove("");
   }
 
@@ -104,6 +117,14 @@ final class Replay {
           : Code.INVALID.refusal("strike and paddles need carry_bids");
     }
     progress.setWasHammered(old.is(LotStatus.HAMMERED)).setNext(Moves.newest(old));
+    if (progress.getReplaysTheRoom()) {
+      boolean sameOpening =
+          reoffer.getOpening() == 0 || reoffer.getOpening() == old.state.getOpening();
+      progress
+          .setOldAsk(old.state.getOpening())
+          .setOnlyRenames(
+              struck.isEmpty() && reoffer.getPaddlesCount() > 0 && sameOpening && !old.isClosed());
+    }
     readPart();
     if (isLong() && reoffer.getBidsAStep() == 0) {
       return Code.TOO_LARGE.refusal(
@@ -157,6 +178,8 @@ final class Replay {
       progress.clearCeilings();
       ceilings.forEach(
           (id, amount) -> progress.addCeilingsBuilder().setBidder(id).setAmount(amount));
+      progress.clearLowered();
+      lowered.forEach((id, amount) -> progress.addLoweredBuilder().setBidder(id).setAmount(amount));
       return null;
     }
     if (progress.getParts() > 0) {
@@ -173,6 +196,9 @@ final class Replay {
       } else {
         bid(lot, again);
       }
+      if (progress.getReplaysTheRoom()) {
+        noteOldAsk(move);
+      }
     }
     var listed = dropped.subList(Math.max(0, dropped.size() - MAX_LISTED), dropped.size());
     progress.clearLastDropped().addAllLastDropped(listed);
@@ -183,8 +209,11 @@ final class Replay {
   }
 
   private LotEntry.Carried finish(Lot lot) {
+    if (progress.getOnlyRenames()) {
+      keepPrice(lot);
+    }
     if (progress.hasLeadingBid()) {
-      new Charges(workingSet).carry(sale, lot, progress.getLeadingBidBuilder());
+      new Charges(workingSet).carry(sale, old, lot, progress.getLeadingBidBuilder());
     }
     keepHammer(lot);
     old.state.setBidsCarried(true).addAllDroppedBids(progress.getLastDroppedList());
@@ -223,16 +252,48 @@ final class Replay {
    */
   private boolean gather(Event move) {
     switch (move.getType()) {
-      case MAXIMUM_CUT, MAXIMUM_LOWERED ->
-          ceilings.merge(move.getBidder(), move.getAmount(), Math::min);
+      case MAXIMUM_CUT -> ceilings.merge(move.getBidder(), move.getAmount(), Math::min);
+      case MAXIMUM_LOWERED -> {
+        ceilings.merge(move.getBidder(), move.getAmount(), Math::min);
+        if (progress.getReplaysTheRoom()) {
+          lowered.merge(move.getBidder(), move.getAmount(), Math::min);
+        }
+      }
       case BID_ACCEPTED -> {
-        long ceiling = ceilings.getOrDefault(move.getBidder(), Long.MAX_VALUE);
+        if (progress.getReplaysTheRoom() && move.getLeading() && progress.getOldLeadingBid() == 0) {
+          progress.setOldLeadingBid(move.getSequence());
+        }
+        long ceiling =
+            (escapesCuts(move) ? lowered : ceilings).getOrDefault(move.getBidder(), Long.MAX_VALUE);
         moves.add(ceiling < move.getAmount() ? move.toBuilder().setAmount(ceiling).build() : move);
       }
       case ASK_SET -> moves.add(move);
       default -> {}
     }
     return true;
+  }
+
+  private void noteOldAsk(Event move) {
+    if (move.getType() == Event.Type.ASK_SET) {
+      progress.setOldAsk(move.getAmount());
+    } else {
+      long usual = sale.increments().next(move.getPrice());
+      // A leader's raise leaves the clerk's ask as it was.
+      boolean askStands = move.getPrice() < progress.getOldAsk() && !move.getOverride();
+      progress.setOldAsk(askStands ? Math.max(usual, progress.getOldAsk()) : usual);
+    }
+  }
+
+  /** A cut that was made for the wrong paddle does not bind the right one, if bidding goes on. */
+  private boolean escapesCuts(Event bid) {
+    return progress.getReplaysTheRoom()
+        && !keepsHammer()
+        && command.getReoffer().getPaddlesList().stream()
+            .anyMatch(paddle -> paddle.getSequence() == bid.getSequence());
+  }
+
+  private boolean keepsHammer() {
+    return progress.getOnlyRenames() && progress.getWasHammered();
   }
 
   /** An ask that was set over a price which no longer stands may not bring that price back. */
@@ -253,10 +314,14 @@ final class Replay {
 
   private void bid(Lot lot, Event.Builder bid) {
     boolean isStruck = struck.contains(bid.getCarriedFrom());
-    if (isStruck || formerBuyers.contains(bid.getBidder())) {
+    if (isStruck || formerBuyers.contains(madeBy(bid))) {
       progress
           .setPastAStrike(true)
           .setAskIsUsedUp(progress.getAskIsUsedUp() || bid.getPrice() >= lot.ask(sale));
+      progress.setLastWasDropped(progress.getReplaysTheRoom());
+      if (!isStruck && old.state.getNamedAtHammer() && !old.isRecovered()) {
+        bid.setBidder(madeBy(bid));
+      }
       drop(lot, bid, isStruck ? STRUCK : Outcomes.CANCELLED);
       return;
     }
@@ -271,12 +336,14 @@ final class Replay {
       drop(lot, bid, WRONG_PADDLE);
     }
     var placed = bid.clone().setBidder(bidder == null ? "" : bidder.id);
-    // Nobody pays for having answered a struck bid, or bids against themselves.
-    boolean leads = bidder != null && bidder.id.equals(lot.state.getLeader());
-    if (progress.getPastAStrike() || (leads && !dropped.isEmpty())) {
-      placed.setKind(BidKind.MAX);
+    Refusal.Builder refusal = null;
+    if (progress.getOnlyRenames()) {
+      bidding.repeat(sale, lot, bidder, placed, keepsHammer() ? old.state.getPrice() : 0);
+    } else {
+      soften(lot, placed);
+      refusal = bidding.carry(sale, lot, bidder, placed);
     }
-    var refusal = bidding.carry(sale, lot, bidder, placed);
+    progress.setLastWasDropped(refusal != null && progress.getReplaysTheRoom());
     if (refusal == null) {
       progress.setCarried(progress.getCarried() + 1);
       leadingBid = placed.getLeading() ? placed : leadingBid;
@@ -284,6 +351,38 @@ final class Replay {
       drop(lot, bid, refusal.getCode());
     } else {
       list(lot, bid.setBidder(placed.getBidder()), refusal.getCode());
+    }
+  }
+
+  /** The room's leading bid is that of the buyer whom the hammer named. */
+  private String madeBy(Event.Builder bid) {
+    boolean leading = bid.getCarriedFrom() == progress.getOldLeadingBid();
+    boolean unnamed = bid.getBidder().isEmpty() && !rightBidders.containsKey(bid.getCarriedFrom());
+    return leading && unnamed ? old.state.getLeader() : bid.getBidder();
+  }
+
+  /** Nobody pays for having answered a struck bid, or bids against themselves. */
+  private void soften(Lot lot, Event.Builder bid) {
+    boolean leads = !bid.getBidder().isEmpty() && bid.getBidder().equals(lot.state.getLeader());
+    boolean answersASlip =
+        progress.getPastAStrike()
+            && (!progress.getReplaysTheRoom() || lot.ask(sale) < progress.getOldAsk());
+    if (!answersASlip && !(leads && !dropped.isEmpty())) {
+      return;
+    }
+    if (progress.getReplaysTheRoom() && RoomBids.isOne(bid)) {
+      bid.setOverride(bid.getOverride() && !progress.getLastWasDropped());
+      RoomBids.lower(sale, lot, bid, progress.getOldAsk(), leads);
+    } else {
+      bid.setKind(BidKind.MAX);
+    }
+  }
+
+  /** A lowered reserve may have raised the price since the last bid. */
+  private void keepPrice(Lot lot) {
+    if (lot.state.getPrice() < old.state.getPrice()) {
+      lot.state.setPrice(old.state.getPrice()).setClerkAsk(old.state.getClerkAsk());
+      lot.newVersion();
     }
   }
 
@@ -295,7 +394,12 @@ final class Replay {
             && progress.getDropped() == progress.getWrongPaddles();
     boolean sameSale =
         lot.state.getPrice() == old.state.getPrice() && !lot.state.getLeader().isEmpty();
-    if (progress.getWasHammered() && onlyPaddles && sameSale) {
+    if (keepsHammer() && lot.state.getLeader().isEmpty()) {
+      Bidder buyer = workingSet.bidder(sale, old.state.getLeader());
+      bidding.lead(sale, lot, buyer, lot.state.getPrice());
+      lot.state.setNamedAtHammer(true);
+    }
+    if (keepsHammer() || (progress.getWasHammered() && onlyPaddles && sameSale)) {
       lot.state.setStatus(LotStatus.HAMMERED);
       lot.newVersion();
       var hammer = History.byStaff(Event.Type.HAMMERED, command);

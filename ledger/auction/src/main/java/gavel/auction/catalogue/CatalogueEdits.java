@@ -33,16 +33,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and updates lots, all or none. A lot is compared with what staff last gave, not with its
- * live state, so importing again undoes neither an extension nor a lowered reserve.
+ * live state, so saving it again undoes no extension. See {@link ReserveCells} for its reserve.
  */
 public final class CatalogueEdits {
   private static final int MAX_IMAGES = 50;
 
   /** How many characters of a title a refusal repeats. */
   private static final int EXCERPT = 60;
-
-  /** Stands for the row of a lot that did not come in steps. */
-  private static final ImportRow NO_ROW = ImportRow.getDefaultInstance();
 
   private final WorkingSet workingSet;
   private final Timers timers;
@@ -82,7 +79,13 @@ public final class CatalogueEdits {
       LotSpec spec = specs.get(i);
       problems.at(i, spec.getLot());
       Effect effect =
-          check(sale, spec, NO_ROW, ids.add(spec.getLot()), command.getSameGoods(), problems);
+          check(
+              sale,
+              spec,
+              rowOf(sale, spec),
+              ids.add(spec.getLot()),
+              command.getSameGoods(),
+              problems);
       count(effect, imported);
       if (effect != Effect.NONE) {
         (effect == Effect.CREATE ? created : updated).add(spec);
@@ -96,9 +99,25 @@ public final class CatalogueEdits {
     }
     if (!dryRun) {
       created.forEach(spec -> create(sale, spec, command, Lot.blank(sale)));
-      updated.forEach(spec -> update(sale, spec, command, NO_ROW));
+      updated.forEach(spec -> update(sale, spec, command, rowOf(sale, spec)));
     }
     return Result.newBuilder().setImported(imported).build();
+  }
+
+  /** Stands for the row of a lot that did not come in steps. */
+  private ImportRow rowOf(Sale sale, LotSpec spec) {
+    return ImportRow.newBuilder().setRestoresReserve(restoresReserve(sale, spec)).build();
+  }
+
+  /** Whether a lot that is not from a file names the reserve from which its own was lowered. */
+  boolean restoresReserve(Sale sale, LotSpec spec) {
+    if (spec.getReserve() == 0 || !workingSet.shard.rules().obeysSavedReserves()) {
+      return false;
+    }
+    LotSpec given = lastGiven(workingSet, sale, spec.getLot());
+    return given != null
+        && spec.getReserve() == given.getReserve()
+        && spec.getReserve() != workingSet.lot(sale, spec.getLot()).state.getReserve();
   }
 
   /**
@@ -238,7 +257,7 @@ public final class CatalogueEdits {
     Lot lot = workingSet.lot(sale, spec.getLot());
     new ReserveCells(workingSet).edited(lot, before, spec, !row.getMergedWith().isEmpty());
     new Charges(workingSet).replaceTaxCode(sale, lot, spec.getTaxCode());
-    if (retitles(before, spec)) {
+    if (retitles(before, spec) || replaced(before, spec) != null) {
       lot.state
           .setTitleChangedAt(sale.timeOfEdit(workingSet.shard))
           .setTitleEdition(Editions.ofChange(workingSet.shard, sale));
@@ -268,6 +287,10 @@ public final class CatalogueEdits {
 
   private boolean retitles(LotSpec before, LotSpec spec) {
     return workingSet.shard.rules().bindsBids() && !spec.getTitle().equals(before.getTitle());
+  }
+
+  private @Nullable String replaced(LotSpec before, LotSpec spec) {
+    return workingSet.shard.rules().guardsGoods() ? Goods.replaced(before, spec) : null;
   }
 
   private static String excerpt(String title) {
@@ -358,6 +381,13 @@ public final class CatalogueEdits {
             "title",
             "cannot change from %s to %s once the lot has a bid, unless they are the same goods (same_goods)"
                 .formatted(excerpt(before.getTitle()), excerpt(spec.getTitle())));
+      }
+      String replaced = sameGoods || retitles(before, spec) ? null : replaced(before, spec);
+      if (replaced != null) {
+        problems.conflict(
+            Code.LOT_CONFLICT,
+            replaced,
+            "cannot be replaced once the lot has a bid, unless they are the same goods (same_goods)");
       }
     }
     long end = lot.state.getEndsAt();

@@ -10,9 +10,11 @@ import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.Edits;
+import gavel.protocol.auction.store.LotRecordOrBuilder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -98,12 +100,40 @@ public final class Revisions {
     }
     if (!command.hasDeleteLot() && !command.hasRenumberLot()) {
       lots(command).forEach(id -> stamp(sale, workingSet.lot(sale, id), edit));
+    } else if (workingSet.shard.rules().remembersRemovedLots()) {
+      workingSet.stampDeletedLot(sale, lots(command).getFirst(), edit);
     }
     for (String id : bidders(command)) {
       Bidder bidder = workingSet.bidder(sale, id);
       bidder.state.setEdited(edit);
       sale.changed(bidder);
     }
+  }
+
+  /** Numbers a leader's raise, which may change no version. */
+  public void noteRaise(Sale sale, Lot lot, boolean unseen) {
+    if (workingSet.shard.rules().guardsRaises()) {
+      Edits.Builder edits = sale.state.getEditsBuilder();
+      edits.setLast(edits.getLast() + 1);
+      lot.state.setRaised(edits.getLast()).setRaisedUnseenAt(unseen ? lot.state.getRevision() : 0);
+    }
+  }
+
+  /**
+   * Refuses a command that would erase a raise, if its sender may not have seen that. One that
+   * names neither a revision nor a version is an order to act whatever has been bid.
+   */
+  public Refusal.@Nullable Builder checkRaise(Lot lot, Command command, long version) {
+    String raised = "the leader has raised their maximum";
+    if (command.hasBasedOn()) {
+      return isAfter(lot.state.getRaised(), command.getBasedOn())
+          ? Code.EDITED_MEANWHILE.refusal(raised + " meanwhile; nothing was saved")
+          : null;
+    }
+    return version != 0 && lot.state.getRaisedUnseenAt() == lot.state.getRevision()
+        ? Code.EDITED_MEANWHILE.refusal(
+            raised + ", which no version shows; look at the lot again, and send based_on")
+        : null;
   }
 
   private static void stamp(Sale sale, Lot lot, long edit) {
@@ -155,8 +185,14 @@ public final class Revisions {
   }
 
   boolean isLotEdited(Sale sale, String id, long since) {
-    Lot lot = isEdited(sale, since) ? workingSet.findLot(sale, id) : null;
-    return lot != null && isAfter(lot.state.getEdited(), since);
+    if (!isEdited(sale, since)) {
+      return false;
+    }
+    Lot lot = workingSet.findLot(sale, id);
+    LotRecordOrBuilder record = lot == null ? workingSet.findDeletedLot(sale, id) : lot.state;
+    return record != null
+        && (lot != null || workingSet.shard.rules().remembersRemovedLots())
+        && isAfter(record.getEdited(), since);
   }
 
   boolean isBidderEdited(Sale sale, String id, long since) {

@@ -98,6 +98,8 @@ public final class Adjustments {
     }
     if (terms != null && lot.is(LotStatus.PASSED)) {
       lot.state.setCharges(terms);
+    } else if (terms != null && lot.isCancelled() && workingSet.shard.rules().datesCharges()) {
+      lot.state.setAfterSaleCharges(terms);
     }
     var correction = draft(lot);
     Settlements.charge(correction, buyer, amounts);
@@ -166,10 +168,21 @@ public final class Adjustments {
   }
 
   /**
-   * The terms of a lot's sale, or null if a recovery has lost them. A passed lot takes those in
-   * force when it is sold.
+   * The terms of a lot's sale, or null if a recovery has lost them. An after-sale takes those in
+   * force when it is made.
    */
-  private static @Nullable ChargeTerms terms(Sale sale, Lot lot) {
+  private @Nullable ChargeTerms terms(Sale sale, Lot lot) {
+    if (lot.is(LotStatus.SOLD) && workingSet.shard.rules().datesCharges()) {
+      if (lot.isCancelled()) {
+        return chargeTerms(sale, lot);
+      }
+      // A recovery may have undone the cancellation.
+      if (lot.state.hasAfterSaleCharges()
+          && lot.state.getAdjustmentsList().stream().anyMatch(it -> it.getBuyer().isEmpty())) {
+        return lot.state.getAfterSaleCharges();
+      }
+      return lot.isRecovered() ? null : charges.atClose(sale, lot);
+    }
     if (lot.is(LotStatus.SOLD)) {
       return lot.isRecovered() ? null : lot.state.getCharges();
     }

@@ -184,14 +184,28 @@ public final class WorkingSet {
     lot.deleted = true;
   }
 
-  /** Has a new lot carry on the history of any deleted one that had its id. */
+  /** What is left of a lot that was deleted or renumbered, until another takes its id. */
+  public @Nullable LotRecord findDeletedLot(Sale sale, String id) {
+    return sale.state.getHasDeletedLots() && SizeLimits.isId(id)
+        ? records.find(Keys.deletedLot(sale.id, id), LotRecord.parser())
+        : null;
+  }
+
+  /** Notes which of staff's writes removed a lot. */
+  public void stampDeletedLot(Sale sale, String id, long edit) {
+    Keys key = Keys.deletedLot(sale.id, id);
+    records.put(key, records.get(key, LotRecord.parser()).toBuilder().setEdited(edit).build());
+  }
+
+  /** Has a new lot carry on the history and the versions of any deleted one that had its id. */
   public void succeedDeletedLot(Sale sale, Lot lot) {
-    Keys key = Keys.deletedLot(sale.id, lot.id());
-    LotRecord former =
-        sale.state.getHasDeletedLots() ? records.find(key, LotRecord.parser()) : null;
+    LotRecord former = findDeletedLot(sale, lot.id());
     if (former != null) {
       lot.state.setEvents(former.getEvents()).setTrail(former.getTrail());
-      records.delete(key);
+      if (shard.rules().remembersRemovedLots()) {
+        lot.state.setRevision(former.getRevision() + lot.state.getRevision());
+      }
+      records.delete(Keys.deletedLot(sale.id, lot.id()));
     }
   }
 

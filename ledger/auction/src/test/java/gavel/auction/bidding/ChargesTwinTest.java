@@ -64,7 +64,7 @@ class ChargesTwinTest {
       room.runUntil(end);
       int atClose = percent;
       changePremium();
-      leading.forEach((lot, atBid) -> giveToEachBidder(lot, Math.min(atBid, atClose)));
+      leading.forEach((lot, atBid) -> giveToEachBidder(lot, atBid, atClose));
     }
 
     private void changePremium() {
@@ -103,12 +103,12 @@ class ChargesTwinTest {
       }
     }
 
-    private void giveToEachBidder(String lot, int ofClose) {
-      assertPremium(lot, ofClose);
+    private void giveToEachBidder(String lot, int atBid, int atClose) {
+      assertPremium(lot, Math.min(atBid, atClose));
       for (var bid : bids.getOrDefault(lot, Map.of()).entrySet()) {
         var adjust = Adjust.newBuilder().setLot(lot).setBidder(bid.getKey());
         accepted(room.send(room.staff().setAdjust(adjust)));
-        assertPremium(lot, Math.min(bid.getValue(), ofClose));
+        assertPremium(lot, Math.min(bid.getValue(), atClose));
       }
     }
 

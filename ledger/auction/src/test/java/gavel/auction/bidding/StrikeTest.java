@@ -253,16 +253,16 @@ class StrikeTest {
   }
 
   @Test
-  void aHandInTheRoomThatBecameAMaximumDefendsItselfAndCanBuy() {
+  void aHandInTheRoomThatAnsweredASlipNeverBidsOnByItself() {
     goLive(0);
     room.exact("A", "1", 900);
     clerk("1", BID, 950);
     clerk("1", Rostrum.newBuilder().setAction(HAMMER).setBidder("room"));
     assertThat(lead(send(without("1", 900)))).isEqualTo(" at 100");
-    assertThat(room.max("B", "1-R", 200).getReceipt().getLeading()).isFalse();
-    clerk("1-R", Rostrum.newBuilder().setAction(HAMMER).setBidder("room"));
+    assertThat(room.max("B", "1-R", 200).getReceipt().getLeading()).isTrue();
+    clerk("1-R", HAMMER, 0);
     clerk("1-R", CONFIRM, 0);
-    assertThat(room.settlement("1-R").getAmounts().getHammer()).isEqualTo(pounds(220));
+    assertThat(room.settlement("1-R").getAmounts().getHammer()).isEqualTo(pounds(110));
   }
 
   @Test
@@ -272,7 +272,6 @@ class StrikeTest {
     clerk("1", PASS, 0);
     var close = room.settlement("1");
     assertThat(code(send(without("1").setNewLot("1A")))).isEqualTo("invalid");
-    assertThat(code(send(without("1").setCarryBids(false)))).isEqualTo("closed");
 
     assertThat(lead(send(without("1")))).isEqualTo("A at 450");
 

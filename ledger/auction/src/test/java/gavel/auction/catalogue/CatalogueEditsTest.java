@@ -103,7 +103,7 @@ class CatalogueEditsTest {
   }
 
   @Test
-  void importingAgainUndoesNeitherAnExtensionNorALoweredReserve() {
+  void savingAgainUndoesNeitherAnExtensionNorAReserveThatWasLoweredUnderABid() {
     var spec = lot("1").setReserve(pounds(500));
     put(spec);
     room.tickUntil(at("19:59:30"));
@@ -112,9 +112,23 @@ class CatalogueEditsTest {
     room.runUntil(at("20:01:00"));
     LotView before = room.view("1");
 
-    assertThat(put(spec).getImported().getUnchanged()).isEqualTo(1);
-    assertThat(put(spec.setDescription("Chipped")).getImported().getUpdated()).isEqualTo(1);
+    assertThat(code(put(spec))).isEqualTo("lot_conflict");
+    assertThat(put(spec.clearReserve().setDescription("Chipped")).getImported().getUpdated())
+        .isEqualTo(1);
     assertThat(room.view("1")).isEqualTo(before);
+  }
+
+  @Test
+  void aSaveBeforeAnyBidPutsBackAReserveThatWasLowered() {
+    var spec = lot("1").setReserve(pounds(500));
+    put(spec);
+    var lower = LowerReserve.newBuilder().setLot("1").setReserve(pounds(50));
+    accepted(room.send(room.staff().setLowerReserve(lower)));
+
+    assertThat(put(spec).getImported().getUpdated()).isEqualTo(1);
+    assertThat(put(spec).getImported().getUnchanged()).isEqualTo(1);
+    room.exact("A", "1", 100);
+    assertThat(room.view("1").getReserveMet()).isFalse();
   }
 
   @Test

@@ -1,0 +1,211 @@
+package gavel.auction.bidding;
+
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.pounds;
+import static gavel.auction.Saleroom.terms;
+import static gavel.protocol.auction.Rostrum.Action.BID;
+import static gavel.protocol.auction.Rostrum.Action.CONFIRM;
+import static gavel.protocol.auction.Rostrum.Action.HAMMER;
+import static gavel.protocol.auction.Rostrum.Action.OPEN;
+import static gavel.protocol.auction.Rostrum.Action.PASS;
+import static gavel.protocol.auction.Rostrum.Action.REOPEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.auction.Saleroom;
+import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.ClientBid;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.Rostrum;
+import gavel.protocol.auction.SaleTerms;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a replay makes of the room's bids, and of what was said at the hammer. */
+@ParameterizedClass
+@ValueSource(ints = {1, Moves.A_STEP})
+class RoomReplayTest {
+  @Parameter int bidsAStep;
+
+  private Saleroom room = live(0);
+
+  private static Saleroom live(long reserve) {
+    var first = lot("1").clearEndsAt().setReserve(pounds(reserve));
+    var room = Saleroom.of(terms().setKind(SaleTerms.Kind.LIVE), first, lot("2").clearEndsAt());
+    for (int paddle = 11; paddle <= 14; paddle++) {
+      room.put(BidderSpec.newBuilder().setBidder("p" + paddle).setPaddle(paddle));
+    }
+    var open = Rostrum.newBuilder().setLot("1").setAction(OPEN).setVersion(1);
+    accepted(room.send(room.staff().setRostrum(open)));
+    return room;
+  }
+
+  private long clerk(String lot, Rostrum.Builder step) {
+    step.setLot(lot).setVersion(room.view(lot).getVersion());
+    accepted(room.send(room.staff().setRostrum(step)));
+    return room.history(lot).getLast().getSequence();
+  }
+
+  private long hand(int paddle, long pounds) {
+    return clerk("1", act(BID, paddle).setAmount(pounds(pounds)));
+  }
+
+  private static Rostrum.Builder act(Rostrum.Action action, int paddle) {
+    return Rostrum.newBuilder().setAction(action).setPaddle(paddle);
+  }
+
+  private long commission(int paddle, long pounds) {
+    var bid = ClientBid.newBuilder().setLot("1").setPaddle(paddle).setKind(BidKind.MAX);
+    accepted(room.send(room.staff().setClientBid(bid.setAmount(pounds(pounds)))));
+    return room.history("1").getLast().getSequence();
+  }
+
+  private String replay(Reoffer.Builder reoffer) {
+    reoffer.setLot("1").setCarryBids(true).setBidsAStep(bidsAStep);
+    Command.Builder command = room.staff().setReoffer(reoffer);
+    room.send(command);
+    room.closeDue();
+    accepted(room.send(command));
+    return standing();
+  }
+
+  private String standing() {
+    LotView view = room.view("1-R");
+    return view.getStatus() + " " + view.getLeader() + " " + view.getPrice() / 100;
+  }
+
+  private String correct(long sequence, int paddle) {
+    var right = Reoffer.Paddle.newBuilder().setSequence(sequence).setPaddle(paddle);
+    return replay(Reoffer.newBuilder().addPaddles(right));
+  }
+
+  private String strike(long sequence) {
+    return replay(Reoffer.newBuilder().addStrike(sequence));
+  }
+
+  private void adjust(Adjust.Builder adjust) {
+    accepted(room.send(room.staff().setAdjust(adjust.setLot("1"))));
+  }
+
+  @Test
+  void aBuyerWhoWasNamedAtTheHammerKeepsItAndAReopeningStillTakesTheNameBack() {
+    long under = hand(11, 100);
+    hand(0, 110);
+    clerk("1", act(HAMMER, 12));
+    assertThat(correct(under, 13)).isEqualTo("HAMMERED p12 110");
+    clerk("1-R", act(REOPEN, 0));
+    assertThat(standing()).isEqualTo("OPEN  110");
+  }
+
+  @Test
+  void aBuyerWhoTurnsOutToHaveFollowedTheirOwnBidPaysTheHammer() {
+    hand(11, 100);
+    hand(12, 110);
+    hand(11, 120);
+    long last = hand(13, 200);
+    clerk("1", act(HAMMER, 0));
+    assertThat(correct(last, 11)).isEqualTo("HAMMERED p11 200");
+  }
+
+  @Test
+  void aBidThatToppedItsOwnToMeetTheReserveStands() {
+    room = live(500);
+    long under = hand(12, 100);
+    hand(11, 200);
+    hand(11, 600);
+    clerk("1", act(HAMMER, 0));
+    assertThat(correct(under, 13)).isEqualTo("HAMMERED p11 600");
+  }
+
+  @Test
+  void anUnderbidderWhoMayNoLongerBidStillMadeThePrice() {
+    long first = hand(11, 100);
+    commission(12, 500);
+    hand(13, 300);
+    room.put(BidderSpec.newBuilder().setBidder("p13").setLimit(pounds(1)));
+    assertThat(correct(first, 14)).isEqualTo("OPEN p12 320");
+  }
+
+  @Test
+  void aCutThatWasMadeForTheWrongPaddleDoesNotBindTheRightOne() {
+    long bid = commission(11, 500);
+    room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(250)));
+    room.max("rival", "1", 300);
+    assertThat(correct(bid, 12)).isEqualTo("OPEN p12 320");
+  }
+
+  @Test
+  void handsThatFollowedASlipComeBackAtTheAsk() {
+    hand(11, 100);
+    long slip = hand(12, 500);
+    hand(0, 550);
+    hand(13, 600);
+    hand(0, 650);
+    assertThat(strike(slip)).isEqualTo("OPEN  130");
+    clerk("1-R", act(BID, 14).setOverride(true));
+    assertThat(standing()).isEqualTo("OPEN p14 130");
+  }
+
+  @Test
+  void aHandThatFollowedASlipDoesNotRunTheBookUp() {
+    commission(11, 2000);
+    long slip = hand(12, 1100);
+    hand(13, 1300);
+    assertThat(strike(slip)).isEqualTo("OPEN p11 120");
+  }
+
+  @Test
+  void aJumpAfterASlipKeepsItsLeadAndNoMore() {
+    commission(11, 300);
+    long slip = hand(12, 1100);
+    hand(13, 1500);
+    assertThat(strike(slip)).isEqualTo("OPEN p13 320");
+    assertThat(room.exact("rival", "1-R", 350).getReceipt().getLeading()).isTrue();
+  }
+
+  @Test
+  void aBidThatTheSlipDidNotAffectStandsInFull() {
+    commission(11, 200);
+    long slip = commission(11, 300);
+    hand(12, 1000);
+    assertThat(strike(slip)).isEqualTo("OPEN p12 1000");
+  }
+
+  @Test
+  void aCancelledBuyerWhoWasNamedAtTheHammerLosesTheRoomsBid() {
+    room.max("ada", "1", 300);
+    hand(0, 1000);
+    clerk("1", act(HAMMER, 11));
+    clerk("1", act(CONFIRM, 0));
+    adjust(Adjust.newBuilder().setCancel(true));
+    assertThat(replay(Reoffer.newBuilder())).isEqualTo("OPEN ada 100");
+    assertThat(room.view("1").getDroppedBids(0).getBidder()).isEqualTo("p11");
+  }
+
+  @Test
+  void anUnderbidderWhomAnAdjustmentNamedByMistakeKeepsTheirBid() {
+    hand(11, 100);
+    hand(12, 110);
+    clerk("1", act(HAMMER, 0));
+    clerk("1", act(CONFIRM, 0));
+    adjust(Adjust.newBuilder().setPaddle(11));
+    adjust(Adjust.newBuilder().setPaddle(12));
+    adjust(Adjust.newBuilder().setCancel(true));
+    assertThat(replay(Reoffer.newBuilder())).isEqualTo("OPEN p11 100");
+  }
+
+  @Test
+  void aPassedLotIsOfferedAgainWithoutItsBids() {
+    room = live(500);
+    hand(11, 100);
+    clerk("1", act(PASS, 0));
+    accepted(room.send(room.staff().setReoffer(Reoffer.newBuilder().setLot("1"))));
+    assertThat(standing()).isEqualTo("OPEN  0");
+  }
+}

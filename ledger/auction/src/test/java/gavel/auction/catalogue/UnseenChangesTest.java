@@ -1,0 +1,130 @@
+package gavel.auction.catalogue;
+
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.code;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.pounds;
+import static gavel.auction.Saleroom.query;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.auction.Saleroom;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.DeleteLot;
+import gavel.protocol.auction.LowerMaximum;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.RenumberLot;
+import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.Withdraw;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No command acts on something newer than its sender saw. */
+class UnseenChangesTest {
+  private Saleroom room = Saleroom.of(terms(), lot("1").setDescription("3 carats"), lot("2"));
+
+  private long revision() {
+    return room.ask(query(Query.Kind.SUMMARY)).getSummary().getSale().getRevision();
+  }
+
+  private long edition() {
+    return room.ask(query(Query.Kind.SALE)).getSale().getEdition();
+  }
+
+  private Command.Builder erase(String how, long version) {
+    var lower = LowerMaximum.newBuilder().setLot("1").setAmount(pounds(300));
+    return switch (how) {
+      case "lower" -> room.staff().setLowerMaximum(lower.setVersion(version));
+      case "void" -> room.staff().setReoffer(Reoffer.newBuilder().setLot("1").setVersion(version));
+      default -> room.staff().setWithdraw(Withdraw.newBuilder().setLot("1").setVersion(version));
+    };
+  }
+
+  private void draft() {
+    room = Saleroom.of(terms().setVisibility(SaleTerms.Visibility.DRAFT), lot("1"), lot("2"));
+  }
+
+  private void removeBoth() {
+    var renumber = RenumberLot.newBuilder().setLot("1").setNewLot("7");
+    accepted(room.send(room.staff().setRenumberLot(renumber)));
+    accepted(room.send(room.staff().setDeleteLot(DeleteLot.newBuilder().setLot("2"))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lower", "void", "withdraw"})
+  void aRaiseThatStaffHadNotSeenIsNotErased(String how) {
+    room.max("ada", "1", 320);
+    long seen = revision();
+    long version = room.view("1").getVersion();
+    accepted(room.max("ada", "1", 900));
+
+    assertThat(code(room.send(erase(how, version).setBasedOn(seen)))).isEqualTo("edited_meanwhile");
+    assertThat(code(room.send(erase(how, 0).setBasedOn(seen)))).isEqualTo("edited_meanwhile");
+    assertThat(code(room.send(erase(how, version)))).isEqualTo("edited_meanwhile");
+    accepted(room.send(erase(how, version).setBasedOn(revision())));
+  }
+
+  @Test
+  void aRaiseHoldsUpNothingThatKeepsIt() {
+    room.max("ada", "1", 320);
+    long seen = revision();
+    accepted(room.max("ada", "1", 900));
+    accepted(room.send(room.staff().setPutLot(lot("2").setTitle("Rug")).setBasedOn(seen)));
+    var carry = Reoffer.newBuilder().setLot("1").setCarryBids(true);
+    accepted(room.send(room.staff().setReoffer(carry).setBasedOn(seen)));
+    assertThat(room.max("ben", "1-R", 350).getReceipt().getLeading()).isFalse();
+  }
+
+  @Test
+  void anOutdatedSaveRevivesNoRemovedLot() {
+    draft();
+    long seen = revision();
+    removeBoth();
+    for (String id : List.of("1", "2")) {
+      assertThat(code(room.send(room.staff().setPutLot(lot(id)).setBasedOn(seen))))
+          .isEqualTo("edited_meanwhile");
+      accepted(room.send(room.staff().setPutLot(lot(id)).setBasedOn(revision())));
+    }
+  }
+
+  @Test
+  void anIdThatIsUsedAgainGoesOnFromItsLastVersion() {
+    draft();
+    var last = room.send(room.staff().setPutLot(lot("1").setTitle("Vase"))).getLot().getView();
+    removeBoth();
+    var next = room.send(room.staff().setPutLot(lot("1"))).getLot().getView();
+    assertThat(next.getVersion()).isGreaterThan(last.getVersion());
+  }
+
+  @Test
+  void aDescriptionIsReplacedUnderABidOnlyForTheSameGoods() {
+    room.max("ada", "1", 900);
+    long seen = edition();
+    accepted(room.send(room.staff().setPutLot(lot("1").setDescription("3 carats, boxed"))));
+    accepted(room.send(room.bid("ben", "1", pounds(200), BidKind.MAX).setEdition(seen)));
+
+    var other = lot("1").setDescription("0.2 carats");
+    assertThat(code(room.send(room.staff().setPutLot(other)))).isEqualTo("lot_conflict");
+    accepted(room.send(room.staff().setPutLot(other).setSameGoods(true)));
+    assertThat(code(room.send(room.bid("ben", "1", pounds(400), BidKind.MAX).setEdition(seen))))
+        .isEqualTo("lot_changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReofferRemembersThatItsGoodsChanged(boolean byQuantity) {
+    long seen = edition();
+    accepted(
+        room.send(
+            room.staff()
+                .setPutLot(byQuantity ? lot("2").setQuantity(12) : lot("2").setTitle("Rug"))));
+    accepted(
+        room.send(room.staff().setReoffer(Reoffer.newBuilder().setLot("2").setCarryBids(true))));
+    assertThat(code(room.send(room.bid("ada", "2-R", pounds(200), BidKind.MAX).setEdition(seen))))
+        .isEqualTo("lot_changed");
+  }
+}
