@@ -11,6 +11,9 @@ import java.util.List;
  * by anyone sees its effect.
  */
 public interface ObjectStore {
+  /** How many names to list at a time where their number grows with the archive. */
+  int PAGE = 50_000;
+
   /** An object is missing, or is not what was written. Asking again will not help. */
   final class DamagedException extends IOException {
     private static final long serialVersionUID = 1;
@@ -42,12 +45,22 @@ public interface ObjectStore {
     return contents;
   }
 
-  /** The names that begin with a prefix, which ends in a slash, and sort after {@code after}. */
-  List<String> list(String prefix, String after) throws IOException;
+  /**
+   * The first names, in order, that begin with a prefix, which ends in a slash, and sort after
+   * {@code after}. There are fewer than {@code most} only if no more follow.
+   */
+  List<String> list(String prefix, String after, int most) throws IOException;
 
-  /** Those that begin with the prefix, in order. */
+  /** All that begin with the prefix, in order. */
   default List<String> list(String prefix) throws IOException {
-    return list(prefix, "");
+    return list(prefix, "", Integer.MAX_VALUE);
+  }
+
+  /** Whether there is such an object, which it does not fetch. */
+  default boolean has(String name) throws IOException {
+    String folder = name.substring(0, name.lastIndexOf('/') + 1);
+    // Names in a folder are of one length, and their last character is a hexadecimal digit.
+    return list(folder, name.substring(0, name.length() - 1), 16).contains(name);
   }
 
   /** Does nothing if there is no such object. */

@@ -11,6 +11,7 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** Opens {@code s3://BUCKET/PREFIX}, with the endpoint and credentials that AWS's tools take. */
 public final class S3Provider implements ObjectStore.Provider {
@@ -22,21 +23,31 @@ public final class S3Provider implements ObjectStore.Provider {
     if (uri.getAuthority() == null) {
       throw new IllegalArgumentException(url + " names no bucket; write s3://BUCKET/PREFIX");
     }
+    if (uri.getAuthority().endsWith("--x-s3") || uri.getAuthority().endsWith("--xa-s3")) {
+      throw new IllegalArgumentException(
+          url + " is a directory bucket, which cannot list in order; use a general purpose bucket");
+    }
     Map<String, String> environment = System.getenv();
-    S3Client client =
+    S3ClientBuilder reaching =
         S3Client.builder()
             .region(Region.of(environment.getOrDefault("AWS_REGION", "us-east-1")))
             .crossRegionAccessEnabled(!hasEndpoint(environment))
-            .forcePathStyle(hasEndpoint(environment))
+            .forcePathStyle(hasEndpoint(environment));
+    return open(uri, reaching, SILENCE);
+  }
+
+  static ObjectStore open(URI uri, S3ClientBuilder reaching, Duration silence) {
+    S3Client client =
+        reaching
             // Objects carry their own checks, and not every store knows the newer kinds.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .overrideConfiguration(it -> it.retryStrategy(AwsRetryStrategy.doNotRetry()))
             .httpClientBuilder(
-                UrlConnectionHttpClient.builder().connectionTimeout(SILENCE).socketTimeout(SILENCE))
+                UrlConnectionHttpClient.builder().connectionTimeout(silence).socketTimeout(silence))
             .build();
     String prefix = uri.getPath().replaceAll("^/+|/+$", "");
-    return new S3Store(client, uri.getAuthority(), prefix.isEmpty() ? "" : prefix + "/");
+    return new S3Store(client, uri.getAuthority(), prefix.isEmpty() ? "" : prefix + "/", silence);
   }
 
   private static boolean hasEndpoint(Map<String, String> environment) {

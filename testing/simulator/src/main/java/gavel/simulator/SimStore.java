@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The archive's store. A job runs all at once, some time after it was asked for. */
@@ -29,6 +30,10 @@ final class SimStore implements ObjectStore {
   final NavigableMap<String, ByteString> objects = new TreeMap<>();
   final Set<String> damaged = new HashSet<>();
   long requests;
+  int longestListing;
+
+  /** The names that it refuses to create. */
+  Predicate<String> unwritable = _ -> false;
 
   /** For nodes that start from now on. */
   long keepMillis = Duration.ofDays(1).toMillis();
@@ -102,6 +107,9 @@ final class SimStore implements ObjectStore {
   @Override
   public boolean create(String name, ByteString content) throws IOException {
     world.note(() -> "store: create " + name);
+    if (unwritable.test(name)) {
+      throw new IOException("the store is full");
+    }
     return call(() -> objects.putIfAbsent(name, content) == null);
   }
 
@@ -115,13 +123,17 @@ final class SimStore implements ObjectStore {
   }
 
   @Override
-  public List<String> list(String prefix, String after) throws IOException {
-    return call(
-        () ->
-            objects.tailMap(prefix).keySet().stream()
-                .takeWhile(name -> name.startsWith(prefix))
-                .filter(name -> name.compareTo(after) > 0)
-                .toList());
+  public List<String> list(String prefix, String after, int most) throws IOException {
+    String from = after.compareTo(prefix) > 0 ? after : prefix;
+    List<String> names =
+        call(
+            () ->
+                objects.tailMap(from, false).keySet().stream()
+                    .takeWhile(name -> name.startsWith(prefix))
+                    .limit(most)
+                    .toList());
+    longestListing = Math.max(longestListing, names.size());
+    return names;
   }
 
   @Override

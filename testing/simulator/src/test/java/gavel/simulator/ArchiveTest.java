@@ -3,8 +3,10 @@ package gavel.simulator;
 import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import gavel.ledger.archive.Holdings;
 import gavel.ledger.archive.ShardLoader;
+import gavel.ports.ObjectStore;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -324,5 +327,136 @@ class ArchiveTest {
     sale.machines.forEach(Machine::start);
 
     assertThat(sale.bid()).isEqualTo(sale.view(LOT).getPrice());
+  }
+
+  @Test
+  void noListingGrowsWithTheArchive() throws IOException {
+    var sale =
+        new ArchivedSale(
+            13, 3, it -> Objects.requireNonNull(it.machines.getFirst().store).keepMillis = 20_000);
+    String log = sale.machines.getFirst().affiliation().getId() + "/log/";
+    long future = sale.world.time() + 1_000_000;
+    for (int i = 0; i < 250_000; i++) {
+      long time = i < 125_000 ? 1 : future;
+      sale.store.objects.put(log + "%016x/%016x-%016x-0-0".formatted(1, i, time), ByteString.EMPTY);
+    }
+    sale.store.objects.put(log + "%016x/0-1-0-0".formatted(2), ByteString.EMPTY);
+    sale.world.run(3000);
+    sale.holdings(0);
+
+    assertThat(sale.store.objects.keySet().stream().filter(it -> it.endsWith("-0-0")).count())
+        .isEqualTo(125_000);
+    assertThat(sale.store.longestListing).isEqualTo(ObjectStore.PAGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreThatLostItsNewestObjectsIsMendedBeforeMoreIsSettled(boolean restart) {
+    var sale = new ArchivedSale(14, 3);
+    sale.awaitArchived();
+    Set<String> replicated = Set.copyOf(sale.store.objects.keySet());
+    sale.settleOne();
+    sale.world.run(3000);
+    List<Machine> restarted = restart ? sale.machines : List.of();
+    restarted.forEach(machine -> machine.stop(false));
+    sale.world.run(100);
+    sale.store.objects.keySet().retainAll(replicated);
+    restarted.forEach(Machine::start);
+    sale.settleOne();
+
+    ArchiveAudit.of(sale.store).requireCloses(sale.cluster.receiver.export());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/log/", "/runs/"})
+  void aStoreThatListsButTakesNoWritesIsInTroubleThroughout(String kind) {
+    var sale = new ArchivedSale(15, 3);
+    sale.awaitArchived();
+    sale.store.unwritable = name -> name.contains(kind);
+    restartAll(sale);
+    sale.closeOne();
+    sale.world.run(A_WHILE_MILLIS);
+    for (int i = 0; i < 200; i++) {
+      sale.world.run(7);
+      assertThat(sale.owners()).isNotEmpty().allMatch(it -> it.getTrouble().contains("full"));
+    }
+  }
+
+  @Test
+  void theLagOutlastsARestart() {
+    var sale = new ArchivedSale(16, 3);
+    sale.awaitArchived();
+    sale.store.health = SimStore.Health.DOWN;
+    sale.bid();
+    sale.world.run(60_000);
+    restartAll(sale);
+
+    assertThat(sale.owners()).anyMatch(it -> it.getLagMs() > 60_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "false,true"})
+  void oldDisksThatFormedAGroupNeverSettle(boolean laterOwners, boolean unreadable) {
+    var sale = new ArchivedSale(17, 3);
+    sale.awaitArchived();
+    List<SimDisk.Image> images = sale.machines.stream().map(it -> it.disk.backUp()).toList();
+    Set<String> older = Set.copyOf(sale.store.objects.keySet());
+    if (laterOwners) {
+      restartAll(sale);
+    }
+    sale.settleOne();
+    sale.machines.forEach(machine -> machine.stop(false));
+    sale.world.run(100);
+    sale.store.health = SimStore.Health.DOWN;
+    sale.store.objects.keySet().stream()
+        .filter(it -> unreadable && !older.contains(it))
+        .forEach(sale.store.damaged::add);
+    for (int i = 0; i < images.size(); i++) {
+      sale.machines.get(i).disk.restore(images.get(i));
+      sale.machines.get(i).start();
+    }
+    for (int i = 0; i < 100; i++) {
+      sale.bid();
+    }
+    Lot closed = sale.closeOne();
+    for (SimStore.Health health : List.of(SimStore.Health.DOWN, SimStore.Health.UP)) {
+      sale.store.health = health;
+      for (Machine machine : sale.machines) {
+        machine.stop(true);
+        machine.start();
+        for (int i = 0; i < 2000; i++) {
+          sale.bid(_ -> {});
+          sale.world.run(3);
+        }
+      }
+    }
+    sale.world.run(A_WHILE_MILLIS);
+
+    assertThat(sale.isBooked(closed)).isFalse();
+    assertThat(sale.owners())
+        .anyMatch(it -> it.getTrouble().contains(unreadable ? "cannot read" : "old disks"));
+  }
+
+  @Test
+  void ownersThatCannotReadTheArchiveSettleOnlyOnceItIsRenewed() {
+    var sale = new ArchivedSale(18, 3);
+    sale.awaitArchived();
+    sale.store.damaged.addAll(sale.store.objects.keySet());
+    restartAll(sale);
+    Lot closed = sale.closeOne();
+    sale.world.run(A_WHILE_MILLIS);
+
+    assertThat(sale.isBooked(closed)).isFalse();
+    assertThat(sale.owners()).allMatch(it -> it.getTrouble().contains("same 'archive' secrets"));
+
+    var renew = Ask.newBuilder().setRenewArchive(Ask.Empty.getDefaultInstance());
+    sale.operator.ask(sale.owner().name, renew, _ -> {});
+    sale.await(() -> sale.isBooked(closed));
+  }
+
+  private static void restartAll(ArchivedSale sale) {
+    sale.machines.forEach(machine -> machine.stop(false));
+    sale.machines.forEach(Machine::start);
+    sale.world.run(A_WHILE_MILLIS);
   }
 }

@@ -23,6 +23,10 @@ public record Archive(
     long replayBytes) {
   public static final int DEFAULT_DAYS = 7;
 
+  public Archive {
+    store = new RepeatedReads(store);
+  }
+
   public static Archive of(
       ObjectStore store, Background background, OrderedRestore.Loader loader, int days) {
     return new Archive(

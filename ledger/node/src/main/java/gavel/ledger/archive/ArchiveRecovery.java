@@ -4,9 +4,11 @@ import gavel.ledger.Services;
 import gavel.ledger.replication.Replica;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import gavel.ports.ObjectStore;
 import gavel.protocol.directory.ArchivePolicy;
 import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RecoveryHints;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ArchiveRecovery {
 
-  private record Found(Controls controls, Optional<ShardHistory.Tail> tail) {}
+  /**
+   * @param reached the archive has at least this. If its tail is damaged, a name still has the term
+   * @param damage why the tail cannot be read, or ""
+   */
+  private record Found(
+      Controls controls, Optional<ShardHistory.Tail> tail, Position reached, String damage) {}
 
   /** One wait for a leader. */
   private static final class Wait {
@@ -57,11 +64,13 @@ public final class ArchiveRecovery {
       return hints.toBuilder().setAsked(hints.getAsked() && !patient).build();
     }
     RecoveryHints.Builder more =
-        hints.toBuilder().setArchiveRead(found.controls().newest().getGeneration() > 0);
+        hints.toBuilder()
+            .setArchiveRead(
+                found.controls().newest().getGeneration() > 0 && found.damage().isEmpty())
+            .setArchived(found.reached());
     if (found.tail().isPresent()) {
       ShardHistory.Tail tail = found.tail().get();
       ArchivePolicy policy = archiver.policyOf(replica);
-      more.setArchived(tail.last());
       if (found.controls().isNamedBy(policy)
           && tail.run().getGeneration() == policy.getGeneration()
           && !found.controls().isSealed()) {
@@ -135,18 +144,36 @@ public final class ArchiveRecovery {
 
       in.background()
           .run(
-              () -> new Found(Controls.read(in.store(), names), history.tail()),
+              () -> find(Controls.read(in.store(), names), history),
               found -> {
                 looked(
                     wait,
                     found.controls().newest().getGeneration() > 0
-                        ? ""
+                        ? found.damage()
                         : "this node's --archive has nothing of this cluster");
                 wait.found = found;
               },
               failure -> looked(wait, LogStream.describe(failure)));
     }
     return wait;
+  }
+
+  private static Found find(Controls controls, ShardHistory history) throws IOException {
+    Optional<String> last = history.lastRun();
+    if (last.isEmpty()) {
+      return new Found(controls, Optional.empty(), Position.getDefaultInstance(), "");
+    }
+    try {
+      ShardHistory.Tail tail = history.tail(last.get());
+      return new Found(controls, Optional.of(tail), tail.last(), "");
+    } catch (ObjectStore.DamagedException e) {
+      Position term = Position.newBuilder().setTerm(ObjectNames.tokenOfRun(last.get())).build();
+      return new Found(
+          controls,
+          Optional.empty(),
+          term,
+          "this disk cannot be compared with the archive (" + e.getMessage() + ")");
+    }
   }
 
   private void looked(Wait wait, String trouble) {

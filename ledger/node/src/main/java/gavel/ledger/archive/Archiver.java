@@ -191,6 +191,9 @@ public final class Archiver {
           "a restore has sealed this cluster's archive, and another cluster goes on from it; stop"
               + " this node, and start it only on an empty folder");
     } else if (open != null) {
+      if (open.takeLoss()) {
+        shards.values().forEach(ShardArchiver::close);
+      }
       shards.values().forEach(ShardArchiver::tick);
       if (services.publisher().isBusy()) {
         busyAt = loop.millis();

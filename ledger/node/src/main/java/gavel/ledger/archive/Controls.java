@@ -59,8 +59,17 @@ final class Controls {
   }
 
   static void adopt(ObjectStore store, ObjectNames names, ArchivePolicy policy) throws IOException {
-    String generation = hex(policy.getGeneration());
-    create(store, names, "policy", generation, policy.getId(), hex(policy.getEarlierShards()));
+    store.create(nameOf(policy, names), ByteString.EMPTY);
+  }
+
+  static String nameOf(ArchivePolicy policy, ObjectNames names) {
+    return names.controls()
+        + String.join(
+            "-",
+            "policy",
+            hex(policy.getGeneration()),
+            policy.getId(),
+            hex(policy.getEarlierShards()));
   }
 
   static void fence(ObjectStore store, ObjectNames names, int generation, int shard, long token)

@@ -5,9 +5,11 @@ import gavel.protocol.archive.Run;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,21 +59,38 @@ final class Expiry {
         delete(each.getKey());
       }
     }
-    for (String name : store.list(names.log())) {
-      var segment = ObjectNames.SegmentName.of(name);
-      long first = firstNeeded.getOrDefault(ObjectNames.folder(name), Long.MAX_VALUE);
-      if (segment.time() < cutoff && segment.number() < first) {
-        delete(name);
-      }
-    }
-    for (String name : store.list(names.snapshots())) {
-      String snapshot = ObjectNames.folder(name);
-      String time = ObjectNames.fields(snapshot.substring(0, snapshot.length() - 1))[0];
-      if (ObjectNames.parse(time) < cutoff && !snapshots.contains(snapshot)) {
-        delete(name);
-      }
-    }
+    sweep(
+        names.log(),
+        name -> {
+          var segment = ObjectNames.SegmentName.of(name);
+          long first = firstNeeded.getOrDefault(ObjectNames.folder(name), Long.MAX_VALUE);
+          return segment.time() < cutoff && segment.number() < first;
+        });
+    sweep(
+        names.snapshots(),
+        name -> {
+          String snapshot = ObjectNames.folder(name);
+          String time = ObjectNames.fields(snapshot.substring(0, snapshot.length() - 1))[0];
+          return ObjectNames.parse(time) < cutoff && !snapshots.contains(snapshot);
+        });
     return deleted;
+  }
+
+  /** A folder's objects expire in order, so a page that ends on one that stays ends its folder. */
+  private void sweep(String prefix, Predicate<String> expired) throws IOException {
+    String after = "";
+    List<String> page;
+    do {
+      page = store.list(prefix, after, ObjectStore.PAGE);
+      for (String name : page) {
+        if (expired.test(name)) {
+          delete(name);
+          after = name;
+        } else {
+          after = ObjectNames.afterAll(ObjectNames.folder(name));
+        }
+      }
+    } while (page.size() == ObjectStore.PAGE);
   }
 
   /** Keeps a run and those that it rests on, back to a snapshot from before the cutoff. */

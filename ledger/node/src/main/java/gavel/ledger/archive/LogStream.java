@@ -1,6 +1,7 @@
 package gavel.ledger.archive;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Background;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.archive.Segment;
@@ -9,7 +10,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,11 +21,21 @@ import org.slf4j.LoggerFactory;
  * The segments that one start of a node writes, one at a time and in order. Each carries all of the
  * node's shards, so requests grow with nodes. A write is repeated until a listing of the {@link
  * Controls} has followed it.
+ *
+ * <p>A store that fails over may come back without its newest objects. So a write counts only once
+ * those before it have been seen again after it. From then on, it stands for them.
  */
 final class LogStream {
   private static final Logger LOG = LoggerFactory.getLogger(LogStream.class);
 
-  private record Write(String name, Segment segment, List<Runnable> stored) {}
+  /** How often a node with nothing to write looks for its newest objects. */
+  private static final long WATCH_MILLIS = 30_000;
+
+  private record Write(
+      String name, Segment segment, List<Runnable> stored, List<String> standsFor) {}
+
+  /** What the store had after a write, and which of the watched objects it had lost. */
+  record Look(Controls controls, List<String> lost) {}
 
   final Archive archive;
   final ObjectNames names;
@@ -43,6 +56,10 @@ final class LogStream {
   private long wokeAt;
   private boolean listedSinceWaking;
   private String trouble = "";
+  private String writeFailure = "";
+  private final Set<String> watched = new LinkedHashSet<>();
+  private long watchedAt;
+  private boolean lostObjects;
 
   LogStream(
       Archive archive, Loop loop, String cluster, String parent, ArchivePolicy policy, long id) {
@@ -56,11 +73,12 @@ final class LogStream {
     nextCheck = cutAt;
     tickedAt = cutAt;
     wokeAt = cutAt;
+    watchedAt = cutAt;
   }
 
   /** Whether the last listing showed that this node may write. */
   boolean isOpen() {
-    return controls != null && trouble.isEmpty();
+    return controls != null && trouble.isEmpty() && !lostObjects;
   }
 
   boolean isSealed() {
@@ -81,7 +99,19 @@ final class LogStream {
 
   /** Why nothing is being written, or "". */
   String trouble() {
-    return trouble;
+    return trouble.isEmpty() ? writeFailure : trouble;
+  }
+
+  /** Later writes rest on this object. */
+  void watch(String name) {
+    watched.add(name);
+  }
+
+  /** Whether the store has lost an object since the last call. Every stretch must then end. */
+  boolean takeLoss() {
+    boolean lost = lostObjects;
+    lostObjects = false;
+    return lost;
   }
 
   long nextSegment() {
@@ -119,11 +149,14 @@ final class LogStream {
           .background()
           .run(
               () -> archive.store().create(next.name(), next.segment().toByteString()),
-              _ -> check(() -> written(next)),
-              this::ended);
+              _ -> check(true, () -> written(next)),
+              failure -> {
+                writeFailure = describe(failure);
+                ended(failure);
+              });
     } else if (now >= nextCheck) {
       busy = true;
-      check(() -> {});
+      check(!isOpen() || now - watchedAt >= WATCH_MILLIS, () -> {});
     }
   }
 
@@ -160,38 +193,69 @@ final class LogStream {
     }
     long time = quietFirst.stream().mapToLong(ShardArchiver::time).max().orElseThrow();
     String name = names.segment(id, nextSegment++, time, bits, bytes);
-    return new Write(name, segment.build(), stored);
+    return new Write(name, segment.build(), stored, List.copyOf(watched));
   }
 
   private void written(Write done) {
     write = null;
+    writeFailure = "";
+    done.standsFor().forEach(watched::remove);
+    watch(done.name());
     done.stored().forEach(Runnable::run);
   }
 
-  private void check(Runnable ifOpen) {
+  /** The job that must follow a write. */
+  Background.Job<Look> look() {
+    watchedAt = loop.millis();
+    return look(List.copyOf(watched));
+  }
+
+  private Background.Job<Look> look(List<String> expected) {
+    return () -> {
+      List<String> lost = new ArrayList<>();
+      for (String name : expected) {
+        if (!archive.store().has(name)) {
+          lost.add(name);
+        }
+      }
+      return new Look(Controls.read(archive.store(), names), lost);
+    };
+  }
+
+  private void check(boolean watching, Runnable ifOpen) {
     boolean announce = !announced;
     long began = loop.millis();
+    Background.Job<Look> look = watching ? look() : look(List.of());
     archive
         .background()
         .run(
             () -> {
-              Controls found = Controls.read(archive.store(), names);
-              if (announce && found.isNamedBy(policy)) {
+              Look found = look.run();
+              if (announce && found.controls().isNamedBy(policy)) {
                 // A restore seals a cluster before it concludes that this has not begun.
                 archive.store().create(names.begun(parent), ByteString.EMPTY);
-                return Controls.read(archive.store(), names);
+                return new Look(Controls.read(archive.store(), names), found.lost());
               }
               return found;
             },
             found -> {
               busy = false;
               listedSinceWaking |= began >= wokeAt;
-              announced |= found.isNamedBy(policy);
+              announced |= found.controls().isNamedBy(policy);
               if (accepts(found)) {
                 ifOpen.run();
               }
             },
             this::ended);
+  }
+
+  boolean accepts(Look found) {
+    if (found.controls().isNamedBy(policy) && watched.removeAll(Set.copyOf(found.lost()))) {
+      LOG.atWarn().addKeyValue("objects", found.lost()).log("the archive's store has lost objects");
+      lostObjects = true;
+      announced = false;
+    }
+    return accepts(found.controls());
   }
 
   /** Takes a fresh listing, and returns whether it lets this node write. */

@@ -81,6 +81,10 @@ record ObjectNames(String cluster) {
             "-", hex(run.getGeneration()), hex(run.getToken()), hex(number), run.getStream());
   }
 
+  static long generationOfRun(String name) {
+    return parse(fields(name)[0]);
+  }
+
   static long tokenOfRun(String name) {
     return parse(fields(name)[1]);
   }
@@ -115,6 +119,11 @@ record ObjectNames(String cluster) {
 
   String report(String node) {
     return reports() + HexFormat.of().formatHex(node.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Sorts after every name that begins so. */
+  static String afterAll(String beginning) {
+    return beginning + "~";
   }
 
   /** Up to and including the last slash. */

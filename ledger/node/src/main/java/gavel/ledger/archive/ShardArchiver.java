@@ -4,7 +4,9 @@ import gavel.auction.AuctionMachine;
 import gavel.consensus.Raft;
 import gavel.ledger.disk.Database;
 import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.ShardState;
 import gavel.ledger.requests.Owner;
+import gavel.ports.Background;
 import gavel.ports.Loop;
 import gavel.ports.ObjectStore;
 import gavel.protocol.archive.ArchiveNote;
@@ -12,6 +14,7 @@ import gavel.protocol.archive.Run;
 import gavel.protocol.archive.Segment;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Position;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,7 @@ final class ShardArchiver {
   private final Database database;
   private final Loop loop;
   private final Succession succession;
+  private final Tenures tenures;
 
   /** The note that it would log now. It has no run until this stretch has one. */
   private final ArchiveNote.Builder note;
@@ -64,6 +68,12 @@ final class ShardArchiver {
   private long notedAt;
   private boolean publishing;
 
+  /** The entry that logged this owner's tenure, or 0 until that is applied. */
+  private long tenureIndex;
+
+  /** Why its last run or snapshot was not written, or "". */
+  private String draftFailure = "";
+
   ShardArchiver(
       Replica replica,
       Owner owner,
@@ -76,15 +86,32 @@ final class ShardArchiver {
     this.stream = stream;
     this.database = database;
     this.loop = loop;
-    succession = new Succession(replica, owner, stream, logged.getRun());
-    note = logged.toBuilder().clearRun();
-    currentAt = loop.millis();
-    notedAt = currentAt;
+    tenures = Tenures.after(logged, raft, owner.fencingToken(), stream.id);
+    succession = new Succession(replica, owner, stream, logged, tenures);
+    note = logged.toBuilder().clearRun().clearTenures().addTenures(tenures.own());
+    currentAt = loop.millis() - inheritedLag(logged);
+    notedAt = loop.millis() - NOTE_MILLIS;
     lastCut = new Mark(0, -1, 0, currentAt);
     stored = lastCut;
     if (!logged.getRun().isEmpty()) {
       takeUp(logged);
     }
+  }
+
+  /** The age of the oldest entry that earlier owners are not known to have archived. */
+  private long inheritedLag(ArchiveNote logged) {
+    long through = logged.getThrough().getIndex();
+    if (replica.state().noteEntry().getIndex() == through + 1) {
+      through++;
+    }
+    long since = logged.getCurrentAt();
+    if (!logged.getRun().isEmpty() && through >= raft.baseIndex()) {
+      since = 0;
+      for (long index = through; since == 0 && index < replica.state().index(); index++) {
+        since = Math.max(0, ShardState.stampOf(raft.entries(index, index + 1, 1).getFirst()));
+      }
+    }
+    return since == 0 ? 0 : Math.max(0, time() - since);
   }
 
   /** A quiet shard's last entry is its note, which the state still has when the log does not. */
@@ -110,6 +137,7 @@ final class ShardArchiver {
   private Run.Builder runAfter(Position after) {
     return Run.newBuilder()
         .setShard(shard())
+        .setTenured(true)
         .setToken(succession.token())
         .setGeneration(stream.policy.getGeneration())
         .setTime(time())
@@ -146,7 +174,10 @@ final class ShardArchiver {
   }
 
   String trouble() {
-    return stream.trouble().isEmpty() ? succession.trouble() : stream.trouble();
+    return Stream.of(stream.trouble(), succession.trouble(), draftFailure)
+        .filter(it -> !it.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   boolean hasRun() {
@@ -154,6 +185,7 @@ final class ShardArchiver {
   }
 
   void tick() {
+    logTenure();
     succession.advance();
     long needed = sent.getIndex() + (resend == null ? 0 : 1);
     if (isStreaming() && (needed < raft.baseIndex() || (!hasRun() && succession.foundDamage()))) {
@@ -166,6 +198,9 @@ final class ShardArchiver {
     }
     if (draft != null && draft.upload() != null) {
       draft.upload().advance();
+      if (!draft.upload().trouble().isEmpty()) {
+        draftFailure = draft.upload().trouble();
+      }
       if (draft.upload().isStuck()) {
         dropDraft();
       }
@@ -251,6 +286,7 @@ final class ShardArchiver {
     }
     if (settlements() > lastCut.settlements()
         || partlyCut != null
+        || tenureIndex > sent.getIndex()
         || (draft != null && draft.through() > sent.getIndex())
         || !raft.positionAt(replica.state().index()).getMembership().equals(sent.getMembership())) {
       return Unsent.AWAITED;
@@ -313,7 +349,8 @@ final class ShardArchiver {
         || publishing
         || isStale(ready)
         || isUploading()
-        || note.getThrough().getIndex() < ready.through()
+        || tenureIndex == 0
+        || note.getThrough().getIndex() < Math.max(ready.through(), tenureIndex)
         || !stream.isOpen()
         || !succession.mayArchive()
         || (!hasRun() && succession.foundDamage())) {
@@ -327,28 +364,32 @@ final class ShardArchiver {
             : ready.run().toBuilder().setSnapshot(upload.describe()).build();
     String name = stream.names.run(run, stream.newNumber());
     ObjectStore store = stream.archive.store();
+    Background.Job<LogStream.Look> look = stream.look();
     stream
         .archive
         .background()
         .run(
             () -> {
               store.create(name, run.toByteString());
-              return Controls.read(store, stream.names);
+              return look.run();
             },
-            controls -> {
+            found -> {
               publishing = false;
-              if (stream.accepts(controls) && ready.equals(draft)) {
+              if (stream.accepts(found) && ready.equals(draft)) {
                 published(name, ready);
               }
             },
             failure -> {
               publishing = false;
+              draftFailure = LogStream.describe(failure);
               stream.failed(failure);
             });
   }
 
   private void published(String name, Draft done) {
     draft = null;
+    draftFailure = "";
+    stream.watch(name);
     note.setRun(name);
     if (done.upload() != null) {
       note.setSnapshotTime(done.run().getTime())
@@ -356,6 +397,25 @@ final class ShardArchiver {
           .clearReplayBytes();
     }
     release();
+  }
+
+  /** It does not wait for the store, so that the log still knows where the last tenure ended. */
+  private void logTenure() {
+    if (tenureIndex != 0) {
+      return;
+    }
+    ArchiveNote logged = replica.state().note();
+    if (logged.getTenuresList().contains(tenures.own())) {
+      tenureIndex = replica.state().noteEntry().getIndex();
+    } else if (loop.millis() - notedAt >= NOTE_MILLIS) {
+      log(logged.toBuilder().clearTenures().addAllTenures(tenures.all()));
+    }
+  }
+
+  private void log(ArchiveNote.Builder next) {
+    notedAt = loop.millis();
+    next.setCurrentAt(time() - lagMillis());
+    replica.drive(core -> core.note(next.build().toByteString()));
   }
 
   /** A note is no reason for another, or an idle shard would never be still. */
@@ -369,8 +429,7 @@ final class ShardArchiver {
     boolean onlyTheNote =
         through == before + 1 && replica.state().noteEntry().getIndex() == through;
     if (!logged.getRun().equals(note.getRun()) || (through > before && !onlyTheNote)) {
-      notedAt = loop.millis();
-      replica.drive(core -> core.note(note.build().toByteString()));
+      log(note);
     }
   }
 }

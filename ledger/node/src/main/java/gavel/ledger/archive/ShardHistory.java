@@ -30,8 +30,14 @@ final class ShardHistory {
 
   private static final long WINDOW_BYTES = 8 << 20;
 
-  /** Where the history ends, as of one look. */
-  record Tail(String name, Run run, long lastSegment, Position last) {}
+  /**
+   * Where a run ends, as of one look.
+   *
+   * @param lastObject the one that says so
+   * @param gapless whether the run has every segment before that
+   */
+  record Tail(
+      String name, Run run, long lastSegment, Position last, String lastObject, boolean gapless) {}
 
   private final ObjectStore store;
   private final ObjectNames names;
@@ -46,9 +52,9 @@ final class ShardHistory {
     this.shard = shard;
   }
 
-  /** The names of its runs, the last first. */
-  List<String> runs() throws IOException {
-    return store.list(names.runs(shard)).reversed();
+  /** The name of its last run. */
+  Optional<String> lastRun() throws IOException {
+    return store.list(names.runs(shard)).reversed().stream().findFirst();
   }
 
   Run run(String name) throws IOException {
@@ -60,42 +66,95 @@ final class ShardHistory {
     return run;
   }
 
-  Optional<Tail> tail() throws IOException {
-    List<String> runs = runs();
-    if (runs.isEmpty()) {
-      return Optional.empty();
-    }
-    Run run = run(runs.getFirst());
-    List<SegmentName> segments = segments(run, Long.MAX_VALUE);
-    Position last = run.getAfter();
-    // Another shard may share its bit.
-    for (SegmentName segment : segments.reversed()) {
-      Segment.Part part = segment.mayHold(shard) ? partOf(store.get(segment.name()), run) : null;
-      if (part != null) {
-        if (part.getIndex() > last.getIndex()) {
-          last = Position.newBuilder().setIndex(part.getIndex()).setTerm(part.getTerm()).build();
+  Tail tail(String name) throws IOException {
+    Run run = run(name);
+    var segments = new Segments(run, run.getFirstSegment(), Long.MAX_VALUE);
+    Deque<Long> earlierPages = new ArrayDeque<>();
+    List<SegmentName> page = List.of();
+    while (segments.hasMore()) {
+      List<SegmentName> next = segments.page().stream().filter(it -> it.mayHold(shard)).toList();
+      if (!next.isEmpty()) {
+        if (!page.isEmpty()) {
+          earlierPages.push(page.getFirst().number());
         }
-        break;
+        page = next;
       }
     }
-    long lastSegment = segments.isEmpty() ? -1 : segments.getLast().number();
-    return Optional.of(new Tail(runs.getFirst(), run, lastSegment, last));
+    // Another shard may share its bit.
+    while (!page.isEmpty()) {
+      for (SegmentName segment : page.reversed()) {
+        Segment.Part part = segment.mayHold(shard) ? partOf(store.get(segment.name()), run) : null;
+        if (part != null) {
+          Position last =
+              part.getIndex() > run.getAfter().getIndex()
+                  ? Position.newBuilder().setIndex(part.getIndex()).setTerm(part.getTerm()).build()
+                  : run.getAfter();
+          return new Tail(
+              name,
+              run,
+              segments.highest,
+              last,
+              segment.name(),
+              segment.number() < segments.firstMissing);
+        }
+      }
+      page =
+          earlierPages.isEmpty()
+              ? List.of()
+              : new Segments(run, earlierPages.pop(), page.getFirst().number() - 1).page();
+    }
+    return new Tail(name, run, segments.highest, run.getAfter(), name, true);
   }
 
   /** The number of the last segment that a run can have now, or -1. */
   long lastSegment(Run run) throws IOException {
-    List<SegmentName> segments = segments(run, Long.MAX_VALUE);
-    return segments.isEmpty() ? -1 : segments.getLast().number();
+    var segments = new Segments(run, run.getFirstSegment(), Long.MAX_VALUE);
+    while (segments.hasMore()) {
+      segments.page();
+    }
+    return segments.highest;
   }
 
-  private List<SegmentName> segments(Run run, long last) throws IOException {
-    String stream = run.getStream();
-    return store
-        .list(names.stream(stream), names.beforeSegment(stream, run.getFirstSegment()))
-        .stream()
-        .map(SegmentName::of)
-        .filter(segment -> segment.number() <= last)
-        .toList();
+  /** Lists the segments of a run's stream between two numbers, a page at a time. */
+  private final class Segments {
+    private final String stream;
+    private final long first;
+    private final long last;
+    private long highest = -1;
+    private long firstMissing;
+    private boolean more = true;
+
+    Segments(Run run, long first, long last) {
+      stream = run.getStream();
+      this.first = first;
+      this.last = last;
+      firstMissing = first;
+    }
+
+    boolean hasMore() {
+      return more;
+    }
+
+    /** The number that should come next. */
+    long expected() {
+      return Math.max(first, highest + 1);
+    }
+
+    List<SegmentName> page() throws IOException {
+      List<SegmentName> page =
+          store
+              .list(names.stream(stream), names.beforeSegment(stream, expected()), ObjectStore.PAGE)
+              .stream()
+              .map(SegmentName::of)
+              .filter(segment -> segment.number() <= last)
+              .toList();
+      more = page.size() == ObjectStore.PAGE;
+      for (SegmentName segment : page) {
+        highest = segment.number();
+        firstMissing += highest == firstMissing ? 1 : 0;
+      }
+      return page;
+    }
   }
 
   private static Segment.@Nullable Part partOf(ByteString segment, Run run) throws IOException {
@@ -156,6 +215,7 @@ final class ShardHistory {
     private final long until;
     private final Deque<SegmentName> unread = new ArrayDeque<>();
     private @Nullable Run run;
+    private @Nullable Segments unlisted;
     private long index;
 
     private Entries(Deque<Run> runs, long after, long lastSegment, long until) {
@@ -171,6 +231,8 @@ final class ShardHistory {
       while (entries.isEmpty()) {
         if (run != null && !unread.isEmpty() && index < limit()) {
           read(run, entries);
+        } else if (run != null && unlisted != null && index < limit()) {
+          list(run, unlisted);
         } else if (runs.isEmpty()) {
           break;
         } else {
@@ -189,16 +251,23 @@ final class ShardHistory {
       require(next.getAfter().getIndex() <= index, next);
       run = next;
       unread.clear();
-      List<SegmentName> segments = segments(next, runs.isEmpty() ? lastSegment : Long.MAX_VALUE);
-      long expected = next.getFirstSegment();
-      for (SegmentName segment : segments) {
+      unlisted =
+          new Segments(next, next.getFirstSegment(), runs.isEmpty() ? lastSegment : Long.MAX_VALUE);
+    }
+
+    private void list(Run current, Segments segments) throws IOException {
+      long expected = segments.expected();
+      for (SegmentName segment : segments.page()) {
         // Any segment says how far the stretch has come, and so whether a missing one mattered.
         if (segment.mayHold(shard) || segment.number() != expected) {
           unread.add(segment);
         }
         expected = segment.number() + 1;
       }
-      require(!runs.isEmpty() || expected > lastSegment, next);
+      if (!segments.hasMore()) {
+        unlisted = null;
+        require(!runs.isEmpty() || expected > lastSegment, current);
+      }
     }
 
     private void read(Run current, List<Entry> into) throws IOException {
@@ -240,6 +309,7 @@ final class ShardHistory {
               e.getMessage() + ", and dates from " + Instant.ofEpochMilli(segment.time()));
         }
         runs.clear();
+        unlisted = null;
         unread.clear();
         return List.of();
       }

@@ -5,6 +5,7 @@ import gavel.ledger.disk.Database;
 import gavel.ledger.replication.ShardState;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import gavel.ports.ObjectStore;
 import gavel.protocol.archive.Run;
 import gavel.protocol.directory.Pairs;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ final class SnapshotUpload {
   private boolean busy;
   private boolean complete;
   private boolean closed;
+  private boolean broken;
+  private String trouble = "";
 
   SnapshotUpload(
       LogStream stream,
@@ -79,14 +82,25 @@ final class SnapshotUpload {
   private void store(Pairs pairs, long began) {
     part = pairs;
     String name = ObjectNames.part(prefix, parts);
+    String before = parts == 0 ? "" : lastPart();
+    ObjectStore store = stream.archive.store();
     stream
         .archive
         .background()
         .run(
-            () -> stream.archive.store().create(name, pairs.toByteString()),
-            _ -> stored(pairs, began),
+            () -> {
+              store.create(name, pairs.toByteString());
+              return before.isEmpty() || store.has(before);
+            },
+            whole -> {
+              broken = !whole;
+              if (whole) {
+                stored(pairs, began);
+              }
+            },
             failure -> {
               busy = false;
+              trouble = LogStream.describe(failure);
               stream.failed(failure);
             });
   }
@@ -94,15 +108,26 @@ final class SnapshotUpload {
   private void stored(Pairs pairs, long began) {
     busy = false;
     part = null;
+    trouble = "";
     parts++;
     bytes += pairs.getSerializedSize();
     storedAt = loop.millis();
     restsUntil = storedAt + (awaited ? 0 : REST * (storedAt - began));
     complete = pairs.getLast();
     if (complete) {
+      stream.watch(lastPart());
       close();
     }
     advance();
+  }
+
+  private String lastPart() {
+    return ObjectNames.part(prefix, parts - 1);
+  }
+
+  /** Why its last write failed, or "". */
+  String trouble() {
+    return trouble;
   }
 
   boolean isComplete() {
@@ -110,7 +135,8 @@ final class SnapshotUpload {
   }
 
   boolean isStuck() {
-    return !complete && !stream.isOpen() && loop.millis() - storedAt > Deadlines.STUCK_UPLOAD;
+    return broken
+        || (!complete && !stream.isOpen() && loop.millis() - storedAt > Deadlines.STUCK_UPLOAD);
   }
 
   long bytes() {

@@ -3,37 +3,55 @@ package gavel.ledger.archive;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
 import gavel.consensus.Raft;
+import gavel.directory.Shards;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.requests.Owner;
+import gavel.ports.Deadlines;
 import gavel.ports.ObjectStore;
 import gavel.protocol.Epoch;
+import gavel.protocol.archive.ArchiveNote;
 import gavel.protocol.archive.Run;
 import gavel.protocol.raft.Position;
 import java.io.IOException;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether an owner may add to its shard's archive. Its run will outdate the last one, so its log
- * must first be shown to hold all of that, unless a vouch gave the rest up.
+ * must first be shown to hold all of that, unless a vouch or a renewal gave the rest up. What
+ * cannot be read shows nothing.
  */
 final class Succession {
-  private record Found(Controls controls, Optional<ShardHistory.Tail> tail, boolean readable) {}
+  /**
+   * @param last the name of the shard's last run, or ""
+   * @param tail where that ends, unless it was given up
+   * @param noted the end of the run that this owner's will follow, if a restore can reach it
+   */
+  private record Found(
+      Controls controls,
+      String last,
+      ShardHistory.@Nullable Tail tail,
+      ShardHistory.@Nullable Tail noted) {}
 
   private final Replica replica;
   private final Owner owner;
   private final LogStream stream;
   private final ShardHistory history;
 
-  /** The run that this owner's will follow, or "". A later one may have gone without a note. */
-  private final String notedRun;
+  /** Has the run that this owner's will follow. A later one may have gone without a note. */
+  private final ArchiveNote logged;
 
+  private final Tenures tenures;
   private boolean asking;
   private boolean checked;
   private boolean contradicted;
   private boolean damage;
+  private boolean sharesSecret;
+  private String unreadable = "";
+  private long nextAttempt;
 
-  Succession(Replica replica, Owner owner, LogStream stream, String notedRun) {
-    this.notedRun = notedRun;
+  Succession(Replica replica, Owner owner, LogStream stream, ArchiveNote logged, Tenures tenures) {
+    this.logged = logged;
+    this.tenures = tenures;
     this.replica = replica;
     this.owner = owner;
     this.stream = stream;
@@ -62,7 +80,7 @@ final class Succession {
     }
     return contradicted
         ? "the archive has a history that this owner lacks, so its nodes are on old disks"
-        : "";
+        : unreadable;
   }
 
   /** Whether an earlier run could not be read, so that the next must begin with a snapshot. */
@@ -75,7 +93,7 @@ final class Succession {
   }
 
   void advance() {
-    if (checked || asking || !stream.isOpen()) {
+    if (checked || asking || !stream.isOpen() || replica.clock().now() < nextAttempt) {
       return;
     }
     asking = true;
@@ -93,54 +111,96 @@ final class Succession {
                 Controls.fence(
                     store, stream.names, stream.policy.getGeneration(), replica.shard(), fence);
               }
-              Controls controls = Controls.read(store, stream.names);
-              Optional<ShardHistory.Tail> tail = history.tail();
-              boolean readable =
-                  (tail.isEmpty() || isReadable(tail.get().name()))
-                      && (notedRun.isEmpty() || isReadable(notedRun));
-              return new Found(controls, tail, readable);
+              return find(Controls.read(store, stream.names));
             },
             found -> {
               asking = false;
+              unreadable = "";
               checked = stream.accepts(found.controls());
-              damage = !found.readable();
-              if (checked && isOwning()) {
-                found.tail().ifPresent(tail -> compare(tail, found.controls()));
+              damage = !logged.getRun().isEmpty() && found.noted() == null;
+              if (found.noted() != null) {
+                stream.watch(found.noted().name());
+                stream.watch(found.noted().lastObject());
+              }
+              if (checked && isOwning() && !found.last().isEmpty()) {
+                compare(found);
               }
             },
             failure -> {
               asking = false;
-              damage = failure instanceof ObjectStore.DamagedException;
-              checked = damage;
-              if (!damage) {
+              if (failure instanceof ObjectStore.DamagedException) {
+                nextAttempt = replica.clock().now() + Deadlines.SEAL_POLL;
+                unreadable =
+                    "this owner cannot read the archive (%s); give every ledger the same 'archive' secrets, or if it is damaged and these are the newest disks, run gavel archive --renew"
+                        .formatted(failure.getMessage());
+              } else {
                 stream.failed(failure);
               }
             });
   }
 
-  /** A run and its objects share a secret, which a rotation may since have dropped. */
-  private boolean isReadable(String run) throws IOException {
+  private Found find(Controls controls) throws IOException {
+    if (!sharesSecret && controls.isNamedBy(stream.policy)) {
+      requireSharedSecret();
+      sharesSecret = true;
+    }
+    String last = history.lastRun().orElse("");
+    ShardHistory.Tail tail = null;
+    if (!last.isEmpty() && ObjectNames.generationOfRun(last) == stream.policy.getGeneration()) {
+      try {
+        tail = history.tail(last);
+      } catch (ObjectStore.DamagedException e) {
+        if (Epoch.of(token()) <= Epoch.of(ObjectNames.tokenOfRun(last))) {
+          throw e;
+        }
+      }
+    }
+    return new Found(controls, last, tail, logged.getRun().isEmpty() ? null : noted(tail));
+  }
+
+  /**
+   * One secrets file must restore every shard, so each owner reads something of the directory's
+   * owner. The policy's object is the first, but a rotation may since have dropped its secret.
+   */
+  private void requireSharedSecret() throws IOException {
+    ObjectStore store = stream.archive.store();
     try {
-      return !history.chain(run, Run::hasSnapshot).isEmpty();
-    } catch (ObjectStore.DamagedException _) {
-      return false;
+      store.get(Controls.nameOf(stream.policy, stream.names));
+    } catch (ObjectStore.DamagedException e) {
+      store.get(
+          new ShardHistory(store, stream.names, Shards.DIRECTORY).lastRun().orElseThrow(() -> e));
     }
   }
 
-  private void compare(ShardHistory.Tail tail, Controls before) {
-    if (tail.run().getGeneration() != stream.policy.getGeneration()) {
+  /** A run and its objects share a secret, which a rotation may since have dropped. */
+  private ShardHistory.@Nullable Tail noted(ShardHistory.@Nullable Tail last) throws IOException {
+    String run = logged.getRun();
+    try {
+      ShardHistory.Tail end = last != null && last.name().equals(run) ? last : history.tail(run);
+      boolean whole = end.gapless() && end.last().getIndex() >= logged.getThrough().getIndex();
+      return whole && !history.chain(run, Run::hasSnapshot).isEmpty() ? end : null;
+    } catch (ObjectStore.DamagedException _) {
+      return null;
+    }
+  }
+
+  private void compare(Found found) {
+    ShardHistory.Tail tail = found.tail();
+    long writer = ObjectNames.tokenOfRun(found.last());
+    if (tail == null) {
       contradicted =
-          tail.run().getToken() > token()
-              || tail.run().getGeneration() > stream.policy.getGeneration();
+          writer > token()
+              || ObjectNames.generationOfRun(found.last()) > stream.policy.getGeneration();
       return;
     }
     long epoch = Epoch.of(token());
-    boolean held = holds(tail.last());
-    contradicted =
-        tail.run().getToken() >= token() || (!held && epoch == Epoch.of(tail.run().getToken()));
+    boolean held =
+        holds(tail.last())
+            && (!tail.run().getTenured() || tenures.cover(tail.run(), tail.last().getIndex()));
+    contradicted = writer >= token() || (!held && epoch == Epoch.of(writer));
     boolean fenced =
-        Epoch.of(before.fenceOf(stream.policy.getGeneration(), replica.shard())) == epoch;
-    if (held && fenced && epoch > Epoch.of(tail.run().getToken()) && awaitsBooks()) {
+        Epoch.of(found.controls().fenceOf(stream.policy.getGeneration(), replica.shard())) == epoch;
+    if (held && fenced && epoch > Epoch.of(writer) && awaitsBooks()) {
       finishVouch(epoch);
     }
   }

@@ -113,12 +113,17 @@ final class EncryptedStore implements ObjectStore {
   }
 
   @Override
-  public List<String> list(String prefix, String after) throws IOException {
-    return store.list(prefix, after);
+  public List<String> list(String prefix, String after, int most) throws IOException {
+    return store.list(prefix, after, most);
   }
 
   @Override
   public void delete(String name) throws IOException {
     store.delete(name);
+  }
+
+  @Override
+  public boolean has(String name) throws IOException {
+    return store.has(name);
   }
 }

@@ -11,10 +11,10 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 
 /** Objects as files under a folder, which several machines may share. */
 final class FolderStore implements ObjectStore {
@@ -60,25 +60,36 @@ final class FolderStore implements ObjectStore {
   }
 
   @Override
-  public List<String> list(String prefix, String after) throws IOException {
-    List<String> names = new ArrayList<>();
-    collect(prefix, after, names);
+  public boolean has(String name) throws IOException {
+    boolean found = Files.exists(root.resolve(name));
     requireRoot();
-    Collections.sort(names);
-    return names;
+    return found;
   }
 
-  private void collect(String folder, String after, List<String> into) throws IOException {
+  @Override
+  public List<String> list(String prefix, String after, int most) throws IOException {
+    NavigableSet<String> names = new TreeSet<>();
+    collect(prefix, after, most, names);
+    requireRoot();
+    return List.copyOf(names);
+  }
+
+  private void collect(String folder, String after, int most, NavigableSet<String> into)
+      throws IOException {
     try (var entries = Files.newDirectoryStream(root.resolve(folder), "[!.]*")) {
       for (Path entry : entries) {
         String name = folder + entry.getFileName();
-        if ((name + "/").compareTo(after) < 0 && !after.startsWith(name + "/")) {
+        boolean early = (name + "/").compareTo(after) < 0 && !after.startsWith(name + "/");
+        if (early || (into.size() == most && name.compareTo(into.last()) > 0)) {
           continue;
         }
         if (Files.isDirectory(entry)) {
-          collect(name + "/", after, into);
+          collect(name + "/", after, most, into);
         } else if (name.compareTo(after) > 0) {
           into.add(name);
+          if (into.size() > most) {
+            into.pollLast();
+          }
         }
       }
     } catch (NoSuchFileException _) {

@@ -61,8 +61,8 @@ public final class PatientStore implements ObjectStore {
   }
 
   @Override
-  public List<String> list(String prefix, String after) throws IOException {
-    return insist(() -> store.list(prefix, after));
+  public List<String> list(String prefix, String after, int most) throws IOException {
+    return insist(() -> store.list(prefix, after, most));
   }
 
   @Override

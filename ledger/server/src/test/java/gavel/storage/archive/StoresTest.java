@@ -45,7 +45,8 @@ class StoresTest {
     store.delete("a/none");
 
     assertThat(store.list("a/")).containsExactly("a/1/1-x", "a/1/2-x", "a/2/1-x");
-    assertThat(store.list("a/", "a/1/2")).containsExactly("a/1/2-x", "a/2/1-x");
+    assertThat(store.list("a/", "a/1/2", 9)).containsExactly("a/1/2-x", "a/2/1-x");
+    assertThat(store.list("a/", "", 2)).containsExactly("a/1/1-x", "a/1/2-x");
     assertThat(store.list("c/")).isEmpty();
   }
 
