@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import gavel.ports.Release;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.store.ShardRecord;
 import gavel.protocol.directory.Change;
@@ -20,7 +21,7 @@ final class Schema {
 
   private Schema() {}
 
-  /** One line for each field of an entry, a command or a row. */
+  /** One line for each field of an entry, a command or a row, less those of later formats. */
   static List<String> lines() {
     List<Descriptor> rows = ShardRecord.getDescriptor().getFile().getMessageTypes();
     Set<FieldDescriptor> found = new HashSet<>();
@@ -44,7 +45,10 @@ final class Schema {
 
   private static void collect(Descriptor message, Set<FieldDescriptor> found) {
     for (FieldDescriptor field : message.getFields()) {
-      if (found.add(field) && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+      boolean ofFormat4 = field.getNumber() < Release.firstFieldAfter(4);
+      if (ofFormat4
+          && found.add(field)
+          && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
         collect(field.getMessageType(), found);
       }
     }
