@@ -55,12 +55,13 @@ The difficulty is that the lot is neither old nor new in between.
 | Bids on either lot, and staff's commands | Nothing is recorded. The owner keeps them, and logs them again after the last step with their first time of arrival. The strike itself gets its answer that way |
 | A bidder with a limit, who leads for a moment part-way through, or not yet | Their bids on the sale's other lots wait too. Other bidders' go on |
 | The sale's closes | They wait, so the new lot cannot close with half of its bids |
+| A house's changes, its feeds, and the void's settlement | [They wait too](bugs/long-strike-is-not-one-step.md) |
 | A recovery's booking | The rest is replayed in that one entry, while the shard is held anyway |
 
 Three strikes in turn on a lot with 30,000 accepted bids took 1,019, 707 and 637 ms as staff saw them. About 35 bids on another lot of the same sale were answered during each, the slowest in 134, 45 and 55 ms.
 That was three ledgers, a gateway and the client on three cores of a busy machine, with the quick compiler, so the times are only hints. The strike as a whole is slower than it was, by about 75 commits.
 
-**What is left.** A strike that outlasts the gateway's patience is answered 503 `outcome_unknown`, and a retry gets the result. The house's feed shows the replay's events as they are logged.
+**What is left.** A strike that outlasts the gateway's patience is answered 503 `outcome_unknown`, and a retry gets the result.
 `LongStrikeTest` has the bound and the waits, and `StrikeTest` runs every rule in steps of one bid too.
 
 `testing/house-drills/strikes` was written apart from this, and found no fault on real processes. While a strike of 15,000 bids is unanswered, it kills or freezes the owner, or loses every disk.
@@ -72,7 +73,7 @@ Meanwhile a second clerk strikes, the first retries, the leader raises and bids 
 |---|---|
 | Is a bid held to the ask and the ladder again? | No. A bid of 1,150 on the clerk's ask would be lost with that ask. It stands, and is outbid if it is too small |
 | When does a cut or a lowering apply? | From the start. In its place in the order, a mistyped 20,000 would first jump to a reserve that was lowered later |
-| An exact bid after the struck one | It becomes a maximum, or its bidder would pay 1,200 because of the slip |
+| An exact bid after the struck one | It becomes a maximum, or its bidder would pay 1,200 because of the slip. [A hand in the room does not](bugs/struck-bid-makes-a-hand-a-maximum.md) |
 | A leader's bid over their own, once the rival's bid between them is dropped | It too becomes a maximum |
 | An override | It still wins its tie |
 | An ask over the struck price | It is left out, for the same reason |

@@ -117,6 +117,7 @@ public final class Corrections {
     // Time that is given for answering a correction extends the lot. A new end from staff does not.
     boolean extended =
         !lot.isClosed() && reoffer.getEndsAt() == 0 && spec.getEndsAt() > lot.state.getEndsAt();
+    long logged = workingSet.history.end(sale.record().getHouse());
     Lot next = replace(sale, lot, spec, command);
     if (extended && !next.isClosed()) {
       workingSet.groups.extendWith(sale, next, Long.MAX_VALUE);
@@ -125,7 +126,11 @@ public final class Corrections {
     if (!reoffer.getCarryBids() || next.isClosed()) {
       return views.forStaff(sale, next);
     }
-    return advance(sale, lot, next, replay, progress);
+    Result result = advance(sale, lot, next, replay, progress);
+    if (sale.isStriking()) {
+      Strikes.begun(workingSet.shard, sale, logged);
+    }
+    return result;
   }
 
   /**
@@ -141,6 +146,7 @@ public final class Corrections {
     Result result = advance(sale, lot, next, replay, progress);
     if (!sale.isStriking()) {
       workingSet.records.delete(Keys.strike(sale.id));
+      Strikes.ended(workingSet.shard, sale);
       lot.changedVisibly = true;
       next.changedVisibly = true;
       done.accept(command, result);

@@ -5,9 +5,12 @@ import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Shard;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.store.ShardRecord;
 import gavel.protocol.auction.store.StrikeRecord;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,30 @@ public final class Strikes {
         && (concerns(sale, bid.lot)
             || sale.terms().hasDefaultLimit()
             || workingSet.bidder(sale, bid.bidder).state.hasLimit());
+  }
+
+  /** Lists a strike that has taken its first step. Its events follow this position. */
+  static void begun(Shard shard, Sale sale, long after) {
+    if (shard.rules().listsStrikes()) {
+      shard
+          .state
+          .addStrikesBuilder()
+          .setHouse(sale.record().getHouse())
+          .setSale(sale.id)
+          .setAfter(after);
+    }
+  }
+
+  static void ended(Shard shard, Sale sale) {
+    var others =
+        shard.state.getStrikesList().stream().filter(it -> !it.getSale().equals(sale.id)).toList();
+    shard.state.clearStrikes().addAllStrikes(others);
+    shard.strikesEnded++;
+  }
+
+  /** Those that are under way in a house's sales. */
+  public static Stream<ShardRecord.Strike> of(Shard shard, String house) {
+    return shard.state.getStrikesList().stream().filter(it -> it.getHouse().equals(house));
   }
 
   /** Whether this is the old lot or the new one of a replay that is under way. */

@@ -3,6 +3,7 @@ package gavel.auction.house;
 import com.google.protobuf.ByteString;
 import gavel.auction.Access;
 import gavel.auction.OwnerCommands;
+import gavel.auction.bidding.Strikes;
 import gavel.auction.query.EventFeed;
 import gavel.auction.state.Code;
 import gavel.auction.state.Houses;
@@ -47,11 +48,19 @@ public final class HouseDesk {
 
   public void apply(HouseCommand command) {
     switch (command.getBodyCase()) {
-      case COPY -> houses.copy(command.getCopy().getChangesList());
+      case COPY -> copy(command.getCopy().getChangesList());
       case ERASE_STEP -> erasures.step(command.getEraseStep());
       case REPORT -> houses.note(command.getReport());
       case HANDED_OVER -> houses.note(command.getHandedOver());
       case BODY_NOT_SET -> {}
+    }
+  }
+
+  /** A bar may not fall between two steps of a strike. The owner logs the changes again. */
+  private void copy(List<HouseChange> changes) {
+    if (changes.isEmpty()
+        || Strikes.of(workingSet.shard, changes.getFirst().getHouse()).findAny().isEmpty()) {
+      houses.copy(changes);
     }
   }
 

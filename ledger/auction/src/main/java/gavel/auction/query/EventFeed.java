@@ -1,6 +1,7 @@
 package gavel.auction.query;
 
 import gavel.auction.Access;
+import gavel.auction.bidding.Strikes;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Sale;
@@ -12,6 +13,7 @@ import gavel.protocol.auction.FeedPage;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.LoggedEvent;
+import gavel.protocol.auction.store.ShardRecord;
 import gavel.protocol.house.FeedPosition;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -55,7 +57,7 @@ public final class EventFeed {
     String house = query.getActor().getHouse();
     FeedPosition after = query.hasPosition() ? query.getPosition() : at(0);
     if (query.getFromNow()) {
-      after = at(history.end(house));
+      after = at(end(house, sale));
     } else if (isForeign(house, after)) {
       return Code.INVALID.result("after is not a cursor of this feed");
     }
@@ -83,11 +85,17 @@ public final class EventFeed {
     if (loss != null) {
       return loss;
     }
-    var page = FeedPage.newBuilder().setNext(at(history.end(house)));
+    long end = end(house, sale);
+    // A reader of one sale may be past the start of another sale's strike.
+    long next = Math.max(end, Math.min(after.getPosition(), history.end(house)));
+    var page = FeedPage.newBuilder().setNext(at(next));
     int[] visited = {0};
     int[] bytes = {0};
     History.Visitor visitor =
         (position, logged) -> {
+          if (position > end) {
+            return false;
+          }
           if (wanted.test(logged.getEvent().getType())) {
             FeedEvent event = event(position, logged, isSecret);
             bytes[0] += event.getSerializedSize();
@@ -106,6 +114,15 @@ public final class EventFeed {
       history.readSale(sale, after.getPosition(), visitor);
     }
     return page.build();
+  }
+
+  /** The last position that may be read. A strike's events wait until it is done. */
+  private long end(String house, @Nullable Sale sale) {
+    return Strikes.of(workingSet.shard, house)
+        .filter(strike -> sale == null || strike.getSale().equals(sale.id))
+        .mapToLong(ShardRecord.Strike::getAfter)
+        .min()
+        .orElseGet(() -> history.end(house));
   }
 
   private static FeedEvent event(

@@ -14,15 +14,22 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.CountingStore;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
+import gavel.auction.house.HouseDesk;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.FeedPage;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.house.HouseBidder;
+import gavel.protocol.house.HouseChange;
+import gavel.protocol.house.HouseCommand;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +98,48 @@ class LongStrikeTest {
     room.closeDue();
     accepted(room.exact("limited", "2", 200));
     accepted(room.exact("free", "1-R", 900));
+  }
+
+  @Test
+  void aBarComesBeforeAStrikeOrAfterIt() {
+    open();
+    bid(0, 2000);
+    var word = HouseBidder.newBuilder().setBidder("b99").setStatus(HouseBidder.Status.BARRED);
+    var change = HouseChange.newBuilder().setHouse("north").setRevision(1).setBidder(word);
+    var copy = HouseCommand.Copy.newBuilder().addChanges(change);
+    var bar = HouseDesk.command(HouseCommand.newBuilder().setCopy(copy));
+    Command.Builder strike = strike();
+    room.send(strike);
+    while (room.machine.isStriking(Saleroom.SALE)) {
+      room.entry(OwnerCommands.closeDue(1), bar);
+    }
+    assertThat(room.send(strike).getLot().getCarried().getBids()).isEqualTo(2000);
+    assertThat(code(room.exact("b99", "2", 100))).isEqualTo("not_approved");
+  }
+
+  @Test
+  void theVoidIsNeitherBookedNorInAFeedUntilTheLastStep() {
+    open();
+    bid(0, 2000);
+    var start = room.ask(query(Query.Kind.EVENTS).setFromNow(true)).getFeed().getNext();
+    Supplier<List<FeedPage>> feeds =
+        () ->
+            List.of(
+                room.ask(query(Query.Kind.EVENTS).setPosition(start)).getFeed(),
+                room.ask(query(Query.Kind.HOUSE_EVENTS).setPosition(start)).getFeed(),
+                room.machine.houses().events("north", start, 1, _ -> true));
+    long wakeUps = room.machine.clearance().disputesEnded();
+    room.send(strike());
+    Settlement voided = room.machine.pendingSettlements(0, 1).getFirst();
+    while (room.machine.isStriking(Saleroom.SALE)) {
+      assertThat(room.mustWait(voided)).isTrue();
+      assertThat(feeds.get()).containsOnly(FeedPage.newBuilder().setNext(start).build());
+      room.entry(OwnerCommands.closeDue(1));
+    }
+    assertThat(room.mustWait(voided)).isFalse();
+    assertThat(room.machine.clearance().disputesEnded()).isNotEqualTo(wakeUps);
+    assertThat(feeds.get())
+        .allMatch(page -> page.getEvents(0).getEvent().getType() == Event.Type.CLOSED);
   }
 
   @Test
