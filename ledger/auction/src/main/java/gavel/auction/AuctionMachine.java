@@ -25,6 +25,7 @@ import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.auction.state.Timers;
+import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
@@ -188,9 +189,23 @@ public final class AuctionMachine implements StateMachine {
 
   /** Likewise for a command, if it is a flat bid. A shard that is recovering knows no answers. */
   public @Nullable ByteString knownAnswer(ByteString command) {
+    return knownAnswer(command, newWork());
+  }
+
+  /** The same, and adds what logging the command could change to an entry's work. */
+  public @Nullable ByteString knownAnswer(ByteString command, Work work) {
     BidRequest bid = flat.read(command, 0);
-    Outcome known = bid == null ? null : answered(bid);
+    if (bid == null) {
+      work.addCommand(command.size());
+      return null;
+    }
+    work.addBid(bid.sale, bid.lot);
+    Outcome known = answered(bid);
     return known == null ? null : flat.encode(known);
+  }
+
+  public Work newWork() {
+    return new Work(workingSet);
   }
 
   @Override

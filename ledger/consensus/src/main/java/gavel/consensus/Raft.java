@@ -94,6 +94,14 @@ public final class Raft {
     return state.output.drain(committed, reads);
   }
 
+  /**
+   * Takes back the last poll's entries after this one, for a later poll. Call it before anything
+   * else. That poll's reads must still wait for all of them.
+   */
+  public void giveBack(long applied) {
+    log.giveBack(applied);
+  }
+
   /** Whether another poll would hand out entries to apply. */
   public boolean hasUnapplied() {
     return log.hasUnapplied();

@@ -248,6 +248,11 @@ final class RaftLog {
     return taken;
   }
 
+  void giveBack(long appliedByHost) {
+    check(baseIndex() <= appliedByHost && appliedByHost <= applied, "only taken entries return");
+    applied = appliedByHost;
+  }
+
   boolean hasUnapplied() {
     return Math.min(commit, synced) > applied;
   }

@@ -58,8 +58,11 @@ public final class FirstLot {
         Keys.lots(sale.id),
         Keys.lots(sale.id).lot(from),
         (_, record) -> {
-          lots.add(workingSet.peekLot(sale, Records.parse(record, LotRecord.parser()).getLot()));
-          return lots.getLast().isClosed();
+          Lot lot = workingSet.peekLot(sale, Records.parse(record, LotRecord.parser()).getLot());
+          if (!lot.isClosed()) {
+            lots.add(lot);
+          }
+          return lot.isClosed();
         });
     lots.stream()
         .filter(lot -> !lot.isClosed())

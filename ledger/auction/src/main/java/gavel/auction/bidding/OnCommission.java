@@ -93,6 +93,12 @@ public final class OnCommission {
     if (problems.any()) {
       return problems.refusal();
     }
+    if (workingSet.shard.rules().boundsWork()
+        && workingSet.groups.extendTooMuch(
+            sale, list.getBidsList().stream().map(ClientBid::getLot).toList())) {
+      return Code.TOO_LARGE.result(
+          "these bids would extend too many linked lots at once; send them in shorter lists");
+    }
     var placed = PlacedBids.newBuilder().setDryRun(list.getDryRun()).setReading(list.getReading());
     for (ClientBid bid : list.getBidsList()) {
       Lot lot = workingSet.lot(sale, bid.getLot());

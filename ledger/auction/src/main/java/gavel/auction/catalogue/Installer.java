@@ -4,6 +4,7 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
@@ -53,7 +54,13 @@ public final class Installer {
       Keys key = Keys.importPart(sale.id, open.getPartsDone() + 1);
       ImportPart part = records.get(key, ImportPart.parser());
       Command origin = origin(sale);
-      part.getIdsList().forEach(id -> clear(sale, id, origin));
+      long bytes = 0;
+      for (String id : part.getIdsList()) {
+        if (isEnough(bytes)) {
+          return true;
+        }
+        bytes += clear(sale, id, origin);
+      }
       records.delete(key);
       open.setPartsDone(open.getPartsDone() + 1)
           .setSavedRows(open.getSavedRows() + part.getIdsCount());
@@ -82,10 +89,15 @@ public final class Installer {
     }
   }
 
-  /** Likewise the row of a lot that is due, or of its leader. */
-  public void prepareForClose(Sale sale, String lot) {
+  /** Whether rows of this size are as many as one step may move. */
+  public boolean isEnough(long bytes) {
+    return bytes >= Work.STEP_BYTES && workingSet.shard.rules().boundsWork();
+  }
+
+  /** Installs the row of a lot that is due, or of its leader, and returns its size. */
+  public int prepareForClose(Sale sale, String lot) {
     boolean ofLots = sale.state.getImport().getOfLots();
-    clear(sale, ofLots ? lot : workingSet.lot(sale, lot).state.getLeader(), origin(sale));
+    return clear(sale, ofLots ? lot : workingSet.lot(sale, lot).state.getLeader(), origin(sale));
   }
 
   /** Installs all that is left in one go. */
@@ -101,10 +113,11 @@ public final class Installer {
     return Command.newBuilder().setActor(open.getActor()).setKey(open.getKey()).build();
   }
 
-  private void clear(Sale sale, String id, Command origin) {
+  /** Returns the row's size, or 0 if it has gone already. */
+  private int clear(Sale sale, String id, Command origin) {
     ImportRow row = workingSet.findRow(sale, id);
     if (row == null) {
-      return;
+      return 0;
     }
     if (sale.isInstalling() && row.getEffect() != Effect.NONE) {
       if (row.hasLot()) {
@@ -127,5 +140,6 @@ public final class Installer {
     if (row.getBidder().getPaddle() != 0) {
       records.delete(Keys.importPaddle(sale.id, row.getBidder().getPaddle()));
     }
+    return row.getSerializedSize();
   }
 }

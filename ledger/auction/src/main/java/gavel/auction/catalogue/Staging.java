@@ -8,6 +8,7 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
@@ -18,6 +19,7 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.Import;
+import gavel.protocol.auction.store.ImportOrBuilder;
 import gavel.protocol.auction.store.ImportPart;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.ImportRow.Effect;
@@ -59,11 +61,16 @@ public final class Staging {
     Import open = sale.state.getImport();
     var progress = ImportProgress.newBuilder();
     if (sale.isStaging()) {
-      progress.setRows(open.getRows()).setChecked(open.getStaged()).setNext(open.getParts() + 1);
+      progress.setRows(open.getRows()).setChecked(open.getStaged()).setNext(nextStep(open));
     } else if (sale.isInstalling()) {
       progress.setRows(open.getRows()).setChecked(open.getRows()).setSaved(open.getSavedRows());
     }
     return Result.newBuilder().setProgress(progress).build();
+  }
+
+  /** A step that was too much work for one entry is asked for again. */
+  private static int nextStep(ImportOrBuilder open) {
+    return open.getParts() + (open.getRowsOfLastPart() == 0 ? 1 : 0);
   }
 
   /** Whether the sale has another import, or is still clearing one away. */
@@ -81,7 +88,7 @@ public final class Staging {
     }
     Import.Builder open =
         sale.state.getImportBuilder().setExpiresAt(workingSet.shard.now() + IDLE_MS);
-    if (step.getNumber() != open.getParts() + 1) {
+    if (step.getNumber() != nextStep(open)) {
       return progress(sale, step);
     }
     return open.getStaged() < open.getRows() ? stage(sale, step) : finish(sale, step);
@@ -136,14 +143,21 @@ public final class Staging {
   private Result stage(Sale sale, ImportStep step) {
     Import.Builder open = sale.state.getImportBuilder();
     int rows = step.getLots().getLotsCount() + step.getBidders().getBiddersCount();
-    if (rows == 0 || rows > Math.min(SizeLimits.MAX_PART, open.getRows() - open.getStaged())) {
+    int done = open.getRowsOfLastPart();
+    int before = open.getStaged() - done;
+    if (rows <= done || rows > Math.min(SizeLimits.MAX_PART, open.getRows() - before)) {
       return Code.INVALID.result("the step has the wrong number of rows");
     }
     var problems = new Problems(open.getFaults());
-    var part = ImportPart.newBuilder();
+    Keys key = Keys.importPart(sale.id, step.getNumber());
+    var part =
+        done == 0 ? ImportPart.newBuilder() : records.get(key, ImportPart.parser()).toBuilder();
+    boolean bounded = workingSet.shard.rules().boundsWork();
+    long bytes = 0;
     var changes = new Changes(workingSet, sale, namesChanges(step));
-    for (int i = 0; i < rows; i++) {
-      var row = ImportRow.newBuilder().setIndex(open.getStaged() + i);
+    while (done < rows && bytes < Work.STEP_BYTES) {
+      int i = done++;
+      var row = ImportRow.newBuilder().setIndex(before + i);
       String id = identify(sale, step, i, row.getIndex(), problems);
       boolean first = workingSet.findRow(sale, id) == null;
       if (step.hasLots()) {
@@ -152,6 +166,10 @@ public final class Staging {
           spec = catalogueFiles.merge(sale, step.getLots().getFile(), id, spec, row, problems);
         }
         checkLot(sale, spec, first, row, problems);
+        if (bounded) {
+          bytes += spec.getSerializedSize();
+          open.setLargestRow(Math.max(open.getLargestRow(), spec.getSerializedSize()));
+        }
       } else {
         BidderSpec spec = step.getBidders().getBidders(i);
         if (open.getErasedList().contains(id)) {
@@ -176,8 +194,10 @@ public final class Staging {
       }
     }
     part.addAllChanges(changes.noted());
-    open.setParts(open.getParts() + 1).setStaged(open.getStaged() + rows);
-    records.put(Keys.importPart(sale.id, open.getParts()), part.build());
+    open.setParts(step.getNumber())
+        .setStaged(before + done)
+        .setRowsOfLastPart(done < rows ? done : 0);
+    records.put(key, part.build());
     keep(sale, problems);
     return progress(sale, step);
   }

@@ -3,7 +3,9 @@ package gavel.auction.state;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.ClosingGroup;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,25 @@ public final class ClosingGroups {
         workingSet.history.add(sale, lot, event);
       }
     }
+  }
+
+  /** Whether bids on these lots could extend more of their groups than one entry may change. */
+  public boolean extendTooMuch(Sale sale, List<String> lots) {
+    long softClose = workingSet.shard.now() + sale.terms().getSoftCloseMs();
+    Set<String> groups = new HashSet<>();
+    long bytes = 0;
+    for (int i = 0; i < lots.size() && bytes <= Work.ENTRY_BYTES; i++) {
+      Lot lot = workingSet.lot(sale, lots.get(i));
+      if (lot.state.getEndsAt() < softClose && groups.add(lot.state.getClosingGroup())) {
+        for (String id : places(sale, lot.state.getClosingGroup())) {
+          // A place may be kept for an import's new lot. The trail is left out, as it is saved
+          // late.
+          Lot member = workingSet.findLot(sale, id, false);
+          bytes += member == null ? 0 : Weights.of(member.state.clone().clearTrail().build());
+        }
+      }
+    }
+    return bytes > Work.ENTRY_BYTES;
   }
 
   private boolean runs(Sale sale, Lot lot, long readAt) {

@@ -364,6 +364,11 @@ public record Rules(
     return level >= 1;
   }
 
+  /** A step of an import ends after so many bytes, and a list of bids may extend only so much. */
+  public boolean boundsWork() {
+    return format >= 5;
+  }
+
   /** A settlement names its lot's consignor. */
   public boolean namesConsignors() {
     return level >= 1;

@@ -144,8 +144,12 @@ public final class Timers {
         timers,
         sale.state.getFirstTimer(),
         (key, id) -> ids.size() < max && timers.numberIn(key) <= due && ids.add(Records.id(id)));
+    long bytes = 0;
     for (String id : ids) {
-      installer.prepareForClose(sale, id);
+      if (installer.isEnough(bytes)) {
+        return;
+      }
+      bytes += installer.prepareForClose(sale, id);
       Lot lot = workingSet.lot(sale, id);
       if (lot.state.getEndsAt() > cutoff) {
         refile(sale, lot);

@@ -105,7 +105,7 @@ public final class WorkingSet {
     return kept != null ? kept : sale.lots.add(lot.id(), lot, Weights.of(lot.state.build()));
   }
 
-  private @Nullable Lot findLot(Sale sale, String id, boolean keep) {
+  @Nullable Lot findLot(Sale sale, String id, boolean keep) {
     Lot lot = sale.lots.get(id);
     if (lot == null && SizeLimits.isId(id)) {
       LotRecord record = records.find(Keys.lots(sale.id).lot(id), LotRecord.parser());

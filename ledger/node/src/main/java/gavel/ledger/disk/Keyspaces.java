@@ -33,8 +33,6 @@ public final class Keyspaces {
   /** More than the largest catalogue, so that saving one gets nobody's bid refused. */
   private static final long BUSY_BYTES = 48L << 20;
 
-  private static final long MAX_BYTES = 256L << 20;
-
   private final Loop loop;
   private final Database database;
   private List<Keyspace> changed = new ArrayList<>();
@@ -135,9 +133,6 @@ public final class Keyspaces {
     waitingBytes += moreHeld;
     undurableBytes += bytes;
     localChanged |= keyspace.id() == LOCAL;
-    if (waitingBytes > MAX_BYTES) {
-      throw new IllegalStateException("the state database has stopped taking writes");
-    }
     if (first) {
       changed.add(keyspace);
     }

@@ -22,11 +22,14 @@ import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Save;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Replication;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +54,9 @@ public final class Replica {
   /** A faster quorum that has elected nobody in this time may hold a node that cannot vote. */
   private static final int DEFER_TICKS = 5000 / Replicas.TICK_MILLIS;
 
+  /** The owner's reads up to this round may be answered once this index has been applied. */
+  private record Confirmed(long round, long index) {}
+
   private final int shard;
   private final Services services;
   private final Consumer<Replica> scheduler;
@@ -63,6 +69,7 @@ public final class Replica {
   private final List<Keyspace> replaced = new ArrayList<>();
 
   private final Set<String> strays = new HashSet<>();
+  private final Queue<Confirmed> confirmed = new ArrayDeque<>();
 
   private ShardState state;
   private @Nullable Owner owner;
@@ -289,9 +296,23 @@ public final class Replica {
         && raft.unappliedBytes(raft.commitIndex(), GATHER_BYTES) < GATHER_BYTES;
   }
 
-  /** The second half of a turn. */
-  void applyAndAnswer(Ready ready) {
+  /**
+   * The second half of a turn. An entry's size says little of its work, so it stops early if the
+   * turn is over or the database has fallen behind. An owner applies one entry even in a late turn.
+   */
+  void applyAndAnswer(Ready ready, BooleanSupplier turnIsOver) {
+    if (!ready.reads().isEmpty() && owner != null) {
+      confirmed.add(new Confirmed(ready.reads().getLast(), raft.appliedIndex()));
+    }
+    boolean owed = owner != null;
     for (Entry entry : ready.committed()) {
+      if (services.keyspaces().isBehind() || (!owed && turnIsOver.getAsBoolean())) {
+        raft.giveBack(state.index());
+        caughtUpInTick = false;
+        wake();
+        break;
+      }
+      owed = false;
       services.expectEntry().accept(entry.getCommand().size());
       long start = services.loop().nanos();
       List<ByteString> results = state.apply(entry);
@@ -308,7 +329,9 @@ public final class Replica {
     followRole();
     if (owner != null) {
       owner.replies().send();
-      owner.confirmed(ready.reads());
+      while (!confirmed.isEmpty() && confirmed.element().index() <= state.index()) {
+        owner.confirmed(confirmed.remove().round());
+      }
     }
     for (String peer : ready.snapshotsWanted()) {
       RaftMessage install = raft.snapshotMessage();
@@ -351,6 +374,7 @@ public final class Replica {
     Owner deposed = owner;
     if (deposed != null) {
       owner = null;
+      confirmed.clear();
       LOG.atInfo()
           .addKeyValue("shard", shard)
           .addKeyValue("token", deposed.fencingToken())

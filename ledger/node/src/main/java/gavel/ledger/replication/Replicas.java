@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -129,22 +130,14 @@ public final class Replicas {
     boolean electing = elections.areUnderWay(batch, services.loop().millis());
     List<Ready> work = new ArrayList<>(batch.size());
     long bytes = 0;
-    List<Replica> served = new ArrayList<>();
     for (Replica replica : batch) {
       Ready ready = replica.saveAndSend(budget.bytes() - bytes, electing);
       work.add(ready);
       for (Entry entry : ready.committed()) {
         bytes += entry.getCommand().size();
       }
-      if (!ready.committed().isEmpty()) {
-        served.add(replica);
-      }
     }
     services.groupCommit().turnEnded();
-    if (bytes >= budget.bytes()) {
-      // Those who had to wait go first next time.
-      served.stream().filter(awake::remove).forEach(awake::add);
-    }
     if (!services.groupCommit().holdsSync(this::queueTurn)) {
       services.walWriter().sync(() -> byShard.values().stream().map(Replica::checkpoint).toList());
     }
@@ -152,8 +145,19 @@ public final class Replicas {
       ready.messages().forEach(message -> services.peers().flush(message.to()));
     }
     long start = services.loop().nanos();
+    List<Replica> served = new ArrayList<>();
+    BooleanSupplier isOver = () -> TurnBudget.isOver(services.loop().nanos() - start);
     for (int i = 0; i < batch.size(); i++) {
-      batch.get(i).applyAndAnswer(work.get(i));
+      Replica replica = batch.get(i);
+      long before = replica.state().index();
+      replica.applyAndAnswer(work.get(i), isOver);
+      if (replica.state().index() > before) {
+        served.add(replica);
+      }
+    }
+    if (bytes >= budget.bytes() || isOver.getAsBoolean()) {
+      // Those who had to wait go first next time.
+      served.stream().filter(awake::remove).forEach(awake::add);
     }
     budget.measured(bytes, services.loop().nanos() - start);
     turnQueued = !awake.isEmpty();

@@ -11,6 +11,11 @@ final class TurnBudget {
 
   private int bytes = LEAST_BYTES;
 
+  /** Whether a turn that has applied for this long must stop, whatever its entries' size. */
+  static boolean isOver(long turnNanos) {
+    return turnNanos > 2 * WORTH_NANOS;
+  }
+
   int bytes() {
     return bytes;
   }

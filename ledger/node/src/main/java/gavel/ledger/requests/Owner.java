@@ -6,6 +6,7 @@ import gavel.auction.Formats;
 import gavel.auction.OwnerCommands;
 import gavel.auction.bidding.Strikes;
 import gavel.auction.settlement.SettlementCommands;
+import gavel.auction.state.Work;
 import gavel.consensus.Raft;
 import gavel.consensus.RaftRole;
 import gavel.ledger.Services;
@@ -72,6 +73,7 @@ public final class Owner {
   private final BidReplies replies;
   private final Runnable wake;
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
+  private final @Nullable AuctionMachine auction;
   private final @Nullable Closer closer;
   private final @Nullable Settler settler;
   private final @Nullable Finality finality;
@@ -101,7 +103,8 @@ public final class Owner {
     credits = new Credits(services.loop());
     wake = replica::wake;
     replies = new BidReplies(fencingToken);
-    if (state.machine() instanceof AuctionMachine auction) {
+    auction = state.machine() instanceof AuctionMachine machine ? machine : null;
+    if (auction != null) {
       finality = new Finality(this, auction, replica, services);
       undecided = new Undecided(auction, finality, waiting, replica.clock(), services.loop());
       slowNews = new SlowNews(finality, replica.clock());
@@ -369,7 +372,7 @@ public final class Owner {
 
   /**
    * Logs a batch. One that had to wait becomes several entries, each stamped with when its commands
-   * arrived, so that the wait makes no bid late.
+   * arrived, so that the wait makes no bid late. So does one that could be too much {@link Work}.
    */
   private void proposeBatch() {
     long now = replica.clock().now();
@@ -388,10 +391,12 @@ public final class Owner {
           Batch.newBuilder().setStamp(lastStamp).setWatermarkLagMs(lastStamp - lastHeard);
       int first = next;
       List<@Nullable ByteString> known = new ArrayList<>(batch.size() - first);
+      Work work = auction == null ? null : auction.newWork();
       while (next < batch.size()
+          && (work == null || !work.isFull())
           && Math.min(batch.get(next).since() + toShardTime, now) <= lastStamp) {
         CommandQueue.Waiting command = batch.get(next++);
-        known.add(knownAnswer(command.command()));
+        known.add(work == null ? null : knownAnswer(command, work));
         if (known.getLast() == null) {
           entry.addCommands(command.command());
           entry.addWaitedMs(
@@ -410,9 +415,16 @@ public final class Owner {
    * may hold answers that were given up.
    */
   private @Nullable ByteString knownAnswer(ByteString command) {
-    return established && replica.state().machine() instanceof AuctionMachine auction
-        ? auction.knownAnswer(command)
-        : null;
+    return established && auction != null ? auction.knownAnswer(command) : null;
+  }
+
+  /** The owner's own commands bound their work themselves, and some must share an entry. */
+  private @Nullable ByteString knownAnswer(CommandQueue.Waiting waiting, Work work) {
+    if (auction == null || waiting.sender().equals(CommandQueue.Sender.OWNER)) {
+      return null;
+    }
+    ByteString known = auction.knownAnswer(waiting.command(), work);
+    return established ? known : null;
   }
 
   /** Answers an entry's commands, if this owner logged it. */
@@ -446,10 +458,8 @@ public final class Owner {
     replica.wake();
   }
 
-  public void confirmed(List<Long> rounds) {
-    if (!rounds.isEmpty()) {
-      reads.confirmed(rounds.getLast());
-    }
+  public void confirmed(long round) {
+    reads.confirmed(round);
   }
 
   /** Tells everyone still waiting whether their command may yet commit. */

@@ -1,0 +1,55 @@
+package gavel.auction.state;
+
+import gavel.auction.catalogue.SizeLimits;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Bounds on the bytes of records that one entry may change. A short command can touch long records,
+ * and what an entry changes stays in memory until it ends, on every replica and at every replay.
+ */
+public final class Work {
+  /** Work that can stop and go on in a later entry stops once it has done this much. */
+  public static final int STEP_BYTES = 2 << 20;
+
+  /** An owner ends an entry once its commands could, at worst, change this much. */
+  public static final int ENTRY_BYTES = 32 << 20;
+
+  /** A lot's record with the longest texts, but not its catalogue entry. */
+  private static final int LARGEST_LOT = 10 << 10;
+
+  /** About the size of a command that names one lot. */
+  private static final int SHORT_COMMAND = 128;
+
+  private final WorkingSet workingSet;
+  private final Set<String> lots = new HashSet<>();
+  private long bytes;
+
+  /** Begins an estimate for an entry that is being put together. */
+  public Work(WorkingSet workingSet) {
+    this.workingSet = workingSet;
+  }
+
+  public boolean isFull() {
+    return bytes >= ENTRY_BYTES;
+  }
+
+  /** A bid may extend its lot's group, and first install those lots' rows of an import. */
+  public void addBid(String saleId, String lotId) {
+    Sale sale = workingSet.findSale(saleId);
+    if (sale == null) {
+      return;
+    }
+    Lot lot = workingSet.findLot(sale, lotId);
+    boolean grouped = lot != null && !lot.state.getClosingGroup().isEmpty();
+    if ((grouped || sale.state.hasImport()) && lots.add(saleId + "/" + lotId)) {
+      long row = sale.state.getImportOrBuilder().getLargestRow();
+      bytes += SizeLimits.MAX_GROUP * (LARGEST_LOT + row);
+    }
+  }
+
+  /** Any other command counts as a bid on a group, and a longer one as several. */
+  public void addCommand(int size) {
+    bytes += (long) SizeLimits.MAX_GROUP * LARGEST_LOT * Math.ceilDiv(size, SHORT_COMMAND);
+  }
+}
