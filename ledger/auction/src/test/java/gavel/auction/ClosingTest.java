@@ -170,4 +170,16 @@ class ClosingTest {
     assertThat(room.view("").getLot()).isEqualTo("1");
     assertThat(room.view("").getTurn()).isGreaterThan(first.getTurn());
   }
+
+  @Test
+  void aLotWhoseTimeWasUpClosesDuringAPauseAndNoOtherDoes() {
+    var sale = Saleroom.of(terms(), lot("1"), lot("2").setEndsAt(at("20:00:01")));
+    sale.max("A", "1", 100);
+    sale.tickUntil(at("20:00:00"));
+    accepted(sale.pause());
+    sale.runUntil(at("20:05:00"));
+    assertThat(sale.settlement("1").getBuyer()).isEqualTo("A");
+    assertThat(sale.view("2").getStatus()).isEqualTo(LotStatus.OPEN);
+    assertThat(sale.machine.nextDeadline()).isEqualTo(Long.MAX_VALUE);
+  }
 }

@@ -52,12 +52,12 @@ class GapsTest {
   }
 
   @Test
-  void aLotWhoseTimeWasUpBeforeAPauseClosesOnResuming() {
+  void aLotWhoseTimeWasUpBeforeAPauseGetsNoTimeBack() {
     room.tickUntil(at("20:09:59"));
     room.pause();
     room.runUntil(at("20:30:00"));
     assertThat(code(room.max("A", "1", 200))).isEqualTo("closed");
-    assertThat(room.machine.openLots()).isEqualTo(2);
+    assertThat(room.machine.openLots()).isEqualTo(1);
 
     room.resume();
     room.closeDue();

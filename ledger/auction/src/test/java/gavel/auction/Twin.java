@@ -316,7 +316,9 @@ final class Twin {
   }
 
   boolean isDue(Item lot, long cutoff) {
-    return lot.status == LotStatus.OPEN && pausedAt == 0 && lot.end <= cutoff;
+    return lot.status == LotStatus.OPEN
+        && (pausedAt == 0 || lot.end <= pausedAt)
+        && lot.end <= cutoff;
   }
 
   void close(Item lot) {

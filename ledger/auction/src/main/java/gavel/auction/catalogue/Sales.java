@@ -93,6 +93,7 @@ public final class Sales {
   public Result pause(Sale sale, Command command) {
     if (!sale.isPaused()) {
       workingSet.clocks.pause(sale, workingSet.shard.heard());
+      sale.state.setPausedByStaff(workingSet.shard.rules().closesDuringPauses());
       workingSet.history.add(sale, History.byStaff(Event.Type.PAUSED, command));
     }
     return result(sale);
@@ -101,6 +102,7 @@ public final class Sales {
   public Result resume(Sale sale, Command command) {
     if (sale.isPaused()) {
       long shift = workingSet.clocks.resume(sale);
+      sale.state.clearPausedByStaff();
       workingSet.history.add(sale, History.byStaff(Event.Type.RESUMED, command).setShiftMs(shift));
     }
     return result(sale);

@@ -79,8 +79,9 @@ public final class Timers {
           && shard.rules().runsDuringImports()) {
         sweepDuringImport(sale, cutoff, left, close, installer);
       }
-      boolean held = sale.isPaused() || sale.isDraft() || sale.isInstalling() || sale.isStriking();
-      left -= held ? 1 : Math.max(1, sweep(sale, cutoff, left, close));
+      boolean held = isStopped(sale) || sale.isInstalling() || sale.isStriking();
+      long through = sale.isPaused() ? Math.min(cutoff, sale.state.getPausedAt()) : cutoff;
+      left -= held ? 1 : Math.max(1, sweep(sale, through, left, close));
       if (installer.advance(sale) || longCommand.test(sale)) {
         left = 0;
       }
@@ -198,11 +199,19 @@ public final class Timers {
     if (time > state.getOverdueThrough()) {
       state.clearOverdueThrough();
     }
-    if (sale.isPaused() || sale.isDraft()) {
+    long due = time + state.getShift();
+    boolean afterPause = sale.isPaused() && due > state.getPausedAt() && !state.hasOverdueThrough();
+    if (isStopped(sale) || afterPause) {
       return Long.MAX_VALUE;
     }
-    long due = time + state.getShift();
     return state.hasOverdueThrough() ? Math.min(due, shard.now()) : due;
+  }
+
+  /**
+   * Whether even a lot whose time was up stays unclosed. A recovery may have lost its last bids.
+   */
+  private static boolean isStopped(Sale sale) {
+    return sale.isDraft() || (sale.isPaused() && !sale.state.getPausedByStaff());
   }
 
   private void wakeAt(Sale sale, long time) {
