@@ -1,5 +1,6 @@
 package gavel.auction.bidding;
 
+import gavel.auction.settlement.Reoffers;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
@@ -19,7 +20,9 @@ public final class FirstLot {
   public static void added(WorkingSet workingSet, Sale sale, Lot lot) {
     String current = sale.state.getCurrentLot();
     if (!sale.state.getStarted()
-        && (current.isEmpty() || order(sale).compare(lot.id(), current) < 0)) {
+        && (current.isEmpty()
+            || order(sale).compare(place(workingSet, sale, lot), place(workingSet, sale, current))
+                < 0)) {
       sale.setCurrentLot(lot.id());
     } else {
       passWithdrawn(workingSet, sale);
@@ -47,7 +50,7 @@ public final class FirstLot {
     if (!current.is(LotStatus.WITHDRAWN) && !current.is(LotStatus.VOID)) {
       return;
     }
-    moveOn(workingSet, sale, current.id());
+    moveOn(workingSet, sale, place(workingSet, sale, current));
   }
 
   private static void moveOn(WorkingSet workingSet, Sale sale, String from) {
@@ -59,16 +62,43 @@ public final class FirstLot {
         Keys.lots(sale.id).lot(from),
         (_, record) -> {
           Lot lot = workingSet.peekLot(sale, Records.parse(record, LotRecord.parser()).getLot());
-          if (!lot.isClosed()) {
-            lots.add(lot);
+          Lot offering = latest(workingSet, sale, lot);
+          if (!offering.isClosed()) {
+            lots.add(offering);
           }
           return lot.isClosed();
         });
     lots.stream()
         .filter(lot -> !lot.isClosed())
-        .map(Lot::id)
-        .min(order(sale))
-        .ifPresent(sale::setCurrentLot);
+        .min(Comparator.comparing(lot -> place(workingSet, sale, lot), order(sale)))
+        .ifPresent(lot -> sale.setCurrentLot(lot.id()));
+  }
+
+  private static String place(WorkingSet workingSet, Sale sale, String id) {
+    return workingSet.shard.rules().keepsReofferFirst()
+        ? place(workingSet, sale, workingSet.lot(sale, id))
+        : id;
+  }
+
+  /** The id by which a lot takes its turn. Lot 1-R stands where 1 did, ahead of 1-A. */
+  private static String place(WorkingSet workingSet, Sale sale, Lot lot) {
+    while (workingSet.shard.rules().keepsReofferFirst()
+        && lot.id().equals(Reoffers.usualId(lot.state.getReofferOf()))
+        && !lot.state.getReofferOf().isEmpty()) {
+      lot = workingSet.peekLot(sale, lot.state.getReofferOf());
+    }
+    return lot.id();
+  }
+
+  private static Lot latest(WorkingSet workingSet, Sale sale, Lot lot) {
+    while (workingSet.shard.rules().keepsReofferFirst() && !lot.state.getReofferedAs().isEmpty()) {
+      Lot next = workingSet.findLot(sale, lot.state.getReofferedAs());
+      if (next == null) {
+        break;
+      }
+      lot = next;
+    }
+    return lot;
   }
 
   private static Comparator<String> order(Sale sale) {

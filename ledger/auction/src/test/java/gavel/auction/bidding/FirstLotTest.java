@@ -62,6 +62,16 @@ class FirstLotTest {
   }
 
   @Test
+  void aReofferStaysAheadOfLotsWhoseIdsSortBeforeIt() {
+    catalogue("0", "1", "1-A", "1-C", "2");
+    accepted(room.send(room.staff().setReoffer(Reoffer.newBuilder().setLot("1"))));
+    assertThat(currentAfter(withdraw("0"))).isEqualTo("1-R");
+    accepted(room.send(room.staff().setReoffer(Reoffer.newBuilder().setLot("1-R"))));
+    assertThat(currentAfter(add("1-B"))).isEqualTo("1-R-R");
+    assertThat(currentAfter(withdraw("1-R-R"))).isEqualTo("1-A");
+  }
+
+  @Test
   void aLotThatWasOnTheBlockStaysUntilTheNextIsOpened() {
     catalogue("1", "2");
     var open = Rostrum.newBuilder().setLot("1").setAction(Rostrum.Action.OPEN);
