@@ -13,10 +13,12 @@ In 21 seeds the void was booked while its lot still showed as open. Webhooks wer
 |---|---|
 | A house's changes | They are not copied. The owner logs them again for as long as the shard is behind |
 | Feeds and webhooks | They end before the strike's first event. A sale's own feed waits only for its own strike |
-| The void | It is not delivered. This needs no format, since it changes no entry |
+| The void, and the shard's later settlements | `lastSettlement` stops short of them, so they are delivered only once the strike's last step is archived |
+
+At first the void only waited for the owner to finish the strike. The seeds still failed, because the archive could then hold the first step alone when the void was booked.
 
 Finishing the strike before a bar, as a booking does, was not chosen. With 30,000 bids that entry would hold up every sale of the shard for over 300 ms.
 
-**Cost.** A house's changes, feed and webhooks in that shard wait for the strike, about a second for 30,000 bids.
+**Cost.** The shard's new settlements, and the house's changes, feed and webhooks in that shard, wait for the strike, about a second for 30,000 bids.
 
 **Tests.** `LongStrikeTest`, and the simulator's seeds with corrections.

@@ -380,9 +380,9 @@ public final class AuctionMachine implements StateMachine {
     return Math.max(0, settled);
   }
 
-  /** No settlement so far has a higher sequence. It never falls. */
+  /** Settlements up to this may be delivered once this state is archived. It never falls. */
   public long lastSettlement() {
-    return shard.state.getSettlements();
+    return Strikes.lastSettlement(workingSet);
   }
 
   public long unsettledLots() {

@@ -3,13 +3,16 @@ package gavel.auction.bidding;
 import com.google.protobuf.ByteString;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
+import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.store.ShardRecord;
 import gavel.protocol.auction.store.StrikeRecord;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +53,19 @@ public final class Strikes {
     var others =
         shard.state.getStrikesList().stream().filter(it -> !it.getSale().equals(sale.id)).toList();
     shard.state.clearStrikes().addAllStrikes(others);
-    shard.strikesEnded++;
+  }
+
+  /** The sequence of the last settlement, less those from the void of an unfinished strike on. */
+  public static long lastSettlement(WorkingSet workingSet) {
+    long last = workingSet.shard.state.getSettlements();
+    for (ShardRecord.Strike strike : workingSet.shard.state.getStrikesList()) {
+      Sale sale = Objects.requireNonNull(workingSet.findSale(strike.getSale()));
+      Lot old = workingSet.peekLot(sale, sale.state.getStriking(0));
+      if (old.is(LotStatus.VOID)) {
+        last = Math.min(last, old.state.getSettlement().getSequence() - 1);
+      }
+    }
+    return last;
   }
 
   /** Those that are under way in a house's sales. */

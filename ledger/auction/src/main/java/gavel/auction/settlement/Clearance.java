@@ -1,8 +1,6 @@
 package gavel.auction.settlement;
 
-import gavel.auction.bidding.Strikes;
 import gavel.auction.state.Lot;
-import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BooksGiven;
@@ -15,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What an owner reads to decide which settlements may go to the receiver. It changes nothing. */
 public final class Clearance {
-  private final WorkingSet workingSet;
   private final Shard shard;
   private final PendingSettlements pendingSettlements;
   private final Disputes disputes;
@@ -23,7 +20,6 @@ public final class Clearance {
   private final LostVoids lostVoids;
 
   public Clearance(WorkingSet workingSet, PendingSettlements pendingSettlements) {
-    this.workingSet = workingSet;
     shard = workingSet.shard;
     this.pendingSettlements = pendingSettlements;
     disputes = new Disputes(workingSet);
@@ -39,15 +35,7 @@ public final class Clearance {
   public boolean mustWait(Settlement pending) {
     return shard.awaitsBooksOf(pending.getHouse())
         || disputes.holdUp(pending)
-        || awaitsAStrike(pending)
         || awaitsItsSettlement(pending);
-  }
-
-  /** A void is not booked while its lot is still shown as open. */
-  private boolean awaitsAStrike(Settlement pending) {
-    Sale sale =
-        pending.getOutcome() == LotStatus.VOID ? workingSet.findSale(pending.getSale()) : null;
-    return sale != null && Strikes.concerns(sale, pending.getLot());
   }
 
   /**
@@ -71,7 +59,7 @@ public final class Clearance {
 
   /** When this changes, settlements may no longer have to wait. */
   public long disputesEnded() {
-    return shard.state.getDisputesEnded() + shard.strikesEnded;
+    return shard.state.getDisputesEnded();
   }
 
   /** The epoch of the last restore whose fence was doubted, or 0. */

@@ -27,9 +27,6 @@ public final class Shard {
   /** The sales that the entry's gaps concern. "" stands for all. */
   public final Set<String> salesWithGaps = new TreeSet<>();
 
-  /** How many long strikes have ended since this was loaded. No rule may depend on it. */
-  public long strikesEnded;
-
   private final Records records;
   private long previousStamp;
   private long previousHeard;

@@ -1,18 +1,18 @@
 package gavel.auction.bidding;
 
-import gavel.protocol.auction.Query;
-import static gavel.auction.Saleroom.query;
-import static org.assertj.core.api.Assertions.assertThat;
 import static gavel.auction.Saleroom.accepted;
 import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.pounds;
+import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
-import static gavel.protocol.auction.Rostrum.Action.OPEN;
 import static gavel.protocol.auction.Rostrum.Action.BID;
-import static gavel.protocol.auction.Rostrum.Action.HAMMER;
 import static gavel.protocol.auction.Rostrum.Action.CONFIRM;
+import static gavel.protocol.auction.Rostrum.Action.HAMMER;
+import static gavel.protocol.auction.Rostrum.Action.OPEN;
 import static gavel.protocol.auction.Rostrum.Action.PASS;
 import static gavel.protocol.auction.Rostrum.Action.REOPEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidKind;
@@ -21,17 +21,18 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import net.jqwik.api.EdgeCasesMode;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
-import net.jqwik.api.EdgeCasesMode;
 
 /** Random bids, corrections and changes of terms must sell the goods as the manual says. */
 class CorrectionsPropertyTest {
@@ -169,7 +170,10 @@ class CorrectionsPropertyTest {
       }
       story.add("bid " + wrong + " was " + right + "'s");
       var reoffer = Reoffer.newBuilder().setCarryBids(true);
-      reoffer.addPaddlesBuilder().setSequence(sequence(wrong)).setPaddle(BIDDERS.indexOf(right) + 1);
+      reoffer
+          .addPaddlesBuilder()
+          .setSequence(sequence(wrong))
+          .setPaddle(BIDDERS.indexOf(right) + 1);
       ManualLot before = model;
       reoffer(reoffer, model.renamed(wrong, right));
       if (before.status == LotStatus.HAMMERED) {

@@ -128,16 +128,14 @@ class LongStrikeTest {
                 room.ask(query(Query.Kind.EVENTS).setPosition(start)).getFeed(),
                 room.ask(query(Query.Kind.HOUSE_EVENTS).setPosition(start)).getFeed(),
                 room.machine.houses().events("north", start, 1, _ -> true));
-    long wakeUps = room.machine.clearance().disputesEnded();
     room.send(strike());
     Settlement voided = room.machine.pendingSettlements(0, 1).getFirst();
     while (room.machine.isStriking(Saleroom.SALE)) {
-      assertThat(room.mustWait(voided)).isTrue();
+      assertThat(room.machine.lastSettlement()).isLessThan(voided.getSequence());
       assertThat(feeds.get()).containsOnly(FeedPage.newBuilder().setNext(start).build());
       room.entry(OwnerCommands.closeDue(1));
     }
-    assertThat(room.mustWait(voided)).isFalse();
-    assertThat(room.machine.clearance().disputesEnded()).isNotEqualTo(wakeUps);
+    assertThat(room.machine.lastSettlement()).isEqualTo(voided.getSequence());
     assertThat(feeds.get())
         .allMatch(page -> page.getEvents(0).getEvent().getType() == Event.Type.CLOSED);
   }

@@ -1,12 +1,11 @@
 package gavel.auction.bidding;
 
-import static gavel.auction.Saleroom.at;
 import gavel.protocol.auction.LotStatus;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** One offering of a live lot as docs/rules.md describes it, in pounds and with a step of 10. */
