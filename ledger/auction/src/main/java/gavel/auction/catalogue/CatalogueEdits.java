@@ -255,6 +255,10 @@ public final class CatalogueEdits {
     LotSpec given = workingSet.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
     LotSpec before = ReserveCells.basis(given, row);
     Lot lot = workingSet.lot(sale, spec.getLot());
+    LotSpec shown =
+        row.getRestoresReserve() && workingSet.shard.rules().obeysSavedReserves()
+            ? before.toBuilder().setReserve(lot.state.getReserve()).build()
+            : before;
     new ReserveCells(workingSet).edited(lot, before, spec, !row.getMergedWith().isEmpty());
     new Charges(workingSet).replaceTaxCode(sale, lot, spec.getTaxCode());
     if (retitles(before, spec) || replaced(before, spec) != null) {
@@ -280,7 +284,7 @@ public final class CatalogueEdits {
     workingSet.records.put(Keys.spec(sale.id, lot.id()), spec);
     var changed = History.byStaff(Event.Type.LOT_CHANGED, command);
     if (workingSet.shard.rules().recordsDifferences()) {
-      changed.setDifference(Differences.of(before, spec));
+      changed.setDifference(Differences.of(shown, spec));
     }
     workingSet.history.add(sale, lot, changed);
   }

@@ -126,6 +126,8 @@ class CatalogueEditsTest {
     accepted(room.send(room.staff().setLowerReserve(lower)));
 
     assertThat(put(spec).getImported().getUpdated()).isEqualTo(1);
+    assertThat(room.history("1").getLast().getDifference().getLotBefore().getReserve())
+        .isEqualTo(pounds(50));
     assertThat(put(spec).getImported().getUnchanged()).isEqualTo(1);
     room.exact("A", "1", 100);
     assertThat(room.view("1").getReserveMet()).isFalse();
