@@ -15,6 +15,9 @@ Streams, lots' entries and the export never held one. Queries are not logged, so
 Showing viewers a `committed` at present prices would have kept the field. It needs every lot that each bidder leads, for up to
 1,000 bidders a page, on the thread that applies bids. So the field is left out until the sale's last lot has closed.
 
-**What remains.** A viewer sees spending limits, and so can guess at a maximum that was cut to one.
+A later review noted that a limit tells what is left of a maximum that was cut to it. So a bidder's limit is now left out for as long as `committed` is, in the sale's history and the feeds too.
+Hiding the cut itself would not do, since the gap in the history's sequence would give it away.
+
+**What remains.** A sale's default limit is among its public terms, so a viewer can guess at a maximum that was cut to that.
 
 **Test.** `MaximumsApiTest` searches the answer of every `GET` route of a sale, so it covers routes that are added later.

@@ -42,11 +42,10 @@ class MaximumsApiTest extends ApiFixture {
   void whatIsLeftOfACutMaximumIsAsSecret() {
     put(ALICE, admin, "{'limit':6000000}").is(200);
     bid("bob", "k", "{'amount':20000}").is(201);
+    assertThat(showing("6000000", Role.VIEWER)).as("even as a limit").isEmpty();
     put(ALICE, admin, "{'clear_limit':true}").is(200);
     assertThat(showing("6000000", Role.CLERK)).contains(LOT + "/history", ALICE + "/bids");
-    assertThat(showing("6000000", Role.VIEWER))
-        .as("as a limit")
-        .containsOnly(SALE + "/history", SALE + "/events", "/v1/events");
+    assertThat(showing("6000000", Role.VIEWER)).isEmpty();
   }
 
   @Test

@@ -7,10 +7,12 @@ import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventOrBuilder;
+import gavel.protocol.auction.FeedEvent;
 import gavel.protocol.auction.MyBid;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.Result;
+import java.util.Objects;
 
 /** Keeps bidders' maximums from viewers for as long as someone could bid against them. */
 final class Maximums {
@@ -28,7 +30,9 @@ final class Maximums {
     Result.Builder seen = answer.toBuilder();
     switch (answer.getBodyCase()) {
       case HISTORY -> {
-        if (!query.getLot().isEmpty() && isOnOffer(sale, query.getLot())) {
+        if (query.getLot().isEmpty()) {
+          seen.getHistoryBuilder().getEventsBuilderList().forEach(it -> withholdLimit(sale, it));
+        } else if (isOnOffer(sale, query.getLot())) {
           seen.getHistoryBuilder().getEventsBuilderList().forEach(Maximums::withheld);
         }
       }
@@ -47,6 +51,31 @@ final class Maximums {
       default -> {}
     }
     return seen.build();
+  }
+
+  /** The same for a feed, which has withheld the maximums themselves. */
+  Result withholdLimits(Query query, Result answer) {
+    if (query.getActor().getRole() != Role.VIEWER || !answer.hasFeed()) {
+      return answer;
+    }
+    Result.Builder seen = answer.toBuilder();
+    for (FeedEvent.Builder each : seen.getFeedBuilder().getEventsBuilderList()) {
+      if (each.getEvent().getType() == Event.Type.BIDDER_CHANGED) {
+        Sale sale = Objects.requireNonNull(workingSet.findSale(each.getSale()));
+        withholdLimit(sale, each.getEventBuilder());
+      }
+    }
+    return seen.build();
+  }
+
+  private static void withholdLimit(Sale sale, Event.Builder event) {
+    if (event.getType() == Event.Type.BIDDER_CHANGED && hasOpenLots(sale)) {
+      event.clearAmount();
+    }
+  }
+
+  private static boolean hasOpenLots(Sale sale) {
+    return sale.closedLots() < sale.state.getLots();
   }
 
   /** The key goes too, since a client may have made it from the amount. */
@@ -72,10 +101,13 @@ final class Maximums {
     }
   }
 
-  /** What a bidder has committed includes the maximums on the lots that they lead. */
+  /**
+   * What a bidder has committed includes the maximums on the lots that they lead, and their limit
+   * is what a cut leaves of one.
+   */
   private static void withhold(Sale sale, Registration.Builder registration) {
-    if (sale.closedLots() < sale.state.getLots()) {
-      registration.clearCommitted().setCommittedWithheld(true);
+    if (hasOpenLots(sale)) {
+      registration.clearLimit().clearCommitted().setCommittedWithheld(true);
     }
   }
 

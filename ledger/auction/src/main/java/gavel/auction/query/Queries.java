@@ -80,7 +80,7 @@ public final class Queries {
 
   public Result answer(Query query) {
     if (query.getKind() == Query.Kind.EVENTS || query.getKind() == Query.Kind.HOUSE_EVENTS) {
-      return new EventFeed(workingSet).answer(query);
+      return maximums.withholdLimits(query, new EventFeed(workingSet).answer(query));
     }
     if (query.getKind() == Query.Kind.SALE && query.getSalesCount() > 0) {
       return sales(query);
