@@ -9,7 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** A ledger node's folder, locked against a second process and closed to other users. */
@@ -17,6 +17,7 @@ final class DataFolder implements AutoCloseable {
   private static final String LOCK = "lock";
   private static final String LOG = "log";
   private static final String STATE = "state";
+  private static final String AS_FOUND = "state-as-found";
   private static final String SET_ASIDE = "damaged";
   private static final String MARKER = "DAMAGED";
   private static final String RESTORING = "RESTORING";
@@ -32,7 +33,7 @@ final class DataFolder implements AutoCloseable {
       throw new IOException("another ledger node is using " + root);
     }
     Folders.create(log());
-    Folders.makePrivate(root, Set.of(LOCK, LOG, STATE, SET_ASIDE, MARKER, RESTORING));
+    Folders.makePrivate(root, Set.of(LOCK, LOG, STATE, AS_FOUND, SET_ASIDE, MARKER, RESTORING));
     // An operator may only just have made the folder, or copied data into it.
     Folders.sync(root);
     Folders.sync(root.resolve(".."));
@@ -44,6 +45,33 @@ final class DataFolder implements AutoCloseable {
 
   Path state() {
     return root.resolve(STATE);
+  }
+
+  /**
+   * Links the state's files into a second folder until {@link #checksPassed}. As RocksDB opens, it
+   * deletes every file that its manifest does not name, even if it is the manifest that is damaged.
+   */
+  void keepStateAsFound() throws IOException {
+    Path kept = Folders.create(asFound());
+    try (var files = Files.list(Folders.create(state()))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path link = kept.resolve(file.getFileName());
+        // One that exists is from an earlier start, which did not finish its checks.
+        if (!Files.exists(link)) {
+          Files.createLink(link, file);
+        }
+      }
+    }
+    Folders.sync(kept);
+    Folders.sync(root);
+  }
+
+  void checksPassed() throws IOException {
+    delete(asFound());
+  }
+
+  private Path asFound() {
+    return root.resolve(AS_FOUND);
   }
 
   /** Whether damage was found and has not been set aside yet. */
@@ -79,15 +107,20 @@ final class DataFolder implements AutoCloseable {
     }
     Path kept = Folders.create(all.resolve(Integer.toString(number)));
     Folders.sync(all);
-    for (Path part : List.of(log(), state(), marker())) {
-      if (Files.exists(part)) {
-        Files.move(part, kept.resolve(part.getFileName()));
-        Folders.sync(kept);
-        Folders.sync(root);
-      }
-    }
+    move(log(), kept.resolve(LOG));
+    move(state(), kept.resolve(Files.exists(asFound()) ? "state-once-opened" : STATE));
+    move(asFound(), kept.resolve(STATE));
+    move(marker(), kept.resolve(MARKER));
     Folders.create(log());
     return kept;
+  }
+
+  private void move(Path part, Path to) throws IOException {
+    if (Files.exists(part)) {
+      Files.move(part, to);
+      Folders.sync(Objects.requireNonNull(to.getParent()));
+      Folders.sync(root);
+    }
   }
 
   static boolean isBeingRestored(Path root) {
@@ -99,6 +132,7 @@ final class DataFolder implements AutoCloseable {
     Files.writeString(root.resolve(RESTORING), "");
     Folders.sync(root);
     delete(state());
+    delete(asFound());
     delete(log());
     Folders.create(log());
   }

@@ -1,14 +1,19 @@
 package gavel.storage;
 
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.ledger.disk.Database;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +61,34 @@ class DataFolderTest {
     assertThat(root.resolve("damaged/1/log/segment")).hasContent("1");
     assertThat(root.resolve("damaged/2/log/segment")).hasContent("2");
     assertThat(root.resolve("log")).isEmptyDirectory();
+  }
+
+  @Test
+  void tablesThatADamagedManifestForgetsAreSetAsideToo() throws Exception {
+    RocksDatabase.loadLibrary();
+    try (var folder = new DataFolder(root)) {
+      Path manifest;
+      long beforeTheTable;
+      try (var database = new RocksDatabase(folder.state(), Runnable::run, _ -> {})) {
+        manifest =
+            folder.state().resolve(Files.readString(folder.state().resolve("CURRENT")).strip());
+        beforeTheTable = Files.size(manifest);
+        var flushed = new CountDownLatch(1);
+        var pair = Map.entry(new byte[] {1}, new byte[] {2});
+        database.write(List.of(new Database.Changes(1, List.of(pair))), true, flushed::countDown);
+        flushed.await();
+      }
+      try (var cut = FileChannel.open(manifest, WRITE)) {
+        cut.truncate(beforeTheTable);
+      }
+
+      folder.keepStateAsFound();
+      new RocksDatabase(folder.state(), Runnable::run, _ -> {}).close();
+      assertThat(folder.state()).isDirectoryNotContaining("glob:**.sst");
+      folder.markDamaged("by the test");
+
+      assertThat(folder.setAside().resolve("state")).isDirectoryContaining("glob:**.sst");
+    }
   }
 
   private void assertPrivate(List<String> parts) throws IOException {
