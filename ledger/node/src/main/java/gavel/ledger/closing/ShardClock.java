@@ -16,8 +16,11 @@ import java.util.OptionalLong;
 public final class ShardClock {
   private static final long TOLERANCE_MILLIS = 5;
 
-  /** A clock that is ahead loses one millisecond in this many. */
-  private static final long SLEW_DIVISOR = 20;
+  /**
+   * A clock that is ahead loses one millisecond in this many. That must outrun the monotonic clock,
+   * which Linux runs up to 10% fast while it corrects the wall clock.
+   */
+  private static final long SLEW_DIVISOR = 8;
 
   private static final long WRONG_MILLIS = WallClocks.WRONG_MILLIS;
 

@@ -32,6 +32,14 @@ class ShardClockTest {
   }
 
   @Test
+  void aMonotonicClockThatRunsATenthFastDoesNotTakeItAhead() {
+    for (long gained = 0; gained < 2000; gained += 10) {
+      run(100, RIGHT - gained, RIGHT - gained, RIGHT - gained);
+      assertThat(clock.now() - loop.millis() - (RIGHT - gained)).isBetween(0L, 20L);
+    }
+  }
+
+  @Test
   void itIsNotSetByOneClockAlone() {
     run(1000, RIGHT + HOUR);
     assertThat(clock.isSet()).isFalse();
@@ -43,9 +51,9 @@ class ShardClockTest {
   void aClockThatIsAheadRunsSlowUntilItIsRightAndNeverGoesBack() {
     run(100, RIGHT, RIGHT, RIGHT);
     clock.continueFrom(RIGHT + 600);
-    run(5000, RIGHT, RIGHT, RIGHT);
-    assertThat(clock.now()).isEqualTo(RIGHT + 5100 + 250);
-    run(10_000, RIGHT, RIGHT, RIGHT);
+    run(2000, RIGHT, RIGHT, RIGHT);
+    assertThat(clock.now()).isEqualTo(RIGHT + 2100 + 260);
+    run(13_000, RIGHT, RIGHT, RIGHT);
     assertThat(clock.now()).isBetween(RIGHT + 15_100, RIGHT + 15_105);
   }
 
