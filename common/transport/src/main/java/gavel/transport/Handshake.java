@@ -30,7 +30,7 @@ final class Handshake {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** What the other end said about itself. */
-  record Peer(String name, Link.Role role, String address, Affiliation affiliation) {}
+  record Peer(String name, Link.Role role, String address, Affiliation affiliation, long process) {}
 
   private final Identity self;
   private final boolean dialer;
@@ -39,12 +39,12 @@ final class Handshake {
   private byte[] theirs = {};
   private byte[] certificate = {};
 
-  Handshake(Identity self, boolean dialer) {
-    this(self, dialer, Release.FORMAT);
+  Handshake(Identity self, long process, boolean dialer) {
+    this(self, process, dialer, Release.FORMAT);
   }
 
   /** Releases up to 0.4.0 greet with a format of 0. */
-  Handshake(Identity self, boolean dialer, int format) {
+  Handshake(Identity self, long process, boolean dialer, int format) {
     this.self = self;
     this.dialer = dialer;
     stated = self.cluster().get();
@@ -58,6 +58,7 @@ final class Handshake {
             .setRole(self.role().name())
             .setAddress(self.address())
             .setAffiliation(stated)
+            .setProcess(process)
             .setNonce(ByteString.copyFrom(nonce))
             .build()
             .toByteArray();
@@ -93,7 +94,8 @@ final class Handshake {
         greeting.getName(),
         Link.Role.valueOf(greeting.getRole()),
         greeting.getAddress(),
-        greeting.hasAffiliation() ? greeting.getAffiliation() : Affiliations.WITHOUT_ID);
+        greeting.hasAffiliation() ? greeting.getAffiliation() : Affiliations.WITHOUT_ID,
+        greeting.getProcess());
   }
 
   /** This end may have joined a cluster since it greeted, and the link must be right for both. */

@@ -76,7 +76,7 @@ final class NettyLink implements Link {
   private final Runnable endOfTurn = this::flushWhenDue;
 
   private volatile State state = State.AWAITING_GREETING;
-  private Handshake.Peer peer = new Handshake.Peer("", Role.TOOL, "", Affiliations.NONE);
+  private Handshake.Peer peer = new Handshake.Peer("", Role.TOOL, "", Affiliations.NONE, 0);
   private @Nullable Channel channel;
   private int queuedBytes;
   private boolean flushDue;
@@ -91,7 +91,7 @@ final class NettyLink implements Link {
     this.listener = listener;
     this.dialer = dialer;
     this.remote = remote;
-    this.handshake = new Handshake(network.self(), dialer);
+    this.handshake = new Handshake(network.self(), network.process(), dialer);
   }
 
   /** Takes over a channel that is about to become active. */
@@ -298,7 +298,9 @@ final class NettyLink implements Link {
     // A write that failed has closed the link.
     if (state == State.AWAITING_GREETING) {
       state = State.AWAITING_PROOF;
-      write(proof);
+      if (!(listener instanceof AddressCheck)) {
+        write(proof);
+      }
     }
   }
 
@@ -307,6 +309,11 @@ final class NettyLink implements Link {
       case AWAITING_GREETING -> answer(ByteBufUtil.getBytes(frame));
       case AWAITING_PROOF -> {
         peer = handshake.verify(ByteBufUtil.getBytes(frame));
+        if (listener instanceof AddressCheck check) {
+          end();
+          check.answered(peer);
+          return;
+        }
         loop.run(() -> listener.greeted(this, peer.affiliation()));
         if (handshake.admits(peer)) {
           admit();

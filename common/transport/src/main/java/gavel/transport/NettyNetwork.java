@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final List<Channel> servers = new CopyOnWriteArrayList<>();
   private final List<LinkThread> threads = new CopyOnWriteArrayList<>();
   private final Inbox inbox;
+  private final long process = new SecureRandom().nextLong();
   private volatile boolean closed;
   private int moved;
   private long nextWarningAt = Long.MIN_VALUE;
@@ -111,6 +113,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return (InetSocketAddress) bound.channel().localAddress();
   }
 
+  /** From now on, runs a task on the loop if this ledger's address leads to another of its name. */
+  public void watchOwnAddress(Runnable onNamesake) {
+    loop.execute(new AddressCheck(this, onNamesake)::dial);
+  }
+
   /** Stops listening and closes every link. Any thread may call it. */
   @Override
   public void close() {
@@ -145,6 +152,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   Identity self() {
     return self;
+  }
+
+  long process() {
+    return process;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   int linkCount() {

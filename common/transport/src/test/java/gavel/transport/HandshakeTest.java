@@ -16,14 +16,14 @@ class HandshakeTest {
   private static final byte[] CERTIFICATE = {1};
   private static final Identity SELF = new Identity("a", Link.Role.GATEWAY, "", List.of("secret"));
 
-  private final Handshake dialer = new Handshake(SELF, true);
-  private final Handshake listener = new Handshake(SELF, false);
+  private final Handshake dialer = new Handshake(SELF, 1, true);
+  private final Handshake listener = new Handshake(SELF, 1, false);
 
   @Test
   void acceptsAProofFromTheSameSession() throws IOException {
     listener.prove(dialer.greeting(), CERTIFICATE);
     assertThat(listener.verify(dialer.prove(listener.greeting(), CERTIFICATE)))
-        .isEqualTo(new Handshake.Peer("a", Link.Role.GATEWAY, "", Affiliations.WITHOUT_ID));
+        .isEqualTo(new Handshake.Peer("a", Link.Role.GATEWAY, "", Affiliations.WITHOUT_ID, 1));
   }
 
   @Test
@@ -40,7 +40,7 @@ class HandshakeTest {
   @Test
   void refusesAProofFromAnEarlierLink() throws IOException {
     listener.prove(dialer.greeting(), CERTIFICATE);
-    assertRefused(dialer.prove(new Handshake(SELF, false).greeting(), CERTIFICATE));
+    assertRefused(dialer.prove(new Handshake(SELF, 1, false).greeting(), CERTIFICATE));
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -286,7 +287,7 @@ class NettyNetworkTest {
       var out = new DataOutputStream(peer.getOutputStream());
       if (proven) {
         var handshake =
-            new Handshake(new Identity("a", Link.Role.LEDGER, "a:1", List.of("secret")), true);
+            new Handshake(new Identity("a", Link.Role.LEDGER, "a:1", List.of("secret")), 1, true);
         writeFrame(out, handshake.greeting());
         writeFrame(out, handshake.prove(in.readNBytes(in.readInt()), new byte[0]));
         assertThat(((Link) b.next()).peer()).isEqualTo("a");
@@ -294,6 +295,28 @@ class NettyNetworkTest {
       out.writeInt(length);
       assertThat(in.readAllBytes()).hasSizeLessThan(100);
     }
+  }
+
+  @Test
+  void ofTwoLedgersWithOneNameAndAddressTheOneThatItDoesNotLeadToIsTold() throws Exception {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (var free = new ServerSocket(0, 1, address.getAddress())) {
+      address = new InetSocketAddress(address.getAddress(), free.getLocalPort());
+    }
+    var identity =
+        new Identity("a", Link.Role.LEDGER, "127.0.0.1:" + address.getPort(), List.of("secret"));
+    End real = new End(identity, false);
+    End twin = new End(identity, false);
+    real.network.listen(address, real);
+
+    real.network.watchOwnAddress(() -> real.heard.add("namesake"));
+    while (real.inTurn(real.network::linkCount) > 0) {
+      Thread.sleep(1);
+    }
+    twin.network.watchOwnAddress(() -> twin.heard.add("namesake"));
+
+    assertThat(twin.next()).isEqualTo("namesake");
+    assertThat(real.heard).isEmpty();
   }
 
   @ParameterizedTest
@@ -306,7 +329,7 @@ class NettyNetworkTest {
       var self = new Identity("a", Link.Role.LEDGER, "a:1", List.of("secret"));
       writeFrame(
           new DataOutputStream(peer.getOutputStream()),
-          new Handshake(self, true, format).greeting());
+          new Handshake(self, 1, true, format).greeting());
 
       Greeting answer = Greeting.parseFrom(in.readNBytes(in.readInt()));
 

@@ -82,7 +82,13 @@ final class LedgerServer implements AutoCloseable {
       first = open(config, accounts, houses);
     }
     opened = first;
+    folder.checksPassed();
     network.listen(config.listen(), opened.node());
+    network.watchOwnAddress(
+        () ->
+            failed(
+                new IllegalStateException(
+                    place.name() + " is already running at " + place.address())));
   }
 
   private Opened open(LedgerConfig config, SettlementSink accounts, HouseCalls houses)
@@ -96,6 +102,7 @@ final class LedgerServer implements AutoCloseable {
     var place = config.settings().place();
     var witness =
         new NodeWitness(config.witnessDir(), config.dataDir(), place.name(), place.address());
+    folder.keepStateAsFound();
     var database = new RocksDatabase(folder.state(), loop::execute, this::failed);
     var settings = config.settings();
     var log = new SegmentLog(folder.log(), settings.segmentBytes(), loop::execute, this::failed);
