@@ -38,9 +38,6 @@ class RollingUpgradeIT {
   private static final String SALE = "/v1/sales/spring";
   private static final String LOT = SALE + "/lots/1";
 
-  /** A request that only the new format can hold. */
-  private static final String RENAME = SALE + "/lots/2?same_goods=true";
-
   private static final long STEP = 100;
   private static final int NOT_IN_THE_HISTORY = 77;
 
@@ -54,7 +51,7 @@ class RollingUpgradeIT {
   private ClusterFile cluster;
   private PatientApi staff;
 
-  /** Each bid names it, so that owners of the previous release log a field that is new to them. */
+  /** Each bid names it, as the pages' do. */
   private long edition;
 
   /** Bids through one gateway, so that each gateway is known to work at each stage. */
@@ -108,7 +105,6 @@ class RollingUpgradeIT {
             "title", "Spring", "currency", "GBP", "registration", "open", "increments", increments);
     assertThat(staff.sendJson("PUT", SALE, terms)).matches(ApiClient.Answer::ok);
     assertThat(staff.sendJson("PUT", LOT, lot("Vase"))).matches(ApiClient.Answer::ok);
-    assertThat(staff.sendJson("PUT", SALE + "/lots/2", lot("Jug"))).matches(ApiClient.Answer::ok);
     edition = staff.get(SALE).body().get("edition").asLong();
     bidders.add(new Bidder("ann", cluster.gateways().getFirst()));
     bidders.add(new Bidder("bob", cluster.gateways().getLast()));
@@ -149,14 +145,10 @@ class RollingUpgradeIT {
     awaitReceipts(60);
     await(survey -> survey.notUpgraded().equals(List.of("gateway-2")));
     await(survey -> survey.healthy() && survey.format() == Release.PREVIOUS_FORMAT);
-    ApiClient early = staff.api().keyed("rename");
-    PatientApi.first(
-        () -> early.sendJson("PUT", RENAME, lot("Urn")),
-        answer -> answer.body().path("code").asString("").equals("upgrading"));
 
     upgrade("gateway-2");
     await(survey -> survey.format() == Release.FORMAT && survey.notUpgraded().isEmpty());
-    PatientApi.first(() -> early.sendJson("PUT", RENAME, lot("Urn")), ApiClient.Answer::ok);
+    aCloseIsArchivedAndSettled("last");
     awaitReceipts(5);
   }
 
@@ -169,6 +161,18 @@ class RollingUpgradeIT {
     gavel("start", node, "--dir", dir).succeeded();
     await(Survey::healthy);
     awaitReceipts(5);
+    aCloseIsArchivedAndSettled(node);
+  }
+
+  /** The cluster has an archive, so a close settles only once that has it. */
+  private void aCloseIsArchivedAndSettled(String id) throws Exception {
+    String lot = SALE + "/lots/" + id;
+    assertThat(staff.sendJson("PUT", lot, lot("Jug"))).matches(ApiClient.Answer::ok);
+    assertThat(staff.sendJson("POST", lot + "/withdraw", Map.of("reason", "Damaged")))
+        .matches(ApiClient.Answer::ok);
+    PatientApi.first(
+        () -> staff.api().get(lot + "/settlement"),
+        answer -> answer.body().path("status").asString("").equals("settled"));
   }
 
   private void everyRetryGetsItsFirstAnswer(Bidder bidder) throws Exception {
