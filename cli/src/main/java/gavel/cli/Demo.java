@@ -23,15 +23,26 @@ final class Demo {
     this.api = api;
   }
 
-  /** Whether the sales are ready. Safe to repeat. */
+  /** Whether there is no more to do. Safe to repeat. The cluster serves on without a demo. */
   boolean install() {
+    try {
+      return installSales();
+    } catch (CommandFailure refused) {
+      System.err.println("gavel: " + refused.getMessage());
+      return true;
+    }
+  }
+
+  private boolean installSales() {
     for (JsonNode sale :
         JsonMapper.shared().readTree(Demo.class.getResourceAsStream("demo.json"))) {
       String path = "/v1/sales/" + sale.get("id").asString();
       // Staff may have changed the sale since, so an existing one is left alone.
       Answer existing = api.get(path);
       Answer made =
-          existing.status() == 404 ? api.sendJson("PUT", path, sale.get("terms")) : existing;
+          existing.status() == 404
+              ? api.sendJson("PUT", path + "?based_on=0", sale.get("terms"))
+              : existing;
       if (!succeeded(made) || !stock(path, sale.get("lots").valueStream().toList())) {
         return false;
       }
@@ -39,17 +50,28 @@ final class Demo {
     return true;
   }
 
+  /** A new round takes the first run of numbers that are all free. */
   private boolean stock(String path, List<JsonNode> lots) {
-    for (int round = 0; round < MAX_ROUNDS; round++) {
-      Answer last = api.get(path + "/lots/" + (round + 1) * lots.size());
+    Answer summary = api.get(path + "/summary");
+    if (!succeeded(summary)) {
+      return false;
+    }
+    for (int before = 0; before < MAX_ROUNDS * lots.size(); before += lots.size()) {
+      Answer last = lastTaken(path, before + 1, before + lots.size());
       if (last.status() == 404) {
-        return succeeded(api.sendJson("POST", path + "/lots", numbered(lots, round * lots.size())));
+        String basis = "?based_on=" + summary.body().path("revision").asLong(0);
+        return succeeded(api.sendJson("POST", path + "/lots" + basis, numbered(lots, before)));
       }
       if (!succeeded(last) || !CLOSED.contains(last.body().path("status").asString())) {
         return last.ok();
       }
     }
     return true;
+  }
+
+  private Answer lastTaken(String path, int from, int to) {
+    Answer lot = api.get(path + "/lots/" + to);
+    return lot.status() == 404 && to > from ? lastTaken(path, from, to - 1) : lot;
   }
 
   private static List<JsonNode> numbered(List<JsonNode> lots, int before) {

@@ -51,6 +51,10 @@ public final class LocalCluster {
     }
   }
 
+  public static boolean isRunning(ClusterFolder folder, Node node) {
+    return new NodeProcesses(folder).isRunning(node);
+  }
+
   /** Whether a ledger node is proven and has a leader in every shard where it votes. */
   public static boolean isReady(Node ledger) {
     return new ApiClient("http://" + ledger.monitorAddress(), "").get("/readyz").ok();
@@ -114,6 +118,18 @@ public final class LocalCluster {
   /** The nodes that were launched, once any launch that is under way has ended. */
   synchronized List<Node> launched() {
     return List.copyOf(launched);
+  }
+
+  /** Replaces a staff token that the running cluster no longer takes. */
+  public static void renewStaffToken(ClusterFolder folder) throws IOException {
+    try (Closeable _ = folder.lock()) {
+      new LocalCluster(folder, folder.read()).renewStaffToken();
+    }
+  }
+
+  void renewStaffToken() throws IOException {
+    file = file.withStaffToken(StaffToken.keepUnlessRevoked(file, folder.secrets()));
+    folder.write(file);
   }
 
   void markFormed() throws IOException {

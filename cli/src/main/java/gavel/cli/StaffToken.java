@@ -18,7 +18,17 @@ final class StaffToken {
       tokens.verify(token);
       return token;
     } catch (Problem missingOrExpired) {
-      return tokens.issue(Demo.HOUSE, "staff", Role.ADMIN, LIFE);
+      return issue(secrets);
     }
+  }
+
+  /** Only a running cluster knows whether the token has been revoked, or its secret dropped. */
+  static String keepUnlessRevoked(ClusterFile cluster, Secrets secrets) {
+    var api = new ApiClient(cluster.gateways().getFirst(), cluster.staffToken());
+    return api.get("/v1/house").status() == 401 ? issue(secrets) : cluster.staffToken();
+  }
+
+  private static String issue(Secrets secrets) {
+    return new Tokens(secrets.token()).issue(Demo.HOUSE, "staff", Role.ADMIN, LIFE);
   }
 }

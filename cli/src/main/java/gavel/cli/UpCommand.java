@@ -109,8 +109,10 @@ final class UpCommand implements Callable<Integer> {
         Poll.until(USUAL_FOUNDING, readiness::ledgersReady);
       }
     }
+    cluster.renewStaffToken();
     if (planned.demo()) {
-      var demo = new Demo(new ApiClient(planned.gateways().getFirst(), token));
+      var demo =
+          new Demo(new ApiClient(planned.gateways().getFirst(), cluster.file().staffToken()));
       await(cluster, processes, "the demo sales", demo::install);
     }
     return cluster.file();

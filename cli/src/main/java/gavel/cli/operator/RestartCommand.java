@@ -9,6 +9,7 @@ import gavel.protocol.directory.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,9 +22,12 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restart",
     description =
-        "Restarts a local cluster's nodes, one at a time in each cell, while it goes on taking bids.")
+        "Restarts a local cluster's nodes, one ledger at a time in each cell, while it goes on taking bids.")
 public final class RestartCommand implements Callable<Integer> {
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(2);
+
+  private static final List<ClusterFile.Role> ORDER =
+      List.of(ClusterFile.Role.ACCOUNTS, ClusterFile.Role.LEDGER, ClusterFile.Role.GATEWAY);
 
   @Spec CommandSpec spec;
   @Mixin ClusterFolder folder;
@@ -31,6 +35,11 @@ public final class RestartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<ClusterFile.Node> left = new ArrayList<>(folder.read().nodes());
+    // A receiver must know a new release's settlements before they come. A gateway that is down
+    // must be back before another goes.
+    left.sort(
+        Comparator.comparing((ClusterFile.Node node) -> ORDER.indexOf(node.role()))
+            .thenComparing(node -> LocalCluster.isRunning(folder, node)));
     try (Ledgers ledgers = Ledgers.of(folder)) {
       if (!ledgers.survey().serving()) {
         throw new CommandFailure("the cluster is not serving; see: " + folder.command("status"));
@@ -45,17 +54,19 @@ public final class RestartCommand implements Callable<Integer> {
         restart(round, ledgers);
       }
     }
+    LocalCluster.renewStaffToken(folder);
     return 0;
   }
 
-  /** The first node, and if cells share nothing, the first with its role in each other cell. */
+  /**
+   * The first node, and with a ledger one from each other cell, since those share nothing. A cell's
+   * bidders need the other cells' gateways while their own is away.
+   */
   private static List<ClusterFile.Node> nextRound(List<ClusterFile.Node> left, boolean inCells) {
     Set<String> cells = new HashSet<>();
-    return left.stream()
-        .filter(
-            node ->
-                node.role() == left.getFirst().role() && cells.add(inCells ? node.cell() : null))
-        .toList();
+    return inCells && !left.isEmpty() && isLedger(left.getFirst())
+        ? left.stream().filter(node -> isLedger(node) && cells.add(node.cell())).toList()
+        : left.stream().limit(1).toList();
   }
 
   private void restart(List<ClusterFile.Node> round, Ledgers ledgers)
