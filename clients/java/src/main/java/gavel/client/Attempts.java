@@ -28,6 +28,9 @@ final class Attempts implements AutoCloseable {
   private final NavigableMap<Integer, Exchange> open = new TreeMap<>();
   private int sent;
 
+  /** Whether an attempt was given up before its answer. */
+  private boolean cancelled;
+
   /** Of the attempts that may have been carried out, the first unanswered, or else the last. */
   private @Nullable Ending doubt;
 
@@ -62,6 +65,7 @@ final class Attempts implements AutoCloseable {
       if (ending.isFinal() || (ended.number() >= start && decides)) {
         while (open.size() > 1) {
           open.pollLastEntry().getValue().cancel();
+          cancelled = true;
         }
         return ending;
       }
@@ -83,9 +87,9 @@ final class Attempts implements AutoCloseable {
     return doubt == null ? latest : doubt;
   }
 
-  /** Whether an attempt that has ended may have been carried out. */
+  /** Whether an attempt may have been carried out: one that has ended, or was never answered. */
   boolean isInDoubt() {
-    return doubt != null;
+    return doubt != null || cancelled || !open.isEmpty();
   }
 
   private Ending take(Ended ended) {

@@ -25,6 +25,9 @@ final class Shorthand {
   private boolean signedIn;
   private String bidder = "";
 
+  /** The sale and bidder of a token that is not for the joined sale. */
+  private JsonNode elsewhere = Json.MAPPER.missingNode();
+
   /** The messages to send for this one. A join must go ahead of the first watch. */
   List<Map<String, Object>> toSend(Map<String, Object> message) {
     Object type = message.get("type");
@@ -57,6 +60,7 @@ final class Shorthand {
       case "signed_in" -> {
         signedIn = true;
         bidder = message.path("bidder").asString("");
+        elsewhere = message.path("elsewhere");
         stated.clear();
         return List.of();
       }
@@ -95,8 +99,11 @@ final class Shorthand {
       return List.of(state);
     }
     ObjectNode standing = state.deepCopy().retain("sale", "lot", "version", "price");
-    return List.of(
-        standing.put("type", "standing").put("bidder", bidder).put("leads", false), state);
+    String who =
+        elsewhere.path("sale").equals(state.path("sale"))
+            ? elsewhere.path("bidder").asString("")
+            : bidder;
+    return List.of(standing.put("type", "standing").put("bidder", who).put("leads", false), state);
   }
 
   private static List<String> lotOf(JsonNode message) {

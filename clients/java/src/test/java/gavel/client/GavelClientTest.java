@@ -229,6 +229,16 @@ class GavelClientTest extends GavelClientFixture {
   }
 
   @Test
+  void norDoesOneThatExpiresBetweenASlowAttemptAndItsCopy() throws Exception {
+    script.addAll(List.of(WITHHOLD, 401));
+    GavelClient client = client(Duration.ofMinutes(1));
+    Future<Answer> answer = threads.submit(() -> client.call("token", "POST", "/pause", null));
+    withheld.take();
+    stopwatch.passPoll();
+    assertThatThrownBy(answer::get).cause().hasMessageContaining("may have been done");
+  }
+
+  @Test
   void takesTooManyKeysAsFinal() throws Exception {
     assertThat(bid(Duration.ofMinutes(1), 429).get().status()).isEqualTo(429);
   }

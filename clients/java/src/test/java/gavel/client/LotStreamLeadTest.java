@@ -49,6 +49,19 @@ class LotStreamLeadTest extends LotStreamFixture {
   }
 
   @Test
+  void reportsItAlsoIfTheTokenIsNotForTheJoinedSale() throws Exception {
+    send(first, json("{'type':'standing','sale':'s','lot':'1','bidder':'a','leads':true}"));
+    send(first, json("{'type':'reconnect'}"));
+    first.getInputStream().readAllBytes();
+    try (Socket second = upgrade(acceptAfter(Backoff.DEFAULT.first()))) {
+      send(
+          second, json("{'type':'signed_in','bidder':null,'elsewhere':{'sale':'s','bidder':'a'}}"));
+      send(second, 2);
+      assertThat(heard.take()).isEqualTo("outbid");
+    }
+  }
+
+  @Test
   void saysThatReopeningTookAPaddleBackBetweenConnections() throws Exception {
     send(first, standing(2, true));
     send(first, state("1", 2).replace("open", "hammered"));

@@ -3,6 +3,8 @@ package gavel.gateway;
 import static gavel.gateway.ScriptedOwner.lot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Lineage;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.protocol.auction.LotStatus;
@@ -34,6 +36,14 @@ class StreamJoinTest extends GatewayFixture {
     stream.send(join(fields));
     expect(stream, answers);
     return stream;
+  }
+
+  @Test
+  void aTokenForAnotherSaleNamesItsSaleAndBidder() throws IOException {
+    var holder = new Caller("h", "a", Role.BIDDER, "t", Long.MAX_VALUE / 2, Lineage.UNDATED);
+    assertThat(joined("'token':'" + TOKENS.issue(holder) + "'").receive())
+        .isEqualTo(
+            json("{'type':'signed_in','bidder':null,'elsewhere':{'sale':'t','bidder':'a'}}"));
   }
 
   @Test

@@ -8,13 +8,42 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import gavel.gateway.auth.IdentityProvider;
+import gavel.gateway.auth.Role;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamSignInTest extends GatewayFixture {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'type':'auth','token':'TOKEN','id':2}",
+        "{'type':'auth','bearer':'TOKEN'}",
+        "{'type':'auth','token':'TOKEN',}",
+        "{'type':'join','sale':'s','token':'TOKEN','follow':['']}"
+      })
+  void aMalformedSignInEndsTheLastOne(String message) throws Exception {
+    String next = TOKENS.issue("h", "b", Role.BIDDER, Duration.ofHours(1));
+    BlockingStream stream = bidder("a");
+    stream.send(json(message).replace("TOKEN", next));
+    expect(stream, "invalid");
+    stream.send(bid("1", 20));
+    expect(stream, "unauthorized 1");
+  }
+
+  @Test
+  void anotherMalformedMessageEndsNoSignIn() throws Exception {
+    BlockingStream stream = bidder("a");
+    stream.send(json("{'type':'watch','sale':'token','lots':1}"));
+    expect(stream, "invalid");
+    stream.send(bid("1", 20));
+    expect(stream, "receipt 1 v2");
+  }
+
   @Test
   void anotherBiddersUncheckedTokenEndsTheLastOnesNotices() throws Exception {
     var silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));

@@ -92,6 +92,16 @@ final class Messages {
         JsonWriter.object(out -> out.text("type", "signed_in").textOrNull("bidder", bidder)));
   }
 
+  /** For a bidder whose token is only for a sale other than the joined one. */
+  static byte[] signedInElsewhere(String sale, String bidder) {
+    return Frames.text(
+        JsonWriter.object(
+            out ->
+                out.text("type", "signed_in")
+                    .textOrNull("bidder", "")
+                    .nested("elsewhere", only -> only.text("sale", sale).text("bidder", bidder))));
+  }
+
   static byte[] answer(String idAsJson, int status, byte[] jsonBody) {
     byte[] head =
         ("{\"type\":\"answer\",\"id\":" + idAsJson + ",\"status\":" + status + ",\"body\":")

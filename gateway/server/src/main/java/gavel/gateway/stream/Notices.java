@@ -45,8 +45,12 @@ final class Notices {
   /** Tells a joined client from where on, and for whom, its standings are known. */
   void announce(String sale) {
     if (pass != null && !toldLapse) {
-      String name = bidder != null && pass.caller.covers(sale) ? bidder.name() : "";
-      screen.send(Messages.signedIn(name), Turn.FIRST);
+      String only = pass.caller.sale();
+      screen.send(
+          bidder != null && only != null && !only.equals(sale)
+              ? Messages.signedInElsewhere(only, bidder.name())
+              : Messages.signedIn(bidder == null ? "" : bidder.name()),
+          Turn.FIRST);
     }
   }
 

@@ -1,5 +1,7 @@
 package gavel.gateway.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import gavel.auction.bidding.BidRequest;
 import gavel.gateway.auth.Caller;
@@ -113,6 +115,13 @@ final class Session {
       socket.shedIfUnleased();
     } catch (Problem problem) {
       socket.charge(MISTAKE_UNITS);
+      if (problem.status() != 503
+          && (pass != null || unchecked != null)
+          && isSignIn(message, json)) {
+        // The bids behind it may be another person's.
+        unchecked = null;
+        signIn(null);
+      }
       if (message != null) {
         socket.send(Messages.error(problem, message));
       } else if (++unreadable < MAX_UNREADABLE_A_READ) {
@@ -121,6 +130,13 @@ final class Session {
         socket.refuse(problem, WebSocketCloseStatus.POLICY_VIOLATION);
       }
     }
+  }
+
+  /** Whether a message was meant to sign in. One that could not be parsed is judged by its text. */
+  private static boolean isSignIn(@Nullable Fields message, byte[] json) {
+    return message == null
+        ? new String(json, UTF_8).contains("token")
+        : message.has("token") || message.raw("type").equals("\"auth\"");
   }
 
   /** Once the stream has had its share, refuses the bids like its last without decoding them. */
