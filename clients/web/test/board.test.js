@@ -169,3 +169,14 @@ test("a paddle that only a hammer named has not been outbid when the lot is reop
     assert.equal(board.standing("1"), "outbid");
   }
 });
+
+test("a re-offer that a recovery has lost is no longer led to", () => {
+  const board = new Board();
+  const struck = { lot: "1", version: 5, status: "void", reoffered_as: "1-R", bids_carried: true };
+  for (const each of [struck, { lot: "1", version: 1000, status: "open" }])
+    board.takeState(/** @type {any} */ (each));
+  assert.deepEqual(
+    [board.latest("1"), board.lastOffering("1"), board.offerings("1")],
+    ["1", "1", ["1"]],
+  );
+});

@@ -169,3 +169,17 @@ test("after an answer that says to reconnect, requests go to the next gateway", 
   const answers = [await http.get("/v1/me"), await http.get("/v1/me")];
   assert.deepEqual(answers, [{ host: "one" }, { host: "two" }]);
 });
+
+test("a copy's refusal does not hide that the first attempt went unanswered", async (t) => {
+  const { http, pass } = page(t);
+  t.mock.method(globalThis, "fetch", async (/** @type {string} */ url) => {
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+    if (new URL(url).host === "one") throw new TypeError("the connection was lost");
+    return Response.json({ code: "no_quorum", detail: "not recorded" }, { status: 503 });
+  });
+  const outcome = http
+    .write("POST", "/pause", {}, { attempts: 1, copies: 1 })
+    .catch(({ code }) => code);
+  await pass(2500);
+  assert.equal(await outcome, "outcome_unknown");
+});

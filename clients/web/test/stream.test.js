@@ -240,16 +240,6 @@ test("a gateway that does not know how to join is left for another", (t) => {
   assert.deepEqual([sockets[1].readyState, sockets.length], [3, 3]);
 });
 
-test("a join names no impossible lot, and no more than fit in a message", (t) => {
-  const { stream, sockets } = connected(t);
-  stream.watch(["..", "a\n", "x".repeat(129), "1"]);
-  assert.deepEqual([sockets[0].sent.length, stream.stale], [1, false]);
-  stream.watch(Array.from({ length: 2000 }, (_, n) => `é${n}`));
-  const join = sockets[0].sent.at(-1);
-  assert.ok(join.lots.length > 400 && Buffer.byteLength(JSON.stringify(join)) < 10_000);
-  assert.equal(stream.stale, true);
-});
-
 test("a hidden tab, whose timers run once a minute, stays connected", (t) => {
   const { stream, sockets, pass } = connected(t);
   let slowedBy = 0;

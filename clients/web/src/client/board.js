@@ -86,6 +86,18 @@ export class Board {
   }
 
   /**
+   * A recovery has lost the lot's re-offer.
+   * @param {string} lot
+   */
+  #forgetReoffer(lot) {
+    this.#successors.delete(lot);
+    const others = [...this.#reoffers].filter(([earlier]) => earlier !== lot);
+    this.#reoffers.clear();
+    this.#offerings.clear();
+    for (const [earlier, later] of others) this.#noteReoffer(earlier, later);
+  }
+
+  /**
    * The number by which people know a lot.
    * @param {string} lot
    */
@@ -165,11 +177,15 @@ export class Board {
       this.current = state.lot;
     }
     const { lot, reoffered_as, reoffer_of } = state;
+    const known = this.#lots.get(lot);
+    const isNewer = state.version > (known?.version ?? 0);
+    if (isNewer && known?.reoffered_as && known.reoffered_as !== reoffered_as)
+      this.#forgetReoffer(lot);
     if (reoffered_as) this.#noteReoffer(lot, reoffered_as);
     if (reoffer_of) this.#noteReoffer(reoffer_of, lot);
     if (reoffered_as && state.bids_carried) this.#successors.set(lot, reoffered_as);
     if (reoffer_of && state.number) this.#successors.set(reoffer_of, lot);
-    if (state.version > (this.#lots.get(state.lot)?.version ?? 0)) this.#lots.set(state.lot, state);
+    if (isNewer) this.#lots.set(lot, state);
     this.onchange();
   }
 

@@ -85,8 +85,7 @@ function afterAllAttempts(last, method, inDoubt) {
     return ["no_quorum", "overloaded"].includes(last.code)
       ? new Problem({ ...last.body, detail })
       : last;
-  if (!last.passing || last.code === "outcome_unknown" || !(inDoubt || leavesDoubt(last)))
-    return last;
+  if (!last.passing || last.code === "outcome_unknown" || !inDoubt) return last;
   return new Problem({
     status: 503,
     code: "outcome_unknown",
@@ -135,6 +134,9 @@ export function newKey() {
 
 /** Calls the HTTP interface, moving on to the next gateway whenever one fails. */
 export class Http {
+  /** Called when a read's token is refused. If this changes `token`, the read is made again. */
+  onsignedout = () => {};
+
   #turn = 0;
   #busyUntil = 0;
   /** @type {Stream | undefined} */
@@ -182,12 +184,15 @@ export class Http {
    * @returns {Promise<any>}
    */
   get(target) {
-    return this.#send(
-      "GET",
-      target,
-      {},
-      { onStream: (stream, signal) => stream.read(target, signal) },
-    );
+    const { token } = this;
+    /** @type {Retrying} */
+    const retrying = { onStream: (stream, signal) => stream.read(target, signal) };
+    return this.#send("GET", target, {}, retrying).catch((error) => {
+      if (!token || error.status !== 401) throw error;
+      this.onsignedout();
+      if (this.token === token) throw error;
+      return this.#send("GET", target, {}, retrying);
+    });
   }
 
   /**
@@ -271,17 +276,18 @@ export class Http {
     const shared = stream?.isSignedInWith(this.token);
     // A crowd's reads are never copied. Those of staff, whose stream is a stranger's, are few.
     const urgent = copies > 0 || !shared;
+    let inDoubt = false;
     const made = new Attempts(async (turn, signal) => {
       const streamed = stream && shared && turn === first && onStream?.(stream, signal);
       let answer = streamed && answerOf(await streamed);
       if (!streamed || answer.code === "use_http")
         answer = await this.#attempt(method, turn, target, request, signal);
       if (!isPassing(answer)) return { turn, answer, kind: "final" };
+      inDoubt ||= leavesDoubt(answer);
       if (answer.code === "overloaded") this.#busyUntil = performance.now() + BUSY_MS;
       return { turn, answer, kind: answer.status === 0 ? "none" : "passing" };
     });
     outdated?.addEventListener("abort", () => made.cut());
-    let inDoubt = false;
     try {
       for (let failures = 1; ; failures++) {
         const busy = performance.now() < this.#busyUntil;
@@ -294,7 +300,6 @@ export class Http {
         if (!(answer instanceof Problem)) return answer;
         inDoubt ||= made.anyOpen;
         if (!passing || failures >= attempts) throw afterAllAttempts(answer, method, inDoubt);
-        inDoubt ||= leavesDoubt(answer);
         const wait = backoff(copies ? Math.min(failures, URGENT_DOUBLINGS) : failures);
         await made.pause(new Promise((resolve) => setTimeout(resolve, wait)));
         if (beforeRetry) await made.pause(Promise.resolve(beforeRetry()));

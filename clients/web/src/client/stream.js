@@ -41,7 +41,7 @@ export class Stream {
   onsignedout = () => {};
 
   #calls = new Calls();
-  #watches = new Watches(this.board, (fields) => this.#join(fields));
+  #watches = new Watches(this.board, (type, fields) => this.#send(type, fields));
   #liveness = new Liveness(this.clock, () => {});
   #updates = new Updates();
   /**
@@ -118,7 +118,7 @@ export class Stream {
    * @param {string[]} lots
    */
   follow(lots) {
-    if (this.#watches.want([], lots)) this.#declare();
+    if (this.#watches.follow(lots)) this.#declare();
   }
 
   /**
@@ -184,9 +184,12 @@ export class Stream {
     return this.#liveness.probe(onfalter);
   }
 
-  /** @param {object} fields */
-  #join(fields) {
-    this.#dialler.send({ type: "join", sale: this.#sale, ...fields });
+  /**
+   * @param {string} type
+   * @param {object} fields
+   */
+  #send(type, fields) {
+    this.#dialler.send({ type, sale: this.#sale, ...fields });
   }
 
   #declare() {
@@ -210,7 +213,7 @@ export class Stream {
    * @param {string} [token]
    */
   #askAfresh(isWatching, token) {
-    if (isWatching) this.#join({});
+    if (isWatching) this.#send("join", {});
     this.#watches.reset();
     this.#watches.declare({ token, id: this.#liveness.expectPong() });
   }

@@ -89,7 +89,7 @@
  * @typedef {Debt & {id: string, status: "pending" | "settled", adjustments: Debt[]}} Settlement
  * @typedef {{bidder: string, name: string | null, email: string | null, paddle: number | null,
  *   status: "unregistered" | "pending" | "approved" | "declined", limit?: number,
- *   committed?: number, consignor?: string}} Registration
+ *   committed?: number, consignor?: string, house_status?: "approved" | "barred"}} Registration
  * @typedef {{buyer: Registration, totals: Amounts,
  *   lines: (Amounts & {lot: string, number?: string, title: string, adjusted: boolean,
  *   closed_at: string, quantity?: number})[]}} Invoice

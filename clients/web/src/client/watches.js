@@ -20,12 +20,14 @@ const ID = /^(?!\.\.?$)[^\p{Cc}\p{Cs}]{0,128}$/u;
 const MOST_CHARS = 10_000;
 
 /**
- * As many of these lots as fit in a message.
+ * As many of these lots as fit in a message, and the rest.
  * @param {Iterable<string>} lots
  */
-function fitting(lots) {
+function split(lots) {
+  const all = [...lots];
   let chars = 0;
-  return [...lots].filter((lot) => (chars += encodeURIComponent(lot).length + 12) <= MOST_CHARS);
+  const fitting = all.filter((lot) => (chars += encodeURIComponent(lot).length + 12) <= MOST_CHARS);
+  return [fitting, all.slice(fitting.length)];
 }
 
 /** What a stream wants of its sale, and which of that the gateway has yet to give. */
@@ -51,15 +53,15 @@ export class Watches {
   #refusals = 0;
   #askAgainAt = Infinity;
   #board;
-  #join;
+  #send;
 
   /**
    * @param {Board} board
-   * @param {(fields: object) => void} join sends that message
+   * @param {(type: string, fields: object) => void} send sends a message about the sale
    */
-  constructor(board, join) {
+  constructor(board, send) {
     this.#board = board;
-    this.#join = join;
+    this.#send = send;
   }
 
   get any() {
@@ -94,6 +96,15 @@ export class Watches {
   }
 
   /**
+   * As `want`, for a hidden tab. Only a join can follow, so lots that do not fit in one are watched.
+   * @param {string[]} lots
+   */
+  follow(lots) {
+    const [followed, rest] = split(lots.filter((lot) => lot !== CURRENT && ID.test(lot)));
+    return this.want(rest, followed);
+  }
+
+  /**
    * Returns whether that is a change, which is then to be declared. Giving up a closed lot is none:
    * its watch costs nothing until the next `join`, and all its watchers would send one at once.
    * @param {Iterable<string>} lots
@@ -116,21 +127,22 @@ export class Watches {
 
   /** Tells the gateway all that is wanted. It starts what is new, and what it refused before. */
   declare(more = {}) {
-    const lots = fitting(this.#watched);
-    const versions = lots.map((lot) => this.#board.state(lot)?.version ?? 0);
-    for (const [i, lot] of lots.entries()) {
-      if (this.#started.has(lot)) continue;
+    const [lots, rest] = this.#followed ? [[], [...this.#watched]] : split(this.#watched);
+    /** @param {string} lot */
+    const versionOf = (lot) => this.#board.state(lot)?.version ?? 0;
+    // A join ends the watches that it has no room to name, so each of those is started again.
+    for (const lot of [...lots.filter((lot) => !this.#started.has(lot)), ...rest]) {
       this.#asked.set(lot, performance.now());
       // An answer to an earlier watch of the lot may be on its way, and confirms no more than that.
-      if (!this.#named.has(lot)) this.#named.set(lot, versions[i]);
+      if (!this.#named.has(lot)) this.#named.set(lot, versionOf(lot));
     }
-    this.#started = new Set(lots);
-    for (const lot of this.#watched) if (!this.#started.has(lot)) this.#stale.add(lot);
+    this.#started = new Set(this.#watched);
     this.#editionsRefused = false;
     const wanted = this.#followed
-      ? { follow: fitting(this.#followed) }
-      : { lots, versions, editions: this.editions };
-    this.#join({ ...wanted, ...more });
+      ? { follow: this.#followed }
+      : { lots, versions: lots.map(versionOf), editions: this.editions };
+    this.#send("join", { ...wanted, ...more });
+    for (const lot of rest) this.#send("watch", lot === CURRENT ? {} : { lot });
   }
 
   /** The gateway is watching nothing, and every lot is stale until it has been asked afresh. */
@@ -170,6 +182,9 @@ export class Watches {
       this.#refusals += this.#askAgainAt === Infinity ? 1 : 0;
       this.#editionsRefused ||= lot === CURRENT && this.editions;
       if (this.has(lot)) for (const lots of [this.#refused, this.#stale]) lots.add(lot);
+    } else if (this.has(lot) && this.#board.state(lot)) {
+      // The board shows a lot that the ledger no longer has.
+      this.#stale.add(lot);
     }
     if (this.#askAgainAt === Infinity) this.#askAgainAt = soon;
   }
@@ -190,7 +205,7 @@ export class Watches {
     if (this.#editionsRefused || lots.slice(0, ASSURED).some((lot) => this.#refused.has(lot))) {
       const spare = lots.slice(ASSURED).filter((lot) => this.#started.delete(lot));
       for (const lot of spare) this.#stale.add(lot);
-      if (spare.length) this.#join({ lots: [...this.#started], editions: this.editions });
+      if (spare.length) this.#send("join", { lots: [...this.#started], editions: this.editions });
     }
     if (this.#refused.size === 0 && !this.#editionsRefused) this.#refusals = 0;
     this.declare();
