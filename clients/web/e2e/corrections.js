@@ -58,7 +58,7 @@ export const CORRECTIONS = {
 
     await type(clerk, "z");
     await fits(clerk, "undo");
-    await enterOn(clerk, "£1,100, floor, ben");
+    await enterOn(clerk, "£1,100, floor, ben, paddle 102");
     await sees(ada, ".standing", "You are leading, with a maximum of £300");
     await sees(ada, ".panel .eyebrow", /^Lot 1$/);
     await ada.locator(".toasts .note").waitFor({ state: "detached" });
@@ -131,7 +131,7 @@ export const CORRECTIONS = {
     await sees(ada, ".standing", "You have been outbid");
 
     await type(clerk, "Tab", "120", "x");
-    await enterOn(clerk, "£100, floor, ben");
+    await enterOn(clerk, "£100, floor, ben, paddle 102");
     await sees(clerk, ".leader", "Paddle 120");
     await sees(clerk, ".price", "£100");
   },

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { bidUpTo, fits, press, sees, tap } from "./browser.js";
+import { START_MS } from "./live-sale.js";
 import { advance, holdUp, until } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
@@ -370,6 +371,8 @@ export async function runEvening(world) {
   await register(world, devices);
   await clerk.goto(`${cluster.gateways[0]}/sales/evening/clerk#token=${cluster.staff.token}`);
   await room.goto(`${cluster.gateways[1]}/sales/evening/room`);
+  await sees(clerk, ".block", "Asking");
+  await advance(clerk, START_MS);
   await sellFirstLot(world, devices);
   await passSecondLot(devices);
   await mendSlips(world, devices);

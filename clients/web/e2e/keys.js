@@ -1,43 +1,10 @@
 import assert from "node:assert/strict";
 import { fits, press, sees } from "./browser.js";
-import { liveSale } from "./live-sale.js";
-import { advance, drawn, holdUp, stopStopwatch } from "./timing.js";
+import { START_MS } from "./live-sale.js";
+import { atTheRostrum, dialogGone } from "./rostrum.js";
+import { advance, drawn, holdUp } from "./timing.js";
 
-/** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
-
-/**
- * A console with lot 1 on the block, whose reserve is given in pounds. Alice, Bob and Carol have
- * paddles 11, 12 and 13. Time passes for the clerk only by `look`.
- * @param {World} world
- * @param {string} id
- */
-async function atTheRostrum(world, id, reserve = 0) {
-  const { staff } = world.cluster;
-  const sale = await liveSale(world, id);
-  const bidders = ["alice", "bob", "carol"].map((bidder, i) => ({ bidder, paddle: 11 + i }));
-  await staff.write("POST", `${sale.api}/bidders`, bidders);
-  if (reserve) await sale.revise(1, { reserve: reserve * 100 });
-  await sale.rostrum(1, "open");
-  const clerk = await world.browser.device();
-  await stopStopwatch(clerk);
-  await clerk.goto(`${sale.home}/clerk#token=${staff.token}`);
-  await sees(clerk, ".block .badge", "On the block");
-  return {
-    ...sale,
-    clerk,
-    /** Types as a clerk would, with a tab for Tab. @param {string} keys */
-    async type(keys) {
-      for (const key of keys)
-        await clerk.keyboard.press({ "\t": "Tab", "\n": "Enter" }[key] ?? key);
-    },
-    /** @param {number | string} lot */
-    entry: (lot) => staff.get(`${sale.api}/lots/${lot}/entry`),
-    /** Waits until no key is waiting for its answer. */
-    answered: () => clerk.locator(".waiting:empty").waitFor({ state: "attached" }),
-    look: () => advance(clerk, 500),
-  };
-}
 
 const EXPIRED = {
   status: 401,
@@ -45,16 +12,10 @@ const EXPIRED = {
   json: { code: "token_expired", detail: "the token has expired" },
 };
 
-/** @param {Page} clerk */
-async function dialogGone(clerk) {
-  await clerk.getByRole("dialog").waitFor({ state: "detached" });
-  await drawn(clerk);
-}
-
 /** What the console's keys act on. @type {Record<string, (world: World) => Promise<void>>} */
 export const KEYS = {
   async "a figure typed before or after V or L is the one that is used"(world) {
-    const { clerk, type, entry } = await atTheRostrum(world, "dialog-figures", 500);
+    const { clerk, type, entry, look } = await atTheRostrum(world, "dialog-figures", 500);
     await type("400l\twhy\n");
     await dialogGone(clerk);
     assert.equal((await entry(1)).reserve, 40_000);
@@ -65,6 +26,7 @@ export const KEYS = {
     await dialogGone(clerk);
     assert.equal((await entry("1-R")).opening, 8000);
     await sees(clerk, ".block header", "Lot 1-R ");
+    await look();
     await type("70v\twhy\n");
     await dialogGone(clerk);
     assert.equal((await entry("1-R-R")).opening, 7000);
@@ -261,6 +223,7 @@ export const KEYS = {
     await clerk.reload();
     await sees(clerk, ".queue", "No more lots");
     await sees(clerk, ".block .badge", "On the block");
+    await advance(clerk, START_MS);
     await type("\t11bhn");
     await sees(clerk, ".log li:first-child", /Last lot sold$/);
     assert.equal((await entry(1)).settlement.buyer, "alice");

@@ -1,7 +1,11 @@
 import { sees } from "./browser.js";
+import { advance } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
+
+/** A console that has just appeared takes no keys for this long. */
+export const START_MS = 1000;
 
 /**
  * A live sale that anyone may bid in, whose lots open at £100 with a premium of 24%.
@@ -34,12 +38,12 @@ export async function liveSale({ cluster, browser }, sale, lots = [1, 2, 3]) {
     /** @type {(lot: number, changes: object) => Promise<unknown>} */
     revise: (lot, changes) =>
       staff.write("PUT", `${api}/lots/${lot}`, { ...spec(lot), ...changes }),
-    /** @type {(lot: number, action: string) => Promise<unknown>} */
+    /** @type {(lot: number | string, action: string) => Promise<unknown>} */
     async rostrum(lot, action) {
       const { version } = await state(lot);
       return staff.write("POST", `${api}/lots/${lot}/rostrum`, { action, version });
     },
-    /** @type {(bidder: string, lot: number, pounds: number) => Promise<unknown>} */
+    /** @type {(bidder: string, lot: number | string, pounds: number) => Promise<unknown>} */
     async bidUpTo(bidder, lot, pounds) {
       const http = await cluster.bidder(bidder);
       return http.write("POST", `${api}/lots/${lot}/bids`, { amount: pounds * 100, kind: "max" });
@@ -56,6 +60,7 @@ export async function liveSale({ cluster, browser }, sale, lots = [1, 2, 3]) {
       const page = await browser.device();
       await page.goto(`${home}/clerk#token=${staff.token}`);
       await sees(page, ".block h2", "Jug");
+      await advance(page, START_MS);
       return page;
     },
   };

@@ -3,11 +3,11 @@ import { test } from "node:test";
 import { RunningOrder } from "../src/clerk/running-order.js";
 
 /**
- * @param {number} size
+ * @param {number | string[]} size or the lots themselves
  * @param {string[]} upcoming all other lots are sold
  */
 async function opened(size, upcoming) {
-  const lots = Array.from({ length: size }, (_, n) => `${n + 1}`);
+  const lots = Array.isArray(size) ? size : Array.from({ length: size }, (_, n) => `${n + 1}`);
   /** @type {any} */
   const catalogue = {
     forgetOrder() {},
@@ -15,7 +15,11 @@ async function opened(size, upcoming) {
   };
   /** @type {any} */
   const board = {
-    state: (lot = "") => ({ lot, status: upcoming.includes(lot) ? "upcoming" : "sold" }),
+    state: (lot = "") => ({
+      lot,
+      reoffer_of: /^(.*)-R$/.exec(lot)?.[1],
+      status: upcoming.includes(lot) ? "upcoming" : "sold",
+    }),
   };
   const order = new RunningOrder(catalogue, board);
   await order.readStart();
@@ -39,4 +43,9 @@ test("a long sale offers no lot out of turn while its catalogue is being read", 
   await order.read();
   assert.deepEqual(after("999"), ["1000", "1001", "2400"]);
   assert.deepEqual(after("2000"), ["2400", "2", "1000"]);
+});
+
+test("a re-offer is followed by the lots that followed its first offering", async () => {
+  const { after } = await opened(["1", "1-A", "1-B", "1-R", "1-R-R", "2"], ["1-A", "1-B", "2"]);
+  assert.deepEqual(after("1-R-R"), ["1-A", "1-B", "2"]);
 });

@@ -26,7 +26,7 @@ function outcomeOf(error) {
 }
 
 /** @param {Known} lot */
-function checkLeaderKnown({ price, leaderKnown, justChanged }) {
+export function checkLeaderKnown({ price, leaderKnown, justChanged }) {
   if (justChanged) throw new Error(CHANGED);
   if (price !== null && !leaderKnown) throw new Error("The screen had yet to say who leads");
 }
@@ -182,15 +182,19 @@ export class Commands {
     /** @type {HTMLElement} */ (dialog.querySelector(".primary")).focus();
   }
 
-  /** @param {Known | undefined} seen */
-  chooseLot(seen) {
+  /**
+   * @param {Known | undefined} seen
+   * @param {(typed: string) => string | undefined} spell gives a number as the catalogue has it
+   */
+  chooseLot(seen, spell) {
     const id = h("input", { required: true, autocomplete: "off" });
     const turn = this.turns.reserve(seen);
     /** @param {HTMLDialogElement} dialog */
     const open = async (dialog) => {
       const last = await turn;
       const read = (/** @type {string} */ lot) => this.#http.get(this.#api + path`/lots/${lot}`);
-      let lot = await read(id.value.trim());
+      const typed = id.value.trim();
+      let lot = await read(spell(typed) ?? typed);
       while (lot.bids_carried) lot = await read(lot.reoffered_as);
       if (dialog.open) this.open(last, lot);
     };
@@ -254,7 +258,7 @@ export class Commands {
    * @param {{amount?: number, paddle?: number}} figures
    */
   #describe(lot, what, { amount, paddle }) {
-    const line = [what, amount && this.#money.short(amount), paddle && `paddle ${paddle}`];
+    const line = [what, amount && this.#money.each(amount, lot), paddle && `paddle ${paddle}`];
     return `Lot ${lotNumber(lot)}: ${line.filter(Boolean).join(", ")}`;
   }
 

@@ -14,9 +14,11 @@ import {
   saleOfPage,
   signInStaff,
   staffSignOut,
+  untilAnswered,
 } from "../common/page.js";
 import { count, estimate, headline, lotNumber, progress } from "../common/words.js";
 import { Book } from "./book.js";
+import { noteEarlyKeys } from "./early-keys.js";
 import { Pauses } from "./pauses.js";
 import { Rostrum } from "./rostrum.js";
 import { RunningOrder } from "./running-order.js";
@@ -33,6 +35,8 @@ const DOUBT_MS = 4000;
  */
 const buyerOf = (entry) => entry && (debt(entry)?.buyer ?? entry.leader);
 
+const earlyKeys = noteEarlyKeys();
+
 boot(async (http) => {
   const me = await signInStaff(http);
   const sale = await saleOfPage(http);
@@ -48,7 +52,7 @@ boot(async (http) => {
   catalogue.saleRevision = pauses.revision;
   await patiently(() => running.readStart());
   const rest =
-    running.whole || patiently(() => running.read()).then(() => board.onchange(), console.warn);
+    running.whole || untilAnswered(() => running.read()).then(() => board.onchange(), console.warn);
   const editions = new Editions(stream, sale, catalogue, { inCrowd: false });
   const next = () => {
     if (editions.behind) throw new Error("The catalogue is changing. Press N again");
@@ -146,7 +150,9 @@ boot(async (http) => {
     const spare = line && line.maximum > (state.price ?? 0) && !pauses.signedOut;
     setText(
       left,
-      spare ? [`Book ${money.short(line.maximum)}`, line.source].filter(Boolean).join(" · ") : "",
+      spare
+        ? [`Book ${money.each(line.maximum, state)}`, line.source].filter(Boolean).join(" · ")
+        : "",
     );
     reserve.hidden = Boolean(pauses.signedOut);
     const met = state.reserve_met ? "met" : "not met";
@@ -154,7 +160,7 @@ boot(async (http) => {
       reserve,
       entry?.reserve
         ? badge(
-            `Reserve ${money.short(entry.reserve)} ${met}`,
+            `Reserve ${money.each(entry.reserve, state)} ${met}`,
             state.reserve_met ? "good" : "pending",
           )
         : badge("No reserve"),
@@ -175,7 +181,7 @@ boot(async (http) => {
       ),
       h("span", {}, title),
       price !== null &&
-        badge(maximum ? `Book ${money.short(maximum)}` : `Bid ${money.short(price)}`),
+        badge(maximum ? `Book ${money.each(maximum, state)}` : `Bid ${money.each(price, state)}`),
     );
   };
 
@@ -226,5 +232,5 @@ boot(async (http) => {
     h("main", { class: "page console" }, block, side),
   );
   draw();
-  rostrum.focus();
+  rostrum.start(earlyKeys());
 });

@@ -1,10 +1,12 @@
 import { isClosed } from "../client/board.js";
 import { path } from "../client/http.js";
-import { explain, h, setText } from "../common/dom.js";
+import { explain, FAULT, h, setText } from "../common/dom.js";
 import { LotActions } from "../common/lot-actions.js";
+import { outcome } from "../common/words.js";
 import { Boxes } from "./boxes.js";
-import { Commands } from "./commands.js";
+import { checkLeaderKnown, Commands } from "./commands.js";
 import { Glances } from "./glances.js";
+import { UNANSWERED } from "./turns.js";
 
 /** @import { Board } from "../client/board.js" */
 /** @import { Http } from "../client/http.js" */
@@ -20,6 +22,7 @@ import { Glances } from "./glances.js";
  * @property {string} label
  * @property {Status[]} [statuses] those in which it is of use, if it acts on the lot
  * @property {(keyof Figures)[]} [takes]
+ * @property {boolean} [takesZero] as its amount
  * @property {(lot: LotEntry & Known, figures: Figures) => void} run
  */
 
@@ -28,16 +31,30 @@ const FIGURE = /^[\d.,]$/;
 const DIALOG_KEYS = ["G", "L", "M", "V", "W", "X"];
 /** After an upset, keys are dropped until none has been pressed for this long. */
 const LOOK_MS = 500;
+/** A key that comes this soon after the console appears may follow some that no script heard. */
+const START_MS = 1000;
 /** The reasons for a dropped bid that the clerk gave, and so need not be told. */
 const MEANT = ["struck", "wrong_paddle"];
-const UNSEEN = "That figure was begun before you could see the last answer";
+const UNSEEN = "That figure was begun before you could see the screen as it is";
+
+/** @param {LotEntry} lot */
+function checkUnsold(lot) {
+  if (outcome(lot, lot) === "sold")
+    throw new Error("The lot is sold. An admin can adjust or cancel that on its staff page");
+}
 
 /**
  * The clerk's controls. The two boxes take only figures, so wherever the focus is, a letter is a
- * command and a figure goes in a box. A command acts on the lot as drawn when its key was pressed.
+ * command and a figure goes in a box.
+ *
+ * A key counts only if the console heard the whole run of keys that it belongs to, and nothing in
+ * that run went otherwise than expected. It acts on the lot as the clerk had time to see it. The
+ * clerk is told of every key that does not count.
  */
 export class Rostrum {
   #fault = h("p", { class: "note", role: "alert", "data-tone": "bad" });
+  /** Goes into a dialog, which covers the fault. */
+  #unused = h("p", { class: "note unused", role: "alert", "data-tone": "bad" });
   /** The lot as it is drawn. @type {LotEntry & Known | undefined} */
   #seen;
   /** The sale's revision from before that was read. @type {number | undefined} */
@@ -46,7 +63,7 @@ export class Rostrum {
   /** What last went otherwise than the clerk expected. */
   #upset = "";
   #dropUntil = -Infinity;
-  /** Whether a dialog did not open, so that the words meant for it must not become commands. */
+  /** Whether keys are going astray: words for a dialog that did not open, or commands into one. */
   #locked = false;
   #boxes;
   #board;
@@ -107,12 +124,8 @@ export class Rostrum {
       pauses.element,
       this.#boxes.element,
       h("div", { class: "keys" }, buttons),
-      this.#fault,
-      this.#commands.turns.element,
+      h("div", { class: "warnings" }, this.#fault, this.#commands.turns.element),
     );
-    addEventListener("keydown", (event) => this.#press(event));
-    // Figures typed ahead of a dialog's answer were not meant for whatever follows a Cancel.
-    addEventListener("click", () => document.querySelector("dialog") && this.#boxes.clear(), true);
   }
 
   /**
@@ -140,9 +153,14 @@ export class Rostrum {
     });
     /** A list of bids must have the clerk's own last one. @param {Known} lot */
     const turnOnceAnswered = (lot) => {
-      if (commands.turns.isAhead(lot)) throw new Error("Still waiting for an answer");
+      if (commands.turns.isAhead(lot)) throw new Error(UNANSWERED);
       return commands.turnFor(lot);
     };
+    /**
+     * It names the version that the clerk had time to see, so the ledger refuses it after a change.
+     * @type {(run: Control["run"]) => Control["run"]}
+     */
+    const correction = (run) => (lot, figures) => run(commands.turns.inSight(lot), figures);
     return {
       B: bid("Floor bid", "floor"),
       T: bid("Telephone bid", "telephone"),
@@ -156,16 +174,19 @@ export class Rostrum {
       Z: {
         label: "Undo",
         statuses: ["open", "hammered", "passed", "withdrawn"],
-        run: (lot) =>
-          isClosed(lot.status)
-            ? actions.offerAgain(lot, commands.turnFor(lot))
-            : actions.strike(lot, turnOnceAnswered(lot)),
+        run: correction((lot) => {
+          checkUnsold(lot);
+          if (isClosed(lot.status)) actions.offerAgain(lot, commands.turnFor(lot));
+          else actions.strike(lot, turnOnceAnswered(lot));
+        }),
       },
       X: {
         label: "Correct paddle",
         statuses: ["open", "hammered"],
         takes: ["paddle"],
-        run: (lot, { paddle }) => actions.correctPaddle(lot, turnOnceAnswered(lot), paddle),
+        run: correction((lot, { paddle }) =>
+          actions.correctPaddle(lot, turnOnceAnswered(lot), paddle),
+        ),
       },
       A: {
         label: "Set ask",
@@ -184,37 +205,60 @@ export class Rostrum {
       R: plain("Reopen", "hammered", "reopen", "Reopened"),
       C: plain("Confirm sale", "hammered", "confirm", "Sold"),
       N: { label: "Next lot", run: (seen) => this.#open(seen, next()) },
-      G: { label: "Go to lot", run: (lot) => commands.chooseLot(lot) },
+      G: {
+        label: "Go to lot",
+        run: (lot) => commands.chooseLot(lot, (typed) => this.#catalogue.spell(typed)),
+      },
       L: {
         label: "Lower reserve",
+        takesZero: true,
         statuses: ["open"],
         takes: ["amount"],
-        run: (lot, { amount }) => actions.lowerReserve(lot, commands.turnFor(lot), amount),
+        run: correction((lot, { amount }) =>
+          actions.lowerReserve(lot, commands.turnFor(lot), amount),
+        ),
       },
       M: {
         label: "Lower maximum",
         statuses: ["open"],
         takes: ["amount"],
-        run: (lot, { amount }) => actions.lowerMaximum(lot, commands.turnFor(lot), amount),
+        run: correction((lot, { amount }) => {
+          checkLeaderKnown(lot);
+          actions.lowerMaximum(lot, commands.turnFor(lot), amount);
+        }),
       },
       V: {
         label: "Void, re-offer",
         statuses: ["open", "hammered"],
         takes: ["amount"],
-        run: (lot, { amount }) => actions.reoffer(lot, commands.turnFor(lot), amount),
+        run: correction((lot, { amount }) => {
+          checkUnsold(lot);
+          actions.reoffer(lot, commands.turnFor(lot), amount);
+        }),
       },
       W: {
         label: "Withdraw",
         statuses: ["open", "hammered"],
-        run: (lot) => actions.withdraw(lot, commands.turnFor(lot)),
+        run: correction((lot) => actions.withdraw(lot, commands.turnFor(lot))),
       },
       S: { label: "Pause", run: () => commands.setPaused(true) },
       U: { label: "Resume", run: () => commands.setPaused(false) },
     };
   }
 
-  focus() {
+  /**
+   * Takes keys from now on. Call it once the console is on the screen.
+   * @param {KeyboardEvent[]} early those that were pressed while it loaded
+   */
+  start(early) {
     this.#boxes.clear();
+    this.#upset = "Not done. The page had only just been loaded.";
+    this.#dropUntil = performance.now() + START_MS;
+    for (const event of early) this.#press(event);
+    addEventListener("keydown", (event) => this.#press(event));
+    for (const type of ["invalid", FAULT]) addEventListener(type, () => this.#balk(), true);
+    // Figures typed ahead of a dialog's answer were not meant for whatever follows a Cancel.
+    addEventListener("click", () => document.querySelector("dialog") && this.#startAfresh(), true);
   }
 
   /** A clerk with a mouse may have meant both clicks. */
@@ -260,16 +304,17 @@ export class Rostrum {
   /** @param {KeyboardEvent} event */
   #press(event) {
     const { key } = event;
-    if (event.ctrlKey || event.metaKey || event.altKey) return;
+    if (event.ctrlKey || event.metaKey || event.altKey || !this.element.isConnected) return;
     const control = this.#controls.find((each) => each.key === key.toUpperCase());
     const dialog = document.querySelector("dialog");
-    if (dialog && !dialog.querySelector("[aria-busy=true]")) return this.#boxes.clear();
-    if (key === "Escape") return dialog ? this.#boxes.clear() : this.#startAfresh();
-    if (this.#dropping) this.#dropUntil = performance.now() + LOOK_MS;
+    const busy = dialog?.querySelector("[aria-busy=true]");
+    if (key === "Escape") return busy ? this.#boxes.clear() : this.#startAfresh();
+    if (this.#dropping) this.#dropUntil = Math.max(this.#dropUntil, performance.now() + LOOK_MS);
+    if (dialog && !busy) return this.#pressInDialog(event, dialog, control);
     if (control) {
       event.preventDefault();
       if (event.repeat) return;
-      if (dialog) this.#refuse(control, "Still waiting for an answer");
+      if (dialog) this.#refuse(control, UNANSWERED);
       else if (!this.#locked && this.#run(control)) return;
       this.#locked ||= DIALOG_KEYS.includes(control.key);
       if (this.#locked) setText(this.#fault, `${this.#upset} Press Escape to go on.`);
@@ -282,13 +327,42 @@ export class Rostrum {
     } else if (dialog) {
       const edits = key.length === 1 || key === "Tab" || key === "Backspace";
       if (edits) this.#boxes.doubt("A key was missed");
+    } else if (key === "Tab" && this.#dropping) {
+      this.#boxes.doubt(UNSEEN);
     } else if (key === "Enter" && this.#boxes.hasFocus && !this.#boxes.isEmpty && !this.#locked) {
       this.#boxes.clear();
       this.#halt("Not done. A figure is followed by a command's letter, not by Enter.");
     }
   }
 
+  /**
+   * A clerk who types on may not know that a dialog is still open. It gets none of those keys.
+   * @param {KeyboardEvent} event
+   * @param {HTMLDialogElement} dialog
+   * @param {Control | undefined} control
+   */
+  #pressInDialog(event, dialog, control) {
+    this.#boxes.clear();
+    const isCommand = Boolean(control) || FIGURE.test(event.key);
+    const astray = isCommand && !(event.target instanceof HTMLInputElement);
+    if (!astray && !this.#dropping && !this.#locked) return this.#unused.remove();
+    event.preventDefault();
+    if (control) this.#commands.record(`${control.label}. Not done`, "bad");
+    this.#locked ||= isCommand;
+    this.#upset = "Not done. A dialog was open, so your last keys were not used.";
+    const advice = this.#locked ? "Press Escape to go on." : "Read this first.";
+    setText(this.#unused, `Your last keys were not used. ${advice}`);
+    if (!dialog.contains(this.#unused)) dialog.firstElementChild?.append(this.#unused);
+  }
+
+  /** A dialog has stayed open, which a clerk who is typing has yet to see. */
+  #balk() {
+    this.#dropUntil = performance.now() + LOOK_MS;
+    this.#locked ||= !this.#boxes.isEmpty;
+  }
+
   #startAfresh() {
+    this.#unused.remove();
     if (this.#locked) setText(this.#fault, this.#upset);
     this.#locked = false;
     this.#dropUntil = -Infinity;
@@ -312,6 +386,8 @@ export class Rostrum {
       if (this.#pauses.signedOut) throw this.#pauses.signedOut;
       if (statuses && !this.#seen?.opening) throw new Error("No lot is on the block");
       const figures = this.#boxes.read(label, takes);
+      if (figures.amount === 0 && !control.takesZero)
+        throw new Error("The amount must be more than 0");
       this.#startAfresh();
       setText(this.#fault, "");
       const seen = this.#seen && { ...this.#seen, earlier: this.#glances.earlier };

@@ -24,15 +24,31 @@ export class RunningOrder {
   }
 
   async readStart() {
-    this.#lots = await this.#catalogue.find(() => true, FIRST_LOTS);
+    this.#lots = this.#inTurn(await this.#catalogue.find(() => true, FIRST_LOTS));
     this.whole = this.#lots.length < FIRST_LOTS;
   }
 
   /** The old order stands until the whole of the new one is here. */
   async read() {
     this.#catalogue.forgetOrder();
-    this.#lots = await this.#catalogue.find(() => true, Infinity);
+    this.#lots = this.#inTurn(await this.#catalogue.find(() => true, Infinity));
     this.whole = true;
+  }
+
+  /**
+   * Moves each re-offer that was given no number of its own to its first offering's place. By id,
+   * 1-R would come after 1-A.
+   * @param {string[]} lots
+   */
+  #inTurn(lots) {
+    const places = new Map(lots.map((lot, place) => [lot, place]));
+    /** @type {(lot: string) => number} */
+    const placeOf = (lot) => {
+      const earlier = this.#board.state(lot)?.reoffer_of;
+      const follows = earlier && lot.startsWith(`${earlier}-R`) && places.has(earlier);
+      return follows ? placeOf(earlier) : (places.get(lot) ?? 0);
+    };
+    return lots.sort((a, b) => placeOf(a) - placeOf(b));
   }
 
   /** @param {string} lot */

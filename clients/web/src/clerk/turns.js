@@ -13,6 +13,7 @@ import { h, setText } from "../common/dom.js";
  */
 
 const MOST_WAITING = 4;
+export const UNANSWERED = "An earlier command had yet to be answered";
 const BIDDING = /** @type {const} */ (["status", "price", "ask", "bids"]);
 
 /** Says that a command was not sent, because one before it did not end as the clerk expected. */
@@ -48,7 +49,7 @@ export class Turns {
    * @param {(lot: Known) => Promise<T>} act
    */
   take(name, seen, act) {
-    if (this.#waiting.length === MOST_WAITING) throw new Error("Still waiting for an answer");
+    if (this.#waiting.length === MOST_WAITING) throw new Error(UNANSWERED);
     if (!this.#waiting.length && !this.#covers(seen)) this.#run = undefined;
     const breaks = this.#breaks;
     const turn = this.#last.then(async () => {
@@ -71,7 +72,7 @@ export class Turns {
    * @param {Known | undefined} seen
    */
   reserve(seen) {
-    const turn = this.take("", seen && { ...seen, earlier: undefined }, async (lot) => lot);
+    const turn = this.take("", seen, async (lot) => lot);
     // A dialog that is cancelled never asks.
     turn.catch(() => {});
     return turn;
@@ -107,6 +108,19 @@ export class Turns {
   #follow(seen) {
     const lot = this.#run?.lot ?? seen;
     if (lot.lot !== seen.lot) throw new Error(`Lot ${lot.lot} was not yet on the screen`);
+    const own = this.#covers(seen);
+    const { justChanged } = this.inSight(seen);
+    const leaderKnown = seen.leaderKnown || (own && lot.leaderKnown);
+    return { ...(own ? lot : seen), leaderKnown, justChanged };
+  }
+
+  /**
+   * The lot as the clerk had time to see it: without what someone else has only just changed.
+   * @template {Known} Lot
+   * @param {Lot} seen
+   * @returns {Lot}
+   */
+  inSight(seen) {
     const { earlier = seen } = seen;
     const own = this.#covers(seen);
     if (earlier.lot !== seen.lot && !own) throw new Error(`Lot ${seen.lot} has only just come up`);
@@ -114,8 +128,7 @@ export class Turns {
       earlier.lot === seen.lot &&
       BIDDING.some((part) => earlier[part] !== seen[part]) &&
       !(own && this.#covers(earlier));
-    const leaderKnown = seen.leaderKnown || (own && lot.leaderKnown);
-    return { ...(own ? lot : seen), leaderKnown, justChanged };
+    return justChanged ? { ...seen, ...earlier, justChanged } : seen;
   }
 
   /** @param {Known | undefined} seen */

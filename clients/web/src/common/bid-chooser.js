@@ -5,40 +5,72 @@ import { explain, fill, h } from "./dom.js";
 /** @import { LotState } from "../client/types.js" */
 /** @import { Money } from "./money.js" */
 
-/** @typedef {{sequence: number, amount?: number, kind?: string, source?: string, bidder?: string}} Accepted An ask has no source. */
+/**
+ * An accepted bid, or with no source, an ask.
+ * @typedef {{sequence: number, version?: number, amount?: number, kind?: string, source?: string,
+ *   bidder?: string}} Move
+ */
 
 const MOST_LISTED = 1000;
-
-/** @param {Accepted} bid */
-const isFromTheRostrum = ({ source }) => source === "floor" || source === "telephone";
+/** How many of the latest bidders have their paddles looked up. */
+const MOST_NAMED = 12;
 
 /**
- * A list of a lot's latest bids and asks, which has no value until it is read. The rostrum's last bid
- * is then chosen. One from the internet never is, since it cannot be a clerk's slip.
+ * A list of a lot's latest bids and asks, which has no value until it is read. Its value is their
+ * sequences, with commas between. It chooses the last that staff entered on the lot as it was seen,
+ * and never one from the internet, which cannot be a clerk's slip.
  * @param {Http} http
  * @param {Money} money
- * @param {LotState} lot
- * @param {{staffOnly: boolean}} which
+ * @param {LotState} state
+ * @param {{staffOnly: boolean, atRostrum: boolean}} which the rostrum enters no commission bids
  */
-export function bidChooser(http, money, { sale, lot }, { staffOnly }) {
+export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
+  const { sale, lot } = state;
   const prompt = h("option", { value: "" }, "Loading…");
   const chooser = h("select", { required: true }, prompt);
-  /** @param {Accepted} bid */
-  const option = ({ sequence, amount, kind, source, bidder }) => {
-    const figure = (kind === "max" ? "Maximum " : "") + (amount ? money.short(amount) : "");
+  /** @type {Map<string | undefined, Promise<number | null>>} */
+  const paddles = new Map();
+  /**
+   * The paddle is added when it comes, since the room is waiting for the list.
+   * @param {Move} move
+   * @param {string} value
+   */
+  const option = ({ amount, kind, source, bidder }, value, more = "") => {
+    const figure = (kind === "max" ? "Maximum " : "") + (amount ? money.each(amount, state) : "");
     const words = source
       ? `${figure}, ${source}, ${bidder ?? "no paddle"}`
       : `The ask of ${figure}`;
-    return h("option", { value: `${sequence}` }, words);
+    const element = h("option", { value }, words + more);
+    if (bidder && !paddles.has(bidder) && paddles.size < MOST_NAMED) {
+      const read = http.get(path`/v1/sales/${sale}/bidders/${bidder}`);
+      paddles.set(
+        bidder,
+        read.then(({ paddle }) => paddle, console.warn),
+      );
+    }
+    paddles
+      .get(bidder)
+      ?.then((paddle) => paddle && fill(element, `${words}, paddle ${paddle}${more}`));
+    return element;
   };
-  /** @param {{events: Accepted[]}} page */
+  /** @param {Move} move */
+  const mayBeTheSlip = ({ source, version = 0 }) =>
+    version <= state.version && source !== "internet" && !(atRostrum && source === "commission");
+  /** @param {{events: Move[]}} page */
   const list = ({ events }) => {
-    const bids = staffOnly
+    const moves = staffOnly
       ? events.filter(({ source }) => source && source !== "internet")
       : events;
-    prompt.textContent = bids.length ? "Choose a bid" : "There is no such bid";
-    fill(chooser, prompt, bids.map(option));
-    chooser.value = `${bids.find(isFromTheRostrum)?.sequence ?? ""}`;
+    const options = moves.map((move, at) => {
+      const alone = option(move, `${move.sequence}`);
+      const before = moves.at(at + 1);
+      if (!move.source || !before || before.source || before.amount !== move.amount) return [alone];
+      const value = `${move.sequence},${before.sequence}`;
+      return [option(move, value, ", and its ask"), alone];
+    });
+    prompt.textContent = moves.length ? "Choose a bid" : "There is no such bid";
+    fill(chooser, prompt, options.flat());
+    chooser.value = options[moves.findIndex(mayBeTheSlip)]?.[0].value ?? "";
   };
   http
     .page(path`/v1/sales/${sale}/lots/${lot}/bids`, "", MOST_LISTED)

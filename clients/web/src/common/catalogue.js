@@ -100,6 +100,17 @@ export class Catalogue {
   }
 
   /**
+   * The one lot read so far that has this id, whatever its letter case.
+   * @param {string} typed
+   */
+  spell(typed) {
+    const like = [...this.#entries.keys()].filter(
+      (lot) => lot.toLowerCase() === typed.toLowerCase(),
+    );
+    return like.length === 1 ? like[0] : undefined;
+  }
+
+  /**
    * Whether the last answer was that there is no such lot.
    * @param {string} lot
    */

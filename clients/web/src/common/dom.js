@@ -141,6 +141,9 @@ export function explain(error) {
   return text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
 }
 
+/** The event that a form gets when its action has failed. */
+export const FAULT = "fault";
+
 /**
  * A form that shows whatever its action throws, and is not submitted twice at once.
  * @param {() => unknown} action
@@ -158,6 +161,7 @@ export function form(action, ...children) {
       await action();
     } catch (error) {
       fault.textContent = explain(error);
+      element.dispatchEvent(new Event(FAULT));
     }
     element.ariaBusy = "false";
   };

@@ -1,11 +1,11 @@
-import { isPassing, newKey, path, Problem } from "../client/http.js";
 import { bidChooser } from "./bid-chooser.js";
 import { sayHowItClosed } from "./closed-lots.js";
+import { Correction } from "./correction.js";
 import { ask, explain, field, h } from "./dom.js";
-import { debt } from "./invoice.js";
+import { amountCells, debt } from "./invoice.js";
 import { limitWarning } from "./limits.js";
-import { basedOn, isOvertaken } from "./revisions.js";
-import { count, headline, lotNumber, whole } from "./words.js";
+import { isOvertaken } from "./revisions.js";
+import { count, lotNumber, whole } from "./words.js";
 
 /** @import { Http } from "../client/http.js" */
 /** @import { LotEntry, LotState } from "../client/types.js" */
@@ -43,7 +43,7 @@ export class LotActions {
   }
 
   /**
-   * @param {LotState} lot
+   * @param {LotEntry} lot
    * @param {Turn} [turn]
    */
   withdraw(lot, turn) {
@@ -93,12 +93,12 @@ export class LotActions {
    * @param {Turn} [turn]
    */
   strike(lot, turn) {
-    const bid = bidChooser(this.#http, this.#money, lot, { staffOnly: false });
+    const bid = bidChooser(this.#http, this.#money, lot, { staffOnly: false, atRostrum: !!turn });
     this.#carry(
       lot,
       "Strike bid",
       [field("Bid", bid, "The lot goes on under its number, with all of its other bids.")],
-      () => ({ strike: [Number(bid.value)] }),
+      () => ({ strike: bid.value.split(",").map(Number) }),
       turn,
     ).focus();
   }
@@ -109,7 +109,7 @@ export class LotActions {
    * @param {number} [typed]
    */
   correctPaddle(lot, turn, typed) {
-    const bid = bidChooser(this.#http, this.#money, lot, { staffOnly: true });
+    const bid = bidChooser(this.#http, this.#money, lot, { staffOnly: true, atRostrum: !!turn });
     const paddle = h("input", { type: "number", min: 1, required: true, value: `${typed ?? ""}` });
     this.#carry(
       lot,
@@ -156,7 +156,17 @@ export class LotActions {
     const [hammer, premium, tax] = [box(), box(), box()];
     /** @param {HTMLInputElement} box */
     const amount = ({ value }) => (value ? this.#money.parse(value) : undefined);
+    const owed = debt(lot);
+    // An empty box would put a waived charge back.
+    if (owed?.premium === 0 && lot.settlement?.premium) premium.value = "0";
+    if (owed?.tax === 0 && owed.premium && lot.settlement?.tax) tax.value = "0";
+    const [sold, charged, taxed] = owed ? amountCells(owed, this.#money) : [];
     const fields = [
+      h(
+        "p",
+        {},
+        `${owed?.buyer} now owes ${sold}, with a premium of ${charged} and tax of ${taxed}.`,
+      ),
       field("The right paddle", paddle),
       field(
         `The right hammer price${forAll(lot)}`,
@@ -196,14 +206,14 @@ export class LotActions {
 
   /**
    * The room is waiting, so the reason is filled in. Returns the button that confirms.
-   * @param {LotState} lot
+   * @param {LotEntry} lot
    * @param {string} verb
    * @param {HTMLElement[]} fields
    * @param {() => object} read
    * @param {Turn} [turn]
    */
   #carry(lot, verb, fields, read, turn) {
-    /** @param {number | undefined} version */
+    /** @param {number} version */
     const body = (version) => ({ version, carry_bids: true, ...read() });
     const dialog = this.#ask(lot, "reoffer", verb, fields, body, turn, "Correction");
     return /** @type {HTMLElement} */ (dialog.querySelector(".primary"));
@@ -221,51 +231,39 @@ export class LotActions {
   }
 
   /**
-   * A lot that has changed since it was shown is shown again. The next try then names no version,
-   * or on a busy lot each would be refused in its turn.
-   * @param {LotState} entry
+   * @param {LotEntry} entry
    * @param {string} route
    * @param {string} verb
    * @param {HTMLElement[]} fields
-   * @param {(version: number | undefined) => Record<string, any>} read
+   * @param {(version: number) => Record<string, any>} read
    */
   #ask(entry, route, verb, fields, read, turn = atOnce, why = "") {
-    const { sale, lot, number, version } = entry;
-    const warnOfLimit = limitWarning(this.#http, this.#money, /** @type {LotEntry} */ (entry));
+    const warnOfLimit = limitWarning(this.#http, this.#money, entry);
     const reason = h("input", { required: true, pattern: ".*\\S.*", value: why });
-    const target = path`/v1/sales/${sale}/lots/${lot}`;
-    /** @type {number | undefined} */
-    let seen = version;
-    const based = basedOn(`${target}/${route}`, this.#revision(lot));
-    /** The keys of requests that got no answer, by body. @type {Map<string, string>} */
-    const inDoubt = new Map();
+    const revision = this.#revision(entry.lot);
+    const correction = new Correction(this.#http, this.#money, entry, route, verb, revision);
     /** @param {object} body */
     const send = async (body) => {
       if (route === "adjustments") await warnOfLimit(body);
-      const key = inDoubt.get(JSON.stringify(body)) ?? newKey();
       try {
-        await this.#done(await this.#http.write("POST", based, body, { key }));
+        await this.#done(await correction.send(body));
       } catch (error) {
-        if (isPassing(error)) inDoubt.set(JSON.stringify(body), key);
-        if (isOvertaken(error)) {
-          await this.#done(await this.#http.get(`${target}/entry`));
-          throw new Error(`${explain(error)} Cancel, and look at the lot again`, { cause: error });
-        }
-        if (!(error instanceof Problem && error.code === "stale_version"))
-          return sayHowItClosed(this.#http, entry, error);
-        const { label, figure } = headline(await this.#http.get(target), this.#money);
-        seen = undefined;
-        const again = `To go ahead whatever else is bid, press ${verb} again`;
-        throw new Error(`The lot has changed. ${label} ${figure}. ${again}`, { cause: error });
+        if (!isOvertaken(error)) return sayHowItClosed(this.#http, entry, error);
+        await this.#done(await correction.readLot());
+        throw new Error(`${explain(error)} Cancel, and look at the lot again`, { cause: error });
       }
     };
-    const title = `${verb}: lot ${lotNumber({ lot, number })}`;
-    return ask(title, [...fields, field("Reason", reason)], verb, () => {
-      const values = read(seen);
-      const body = { ...values, reason: reason.value };
-      const amount = values.opening ?? values.reserve ?? values.amount;
-      const what = amount === undefined ? verb : `${verb}, ${this.#money.short(amount)}`;
-      return turn(what, () => send(body));
-    });
+    return ask(
+      `${verb}: lot ${lotNumber(entry)}`,
+      [...fields, field("Reason", reason)],
+      verb,
+      () => {
+        const values = read(entry.version);
+        const body = { ...values, reason: reason.value };
+        const amount = values.opening ?? values.reserve ?? values.amount;
+        const what = amount === undefined ? verb : `${verb}, ${this.#money.each(amount, entry)}`;
+        return turn(what, () => send(body));
+      },
+    );
   }
 }

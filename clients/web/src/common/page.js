@@ -15,6 +15,9 @@ const REFRESH_AGAIN_MS = 5000;
 /** Every address from which the house serves its pages. @type {string[]} */
 export const peers = [];
 
+/** The server's time when the page was loaded. A device's own clock may be wrong. */
+export const loaded = { at: 0 };
+
 /** What a member of staff's sign-out must disarm. @type {Http | undefined} */
 let staffHttp;
 
@@ -27,6 +30,7 @@ export async function boot(main) {
   try {
     const sale = location.pathname.startsWith("/sales/") ? saleId() : null;
     const listed = await new Http([location.origin]).get(gatewaysOf(sale));
+    loaded.at = Date.parse(listed.server_time);
     peers.push(...(listed.peers ?? listed.gateways));
     const http = new Http(lineUp(location.origin, listed));
     // Until its stream is open, the page needs no new connection and no preflights.
@@ -60,17 +64,22 @@ export async function patiently(request, meanwhile) {
   const why = h("p", { role: "status" }, "It is not answering. This page will keep trying.");
   const show = () => alone(h("h1", {}, "Waiting for the saleroom"), why, meanwhile);
   const timer = setTimeout(show, FIRST_CONTACT_MS);
-  try {
-    for (let failures = 1; ; failures++) {
-      try {
-        return await request();
-      } catch (error) {
-        if (!isPassing(error)) throw error;
-      }
-      await new Promise((resolve) => setTimeout(resolve, backoff(failures)));
+  return untilAnswered(request).finally(() => clearTimeout(timer));
+}
+
+/**
+ * Waits out an outage, and leaves the screen alone.
+ * @template T
+ * @param {() => Promise<T>} request
+ */
+export async function untilAnswered(request) {
+  for (let failures = 1; ; failures++) {
+    try {
+      return await request();
+    } catch (error) {
+      if (!isPassing(error)) throw error;
     }
-  } finally {
-    clearTimeout(timer);
+    await new Promise((resolve) => setTimeout(resolve, backoff(failures)));
   }
 }
 

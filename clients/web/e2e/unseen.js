@@ -1,0 +1,205 @@
+import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
+import { sees } from "./browser.js";
+import { liveSale, START_MS } from "./live-sale.js";
+import { atTheRostrum, dialogGone } from "./rostrum.js";
+import { advance, drawn, holdUp, stopStopwatch, until } from "./timing.js";
+
+/** @import { Page } from "playwright-core" */
+/** @import { World } from "./pages.test.js" */
+
+/** Longer than a page waits before it says that the saleroom is not answering. */
+const PAST_FIRST_CONTACT_MS = 2500;
+
+/**
+ * Runs in the page. Holds up the requests that match, until `release` is called.
+ * @param {string} pattern
+ */
+function holdFromTheStart(pattern) {
+  const { fetch } = window;
+  const released = new Promise((release) => Object.assign(window, { release }));
+  window.fetch = async (url, init) => {
+    if (!new RegExp(pattern).test(`${url}`)) return fetch(url, init);
+    Object.assign(window, { reached: true });
+    await released;
+    return fetch(url, { ...init, signal: null });
+  };
+}
+
+/**
+ * A console that is loading, with lot 1 on the block and some of its requests held up.
+ * @param {World} world
+ * @param {string} id
+ * @param {RegExp} held
+ */
+async function loading(world, id, held, lots = 3) {
+  const { staff } = world.cluster;
+  const sale = await liveSale(world, id);
+  for (let first = 4; first <= lots; first += 500)
+    await sale.add(Array.from({ length: 500 }, (_, i) => first + i));
+  await staff.write("PUT", `${sale.api}/bidders/alice`, { paddle: 11 });
+  await sale.rostrum(1, "open");
+  const clerk = await world.browser.device();
+  await stopStopwatch(clerk);
+  await clerk.addInitScript(holdFromTheStart, held.source);
+  await clerk.goto(`${sale.home}/clerk#token=${staff.token}`);
+  await until(() => clerk.evaluate("window.reached"));
+  return { ...sale, clerk, release: () => clerk.evaluate("release()") };
+}
+
+/**
+ * @param {Page} clerk
+ * @param {string} words
+ */
+const chosen = (clerk, words) =>
+  until(async () => (await clerk.textContent("dialog option:checked")) === words);
+
+/**
+ * A floor bid from another console.
+ * @param {World} world
+ * @param {string} api
+ * @param {number} paddle
+ */
+async function colleagueBids({ cluster: { staff } }, api, paddle) {
+  const { version, ask: amount } = await staff.get(`${api}/lots/1`);
+  await staff.write("POST", `${api}/lots/1/rostrum`, { action: "bid", amount, paddle, version });
+}
+
+/** Keys that the console half heard, or that fell on what its clerk could not see. @type {Record<string, (world: World) => Promise<void>>} */
+export const UNSEEN = {
+  async "the console stays on the screen while the rest of a long catalogue is slow to come"(
+    world,
+  ) {
+    const { clerk, release } = await loading(world, "slow-rest", /lots\?.*after=[^&]/, 1500);
+    await sleep(PAST_FIRST_CONTACT_MS);
+    await release();
+    await sees(clerk, ".block h2", "Jug 1");
+  },
+
+  async "a figure that was begun while the console loaded is refused"(world) {
+    const { clerk, release, state } = await loading(world, "half-heard", /summary/);
+    await clerk.keyboard.type("1");
+    await release();
+    await sees(clerk, ".block .badge", "On the block");
+    await advance(clerk, START_MS);
+    await clerk.keyboard.type("200b");
+    await sees(clerk, ".log li", "Floor bid");
+    assert.equal((await state(1)).price, null);
+    await sees(clerk, "[role=alert]", "before you could see");
+  },
+
+  async "so is one whose start no script heard"(world) {
+    const { clerk, release, state } = await loading(world, "unheard", /summary/);
+    await release();
+    await sees(clerk, ".block .badge", "On the block");
+    await clerk.keyboard.type("200b");
+    await sees(clerk, ".log li", "Floor bid");
+    assert.equal((await state(1)).price, null);
+    await sees(clerk, "[role=alert]", /only just been loaded.*not used/);
+  },
+
+  async "Z does not strike a colleague's bid that came just before it"(world) {
+    const { clerk, type, look, entry, api } = await atTheRostrum(world, "two-clerks");
+    await type("150\t13b");
+    await sees(clerk, ".leader", "Paddle 13");
+    await look();
+    await colleagueBids(world, api, 12);
+    await sees(clerk, ".leader", "Paddle 12");
+    await type("z");
+    await chosen(clerk, "£150, floor, carol, paddle 13");
+    await type("\n");
+    await sees(clerk, "dialog .fault", "The lot has changed");
+    await look();
+    await type("\n");
+    await dialogGone(clerk);
+    assert.equal((await entry("1-R")).leader, "bob");
+  },
+
+  async "Z undoes an ask, alone or with the bid that took it"(world) {
+    const { clerk, type, look, entry } = await atTheRostrum(world, "undone-ask");
+    await type("320\t11b1500a");
+    await sees(clerk, ".ask", "£1,500");
+    await type("z");
+    await chosen(clerk, "The ask of £1,500");
+    await type("\n");
+    await dialogGone(clerk);
+    assert.equal((await entry("1-R")).price, 32_000);
+    await look();
+    await type("450a\t12b");
+    await sees(clerk, ".leader", "Paddle 12");
+    await type("z");
+    await chosen(clerk, "£450, floor, bob, paddle 12, and its ask");
+    await type("\n");
+    await dialogGone(clerk);
+    const [first, second] = [await entry("1-R"), await entry("1-R-R")];
+    assert.deepEqual([first.price, second.price], [45_000, 32_000]);
+    assert.ok(second.ask < 45_000);
+  },
+
+  async "a second Enter lowers no newcomer's maximum"(world) {
+    const { clerk, type, look, bidUpTo, api } = await atTheRostrum(world, "newcomer");
+    await type("b");
+    await sees(clerk, ".leader", "In the room");
+    await type("150m\twhy");
+    await bidUpTo("bob", 1, 500);
+    for (let presses = 1; presses <= 2; presses++) {
+      await look();
+      await type("\n");
+      await until(async () => (await clerk.locator(".log li").count()) > presses);
+    }
+    const { book } = await world.cluster.staff.get(`${api}/book`);
+    assert.equal(book[0].maximum, 50_000);
+    await sees(clerk, "dialog .fault", "The lead has passed to bob");
+  },
+
+  async "a second Enter undoes no colleague's hammer"(world) {
+    const { clerk, type, look, entry, rostrum } = await atTheRostrum(world, "hammer-meanwhile");
+    await type("\t11b");
+    await sees(clerk, ".leader", "Paddle 11");
+    await type("z");
+    await chosen(clerk, "£100, floor, alice, paddle 11");
+    await rostrum(1, "hammer");
+    for (let presses = 1; presses <= 2; presses++) {
+      await look();
+      await type("\n");
+      await until(async () => (await clerk.locator(".log li").count()) > presses);
+    }
+    assert.equal((await entry(1)).status, "hammered");
+    await sees(clerk, "dialog .fault", "The hammer has fallen meanwhile, to alice at £100");
+  },
+
+  async "keys typed on into a dialog that has stayed open are reported"(world) {
+    const { clerk, type } = await atTheRostrum(world, "into-dialog");
+    await type("\t11b");
+    await sees(clerk, ".leader", "Paddle 11");
+    const list = await holdUp(clerk, "bids", "request");
+    await type("z\n320\t11b");
+    await list.release();
+    await sees(clerk, "dialog [role=alert]", "Your last keys were not used");
+    await sees(clerk, ".log li:first-child", "Floor bid. Not done");
+    assert.equal(await clerk.getByLabel("Reason").inputValue(), "Correction");
+  },
+
+  async "a warning is in view on a small laptop"(world) {
+    const { clerk, type, look, bidUpTo } = await atTheRostrum(world, "small-laptop");
+    await clerk.setViewportSize({ width: 1366, height: 650 });
+    await bidUpTo("bob", 1, 300);
+    await sees(clerk, ".leader", "Paddle 12");
+    await look();
+    await type("\t11b");
+    await sees(clerk, "[role=alert]", "look at who leads");
+    await drawn(clerk);
+    for (const part of [".price", ".rostrum [role=alert]"]) {
+      const box = await clerk.locator(part).boundingBox();
+      assert.ok(box && box.y >= 0 && box.y + box.height <= 650, `${part} is out of view`);
+    }
+  },
+
+  async "G finds a lot whatever its letter case"(world) {
+    const { clerk, type, add } = await atTheRostrum(world, "letter-case");
+    await add(["3B"]);
+    await sees(clerk, ".queue", "Jug 3B");
+    await type("p\ng3b\n");
+    await sees(clerk, ".block header", /^Lot 3B .*On the block/);
+  },
+};
