@@ -119,6 +119,7 @@ export async function revokeASignIn(world) {
   await staff.getByRole("table").getByRole("button", { name: "Revoke" }).click();
   await staff.getByRole("dialog").getByRole("button", { name: "Revoke" }).click();
 
+  await sees(staff, "dialog", "The bidder “mislaid” is signed out everywhere");
   await sees(page, ".obstacle", "Your sign-in has expired");
   await sale.open("mislaid", page);
   await bidUpTo(page, "200");

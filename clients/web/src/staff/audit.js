@@ -1,9 +1,10 @@
 import { isClosed } from "../client/board.js";
-import { newKey, path } from "../client/http.js";
-import { ask, badge, field, h } from "../common/dom.js";
-import { debt } from "../common/invoice.js";
+import { path } from "../client/http.js";
+import { ask, badge, explain, field, h, table } from "../common/dom.js";
+import { AMOUNT_HEADINGS, amountCells, debt } from "../common/invoice.js";
 import { LotActions } from "../common/lot-actions.js";
-import { basedOn } from "../common/revisions.js";
+import { Resender } from "../common/resender.js";
+import { isOvertaken } from "../common/revisions.js";
 import { outcome } from "../common/words.js";
 import { priceChart } from "./chart.js";
 import { listing, smallButton } from "./parts.js";
@@ -44,11 +45,31 @@ export async function auditView(desk, id) {
         `Sold to ${owed.buyer} for ${money.short(owed.hammer)}`,
         lot.adjusted_hammer === undefined ? "." : ", as adjusted.",
       ),
+    adjustments(desk, lot),
     await history(desk, target, (events, complete) => [
       priceChart(events, complete, money, sale.time_zone),
       trail(desk, events),
     ]),
   ];
+}
+
+/**
+ * What was owed at the close and after each adjustment. The trail has only their hammer prices.
+ * @param {Desk} desk
+ * @param {LotEntry} lot
+ */
+function adjustments({ money }, { settlement }) {
+  if (!settlement?.adjustments.length) return null;
+  const rows = [settlement, ...settlement.adjustments].map((owed, at) => [
+    at ? `After adjustment ${at}` : "At the close",
+    owed.buyer ?? "–",
+    ...amountCells(owed, money),
+  ]);
+  return h(
+    "section",
+    { class: "card" },
+    table("Adjustments", ["Owed", "By", ...AMOUNT_HEADINGS], rows),
+  );
 }
 
 /**
@@ -85,13 +106,20 @@ function corrections({ http, money, redraw, summary, may }, lot) {
  * @param {Desk} desk
  * @param {LotEntry} entry
  */
-function draftButtons({ http, api, home, summary, may }, { lot, title }) {
+function draftButtons({ http, api, home, summary, may, redraw }, { lot, title }) {
   if (!may("admin")) return [];
   const target = api + path`/lots/${lot}`;
+  const resender = new Resender(http);
+  /** @type {(method: "POST" | "DELETE", target: string, body: object) => Promise<unknown>} */
+  const write = (method, target, body) =>
+    resender.write(method, target, body, summary.revision).catch(async (error) => {
+      if (!isOvertaken(error)) throw error;
+      await redraw();
+      throw new Error(`${explain(error)} Cancel, and look at the lot again`, { cause: error });
+    });
   const remove = () => {
-    const key = newKey();
     ask(`Delete lot ${lot}`, [h("p", {}, title)], "Delete", async () => {
-      await http.write("DELETE", basedOn(target, summary.revision), {}, { key });
+      await write("DELETE", target, {});
       location.hash = `${home}/lots`;
     });
   };
@@ -99,7 +127,7 @@ function draftButtons({ http, api, home, summary, may }, { lot, title }) {
     const number = h("input", { required: true, autocomplete: "off" });
     ask(`Renumber lot ${lot}`, [field("New number", number)], "Renumber", async () => {
       const new_lot = number.value.trim();
-      await http.write("POST", basedOn(`${target}/renumber`, summary.revision), { new_lot });
+      await write("POST", `${target}/renumber`, { new_lot });
       location.hash = home + path`/lots/${new_lot}`;
     });
   };

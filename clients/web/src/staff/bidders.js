@@ -1,6 +1,8 @@
 import { path } from "../client/http.js";
+import { admission } from "../common/admission.js";
 import { ask, badge, explain, field, h, select, table } from "../common/dom.js";
-import { basedOn, Clash, mayBeSaved, newestRevision, saveFields } from "../common/revisions.js";
+import { Resender } from "../common/resender.js";
+import { Clash, mayBeSaved, newestRevision, saveFields } from "../common/revisions.js";
 import { searchable, smallButton, tiles } from "./parts.js";
 import { revoke } from "./revoke.js";
 
@@ -10,6 +12,11 @@ import { revoke } from "./revoke.js";
 const LINK_DAYS = 30;
 /** @type {Record<string, string>} */
 const STATUSES = { approved: "Approved", pending: "Waiting", declined: "Declined" };
+/** @type {Record<string, string>} */
+const HOUSE_HINTS = {
+  barred: "The house has barred them from all its sales, whatever is chosen here.",
+  approved: "The house has approved them for every sale that does not decline them.",
+};
 
 /** @param {Desk} desk */
 export async function biddersView(desk) {
@@ -20,12 +27,12 @@ export async function biddersView(desk) {
   const row = (bidder) => [
     bidder.paddle,
     [bidder.name ?? bidder.bidder, h("div", { class: "quiet" }, bidder.email)],
-    badge(STATUSES[bidder.status], bidder.status),
+    badge(STATUSES[admission(bidder)] ?? "Barred", admission(bidder)),
     bidder.limit === undefined ? "–" : money.short(bidder.limit),
     bidder.committed === undefined ? "–" : money.short(bidder.committed),
     [
       may("clerk") &&
-        bidder.status === "pending" &&
+        admission(bidder) === "pending" &&
         smallButton("Approve", () => save(desk, bidder, { status: "approved" }).catch(tell)),
       Boolean(bidder.committed) &&
         smallButton(
@@ -45,7 +52,7 @@ export async function biddersView(desk) {
   return [
     tiles({
       Registered: summary.bidders,
-      "Can bid": summary.approved_bidders,
+      "Approved for this sale": summary.approved_bidders,
       Waiting: summary.pending_bidders,
     }),
     ...(await searchable(
@@ -55,17 +62,6 @@ export async function biddersView(desk) {
       may("clerk") ? adding : undefined,
     )),
   ];
-}
-
-/**
- * @param {Desk} desk
- * @param {string} id
- * @param {object} fields
- */
-async function add(desk, id, fields) {
-  const target = basedOn(desk.api + path`/bidders/${id}`, await newestRevision(desk));
-  await desk.http.write("PUT", target, { ...fields, create: true });
-  await desk.redraw();
 }
 
 /**
@@ -103,7 +99,7 @@ function edit(desk, bidder) {
     !bidder && field("Id", id, "As in the house's own records."),
     field("Name", name),
     field("Email", email),
-    field("Status", status),
+    field("Status", status, HOUSE_HINTS[bidder?.house_status ?? ""]),
     field("Paddle", paddle),
     field("Spending limit", limit, "Empty for the sale's own."),
     field("Consignor", consignor, "As in the catalogue, if they are selling under another id."),
@@ -132,8 +128,14 @@ function edit(desk, bidder) {
   };
   /** What a save in doubt sent. Until that is settled, nobody knows what counts as an edit. */
   let inDoubt = "";
+  const resender = new Resender(desk.http);
+  const add = async () => {
+    const [target, body] = [desk.api + path`/bidders/${id.value.trim()}`, changes()];
+    await resender.write("PUT", target, { ...body, create: true }, await newestRevision(desk));
+    await desk.redraw();
+  };
   ask(bidder ? `Bidder ${bidder.bidder}` : "New bidder", fields, "Save", async () => {
-    if (!bidder) return add(desk, id.value.trim(), changes());
+    if (!bidder) return add();
     const sent = JSON.stringify(changes());
     if (inDoubt && sent !== inDoubt) {
       await desk.redraw();

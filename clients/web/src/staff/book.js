@@ -1,11 +1,13 @@
-import { isPassing, newKey, path } from "../client/http.js";
+import { path } from "../client/http.js";
 import { sayHowItClosed } from "../common/closed-lots.js";
-import { field, fill, finalForm, h, select, setText, table } from "../common/dom.js";
-import { lotNumber } from "../common/words.js";
+import { ask, field, fill, finalForm, h, select, setText, table } from "../common/dom.js";
+import { Resender } from "../common/resender.js";
+import { count, lotNumber, whole } from "../common/words.js";
 import { bidImporter } from "./import.js";
 import { listing } from "./parts.js";
 
 /** @import { BookLine } from "../clerk/book.js" */
+/** @import { LotState } from "../client/types.js" */
 /** @import { Desk } from "./main.js" */
 
 /**
@@ -48,8 +50,7 @@ function bidForm({ http, money, api }, done) {
     telephone: "Telephone: bid the amount now",
   });
   const answer = h("p", { class: "note", role: "status" });
-  /** The keys of bids that got no answer. @type {Map<string, string>} */
-  const inDoubt = new Map();
+  const resender = new Resender(http);
 
   /** A struck bid moves a lot's bidding to a new id, under the same number. */
   const latest = async () => {
@@ -64,20 +65,26 @@ function bidForm({ http, money, api }, done) {
       amount: money.parse(amount.value),
       source: source.value,
     };
+    if (!bid.amount) throw new Error("A bid must be more than 0");
     const state = await latest();
-    const what = JSON.stringify([state.lot, bid]);
-    const key = inDoubt.get(what) ?? newKey();
-    inDoubt.delete(what);
-    const { standing, price } = await http
-      .write("POST", api + path`/lots/${state.lot}/bids`, bid, { key })
-      .catch((error) => {
-        if (isPassing(error)) inDoubt.set(what, key);
-        return sayHowItClosed(http, state, error);
-      });
-    const entered = `Lot ${lotNumber(state)}, ${state.title}: paddle ${bid.paddle}'s ${money.short(bid.amount)}`;
+    if (!state.quantity) return place(state, bid);
+    const total = `${money.short(whole(bid.amount, state))} for all ${count(state.quantity, "piece")}`;
+    const words = `Paddle ${bid.paddle} bids ${money.each(bid.amount, state)}, which is ${total}.`;
+    const title = `Priced by the piece: lot ${lotNumber(state)}`;
+    ask(title, [h("p", {}, words)], "Enter bid", () => place(state, bid));
+  };
+  /**
+   * @param {LotState} state
+   * @param {{paddle: number, amount: number}} bid
+   */
+  const place = async (state, bid) => {
+    const { standing, price } = await resender
+      .write("POST", api + path`/lots/${state.lot}/bids`, bid)
+      .catch((error) => sayHowItClosed(http, state, error));
+    const entered = `Lot ${lotNumber(state)}, ${state.title}: paddle ${bid.paddle}'s ${money.each(bid.amount, state)}`;
     setText(
       answer,
-      `${entered} ${standing === "leading" ? "leads" : "is outbid"} at ${money.short(price)}.`,
+      `${entered} ${standing === "leading" ? "leads" : "is outbid"} at ${money.each(price, state)}.`,
     );
     answer.dataset.tone = standing;
     lot.value = amount.value = "";

@@ -1,4 +1,5 @@
 import { ask, field, h, select } from "../common/dom.js";
+import { Resender } from "../common/resender.js";
 
 /** @import { Http } from "../client/http.js" */
 
@@ -18,10 +19,17 @@ export function revoke(http, bidder) {
     field("Whose", kind, ISSUED),
     field("Id or name", name, "A bidder's id, or a name as it is in the history."),
   ];
+  const resender = new Resender(http);
   ask(
     bidder ? `Revoke the sign-ins of ${bidder}` : "Revoke sign-ins",
     [h("p", {}, EFFECT), ...(bidder ? [] : whose)],
     "Revoke",
-    () => http.write("POST", "/v1/revocations", { [kind.value]: bidder ?? name.value.trim() }),
+    async () => {
+      const who = bidder ?? name.value.trim();
+      await resender.write("POST", "/v1/revocations", { [kind.value]: who });
+      const role = kind.value === "staff" ? "member of staff" : "bidder";
+      const words = `The ${role} “${who}” is signed out everywhere within 5 seconds.`;
+      ask("Revoked", [h("p", { role: "status" }, words)], "Close", () => {});
+    },
   );
 }

@@ -1,4 +1,4 @@
-import { newKey, path } from "../client/http.js";
+import { path } from "../client/http.js";
 import {
   ask,
   badge,
@@ -12,7 +12,9 @@ import {
   table,
 } from "../common/dom.js";
 import { Money, parseDecimal, parsePercent } from "../common/money.js";
-import { basedOn, Clash, mayBeSaved, saveFields } from "../common/revisions.js";
+import { Resender } from "../common/resender.js";
+import { Clash, isOvertaken, mayBeSaved, saveFields } from "../common/revisions.js";
+import { count } from "../common/words.js";
 import { listing, smallButton } from "./parts.js";
 
 /** @import { Http } from "../client/http.js" */
@@ -21,7 +23,8 @@ import { listing, smallButton } from "./parts.js";
 
 /**
  * Saves the form's terms, or for a sale that exists those edited, to the sale at this path.
- * @typedef {(sale: {http: Http, api: string}) => Promise<void>} Put
+ * @typedef {(sale: Target) => Promise<void>} Put
+ * @typedef {{http: Http, api: string, resender?: Resender}} Target
  */
 
 const TERMS = [
@@ -76,9 +79,10 @@ export async function salesView(http, may) {
     read().catch((error) => fill(list, h("p", { class: "fault", role: "alert" }, explain(error))));
   await read();
   const id = h("input", { required: true, maxlength: 128, placeholder: "spring-fine-art" });
+  const resender = new Resender(http);
   /** @param {Put} put */
   const create = async (put) => {
-    await put({ http, api: path`/v1/sales/${id.value}` });
+    await put({ http, api: path`/v1/sales/${id.value}`, resender });
     // The form stays on show until the next view has loaded.
     fresh.inert = true;
     location.hash = path`#/sales/${id.value}/import`;
@@ -133,22 +137,33 @@ export function publish({ http, sale, api, redraw }) {
 export function endSale({ http, summary, api, redraw }) {
   const words =
     "Every lot that has not been offered is passed, even if it has bids. A lot on the block stays there.";
-  const key = newKey();
+  const resender = new Resender(http);
+  let { revision } = summary;
   ask("End the sale", [h("p", {}, words)], "End sale", async () => {
-    await http.write("POST", basedOn(`${api}/end`, summary.revision), {}, { key });
+    try {
+      await resender.write("POST", `${api}/end`, {}, revision);
+    } catch (error) {
+      if (!isOvertaken(error)) throw error;
+      const now = await http.get(`${api}/summary`);
+      revision = now.revision;
+      const left = `${count(now.sale.open_lots, "lot")} not closed`;
+      throw new Error(`The sale has changed, and has ${left}. To go ahead, press End sale again`, {
+        cause: error,
+      });
+    }
     await redraw();
   });
 }
 
 /**
  * Creates a sale, or saves edits beside whatever others have saved. A PUT replaces every term.
- * @param {{http: Http, api: string}} to
+ * @param {Target} to
  * @param {Sale | undefined} shown
  * @param {object} edits
  * @returns {Promise<Sale>}
  */
 function write(to, shown, edits) {
-  if (!shown) return to.http.write("PUT", basedOn(to.api, 0), edits);
+  if (!shown) return (to.resender ?? new Resender(to.http)).write("PUT", to.api, edits, 0);
   const edited = Object.keys(edits);
   const fields = AMOUNTS.some((name) => name in edits) ? [...edited, "currency"] : edited;
   return saveFields(to, to.api, shown, [...new Set(fields)], edits, (now) =>
@@ -243,9 +258,9 @@ function termsForm(sale, verb, save, first) {
     open: "Anyone signed in may bid",
   });
   const { draft, ...published } = VISIBILITIES;
-  const visibility = select(
-    !sale || sale.visibility === "draft" ? { ...published, draft } : published,
-  );
+  const isDraft = sale?.visibility === "draft";
+  const visibility = select(sale && !isDraft ? published : { ...published, draft });
+  visibility.disabled = isDraft;
   const opens = h("input", { type: "datetime-local", step: 1 });
   /** The gateway reads a local time in the sale's zone. */
   const readOpening = () => {
@@ -347,7 +362,7 @@ function termsForm(sale, verb, save, first) {
     field("Kind", kind),
     field("Currency", currency),
     field("Time zone", zone, "Such as Europe/London."),
-    field("Visibility", visibility),
+    field("Visibility", visibility, isDraft ? "To change it, press Publish." : undefined),
     field("Bidding opens", opens, "In that time zone. Empty for at once."),
     field("Registration", registration),
     field("Spending limit", limit, "For bidders without their own. Empty for none."),

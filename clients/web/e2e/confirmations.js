@@ -1,0 +1,119 @@
+import assert from "node:assert/strict";
+import { fits, press, sees } from "./browser.js";
+import { desk, soldLot } from "./desk.js";
+import { liveSale } from "./live-sale.js";
+
+/** @import { Page } from "playwright-core" */
+/** @import { World } from "./pages.test.js" */
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+const confirm = (page, name) => page.getByRole("dialog").getByRole("button", { name }).click();
+
+/**
+ * Does something while every write to a path is carried out, but loses its answer.
+ * @param {Page} page
+ * @param {RegExp} url
+ * @param {() => Promise<void>} save
+ */
+async function loseAnswers(page, url, save) {
+  await page.route(url, (route) =>
+    route.request().method() === "GET" ? route.continue() : route.fetch().then(() => route.abort()),
+  );
+  await save();
+  await sees(page, ".fault", "may or may not have been done");
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+/** What the staff pages confirm, and what they must not hide. @type {Record<string, (world: World) => Promise<void>>} */
+export const CONFIRMATIONS = {
+  async "a barred bidder is shown as barred, to staff and on their own page"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "barred");
+    await staff.write("PUT", `${sale.api}/bidders/barry`, { status: "approved" });
+    await staff.write("PUT", "/v1/bidders/barry", { status: "barred", reason: "Never paid" });
+    const page = await desk(world, "sales/barred/bidders");
+    await sees(page, "td .badge", "Barred");
+    await sees(await sale.open("barry"), ".obstacle", "not accepting bids from you");
+  },
+
+  async "a second adjustment shows and keeps a waived premium"(world) {
+    const { api } = await soldLot(world, "waived");
+    await world.cluster.staff.write("POST", `${api}/lots/1/adjustments`, {
+      premium: 0,
+      reason: "A friend",
+    });
+    const page = await desk(world, "sales/waived/lots/1");
+    await sees(page, "tr", /After adjustment 1a£100.00£0.00/);
+    await press(page, "Adjust");
+    await sees(page, "dialog", "with a premium of £0.00");
+    await page.getByLabel("The right hammer price").fill("200");
+    await page.getByLabel("Reason").fill("Misheard");
+    await confirm(page, "Adjust");
+    await sees(page, "tr", /After adjustment 2a£200.00£0.00£0.00£200.00/);
+    await fits(page, "staff-adjustments");
+  },
+
+  async "a client's bid on a lot of pieces shows its total before it is entered"(world) {
+    const sale = await liveSale(world, "chairs");
+    await sale.revise(1, { quantity: 12 });
+    await world.cluster.staff.write("PUT", `${sale.api}/bidders/ada`, { paddle: 11 });
+    const page = await desk(world, "sales/chairs/book");
+    for (const [label, text] of Object.entries({ Lot: "1", Paddle: "11", Amount: "300" }))
+      await page.getByLabel(label, { exact: true }).fill(text);
+    await press(page, "Enter bid");
+    await sees(page, "dialog", "£300 each, which is £3,600 for all 12 pieces");
+    assert.equal((await sale.state(1)).bids, 0);
+    await confirm(page, "Enter bid");
+    await sees(page, ".note", "£300 each leads at £100 each");
+  },
+
+  async "End sale is refused only once for a change that came before it"(world) {
+    const sale = await liveSale(world, "ended-late");
+    const page = await desk(world, "sales/ended-late/lots");
+    await press(page, "End sale");
+    await world.cluster.staff.write("PUT", `${sale.api}/bidders/ada`, { paddle: 11 });
+    await confirm(page, "End sale");
+    await sees(page, "dialog .fault", "has 3 lots not closed");
+    await confirm(page, "End sale");
+    await sees(page, "td .badge", "passed");
+  },
+
+  async "a save whose answer was lost is not called a failure when it is tried again"(world) {
+    const page = await desk(world, "");
+    await page.getByLabel(/^Id/).fill("retried");
+    await page.getByLabel("Title").fill("Retried");
+    await page.getByLabel("Kind").selectOption("live");
+    await page.getByLabel("Visibility").selectOption("draft");
+    await loseAnswers(page, /sales\/retried\?/, () => press(page, "Create sale"));
+    await press(page, "Create sale");
+
+    await page.getByRole("link", { name: "Bidders", exact: true }).click();
+    await press(page, "Add a bidder");
+    await page.getByRole("dialog").getByLabel(/^Id/).fill("ada");
+    await loseAnswers(page, /bidders\/ada/, () => confirm(page, "Save"));
+    await confirm(page, "Save");
+    await sees(page, "td", "ada");
+
+    await world.cluster.staff.write("PUT", "/v1/sales/retried/lots/1", {
+      title: "Jug",
+      opening: 100,
+    });
+    await page.evaluate(() => (location.hash = "/sales/retried/lots/1"));
+    await press(page, "Renumber");
+    await page.getByLabel("New number").fill("2");
+    await loseAnswers(page, /renumber/, () => confirm(page, "Renumber"));
+    await confirm(page, "Renumber");
+    await sees(page, "h3", "Lot 2: Jug");
+  },
+
+  async "a draft is published only by Publish, which warns"(world) {
+    const terms = { title: "Draft", currency: "GBP", visibility: "draft" };
+    await world.cluster.staff.write("PUT", "/v1/sales/still-draft", terms);
+    const page = await desk(world, "sales/still-draft/terms");
+    await sees(page, "button", "Save terms");
+    assert.ok(await page.getByLabel("Visibility").isDisabled());
+  },
+};
