@@ -11,6 +11,7 @@ import { advance, HANG_MS, linger } from "./timing.js";
 const PHONE = { width: 390, height: 844 };
 const LAPTOP = { width: 1280, height: 800 };
 const REACTION_MS = 400;
+const DOUBLE_TAP_MS = 1000;
 
 /** Axe yields between rules. Yielding only to microtasks, it scans a page that cannot change. */
 const AXE = `((setTimeout) => { ${axe.source} })(
@@ -133,12 +134,13 @@ export async function confirm(page) {
 }
 
 /**
- * Taps the bid button as a person would: long enough after it has come to say this.
+ * Taps the bid button as a person would: long enough after the last tap, and after it has come
+ * to say this.
  * @param {Page} page
  * @param {string} label
  */
 export async function tap(page, label) {
   await sees(page, ".tap", label);
-  await advance(page, REACTION_MS);
+  await advance(page, DOUBLE_TAP_MS);
   await press(page, label);
 }

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { expectedToFail } from "../test/expected-failure.js";
 import { fits, press, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
 
@@ -25,6 +26,23 @@ async function signOut(page) {
   await page.bringToFront();
   await press(page, "Sign out");
   await page.getByRole("dialog").getByRole("button", { name: "Sign out" }).click();
+}
+
+/**
+ * Alice signs in at the first gateway, and Bob then at another address, on the same device.
+ * @param {World} world
+ * @param {string} id
+ * @param {string} address
+ * @param {(alices: Page) => Promise<unknown>} between
+ */
+async function oneAfterAnother(world, id, address, between = async () => {}) {
+  const sale = await liveSale(world, id);
+  const alices = await sale.open("alice");
+  await between(alices);
+  const bobs = await alices.context().newPage();
+  await bobs.goto(`${address}/sales/${id}#token=${await world.cluster.token("bob")}`);
+  await sees(bobs, ".account", "bob");
+  return { sale, alices };
 }
 
 /** Who is who. @type {Record<string, (world: World) => Promise<void>>} */
@@ -55,6 +73,62 @@ export const IDENTITIES = {
     await sale.open("bob", page);
     for (const each of [tab, elsewhere]) await sees(each, ".account", "Watching");
     await sees(page, ".account", "bob");
+  },
+
+  async "a sign-in ends one that was made only at another gateway's address"(world) {
+    const { alices } = await oneAfterAnother(world, "other-address", world.cluster.gateways[1]);
+    await sees(alices, ".account", "Watching");
+  },
+
+  async "it does so even if that gateway cannot be reached at the time"(world) {
+    const { sale, alices } = await oneAfterAnother(
+      world,
+      "out-of-reach",
+      world.cluster.gateways[1],
+      async (page) => {
+        await page.context().route(/sign-out/, (route) => route.abort());
+        await page.goto("about:blank");
+      },
+    );
+    await alices.goto(sale.home);
+    await sees(alices, ".account", "Watching");
+  },
+
+  async "the last sign-in is known to every host of the domain"(world) {
+    const { home } = await liveSale(world, "two-hosts");
+    const page = await world.browser.device();
+    const [first, second] = ["a", "b"].map((host) =>
+      home.replace("127.0.0.1", `${host}.house.localhost`),
+    );
+    const module = `import("/web/bidder/last-sign-in.js")`;
+    await page.goto(first);
+    await page.evaluate(`${module}.then((it) => it.noteSignIn({ house: "h; é", name: "a; é" }))`);
+    await page.goto(second);
+    /** @param {string} origin */
+    const last = (origin) =>
+      page.evaluate(`${module}.then((it) => it.lastSignIn("h; é", new Set(["${origin}"])))`);
+    assert.equal(await last(new URL(first).origin), "a; é");
+    assert.equal(await last("http://another.cluster"), undefined);
+  },
+
+  "a sign-in ends one that was made on another domain": expectedToFail(
+    "a browser shares nothing between domains, so a sign-in on one is not seen on another",
+    async (world) => {
+      const address = world.cluster.gateways[1].replace("127.0.0.1", "localhost");
+      const { alices } = await oneAfterAnother(world, "other-domain", address);
+      await alices.reload();
+      await sees(alices, ".account", /alice|Watching/);
+      assert.match(await alices.innerText(".account"), /Watching/);
+    },
+  ),
+
+  async "a sign-in clears the tab of someone whose own has ended"(world) {
+    const [first, second] = [await liveSale(world, "lapsed"), await liveSale(world, "lapsed-too")];
+    const page = await first.open("lapsed-lucy");
+    await world.cluster.staff.write("POST", "/v1/revocations", { bidder: "lapsed-lucy" });
+    await sees(page, ".obstacle", "Your sign-in has expired");
+    await second.open("bob", await page.context().newPage());
+    await sees(page, ".account", "Watching");
   },
 
   async "a space after a bidder's id makes no second bidder"(world) {

@@ -15,6 +15,7 @@ import {
 import { startCluster } from "./cluster.js";
 import { keepEveryFigure, offerNewLotsInTurn, withdrawDespiteBids } from "./console.js";
 import { COMMISSIONS } from "./commissions.js";
+import { CONFIRMATIONS } from "./confirmations.js";
 import { PHONES } from "./phones.js";
 import { PIECES } from "./pieces.js";
 import { CORRECTIONS } from "./corrections.js";
@@ -23,6 +24,7 @@ import { DELAYS } from "./delays.js";
 import { runEvening } from "./evening.js";
 import { releaseHeldCharges } from "./holds.js";
 import { IDENTITIES } from "./identities.js";
+import { NOTICES } from "./notices.js";
 import { test } from "./part.js";
 import {
   askWhatTheFileHolds,
@@ -52,6 +54,7 @@ import {
 import { sendWhatTheLoadToolSends } from "./traffic.js";
 import { TRAILS } from "./trails.js";
 import { TRUTHS } from "./truths.js";
+import { UNSEEN } from "./unseen.js";
 import {
   placeNothingAfterAReload,
   placeNothingAtSignIn,
@@ -216,6 +219,7 @@ test("an invoice says, on paper too, that lots have yet to close", () =>
 
 for (const group of [
   KEYS,
+  UNSEEN,
   SLIPS,
   TRUTHS,
   DELAYS,
@@ -230,6 +234,8 @@ for (const group of [
   PHONES,
   WATCH_LISTS,
   TRAILS,
+  NOTICES,
+  CONFIRMATIONS,
 ])
   for (const [name, check] of Object.entries(group)) test(name, () => check({ cluster, browser }));
 

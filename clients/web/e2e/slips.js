@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { confirm, press, sees } from "./browser.js";
+import { confirm, press, sees, tap } from "./browser.js";
 import { liveSale } from "./live-sale.js";
 import { advance, drawn, stopStopwatch } from "./timing.js";
 
@@ -37,6 +37,18 @@ export const SLIPS = {
     await nothingSent();
   },
 
+  async "a double tap is one bid, however soon the first is answered"(world) {
+    const { page, bidUpTo, state } = await atTheButton(world, "double-tap");
+    await bidUpTo("b", 1, 500);
+    await tap(page, "Bid £110");
+    await sees(page, ".answer", "is saved");
+    await sees(page, ".tap", "Bid £130");
+    await advance(page, 450);
+    await press(page, "Bid £130");
+    await sees(page, "dialog", "Confirm");
+    assert.equal((await state(1)).price, 12_000);
+  },
+
   async "an Enter that is held on Cancel places no bid"(world) {
     const { page, nothingSent } = await atTheButton(world, "cancel-held");
     await press(page, "Bid £100");
@@ -59,12 +71,14 @@ export const SLIPS = {
     await page.evaluate(() => document.querySelector(".clock")?.replaceChildren());
     await sees(page, ".clock", /\S/);
     await advance(page, 2000);
-    const [tap, note] = await Promise.all(
+    const [button, note] = await Promise.all(
       [".tap", ".toasts .note"].map((part) => page.locator(part).boundingBox()),
     );
-    assert.ok(tap && note && note.y < tap.y + tap.height && tap.y < note.y + note.height);
+    assert.ok(
+      button && note && note.y < button.y + button.height && button.y < note.y + note.height,
+    );
     await press(page, "Dismiss");
-    await page.mouse.click(tap.x + tap.width / 2, tap.y + tap.height / 2);
+    await page.mouse.click(button.x + button.width / 2, button.y + button.height / 2);
     await nothingSent();
     assert.equal(await page.getByRole("dialog").count(), 1);
   },

@@ -1,4 +1,5 @@
 import { path, Problem } from "../client/http.js";
+import { admission } from "../common/admission.js";
 import { ask, badge, field, fill, finalForm, h } from "../common/dom.js";
 import { coalesced } from "../common/page.js";
 
@@ -36,7 +37,7 @@ export class Account {
     this.#visitor = visitor;
     const isBarred = () =>
       this.#registration
-        ? this.#registration.status !== "approved"
+        ? admission(this.#registration) !== "approved"
         : this.#step === "unregistered" && !document.hidden;
     setInterval(() => isBarred() && this.refresh(), BARRED_POLL_MS);
     setInterval(() => document.hidden || this.refresh(), POLL_MS);
@@ -92,7 +93,8 @@ export class Account {
 
   #draw() {
     const { me, sale, money } = this.#room;
-    const { name, paddle, limit, status } = this.#registration ?? {};
+    const { name, paddle, limit } = this.#registration ?? {};
+    const status = this.#registration && admission(this.#registration);
     fill(
       this.summary,
       h("span", { class: "who" }, me ? (name ?? me.name) : "Watching"),
@@ -138,6 +140,7 @@ export class Account {
       expired: "Your sign-in has expired. To bid, ask the auction house for a new link.",
       pending: "Your registration is waiting for the auction house's approval.",
       declined: "The auction house has declined your registration for this sale.",
+      barred: "The auction house is not accepting bids from you.",
     };
     if (step in notes)
       return h("p", { class: "note", role: "status", "data-tone": step }, notes[step]);

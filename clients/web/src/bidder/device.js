@@ -48,8 +48,23 @@ async function mayBeAnothers(holder, person) {
     const { house, name } = await holder.get("/v1/me");
     return house === person.house && name !== person.name;
   } catch (error) {
-    return !(error instanceof Problem && error.status === 401);
+    if (!(error instanceof Problem && error.status === 401)) return true;
+    // Its tab may still show its holder's bids and invoice.
+    const bidder = bidderOf(`${holder.token}`);
+    return bidder?.house === person.house && bidder.name !== person.name;
   }
+}
+
+/**
+ * The bidder whom a saved token names, though it may no longer work.
+ * @param {string} token
+ * @returns {Person | undefined}
+ */
+export function bidderOf(token) {
+  const base64 = token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/");
+  const bytes = Uint8Array.from(atob(base64), (char) => char.charCodeAt(0));
+  const { house, sub, role } = JSON.parse(new TextDecoder().decode(bytes));
+  return role === "bidder" ? { house, name: sub } : undefined;
 }
 
 /** @param {string[]} gateways */

@@ -40,8 +40,11 @@ import { WatchList } from "./watch-list.js";
  */
 function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account, news, list }) {
   const { board } = stream;
-  mine.onread = account.refresh;
-  mine.onexpired = stream.onsignedout = () => account.expire();
+  mine.onread = (bids, askedAt) => {
+    news.listed(bids, askedAt);
+    account.refresh();
+  };
+  http.onsignedout = stream.onsignedout = () => account.expire();
   account.onexpired = () => news.signInExpired();
   http.useStream(stream);
   stream.onconnect = () => {
@@ -125,7 +128,7 @@ boot(async (http, demo) => {
   const draw = () => {
     const first = shown();
     const lot = first && board.latest(first);
-    const wanted = [...(lot ? [lot] : []), ...board.bidOn, ...list.lots];
+    const wanted = [...(lot ? [lot] : []), ...board.bidOn, ...remind(), ...list.lots];
     const isOpen = (/** @type {string} */ id) => !isClosed(board.state(id)?.status ?? "void");
     const open = wanted.filter(isOpen);
     // From a lot that has closed, the panel points to the one that closes next.
@@ -140,7 +143,6 @@ boot(async (http, demo) => {
     else stream.watch(follows ? [CURRENT, ...open] : open);
     if (news.watchStandings()) mine.refresh();
     mine.fillGaps();
-    remind();
     if (lot && !document.hidden) mine.followLead(lot);
     setText(top.children[1], sale.title);
     panel.draw(lot);

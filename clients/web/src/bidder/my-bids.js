@@ -1,8 +1,9 @@
-import { path, Problem } from "../client/http.js";
+import { path } from "../client/http.js";
 import { coalesced } from "../common/page.js";
 
 /** @import { Http } from "../client/http.js" */
 /** @import { Board } from "../client/board.js" */
+/** @import { MyBid } from "../client/types.js" */
 /** @import { WatchList } from "./watch-list.js" */
 
 const LEAD_POLL_MS = 3000;
@@ -13,8 +14,8 @@ export class MyBids {
   /** Whether they have been read. Until then, the board's having none means nothing. */
   known = false;
   refresh = coalesced(() => this.read());
+  /** @type {(bids: MyBid[], askedAt: number) => void} */
   onread = () => {};
-  onexpired = () => {};
 
   /** The version of each lot for whose standing they were last read. @type {Map<string, unknown>} */
   #askedAt = new Map();
@@ -71,18 +72,14 @@ export class MyBids {
   async read() {
     if (!this.#http.token) return;
     this.#readAt = performance.now();
-    try {
-      const { sold } = this.#board;
-      const since = this.#watchList.answered.length;
-      const bids = await this.#http.all(this.#target, "bids", ({ watching = [] }) =>
-        this.#watchList.take(watching, since),
-      );
-      this.#board.takeMyBids(bids, sold);
-    } catch (error) {
-      if (error instanceof Problem && error.status === 401) this.onexpired();
-      throw error;
-    }
+    const askedAt = Date.now();
+    const { sold } = this.#board;
+    const since = this.#watchList.answered.length;
+    const bids = await this.#http.all(this.#target, "bids", ({ watching = [] }) =>
+      this.#watchList.take(watching, since),
+    );
+    this.#board.takeMyBids(bids, sold);
     this.known = true;
-    this.onread();
+    this.onread(bids, askedAt);
   }
 }

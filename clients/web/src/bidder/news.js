@@ -4,7 +4,7 @@ import { Standings } from "./standings.js";
 import { Toasts } from "./toasts.js";
 
 /** @import { Problem } from "../client/http.js" */
-/** @import { Bid, DroppedBid, KeyedBid, LotState, Receipt } from "../client/types.js" */
+/** @import { Bid, DroppedBid, KeyedBid, LotState, MyBid, Receipt } from "../client/types.js" */
 /** @import { Room } from "./main.js" */
 /** @import { Memory } from "./memory.js" */
 
@@ -56,7 +56,37 @@ export class News {
    */
   saved(receipt) {
     const { lot } = receipt;
+    this.#noteAmount(lot, receipt.amount);
     this.answer(lot, `Your ${this.label(receipt)} is saved. Receipt ${receipt.receipt}.`, "plain");
+  }
+
+  /**
+   * Tells of each maximum that is now less than this device knew it to be.
+   * @param {MyBid[]} bids
+   * @param {number} askedAt by the device's clock. A list says nothing of a later receipt
+   */
+  listed(bids, askedAt) {
+    const known = this.#memory.recall("amount");
+    for (const { lot: state, amount, kind } of bids) {
+      const [before, notedAt] = JSON.parse(known.get(state.lot) ?? "[0, 0]");
+      if (kind !== "max" || amount === before || notedAt > askedAt) continue;
+      this.#noteAmount(state.lot, amount);
+      if (amount > before) continue;
+      const [from, to] = [before, amount].map((each) => this.#room.money.each(each, state));
+      this.answer(
+        state.lot,
+        `The auction house has lowered your maximum from ${from} to ${to}.`,
+        "bad",
+      );
+    }
+  }
+
+  /**
+   * @param {string} lot
+   * @param {number} amount
+   */
+  #noteAmount(lot, amount) {
+    this.#memory.keep("amount", lot, JSON.stringify([amount, Date.now()]));
   }
 
   /**
@@ -100,7 +130,8 @@ export class News {
     const { board } = this.#room.stream;
     const changes = this.#standings.changes();
     for (const { lot, standing, isNews } of changes) {
-      const words = () => this.standing(/** @type {LotState} */ (board.state(lot)));
+      const cause = standing === "leading" ? "It is offered again, with your bid. " : "";
+      const words = () => cause + this.standing(/** @type {LotState} */ (board.state(lot)));
       if (isNews) this.toasts.add("standing", lot, words, standing);
       else if (standing === "leading" || standing === "carried")
         this.toasts.remove("standing", lot);

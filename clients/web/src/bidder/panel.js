@@ -13,6 +13,9 @@ import { waitingWords } from "./waiting.js";
 /** @import { News } from "./news.js" */
 /** @import { Topic } from "./toasts.js" */
 
+/** Two taps this close together may be one double tap, however soon the first is answered. */
+const DOUBLE_TAP_MS = 1000;
+
 /** The lot on show, and the controls to bid on it. */
 export class Panel {
   element = h("section", { class: "panel card", "aria-label": "Lot on show" });
@@ -37,7 +40,7 @@ export class Panel {
     class: "primary tap",
     onpointerdown: () => this.#press(),
     onkeydown: ({ key, repeat }) => ["Enter", " "].includes(key) && !repeat && this.#press(),
-    onclick: () => this.#bidAsk(),
+    onclick: ({ detail }) => this.#bidAsk(detail),
   });
   #total = h("p", { class: "quiet total" });
   #opening = h("p", { class: "note opening", role: "status" });
@@ -54,6 +57,7 @@ export class Panel {
   #offer = { what: "", since: 0 };
   /** What was on offer when the button went down. @type {{offer: object, at: number} | null} */
   #pressed = null;
+  #tappedAt = -Infinity;
   #room;
   #account;
   #news;
@@ -285,8 +289,11 @@ export class Panel {
     this.#pressed = { offer: this.#offer, at: performance.now() };
   }
 
-  /** Assistive devices click with no press. */
-  #bidAsk() {
+  /**
+   * Assistive devices click with no press.
+   * @param {number} clicks how many in a row, as the system counts them
+   */
+  #bidAsk(clicks) {
     if (!this.#pressed) this.#press();
     const pressed = this.#pressed;
     this.#pressed = null;
@@ -295,8 +302,10 @@ export class Panel {
     const { sale, lot, ask } = state;
     const hasty = pressed.offer !== this.#offer || pressed.at - this.#offer.since < REACTION_MS;
     const outdated = edition === undefined || !this.#room.catalogue.isCurrent(lot);
+    const double = clicks > 1 || pressed.at - this.#tappedAt < DOUBLE_TAP_MS;
     // A tap must not cost many times the figure on the button.
-    if (hasty || outdated || state.quantity) return this.#confirm(ask, "exact");
+    if (hasty || double || outdated || state.quantity) return this.#confirm(ask, "exact");
+    this.#tappedAt = pressed.at;
     try {
       this.#place({ sale, lot, amount: ask, kind: "exact", total, edition });
     } catch (error) {

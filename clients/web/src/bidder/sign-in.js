@@ -11,6 +11,7 @@ import {
   peers,
 } from "../common/page.js";
 import {
+  bidderOf,
   otherOrigins,
   savedTokens,
   signOutAt,
@@ -18,6 +19,7 @@ import {
   signOutOthersHere,
   TOKENS,
 } from "./device.js";
+import { lastSignIn, noteSignIn } from "./last-sign-in.js";
 
 /** @import { Http } from "../client/http.js" */
 
@@ -89,15 +91,24 @@ async function signInGuest(http, sale, name) {
 }
 
 /**
- * Ends the sign-ins of whoever had the device before. Other gateways are asked only if there is
- * such a person here, or each arrival in a crowd would call on them all.
+ * Whether someone else has signed in since this person, or they have signed out, at any address.
+ * @param {import("./device.js").Person} person
+ */
+function isReplaced({ house, name }) {
+  return (lastSignIn(house, otherOrigins(peers).add(location.origin)) ?? name) !== name;
+}
+
+/**
+ * Ends the sign-ins of whoever had the device before. Other gateways are asked only if there was
+ * such a person, or each arrival in a crowd would call on them all.
  * @param {Http} http
  * @param {import("./device.js").Person} person
  * @param {[string, string][]} saved names and tokens, with any that theirs has replaced
+ * @param {boolean} wasAnothers whether the device's last sign-in, at any address, was
  */
-async function takeOver({ gateways, token }, { house, name }, saved) {
+async function takeOver({ gateways, token }, { house, name }, saved, wasAnothers) {
   const earlier = new Map(saved.filter(([, each]) => each !== token));
-  if (await signOutOthersHere(gateways, { house, name }, earlier))
+  if ((await signOutOthersHere(gateways, { house, name }, earlier)) || wasAnothers)
     for (const origin of otherOrigins(peers)) signOutAt(origin, { house, name });
 }
 
@@ -140,12 +151,24 @@ export async function signInBidder(http, sale, demo) {
   const earlier = savedTokens();
   let fault = (await useLink(http, sale, name)) || (await useToken(http, storage, name, sale));
   const saved = storage.getItem(name);
+  const newcomer = saved && saved !== earlier.get(name) ? bidderOf(saved) : undefined;
+  const wasAnothers = Boolean(newcomer && isReplaced(newcomer));
+  // At once, since other tabs are already loading again with this token.
+  if (newcomer) noteSignIn(newcomer);
   let me = await signIn(http, storage, name);
   let { token } = http;
   if (saved && !me) fault ||= "Your sign-in has expired.";
   if (me?.role !== "bidder") me = http.token = null;
   // A sign-in link may have waited for its press while other tabs signed in.
-  if (me && token !== earlier.get(name)) await takeOver(http, me, [...earlier, ...savedTokens()]);
+  if (me && token !== earlier.get(name))
+    await takeOver(http, me, [...earlier, ...savedTokens()], wasAnothers);
+  if (me && isReplaced(me)) {
+    storage.removeItem(name);
+    me = token = http.token = null;
+  }
+  /** A guest's tab is no concern of the device's. */
+  const person = me;
+  if (person) noteSignIn(person);
   if (!me && demo && ["demo", "demo-live"].includes(sale)) {
     [storage, name] = [sessionStorage, `gavel.guest.${sale}`];
     me = await signInGuest(http, sale, name);
@@ -153,17 +176,18 @@ export async function signInBidder(http, sale, demo) {
   }
   let left = false;
   const follow = () => {
+    if (person && isReplaced(person) && storage.getItem(name) === token) storage.removeItem(name);
     if (storage.getItem(name) === token && !holdsSignIn()) return;
     left = true;
     leave(http, storage.getItem(name) || holdsSignIn() ? undefined : "You are signed out");
   };
   follow();
-  addEventListener("storage", follow);
-  addEventListener("pageshow", follow);
-  addEventListener("hashchange", follow);
+  for (const type of ["storage", "pageshow", "hashchange", "focus", "visibilitychange"])
+    addEventListener(type, follow);
   const signOut = () => {
     storage.removeItem(name);
     signOutHere();
+    if (person) noteSignIn({ house: person.house, name: "" });
     token = http.token = null;
     left = true;
     signOutElsewhere(http);

@@ -28,23 +28,49 @@ export class Standings {
   changes() {
     return this.#board.bidOn.flatMap(
       /** @returns {Change[]} */ (lot) => {
-        const [before, standing] = [this.#told.get(lot), this.#board.standing(lot)];
+        const [before, standing] = [this.#told.get(lot), this.#standing(lot)];
         if (!standing || standing === "unknown") return [];
+        if (standing === "carried") {
+          if (before?.startsWith(standing)) return [];
+          this.#told.set(lot, `carried ${before ?? ""}`);
+          this.markRead(lot);
+          return [{ lot, standing, isNews: false, endsLead: true }];
+        }
         // Being outbid on a further bid is news again.
         const now = standing === "outbid" ? `outbid ${this.#board.highest(lot)}` : standing;
         if (now === before) return [];
         this.#told.set(lot, now);
-        if (standing === "carried") {
-          this.markRead(lot);
-          return [{ lot, standing, isNews: false, endsLead: true }];
-        }
         const endsLead = before === "leading";
-        const isNews = standing === "lost" ? endsLead || before === "won" : standing !== "leading";
+        const isNews =
+          standing === "leading"
+            ? !before && this.#regainsLead(lot)
+            : standing !== "lost" || endsLead || before === "won";
         // Any other loss is left unmarked, since the outbid before it may be unread.
-        if (standing === "leading") this.markRead(lot);
+        if (standing === "leading" && !isNews) this.markRead(lot);
         return [{ lot, standing, isNews, endsLead }];
       },
     );
+  }
+
+  /**
+   * A dropped bid is past history once the bidder has won the goods, or bid again after a cancelled sale.
+   * @param {string} lot
+   */
+  #standing(lot) {
+    const board = this.#board;
+    const [standing, since] = [board.standing(lot), board.standing(board.latest(lot))];
+    const isPast = since === "won" || (since && board.dropped(lot)?.code === "cancelled");
+    return standing === "dropped" && board.latest(lot) !== lot && isPast ? "carried" : standing;
+  }
+
+  /**
+   * Whether a re-offer has given the lead to a bid that was not known to have it.
+   * @param {string} lot
+   */
+  #regainsLead(lot) {
+    const earlier = this.#board.state(lot)?.reoffer_of;
+    if (!earlier || this.#board.standing(earlier) !== "carried") return false;
+    return !this.#told.get(earlier)?.endsWith("leading");
   }
 
   /** @param {string} lot */

@@ -16,6 +16,7 @@ const MOST_SHOWN = 3;
  * @typedef {object} Toast
  * @property {string} lot
  * @property {Topic} topic
+ * @property {string} tone
  * @property {() => string} words
  * @property {HTMLElement} element
  * @property {number} until by the page's stopwatch
@@ -63,7 +64,15 @@ export class Toasts {
       h("button", { class: "small", onclick }, "Dismiss"),
     );
     const until = tone === "plain" ? performance.now() + BRIEF_MS : Infinity;
-    this.#toasts.set(topic + lot, { lot, topic, words, element, until, inSightSince: undefined });
+    this.#toasts.set(topic + lot, {
+      lot,
+      topic,
+      tone,
+      words,
+      element,
+      until,
+      inSightSince: undefined,
+    });
   }
 
   /**
@@ -112,15 +121,28 @@ export class Toasts {
   }
 
   /**
-   * First what concerns the sale, then answers, then lots in the order in which they will close.
+   * A lead or a bid that is lost on an open lot can still be put right, and so comes ahead of all
+   * but an expired sign-in. Then come what concerns the sale, answers, and other lots.
+   * @param {Toast} toast
+   */
+  #rank({ topic, lot, tone }) {
+    const status = this.#board.state(lot)?.status ?? "open";
+    if (!lot) return topic === "sign-in" ? 0 : 2;
+    const isLoss = topic === "standing" ? tone !== "leading" : tone === "bad";
+    if (isLoss && status === "open") return 1;
+    if (topic === "answer") return 3;
+    return isClosed(status) ? 5 : 4;
+  }
+
+  /**
+   * Within a rank, lots are in the order in which they will close.
    * @type {(a: Toast, b: Toast) => number}
    */
   #byUrgency = (a, b) => {
-    const [first, second] = [a, b].map(({ topic, lot }) => {
-      if (!lot || topic === "answer") return lot ? 1 : 0;
-      return isClosed(this.#board.state(lot)?.status ?? "open") ? 3 : 2;
-    });
-    return first - second || (first === 2 ? byClosing(this.#board)(a.lot, b.lot) : 0);
+    const rank = this.#rank(a);
+    return (
+      rank - this.#rank(b) || ([1, 4].includes(rank) ? byClosing(this.#board)(a.lot, b.lot) : 0)
+    );
   };
 
   #toggle() {

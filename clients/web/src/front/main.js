@@ -1,6 +1,6 @@
 import { path } from "../client/http.js";
 import { explain, fill, h, setText } from "../common/dom.js";
-import { boot, masthead, patiently } from "../common/page.js";
+import { boot, loaded, masthead, patiently } from "../common/page.js";
 import { count, when } from "../common/words.js";
 
 /** @import { Http } from "../client/http.js" */
@@ -10,7 +10,7 @@ const SALES_A_PAGE = 48;
 
 /** @param {Sale} sale */
 function card({ sale, title, kind, lots, open_lots, bidding_opens_at: opens, time_zone }) {
-  const early = opens && Date.parse(opens) > Date.now();
+  const early = opens && Date.parse(opens) > loaded.at;
   const left = open_lots > 0 && open_lots < lots ? `, ${open_lots.toLocaleString()} to go` : "";
   return h(
     "li",

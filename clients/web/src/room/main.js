@@ -1,10 +1,14 @@
+import { path } from "../client/http.js";
 import { CURRENT, Stream } from "../client/stream.js";
 import { Catalogue, picture } from "../common/catalogue.js";
 import { fill, h, setText } from "../common/dom.js";
 import { Editions } from "../common/editions.js";
 import { Money } from "../common/money.js";
-import { boot, keepDrawn, saleOfPage } from "../common/page.js";
+import { boot, coalesced, keepDrawn, saleOfPage } from "../common/page.js";
 import { estimate, headline, lotNumber, progress } from "../common/words.js";
+
+const PAUSE_POLL_MS = 2000;
+const PAUSED = { text: "The sale is paused", tone: "paused" };
 
 boot(async (http) => {
   const sale = await saleOfPage(http);
@@ -30,15 +34,31 @@ boot(async (http) => {
   /** @type {object | undefined} */
   let pictured;
 
+  const current = () => stream.board.state(stream.board.current ?? "");
+  // The stream tells of a pause only on a lot that is open.
+  const isBetweenLots = () => sale.kind === "live" && current()?.status !== "open";
+  let { paused } = sale;
+  const readPause = coalesced(async () => {
+    paused = isBetweenLots() && (await http.get(path`/v1/sales/${sale.sale}`)).paused;
+  });
+  setInterval(readPause, PAUSE_POLL_MS);
+
   const draw = () => {
     setText(heading, sale.title);
-    const state = stream.board.state(stream.board.current ?? "");
+    const state = current();
+    const { text, tone } =
+      paused && isBetweenLots()
+        ? PAUSED
+        : state
+          ? progress(state, stream.clock)
+          : { text: "", tone: "" };
+    setText(status, text);
+    status.dataset.tone = tone;
     if (!state) return;
     const entry = catalogue.entry(state.lot);
     if (entry !== pictured) fill(frame, entry && picture(entry));
     pictured = entry;
     const shown = headline(state, money, entry);
-    const { text, tone } = progress(state, stream.clock);
     setText(number, `Lot ${lotNumber(state)}`);
     setText(title, state.title);
     setText(range, entry ? estimate(entry, money) : "");
@@ -49,8 +69,6 @@ boot(async (http) => {
       asking,
       state.status === "open" && state.price ? `Asking ${money.each(state.ask, state)}` : "",
     );
-    setText(status, text);
-    status.dataset.tone = tone;
   };
 
   const about = h(
