@@ -16,6 +16,6 @@ On a timed lot the fifth attempt still names no version, since in a storm none l
 
 **Wrong guess.** The list of bids was thought to take `names=true`, as the history does. It does not, so the paddles are read afterwards, and do not hold up Enter.
 
-**Cost.** A second try takes two more round trips. A correction within 400 ms of a re-offer's appearing is refused, even if the clerk made that re-offer.
+**Cost.** A second try takes two more round trips. A correction within 400 ms of a re-offer's appearing is refused, unless the clerk made that re-offer.
 
 **Tests.** `e2e/unseen.js`.

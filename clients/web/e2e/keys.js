@@ -15,7 +15,7 @@ const EXPIRED = {
 /** What the console's keys act on. @type {Record<string, (world: World) => Promise<void>>} */
 export const KEYS = {
   async "a figure typed before or after V or L is the one that is used"(world) {
-    const { clerk, type, entry, look } = await atTheRostrum(world, "dialog-figures", 500);
+    const { clerk, type, entry } = await atTheRostrum(world, "dialog-figures", 500);
     await type("400l\twhy\n");
     await dialogGone(clerk);
     assert.equal((await entry(1)).reserve, 40_000);
@@ -26,7 +26,6 @@ export const KEYS = {
     await dialogGone(clerk);
     assert.equal((await entry("1-R")).opening, 8000);
     await sees(clerk, ".block header", "Lot 1-R ");
-    await look();
     await type("70v\twhy\n");
     await dialogGone(clerk);
     assert.equal((await entry("1-R-R")).opening, 7000);

@@ -59,6 +59,8 @@ export class Rostrum {
   #seen;
   /** The sale's revision from before that was read. @type {number | undefined} */
   #basis;
+  /** The lot that the clerk's last correction left, which may be a re-offer. */
+  #corrected = "";
   #glances = new Glances();
   /** What last went otherwise than the clerk expected. */
   #upset = "";
@@ -93,6 +95,7 @@ export class Rostrum {
     this.log = this.#commands.log;
     /** The next correction must find this one on the screen. @param {LotEntry} entry */
     const done = async (entry) => {
+      this.#corrected = entry.lot;
       board.takeState(entry);
       const fallen = entry.carried?.dropped_bids.filter(({ code }) => !MEANT.includes(code)) ?? [];
       const names = new Set(
@@ -160,7 +163,10 @@ export class Rostrum {
      * It names the version that the clerk had time to see, so the ledger refuses it after a change.
      * @type {(run: Control["run"]) => Control["run"]}
      */
-    const correction = (run) => (lot, figures) => run(commands.turns.inSight(lot), figures);
+    const correction = (run) => (lot, figures) => {
+      const expected = lot.lot === this.#corrected && lot.earlier?.lot !== lot.lot;
+      run(expected ? { ...lot, earlier: undefined } : commands.turns.inSight(lot), figures);
+    };
     return {
       B: bid("Floor bid", "floor"),
       T: bid("Telephone bid", "telephone"),
