@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { Http } from "../src/client/http.js";
 import { fits, press, sees } from "./browser.js";
 import { desk, soldLot } from "./desk.js";
 import { liveSale } from "./live-sale.js";
@@ -29,6 +30,27 @@ async function loseAnswers(page, url, save) {
 
 /** What the staff pages confirm, and what they must not hide. @type {Record<string, (world: World) => Promise<void>>} */
 export const CONFIRMATIONS = {
+  async "a revocation of a name that nobody has says so"(world) {
+    const { staff } = world.cluster;
+    const { api } = await liveSale(world, "misnamed");
+    const { token } = await staff.write("POST", "/v1/tokens", { staff: "clara", role: "clerk" });
+    const clara = new Http(world.cluster.gateways, token);
+    await clara.write("PUT", `${api}/bidders/b17`, { name: "Zed Zola" }, { attempts: Infinity });
+    const page = await desk(world, "");
+    /** @type {(whose: string, name: string, answer: string | RegExp) => Promise<void>} */
+    const revoke = async (whose, name, answer) => {
+      await page.getByLabel("Whose").selectOption(whose);
+      await page.getByLabel("Id or name").fill(name);
+      await confirm(page, "Revoke");
+      await sees(page, "dialog", answer);
+    };
+    await press(page, "Revoke");
+    await revoke("bidder", "clara", "Nothing was revoked. No bidder with the id “clara”");
+    await revoke("bidder", "Zed Zola", "These ids match: “b17” (Zed Zola)");
+    await revoke("staff", "Clara", /No member of staff called “Clara”.*These were: “clara”/);
+    await revoke("staff", "clara", "The member of staff “clara” is signed out");
+  },
+
   async "a barred bidder is shown as barred, to staff and on their own page"(world) {
     const { staff } = world.cluster;
     const sale = await liveSale(world, "barred");

@@ -1,5 +1,6 @@
 import { ask, field, h, select } from "../common/dom.js";
 import { Resender } from "../common/resender.js";
+import { doubtBidder, doubtStaff } from "./known-names.js";
 
 /** @import { Http } from "../client/http.js" */
 
@@ -19,6 +20,16 @@ export function revoke(http, bidder) {
     field("Whose", kind, ISSUED),
     field("Id or name", name, "A bidder's id, or a name as it is in the history."),
   ];
+  /** The last name that was not found, which a second press revokes all the same. */
+  let doubted = "";
+  /** @param {string} who */
+  const check = async (who) => {
+    if (doubted === kind.value + who) return;
+    const doubt = await (kind.value === "staff" ? doubtStaff : doubtBidder)(http, who);
+    if (!doubt) return;
+    doubted = kind.value + who;
+    throw new Error(`Nothing was revoked. ${doubt} If it is exactly right, press Revoke again`);
+  };
   const resender = new Resender(http);
   ask(
     bidder ? `Revoke the sign-ins of ${bidder}` : "Revoke sign-ins",
@@ -26,9 +37,11 @@ export function revoke(http, bidder) {
     "Revoke",
     async () => {
       const who = bidder ?? name.value.trim();
+      if (!bidder) await check(who);
       await resender.write("POST", "/v1/revocations", { [kind.value]: who });
       const role = kind.value === "staff" ? "member of staff" : "bidder";
-      const words = `The ${role} “${who}” is signed out everywhere within 5 seconds.`;
+      const found = doubted !== kind.value + who;
+      const words = `${found ? "The" : "Any"} ${role} “${who}” is signed out everywhere within 5 seconds.`;
       ask("Revoked", [h("p", { role: "status" }, words)], "Close", () => {});
     },
   );
