@@ -65,7 +65,7 @@ A resend says when it begins and ends. If it cleared the positions at its start,
 A re-offer must not reach books that have lost its void, since they may have sold the lot. At first the owner held such charges once it had noticed the loss. That was too late: a charge that is being retried
 while the receiver is down can arrive before the next check. Now the charge carries the position that it presumes, and the receiver refuses it.
 
-Books that 0.4.0 wrote are watched from the first settlement after both the receiver and the ledgers are upgraded.
+Books that 0.4.0 wrote are watched [from the upgrade](bugs/lost-books-unwatched.md).
 
 **What is left.** A house's own receiver gives no position, so its losses are not noticed. If it is given books of another history, a re-offer can be booked there beside the first sale. The resend's 422 shows it, and the house must credit one buyer.
 

@@ -29,12 +29,18 @@ final class Announcer {
   private final String address;
   private boolean mayBeBundled;
   private boolean calling;
+  private volatile boolean bundled;
 
   Announcer(URI url, Poster poster, Signatures signatures, String address) {
     this.poster = poster;
     this.signatures = signatures;
     this.address = address;
     mayBeBundled = url.getRawPath().endsWith("/v1/settlements");
+  }
+
+  /** Called on any thread. */
+  boolean isBundled() {
+    return bundled;
   }
 
   void announce(String cluster, long time) {
@@ -56,6 +62,7 @@ final class Announcer {
           calling = false;
           if (answer.isSuccess() && !NO_ANSWER.contains(answer.getNow().status().code())) {
             mayBeBundled = answer.getNow().headers().contains(HEADER);
+            bundled = mayBeBundled;
           }
         });
   }

@@ -148,6 +148,11 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   }
 
   @Override
+  public boolean isBundled() {
+    return announcer.isBundled();
+  }
+
+  @Override
   public @Nullable Position position() {
     return position;
   }

@@ -1,25 +1,53 @@
 package gavel.cli.operator;
 
+import static java.util.stream.Collectors.joining;
+
+import gavel.auction.settlement.SettlementCommands;
 import gavel.cli.CommandFailure;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Reconcile;
 import gavel.protocol.directory.SalePlacement;
+import gavel.protocol.house.HouseChange;
+import gavel.protocol.house.HousePage;
+import gavel.protocol.house.ReadHouse;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(
     name = "resend",
     description = {
-      "Sends every settlement and adjustment again, for an accounts system that has lost some.",
+      "Sends an accounts system its settlements and adjustments again, if it has lost some.",
       "It books those that it lacks, and ignores the rest."
     })
 public final class ResendCommand implements Callable<Integer> {
+  /** In an earlier format, a shard sends every receiver's again. */
+  private static final int FORMAT = 5;
+
   @Spec CommandSpec spec;
   @Mixin TargetCluster target;
+
+  @Option(
+      names = "--house",
+      paramLabel = "HOUSE",
+      description = "Send to this house's own receiver, and not to the cluster's.")
+  @Nullable String house;
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description =
+          "With --house: only what was closed or adjusted from then on, as in 2030-03-17T18:00:00Z.")
+  @Nullable Instant since;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -29,16 +57,102 @@ public final class ResendCommand implements Callable<Integer> {
         throw new CommandFailure("the cluster is not serving; see 'gavel status'");
       }
       var owners = new Owners(ledgers, survey);
-      announce(owners, true);
-      for (SalePlacement sale : owners.sales()) {
-        resend(owners, sale);
+      if (house == null) {
+        resendToCluster(owners, survey.format());
+      } else {
+        resendToHouse(owners, house, survey.format());
       }
-      announce(owners, false);
     }
     spec.commandLine()
         .getOut()
         .println("Queued. All are booked once 'gavel status' shows none as unsettled.");
     return 0;
+  }
+
+  private void resendToCluster(Owners owners, int format) throws InterruptedException {
+    if (since != null) {
+      throw new CommandFailure("--since needs --house");
+    }
+    List<String> others = new ArrayList<>();
+    for (String each : owners.sales().stream().flatMap(ResendCommand::houses).distinct().toList()) {
+      if (format >= SettlementCommands.FORMAT && !addresses(owners, each).isEmpty()) {
+        requireFormat(format);
+        others.add(each);
+      }
+    }
+    announce(owners, true);
+    for (SalePlacement sale : owners.sales()) {
+      resend(owners, sale, "");
+    }
+    announce(owners, false);
+    for (String each : others) {
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "The own receiver of %s is sent nothing. If it lacks any, add --house %<s.%n", each);
+    }
+  }
+
+  private void resendToHouse(Owners owners, String house, int format) throws InterruptedException {
+    requireFormat(format);
+    List<HouseChange> addresses = addresses(owners, house);
+    if (addresses.isEmpty()) {
+      throw new CommandFailure("the house %s has no receiver of its own".formatted(house));
+    }
+    if (addresses.size() > 1 && since == null) {
+      throw new CommandFailure(
+          ("the house has had several addresses, and what another system has booked would be booked"
+                  + " twice; give --since with the time at which its present system took over: %s")
+              .formatted(addresses.stream().map(ResendCommand::describe).collect(joining(", "))));
+    }
+    for (SalePlacement sale : owners.sales()) {
+      if (houses(sale).anyMatch(house::equals)) {
+        resend(owners, sale, house);
+      }
+    }
+  }
+
+  private static void requireFormat(int format) {
+    if (format < FORMAT) {
+      throw new CommandFailure(
+          "a house has its own receiver, so this must wait until the upgrade is complete");
+    }
+  }
+
+  /** The changes that gave a house's receiver another URL. One that a recovery lost counts too. */
+  private static List<HouseChange> addresses(Owners owners, String house)
+      throws InterruptedException {
+    List<HouseChange> addresses = new ArrayList<>();
+    var read =
+        ReadHouse.newBuilder().setHouse(house).setHistory(ReadHouse.Page.getDefaultInstance());
+    HousePage page;
+    do {
+      page = owners.askDirectory(Ask.newBuilder().setReadHouse(read).build()).getHouse();
+      for (HouseChange change : page.getChangesList()) {
+        read.getHistoryBuilder().setSince(change.getRevision());
+        if (change.hasAccounts()
+            && (addresses.isEmpty() || !url(addresses.getLast()).equals(url(change)))) {
+          addresses.add(change);
+        }
+      }
+    } while (page.getMore());
+    return addresses;
+  }
+
+  private static String url(HouseChange change) {
+    return change.getAccounts().getUrl();
+  }
+
+  private static String describe(HouseChange change) {
+    return url(change).isEmpty()
+        ? "an address that was lost, from "
+            + Instant.ofEpochMilli(change.getAccounts().getSince())
+            + " or later"
+        : url(change) + " from " + Instant.ofEpochMilli(change.getAt());
+  }
+
+  private static Stream<String> houses(SalePlacement sale) {
+    return Stream.concat(Stream.of(sale.getHouse()), sale.getClaimantsList().stream());
   }
 
   /** Only a resend that ran to its end lets the shards stop reporting lost books. */
@@ -49,8 +163,9 @@ public final class ResendCommand implements Callable<Integer> {
     }
   }
 
-  private static void resend(Owners owners, SalePlacement sale) throws InterruptedException {
+  private void resend(Owners owners, SalePlacement sale, String house) throws InterruptedException {
     var step = Reconcile.newBuilder().setShard(sale.getShard()).setResend(sale.getSale());
+    step.setResendHouse(house).setResendSince(since == null ? 0 : since.toEpochMilli());
     do {
       step.setAfter(owners.ask(sale.getShard(), Ask.newBuilder().setReconcile(step)).getNext());
     } while (!step.getAfter().isEmpty());

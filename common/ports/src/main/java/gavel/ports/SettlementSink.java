@@ -81,6 +81,11 @@ public interface SettlementSink {
   /** Tells the bundled receiver that this cluster is at work. It does not block. */
   default void announce(long time) {}
 
+  /** Whether the receiver has answered that as the bundled one does. Called on any thread. */
+  default boolean isBundled() {
+    return false;
+  }
+
   /** Called within a {@code done}: the position in that answer, if the receiver gave one. */
   default @Nullable Position position() {
     return null;

@@ -127,7 +127,10 @@ public final class OwnerCommands {
    * Unless its {@code next} is empty, go on after that.
    */
   public static ByteString resend(String sale, String after) {
-    var resend = OwnerCommand.Resend.newBuilder().setSale(sale).setAfter(after);
+    return resend(OwnerCommand.Resend.newBuilder().setSale(sale).setAfter(after));
+  }
+
+  public static ByteString resend(OwnerCommand.Resend.Builder resend) {
     return command(OwnerCommand.newBuilder().setResend(resend.setLostVoidsFirst(true)));
   }
 

@@ -73,6 +73,7 @@ final class OwnerDuties {
         positions.resending(command.getResending());
         if (command.getResending()) {
           workingSet.houses.forgetHandOvers();
+          new Resending(workingSet, pendingSettlements).queueHandOvers(command.getHandOversList());
         }
       }
       case FENCE_DOUBTED -> disputes.fenceDoubted(command.getFenceDoubted());
@@ -81,7 +82,9 @@ final class OwnerDuties {
         long epoch = command.getRestored();
         if (epoch > shard.state.getEpoch() && epoch <= Epoch.MAX) {
           shard.recordRestore(epoch);
-          positions.forget();
+          if (!shard.rules().watchesBooksAcrossRestores()) {
+            positions.forget();
+          }
           workingSet.houses.forgetHandOvers();
         }
       }

@@ -7,8 +7,6 @@ import gavel.auction.bidding.Strikes;
 import gavel.auction.query.EventFeed;
 import gavel.auction.state.Code;
 import gavel.auction.state.Houses;
-import gavel.auction.state.Lot;
-import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Event;
@@ -98,21 +96,9 @@ public final class HouseDesk {
     return workingSet.shard.state.getErasing();
   }
 
-  /**
-   * The house whose own accounts system takes a pending settlement, or "" for the cluster's. An
-   * adjustment goes where its lot's settlement went.
-   */
+  /** See {@link Houses#receiverOf}. */
   public String receiverOf(Settlement pending) {
-    HouseState house = houses.of(pending.getHouse());
-    Sale sale = pending.getAdjusts().isEmpty() ? null : workingSet.findSale(pending.getSale());
-    Lot lot = sale == null ? null : workingSet.findLot(sale, pending.getLot());
-    Settlement close = lot != null && lot.isClosed() ? lot.state.getSettlement() : pending;
-    // A recovery may have lost the moment of the switch, so the books' word comes first.
-    boolean own =
-        close.hasBookedByHouse()
-            ? close.getBookedByHouse()
-            : house.hasAccounts() && close.getClosedAt() >= house.getAccountsFrom();
-    return own ? pending.getHouse() : "";
+    return houses.receiverOf(pending);
   }
 
   /** Answers for the asker's house. The query's sale has only led it to this shard. */

@@ -76,6 +76,11 @@ final class BookedLots {
       sale.changed(lot);
     }
     pendingSettlements.delivered(List.of(known.getSequence()));
+    if (shard.rules().resendsToOneReceiver()
+        && !pendingSettlements.isDelivered(lot.state.getResentAs())) {
+      lot.state.setBookedDespite(lot.state.getResentAs());
+      sale.changed(lot);
+    }
     return DONE;
   }
 

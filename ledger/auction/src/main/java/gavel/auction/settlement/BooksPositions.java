@@ -30,7 +30,7 @@ public record BooksPositions(ShardRecord.Builder shard) {
     }
   }
 
-  /** A restore reads the books whole, and may be given other ones. */
+  /** As a restore did in format 4, though it may not have read the books. */
   public void forget() {
     shard.clearBooksReached().clearBooksBeforeResend();
   }

@@ -84,6 +84,11 @@ public final class Clearance {
         : recovery.toBuilder().setRestore(restore).build();
   }
 
+  /** Whether any settlement has left the queue. */
+  public boolean hasSettled() {
+    return shard.state.getSettlements() > shard.state.getUnsettled();
+  }
+
   /** Books that have passed through these have all that the shard has settled. */
   public List<BooksPosition> booksPositions() {
     return new BooksPositions(shard.state).all();

@@ -38,6 +38,11 @@ public final class Disputes {
     return areAnyOpen() && !open(Keys.disputes().text(sale), 1).isEmpty();
   }
 
+  /** Whether an open dispute of the sale came from reading the books. */
+  boolean quoteBooks(String sale) {
+    return open(Keys.disputes().text(sale), Integer.MAX_VALUE).stream().anyMatch(Dispute::hasBooks);
+  }
+
   /** A charge that was itself refused is still tried, since that dispute ends if it is taken. */
   boolean holdUp(Settlement pending) {
     return pending.getOutcome() == LotStatus.SOLD

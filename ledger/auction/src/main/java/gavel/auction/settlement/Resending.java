@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Delivers a sale's settlements again, for an accounts system that has lost some. */
 public final class Resending {
@@ -27,16 +28,33 @@ public final class Resending {
   private final WorkingSet workingSet;
   private final PendingSettlements pendingSettlements;
   private final Set<String> queued = new HashSet<>();
+  private Predicate<Settlement> wanted = _ -> true;
 
   public Resending(WorkingSet workingSet, PendingSettlements pendingSettlements) {
     this.workingSet = workingSet;
     this.pendingSettlements = pendingSettlements;
   }
 
+  /** A later recovery learns from these marks which houses' books it needs. */
+  public void queueHandOvers(List<Settlement> marks) {
+    for (Settlement mark : marks) {
+      if (!pendingSettlements.hasKeptCopy(mark.getId())) {
+        pendingSettlements.addKept(mark.toBuilder().setBookedByHouse(false).build());
+      }
+    }
+  }
+
   /** Kept bookings come first, so that none is missed if its lot is entered between two steps. */
   public Result step(OwnerCommand.Resend resend) {
     if (!workingSet.shard.rules().resendsSettlements() || !SizeLimits.isId(resend.getSale())) {
       return Result.getDefaultInstance();
+    }
+    if (workingSet.shard.rules().resendsToOneReceiver()) {
+      wanted =
+          it ->
+              it.getClosedAt() >= resend.getSince()
+                  && workingSet.houses.receiverOf(it).equals(resend.getHouse());
+      workingSet.houses.forgetHandOver(resend.getHouse());
     }
     String after = resend.getAfter();
     if (!after.isEmpty() && !after.startsWith(AMONG_KEPT)) {
@@ -90,13 +108,15 @@ public final class Resending {
       pendingSettlements.addAgain(sale, close, 1);
     }
     int count = lot.getAdjustmentsCount();
+    Lot adjusted = null;
     for (int number = 1; number <= count; number++) {
-      pendingSettlements.addAgain(
-          sale,
-          Settlements.asSent(close, lot.getAdjustments(number - 1)),
-          number == count ? workingSet.shard.version(0) : number + 1);
+      Settlement adjustment = Settlements.asSent(close, lot.getAdjustments(number - 1));
+      if (wanted.test(adjustment)) {
+        pendingSettlements.addAgain(
+            sale, adjustment, number == count ? workingSet.shard.version(0) : number + 1);
+        adjusted = workingSet.lot(sale, lot.getLot());
+      }
     }
-    Lot adjusted = count == 0 ? null : workingSet.lot(sale, lot.getLot());
     if (adjusted != null && adjusted.isCancelled()) {
       adjusted.state.setAdjustmentResentAs(workingSet.shard.state.getSettlements());
       sale.changed(adjusted);
@@ -117,6 +137,7 @@ public final class Resending {
       new KeptBookings(workingSet)
           .of(saleId, id).stream()
               .filter(booking -> !pendingSettlements.hasKeptCopy(booking.getId()))
+              .filter(wanted)
               .toList()
               .forEach(pendingSettlements::addKept);
       Lot lot = sale == null ? null : workingSet.findLot(sale, id);
@@ -127,7 +148,7 @@ public final class Resending {
   }
 
   private void resendClose(Sale sale, Lot lot) {
-    if (!isStandIn(lot.state)) {
+    if (!isStandIn(lot.state) && wanted.test(lot.state.getSettlement())) {
       pendingSettlements.addAgain(sale, lot.state.getSettlement(), 1);
       lot.state.setResentAs(workingSet.shard.state.getSettlements());
       sale.changed(lot);

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.OwnerCommands;
 import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.OwnerCommand;
+import gavel.protocol.auction.Settlement;
 import java.util.List;
 
 /** What an owner logs of its receiver. */
@@ -29,8 +30,8 @@ public final class SettlementCommands {
   }
 
   /** A resend of every sale begins, or all of it has been queued. */
-  public static ByteString resending(boolean begins) {
-    return command(OwnerCommand.newBuilder().setResending(begins));
+  public static ByteString resending(boolean begins, List<Settlement> handOvers) {
+    return command(OwnerCommand.newBuilder().setResending(begins).addAllHandOvers(handOvers));
   }
 
   /** The restore of this epoch may not have shut out the shards that its backup lacks. */

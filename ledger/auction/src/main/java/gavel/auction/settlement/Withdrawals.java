@@ -48,11 +48,29 @@ final class Withdrawals {
           "lot %s was sold after it was passed; cancel that sale first"
               .formatted(SizeLimits.quote(id)));
     }
-    return status == LotStatus.SOLD && !pendingSettlements.hasCloseOf(sale, id)
-        ? Code.CLOSED.result(
-            "the accounts system has booked lot %s; if it has lost that, run 'gavel resend' first"
-                .formatted(SizeLimits.quote(id)))
+    if (status == LotStatus.SOLD && !pendingSettlements.hasCloseOf(sale, id)) {
+      return booked(id, "run 'gavel resend' first");
+    }
+    return status == LotStatus.SOLD && mayStillBeBooked(sale, lot)
+        ? booked(id, "show it with 'gavel vouch --bookings' first")
         : null;
+  }
+
+  /** A resend queues a copy of a close whether or not the books have lost it. */
+  private boolean mayStillBeBooked(String sale, @Nullable Lot lot) {
+    if (!workingSet.shard.rules().resendsToOneReceiver()
+        || (lot != null
+            && !pendingSettlements.isDelivered(lot.state.getSettlement().getSequence()))) {
+      return false;
+    }
+    return !new Disputes(workingSet).quoteBooks(sale)
+        || (lot != null && !pendingSettlements.isDelivered(lot.state.getBookedDespite()));
+  }
+
+  private static Result booked(String id, String remedy) {
+    return Code.CLOSED.result(
+        "the accounts system has booked lot %s; if it has lost that, %s"
+            .formatted(SizeLimits.quote(id), remedy));
   }
 
   void withdraw(String saleId, String id, Event.Builder why) {

@@ -1,6 +1,7 @@
 package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.store.LoggedEvent;
 import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.house.Endpoint;
@@ -92,6 +93,23 @@ public final class Houses {
     return bidder.houseStatus;
   }
 
+  /**
+   * The house whose own accounts system takes a pending settlement, or "" for the cluster's. An
+   * adjustment goes where its lot's settlement went.
+   */
+  public String receiverOf(Settlement pending) {
+    HouseState house = of(pending.getHouse());
+    Sale sale = pending.getAdjusts().isEmpty() ? null : workingSet.findSale(pending.getSale());
+    Lot lot = sale == null ? null : workingSet.findLot(sale, pending.getLot());
+    Settlement close = lot != null && lot.isClosed() ? lot.state.getSettlement() : pending;
+    // A recovery may have lost the moment of the switch, so the books' word comes first.
+    boolean own =
+        close.hasBookedByHouse()
+            ? close.getBookedByHouse()
+            : house.hasAccounts() && close.getClosedAt() >= house.getAccountsFrom();
+    return own ? pending.getHouse() : "";
+  }
+
   /** Takes the next changes of one house. Those that it has already had do nothing. */
   public void copy(List<HouseChange> changes) {
     // A key cannot hold a zero byte, so such a house would not be read back as it was saved.
@@ -141,11 +159,23 @@ public final class Houses {
 
   /** For when the cluster's receiver may have other books than those that had the marks. */
   public void forgetHandOvers() {
-    for (String house : List.copyOf(all().keySet())) {
-      if (of(house).getHandedOver()) {
-        save(house, of(house).toBuilder().clearHandedOver());
-      }
+    List.copyOf(all().keySet()).forEach(this::forgetHandOver);
+  }
+
+  public void forgetHandOver(String house) {
+    if (of(house).getHandedOver()) {
+      save(house, endHandOver(of(house).toBuilder()));
     }
+  }
+
+  private HouseState.Builder endHandOver(HouseState.Builder state) {
+    long revision = state.getAccounts().getRevision();
+    if (shard.rules().resendsToOneReceiver()
+        && state.getHandedOver()
+        && !state.getEarlierHandOversList().contains(revision)) {
+      state.addEarlierHandOvers(revision);
+    }
+    return state.clearHandedOver();
   }
 
   /** A new webhook is sent what follows, or all if the house came to this shard after it. */
@@ -194,7 +224,7 @@ public final class Houses {
       state.setAccountsFrom(
           hasClosedALot(house) ? Math.max(given, shard.state.getLastClosedAt() + 1) : given);
     }
-    state.setAccounts(accounts).clearAccountsFailure().clearHandedOver();
+    endHandOver(state).setAccounts(accounts).clearAccountsFailure();
   }
 
   private boolean hasClosedALot(String house) {

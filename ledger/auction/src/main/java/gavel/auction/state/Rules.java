@@ -294,6 +294,16 @@ public record Rules(
     return format >= 3;
   }
 
+  /** A resend concerns one receiver, and its copies do not show that the books lack anything. */
+  public boolean resendsToOneReceiver() {
+    return format >= 5;
+  }
+
+  /** A restore keeps the positions that the books must have passed through. */
+  public boolean watchesBooksAcrossRestores() {
+    return format >= 5;
+  }
+
   /** A lot stays on its buyer's invoice after an adjustment takes it away. */
   public boolean keepsFormerPurchases() {
     return format >= 3;

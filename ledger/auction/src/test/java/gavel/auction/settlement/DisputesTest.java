@@ -242,13 +242,20 @@ class DisputesTest {
   void onlyAWholeResendForgetsWhereTheBooksStoodBeforeIt() {
     BooksPosition before = reach(1, 5);
     reach(1, 4);
-    room.entry(SettlementCommands.resending(true));
+    room.entry(SettlementCommands.resending(true, List.of()));
     BooksPosition during = reach(2, 1);
     assertThat(room.machine.clearance().booksPositions()).containsExactly(before, during);
 
-    room.entry(SettlementCommands.resending(false));
+    room.entry(SettlementCommands.resending(false, List.of()));
 
     assertThat(room.machine.clearance().booksPositions()).containsExactly(during);
+  }
+
+  @Test
+  void aRestoreRemembersWhereTheBooksStood() {
+    BooksPosition before = reach(1, 5);
+    room.entry(OwnerCommands.restored(1));
+    assertThat(room.machine.clearance().booksPositions()).containsExactly(before);
   }
 
   private BooksPosition reach(long run, long bookings) {

@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.house.HouseDesk;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.HouseCommand;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A house gives its own receiver at 19:10, and a recovery loses the shard's copy of that. */
@@ -59,9 +62,49 @@ class ReceiverSwitchTest {
     Settlement booked = close(until("19:21:00"), "2").toBuilder().setBookedByHouse(true).build();
     var room = new Saleroom();
     room.entry(OwnerCommands.booked(booked), OwnerCommands.resend(Saleroom.SALE, ""));
+    assertThat(room.machine.pendingSettlements(0, 10)).isEmpty();
+    room.entry(OwnerCommands.resend(resend().setHouse(HOUSE)));
     assertThat(room.machine.pendingSettlements(0, 10))
         .map(room.machine.houses()::receiverOf)
         .containsExactly(HOUSE);
+  }
+
+  @Test
+  void aResendConcernsOneReceiver() {
+    Saleroom room = until("19:11:00");
+    copy(room);
+    room.runUntil(at("19:21:00"));
+    Histories.books(room);
+
+    assertThat(resent(room, resend())).containsExactly("1");
+    assertThat(resent(room, resend().setHouse(HOUSE))).containsExactly("2");
+    assertThat(resent(room, resend().setHouse(HOUSE).setSince(at("19:21:30")))).isEmpty();
+  }
+
+  @Test
+  void theClustersReceiverIsSentTheHandOversAgain() {
+    Saleroom room = until("19:11:00");
+    copy(room);
+    Histories.books(room);
+    var made = HouseCommand.newBuilder();
+    made.getHandedOverBuilder().setHouse(HOUSE);
+    room.entry(HouseDesk.command(made));
+    var mark = Settlement.newBuilder().setId("rcv_to_0").setHouse(HOUSE).setSale("recovery");
+    mark.setLot(HOUSE).setOutcome(LotStatus.VOID).setClosedAt(at("19:10:30"));
+
+    room.entry(SettlementCommands.resending(true, List.of(mark.build(), mark.build())));
+
+    assertThat(Histories.sendable(room)).map(room.machine.houses()::receiverOf).containsExactly("");
+    assertThat(room.machine.houses().of(HOUSE).getEarlierHandOversList()).containsExactly(0L);
+  }
+
+  private static OwnerCommand.Resend.Builder resend() {
+    return OwnerCommand.Resend.newBuilder().setSale(Saleroom.SALE);
+  }
+
+  private static List<String> resent(Saleroom room, OwnerCommand.Resend.Builder resend) {
+    room.entry(OwnerCommands.resend(resend));
+    return Histories.books(room).stream().map(Settlement::getLot).toList();
   }
 
   private static Saleroom until(String time) {

@@ -70,6 +70,19 @@ class ResentDisputesTest extends ResendScenarios {
     assertThat(charged(books(room))).extracting(Settlement::getLot).containsExactly("2");
   }
 
+  @Test
+  void aResentCopyDoesNotShowThatTheBooksLackItsLot() {
+    room = Saleroom.of(terms(), Saleroom.lot("1"), Saleroom.lot("2"));
+    accepted(room.max("ben", "2", 200));
+    List<Settlement> booked = books(sell(room, "1", "ann"));
+    resend();
+    room.entry(SettlementCommands.refused(sendable().getLast().getSequence()));
+    assertThat(withdraw(List.of("1")).getRefusal().getDetail()).contains("--bookings");
+
+    give(List.of(booked.getFirst(), booked.getLast().toBuilder().setBuyer("cy").build()));
+    assertThat(Saleroom.code(withdraw(List.of("1")))).isEqualTo("closed");
+  }
+
   @Override
   void upgrade() {
     room.upgrade();

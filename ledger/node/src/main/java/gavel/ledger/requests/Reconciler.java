@@ -8,10 +8,12 @@ import gavel.auction.settlement.SettlementCommands;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
 import gavel.ledger.restore.Restore;
+import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
 import gavel.ports.Link;
 import gavel.protocol.Outcomes;
 import gavel.protocol.auction.BooksGiven;
+import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.SettlementView;
@@ -56,7 +58,8 @@ public final class Reconciler {
       reply.accept(unavailable(request, "waits until every ledger node has been upgraded"));
     } else if (request.hasResending()) {
       owner.enqueue(
-          SettlementCommands.resending(request.getResending()),
+          SettlementCommands.resending(
+              request.getResending(), HandOver.marksMade(auction.houses().all())),
           (status, _) ->
               reply.accept(
                   status == Status.OK
@@ -65,7 +68,12 @@ public final class Reconciler {
     } else if (!request.getResend().isEmpty()) {
       owner.enqueue(OwnerCommands.overruleFully(), (_, _) -> {});
       owner.enqueue(
-          OwnerCommands.resend(request.getResend(), request.getAfter()),
+          OwnerCommands.resend(
+              OwnerCommand.Resend.newBuilder()
+                  .setSale(request.getResend())
+                  .setAfter(request.getAfter())
+                  .setHouse(request.getResendHouse())
+                  .setSince(request.getResendSince())),
           (status, result) ->
               reply.accept(
                   status == Status.OK

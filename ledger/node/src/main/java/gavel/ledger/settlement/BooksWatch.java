@@ -3,9 +3,9 @@ package gavel.ledger.settlement;
 import com.google.protobuf.ByteString;
 import gavel.auction.settlement.Clearance;
 import gavel.auction.settlement.SettlementCommands;
-import gavel.ledger.Services;
-import gavel.ledger.requests.Owner;
 import gavel.ports.Deadlines;
+import gavel.ports.Loop;
+import gavel.ports.SettlementSink;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.ports.SettlementSink.Position;
 import gavel.protocol.auction.BooksPosition;
@@ -32,7 +32,8 @@ public final class BooksWatch {
   private static final Logger LOG = LoggerFactory.getLogger(BooksWatch.class);
 
   private final Clearance clearance;
-  private final Services services;
+  private final Loop loop;
+  private final SettlementSink accounts;
   private final LongSupplier wallTime;
 
   /** By run, the most bookings in an answer that has yet to be logged. */
@@ -42,23 +43,22 @@ public final class BooksWatch {
   private boolean lost;
   private long restsUntil = Long.MIN_VALUE;
 
-  BooksWatch(Clearance clearance, Services services, LongSupplier wallTime) {
+  BooksWatch(Clearance clearance, Loop loop, SettlementSink accounts, LongSupplier wallTime) {
     this.clearance = clearance;
-    this.services = services;
+    this.loop = loop;
+    this.accounts = accounts;
     this.wallTime = wallTime;
   }
 
   /** Takes a call's outcome to the loop, and notes where a confirmation left the books. */
   Consumer<Outcome> hearing(Consumer<Outcome> then) {
     return outcome -> {
-      Position position = outcome == Outcome.BOOKED ? services.accounts().position() : null;
-      services
-          .loop()
-          .execute(
-              () -> {
-                reached(position);
-                then.accept(outcome);
-              });
+      Position position = outcome == Outcome.BOOKED ? accounts.position() : null;
+      loop.execute(
+          () -> {
+            reached(position);
+            then.accept(outcome);
+          });
     };
   }
 
@@ -90,25 +90,32 @@ public final class BooksWatch {
     return lost;
   }
 
-  void drive(Owner owner) {
-    if (services.loop().millis() < restsUntil) {
+  void drive(int shard, long fencingToken) {
+    if (loop.millis() < restsUntil) {
       return;
     }
-    services.accounts().announce(wallTime.getAsLong());
+    accounts.announce(wallTime.getAsLong());
     List<BooksPosition> asked = clearance.booksPositions();
-    if (asked.isEmpty()) {
+    if (asked.isEmpty() && !lacksFirstPosition()) {
       answered(asked, Outcome.BOOKED);
       return;
     }
     restsUntil = Long.MAX_VALUE;
-    services
-        .accounts()
-        .check(
-            owner.shard(),
-            owner.fencingToken(),
-            wallTime.getAsLong(),
-            forSink(asked),
-            outcome -> services.loop().execute(() -> answered(asked, outcome)));
+    accounts.check(
+        shard,
+        fencingToken,
+        wallTime.getAsLong(),
+        forSink(asked),
+        asked.isEmpty()
+            ? hearing(_ -> answered(asked, Outcome.BOOKED))
+            : outcome -> loop.execute(() -> answered(asked, outcome)));
+  }
+
+  /**
+   * Lots that were settled before positions were logged are watched from the books' present one.
+   */
+  private boolean lacksFirstPosition() {
+    return clearance.holdsDisputedCharges() && clearance.hasSettled() && accounts.isBundled();
   }
 
   static List<Position> forSink(List<BooksPosition> positions) {
@@ -116,7 +123,7 @@ public final class BooksWatch {
   }
 
   private void answered(List<BooksPosition> asked, Outcome outcome) {
-    restsUntil = services.loop().millis() + Deadlines.BOOKS_POLL;
+    restsUntil = loop.millis() + Deadlines.BOOKS_POLL;
     if (outcome == Outcome.BOOKED) {
       lost = false;
       // They lie on one history, so the furthest stands for all of them.

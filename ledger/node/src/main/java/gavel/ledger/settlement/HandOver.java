@@ -4,8 +4,11 @@ import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseChange;
+import gavel.protocol.house.HouseState;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,6 +41,21 @@ public record HandOver(String house, long revision, long since) {
         .flatMap(mark -> in(mark).stream())
         .sorted(Comparator.comparingLong(HandOver::revision))
         .toList();
+  }
+
+  /** The marks that a shard has had booked, given its copy of each house. */
+  public static List<Settlement> marksMade(Map<String, HouseState> houses) {
+    List<Settlement> marks = new ArrayList<>();
+    houses.forEach(
+        (house, state) -> {
+          for (long revision : state.getEarlierHandOversList()) {
+            marks.add(new HandOver(house, revision, state.getAccounts().getSince()).mark());
+          }
+          if (state.getHandedOver()) {
+            marks.add(to(house, state.getAccounts()).mark());
+          }
+        });
+    return marks;
   }
 
   /** Every shard sends the same bytes. */

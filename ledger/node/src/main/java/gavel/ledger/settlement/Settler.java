@@ -58,7 +58,7 @@ public final class Settler {
     this.services = services;
     clearance = auction.clearance();
     destinations.put("", destination(""));
-    books = new BooksWatch(clearance, services, replica::wallTime);
+    books = new BooksWatch(clearance, services.loop(), services.accounts(), replica::wallTime);
     booksCheck = new BooksCheck(auction, services, replica::wallTime, books);
     fenceProbe = new FenceProbe(clearance, services, replica::wallTime);
     handOvers = new HandOvers(auction.houses(), replica, services, books);
@@ -102,7 +102,7 @@ public final class Settler {
       }
     }
     booksCheck.drive(owner);
-    books.drive(owner);
+    books.drive(owner.shard(), owner.fencingToken());
     fenceProbe.drive(owner);
     if (disputesEnded != clearance.disputesEnded()) {
       disputesEnded = clearance.disputesEnded();
