@@ -61,5 +61,4 @@ After a vouch, the directory's owner recalls into its log whatever its own copy 
 | A whole copy was recalled a page at a time. If the owner fell after the first page, its successor had neither epoch whole, and 1,501 of 2,500 sales were lost | The copy is recalled in one entry |
 | A copy whose last page held exactly 1,000 facts stayed partial until the directory next changed, so a vouch passed over it | A whole sender's word that there is no more now completes a copy, even if it brings no fact |
 
-An entry holds 8 MiB of facts, and a larger directory still takes several. Staging the pages in the replica would lift that limit, but needs a new command and rows. It was not built, since the loss also needs
-two recoveries in a row, survivors whose replicas all missed the first, and a third fault within a second.
+An entry holds 8 MiB of facts, so from format 5 the copy is [staged in the replica](bugs/large-directory-recalled-in-pieces.md) instead.

@@ -120,7 +120,7 @@ Asking the owner at every poll would be simpler, but its work would grow with th
 
 What remains:
 
-- The wait ends 1.5 s after the links return. A gateway cannot tell a directory that is down from one that is recording revocations beyond a cut, and waiting longer would let the first stop all bidding. For the same reason, a cell that is cut off whole goes on with its list.
+- The wait ends 1.5 s after the links return. A gateway cannot tell a directory that is down from one that is recording revocations beyond a cut, and waiting longer would let the first stop all bidding. For the same reason, a cell that is cut off whole goes on with its list. A revocation [is not confirmed meanwhile](bugs/revoked-behind-a-cut.md).
 - No end waits for a lane whose lease has expired, so its bids race the close, and now start later by that read and tick.
 
 **A receiver with no `--ledger` took revoked tokens for good,** and that is how 0.4.0's guide starts it. Demanding the option would have broken those command lines. It now reads the list from the ledgers that

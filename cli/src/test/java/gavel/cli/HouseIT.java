@@ -240,6 +240,30 @@ class HouseIT {
     return north.get(path).body().findValue("failure").asString("");
   }
 
+  @Test
+  void aShardThatIsNewToAHouseActsOnlyOnItsPresentState() throws Exception {
+    var hook = north.sendJson("PUT", "/v1/webhooks/crm", Map.of("url", norths.url()));
+    norths.secret = hook.body().get("secret").asString();
+    crm.secret = norths.secret;
+    for (int n = 0; n < 600; n++) {
+      assertThat(north.sendJson("POST", "/v1/bidders/b" + n + "/erase", WHY).ok()).isTrue();
+    }
+    assertThat(north.sendJson("PUT", "/v1/webhooks/crm", Map.of("url", crm.url())).ok()).isTrue();
+    for (int n = 0; n < 400; n++) {
+      open(south, "s" + n, 1);
+    }
+
+    open(north, "n", 1);
+    String bidder = "/v1/sales/n/bidders/b99";
+    assertThat(north.sendJson("PUT", bidder, Map.of("name", "Zoe")).ok()).isTrue();
+    // Erasures are carried out in the order of their ids, so this one is the last.
+    await(() -> north.sendJson("POST", "/v1/bidders/z/erase", WHY).ok());
+
+    assertThat(north.get(bidder).body().get("name").asString()).isEqualTo("Zoe");
+    await(() -> crm.bodies().stream().anyMatch(it -> it.contains("sale_created")));
+    assertThat(norths.bodies()).isEmpty();
+  }
+
   private PatientApi admin(String house) throws Exception {
     String token =
         gavel("token", "--dir", dir, "--house", house, "ann", "--role", "admin").succeeded();

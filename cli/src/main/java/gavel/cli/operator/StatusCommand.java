@@ -52,7 +52,7 @@ import tools.jackson.databind.json.JsonMapper;
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final Status UNKNOWN =
-      new Status(null, false, false, 0, "", 0, List.of(), List.of(), List.of(), null);
+      new Status(null, false, false, 0, "", 0, List.of(), List.of(), List.of(), List.of(), null);
 
   @Spec CommandSpec spec;
   @Mixin TargetCluster target;
@@ -113,6 +113,7 @@ public final class StatusCommand implements Callable<Integer> {
       String preferredZone,
       int format,
       List<String> notUpgraded,
+      List<String> staleDirectory,
       List<Node> nodes,
       List<Shard> shards,
       @Nullable ArchiveView archive) {}
@@ -167,6 +168,7 @@ public final class StatusCommand implements Callable<Integer> {
           survey.ownerZone(),
           survey.format(),
           survey.notUpgraded(),
+          survey.staleCopies(cell),
           nodes,
           shards,
           archive);
@@ -362,6 +364,10 @@ public final class StatusCommand implements Callable<Integer> {
     }
     if (status.archive != null && !status.archive.troubles().isEmpty()) {
       return "SETTLEMENTS WAIT FOR THE ARCHIVE: bids and closes go on.";
+    }
+    if (!status.staleDirectory.isEmpty()) {
+      return "THE DIRECTORY IS STALE on %s: new bars and revocations may not hold there."
+          .formatted(String.join(", ", status.staleDirectory));
     }
     return status.healthy
         ? "Healthy: every shard has all its replicas, and they are current."

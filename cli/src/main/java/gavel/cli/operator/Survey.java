@@ -80,6 +80,7 @@ public final class Survey {
   /** Likewise for a cell. */
   boolean healthy(String cell) {
     return serving(cell)
+        && staleCopies(cell).isEmpty()
         && shardsIn(cell).noneMatch(ClusterStatus.ShardView::getAwaitsBooks)
         && shardsIn(cell)
             .allMatch(
@@ -87,6 +88,15 @@ public final class Survey {
                     shard.getBehindCount() == 0
                         && shard.getRecord().getVotersCount() >= replicas
                         && !Shards.moving(shard.getRecord()));
+  }
+
+  /** The nodes whose copies of the directory lack what its owner has long had. */
+  List<String> staleCopies(String cell) {
+    return statuses.values().stream()
+        .filter(it -> it.getCopyIsStale() && CellNames.meet(cell, it.getNode().getCell()))
+        .map(it -> it.getNode().getName())
+        .sorted()
+        .toList();
   }
 
   Stream<ClusterStatus.ShardView> shardsIn(String cell) {

@@ -1148,7 +1148,7 @@ paths:
         - $ref: "#/components/parameters/house_based_on"
         - $ref: "#/components/parameters/key"
       requestBody:
-        content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}
       responses:
         "200":
           description: OK
@@ -1172,7 +1172,7 @@ paths:
       operationId: revokeTokens
       tags: [Tokens]
       summary: End a person's tokens and links so far, and those that they issued
-      description: Within 5 s they get 401 token_revoked at every gateway, on open streams too. based_on is accepted, but never refuses a revocation.
+      description: Within 5 s they get 401 token_revoked at every gateway, on open streams too. After 503 outcome_unknown it may not hold in every sale yet, so retry with the same key. based_on is accepted, but never refuses a revocation.
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/based_on"
@@ -2328,6 +2328,16 @@ components:
       properties:
         status: {enum: [approved, barred, none]}
         reason: {type: string}
+        exact_id: {$ref: "#/components/schemas/ExactId"}
+    Erasure:
+      type: object
+      additionalProperties: false
+      properties:
+        reason: {type: string}
+        exact_id: {$ref: "#/components/schemas/ExactId"}
+    ExactId:
+      type: boolean
+      description: The spaces around the person's id are part of it. Without this, such an id gets 400.
     HouseBidder:
       type: object
       required: [bidder, status, revision, at, by]
@@ -2374,6 +2384,7 @@ components:
       properties:
         bidder: {$ref: "#/components/schemas/Id"}
         staff: {$ref: "#/components/schemas/Id"}
+        exact_id: {$ref: "#/components/schemas/ExactId"}
     Revocation:
       type: object
       required: [at]

@@ -48,6 +48,7 @@ public final class Agent {
   private final DirectoryClient client;
   private final SaleLocator locator;
   private final Copier copier;
+  private final RevocationSpread spread;
   private final TargetCache targets;
   private final Mover mover;
   private final Reporter reporter;
@@ -90,11 +91,12 @@ public final class Agent {
     calls = new PeerCalls(loop, random.nextLong(), this::send);
     client = new DirectoryClient(loop, calls, book);
     locator = new SaleLocator(copy, client, book);
-    copier = new Copier(copy, host, calls, book, random);
+    copier = new Copier(copy, host, calls, book, random, loop::millis);
+    spread = new RevocationSpread(loop, copy, calls, book);
     houseAudit = new HouseAudit(copy, host, client);
     targets = new TargetCache(loop, copy, client, copier, calls);
     mover = new Mover(settings.name(), host, loop::millis);
-    reporter = new Reporter(loop, copy, client, this::obey);
+    reporter = new Reporter(loop, copy, client, this::obey, copier::ownerHas);
     inquiry = new Inquiry(loop, settings, copy, calls, client, book);
     orientation = new Orientation(host, inquiry);
     charter = new Charter(settings, cluster, random);
@@ -138,7 +140,7 @@ public final class Agent {
     copier.sweep();
     orientation.tick(status);
     boolean following = directory.getProven() && !directory.getLeader().isEmpty();
-    if (!following && ticks++ % TICKS_PER_PULL == 0) {
+    if ((!following || copier.isOverdue()) && ticks++ % TICKS_PER_PULL == 0) {
       copier.pull();
     }
     if (!directory.getOwner()) {
@@ -147,7 +149,15 @@ public final class Agent {
       if (director == null || director.fencingToken() != directory.getFencingToken()) {
         director =
             new Director(
-                loop, settings, charter, host, copy, copier, directory.getFencingToken(), format);
+                loop,
+                settings,
+                charter,
+                host,
+                copy,
+                copier,
+                spread,
+                directory.getFencingToken(),
+                format);
       }
       director.tick(directory);
       formerMembers.tick();
@@ -351,6 +361,7 @@ public final class Agent {
         .setNode(self)
         .addAllReplicas(host.replicas())
         .setRevision(copy.revision())
+        .setCopyIsStale(copier.isStale())
         .setLeaving(leaving)
         .setCold(cold)
         .setSuspectDisk(suspectDisk)

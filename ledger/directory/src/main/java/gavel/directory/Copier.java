@@ -11,6 +11,7 @@ import gavel.protocol.wire.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,23 +23,40 @@ import org.jspecify.annotations.Nullable;
 final class Copier {
   private static final int FAN_OUT = 8;
 
-  /** After this many pulls elsewhere, a parent that was silent is tried again. */
+  /** After this many pulls elsewhere, a parent that was silent or behind is tried again. */
   private static final int DETOUR_PULLS = 40;
 
   private static final int ROWS_A_SWEEP = 2000;
+
+  /** A revision passes down the deepest tree in less than this. */
+  private static final long OVERDUE_MILLIS = 1500;
+
+  private static final long STALE_MILLIS = 10_000;
 
   private final DirectoryRecords copy;
   private final Host host;
   private final PeerCalls calls;
   private final AddressBook book;
   private final RandomGenerator random;
+  private final LongSupplier clock;
   private @Nullable Node source;
   private @Nullable Node caller;
   private int pullsLeft;
   private boolean pulling;
 
+  /** A revision that the directory's owner had, and when it said so. */
+  private long awaited;
+
+  private long awaitedSince;
+
   Copier(
-      DirectoryRecords copy, Host host, PeerCalls calls, AddressBook book, RandomGenerator random) {
+      DirectoryRecords copy,
+      Host host,
+      PeerCalls calls,
+      AddressBook book,
+      RandomGenerator random,
+      LongSupplier clock) {
+    this.clock = clock;
     this.copy = copy;
     this.host = host;
     this.calls = calls;
@@ -66,12 +84,10 @@ final class Copier {
     copy.sweep(ROWS_A_SWEEP);
   }
 
-  /** One page of what the copy has and this node's own replica lacks. */
-  Facts surplus() {
+  /** What this node's own replica would add to the copy, which shows how far it has got. */
+  @Nullable Facts replicasNews() {
     ByteString page = host.readLocal(copy.request().toByteString());
-    return page == null
-        ? Facts.getDefaultInstance()
-        : copy.surplusOver(DirectoryRecords.parse(Facts.parser(), page).getThrough());
+    return page == null ? null : DirectoryRecords.parse(Facts.parser(), page);
   }
 
   /** Notes a ledger node that has called, for an empty node's seeds may all be empty too. */
@@ -79,6 +95,27 @@ final class Copier {
     if (copy.revision() == 0) {
       caller = Node.newBuilder().setName(link.peer()).setAddress(link.peerAddress()).build();
     }
+  }
+
+  /** A node with a hung disk, or with a wrong address for its parent, answers from an old copy. */
+  void ownerHas(long revision) {
+    if (copy.revision() >= awaited) {
+      awaited = revision;
+      awaitedSince = clock.getAsLong();
+    }
+  }
+
+  /** Whether the usual source, be it the parent or this node's own replica, has fallen behind. */
+  boolean isOverdue() {
+    return hasLaggedFor(OVERDUE_MILLIS);
+  }
+
+  boolean isStale() {
+    return hasLaggedFor(STALE_MILLIS);
+  }
+
+  private boolean hasLaggedFor(long millis) {
+    return copy.revision() < awaited && clock.getAsLong() - awaitedSince >= millis;
   }
 
   /** Copies from another node, unless that is already under way. */
@@ -101,18 +138,18 @@ final class Copier {
 
   private void pulled(Answer answer) {
     pulling = false;
-    if (!answer.hasFacts()) {
-      source = anyOther();
-      pullsLeft = DETOUR_PULLS;
-      return;
+    if (answer.hasFacts()) {
+      copy.receive(answer.getFacts());
     }
-    copy.receive(answer.getFacts());
     if (answer.getFacts().getMore()) {
       pull();
+    } else if (!answer.hasFacts() || isOverdue()) {
+      source = anyOther();
+      pullsLeft = DETOUR_PULLS;
     }
   }
 
-  /** The node above this one in the tree, unless that has lately been silent. */
+  /** The node above this one in the tree, unless that has lately been silent or behind. */
   @Nullable Node answeringParent() {
     Node parent = parent();
     return Objects.equals(parent, source) ? parent : null;

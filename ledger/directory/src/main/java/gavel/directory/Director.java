@@ -22,6 +22,7 @@ final class Director {
   private final DirectoryLog log;
   private final DirectoryRecords records;
   private final Copier copier;
+  private final Recall recall;
   private final NodeReports nodeReports;
   private final Gateways gateways;
   private final Planner planner;
@@ -45,12 +46,14 @@ final class Director {
       Host host,
       DirectoryRecords records,
       Copier copier,
+      RevocationSpread spread,
       long fencingToken,
       int format) {
     this.loop = loop;
     this.charter = charter;
     this.records = records;
     this.copier = copier;
+    recall = new Recall(records);
     this.fencingToken = fencingToken;
     this.format = format;
     nodeReports = new NodeReports(records, loop::millis, settings.replaceAfterMillis());
@@ -59,7 +62,7 @@ final class Director {
     log = new DirectoryLog(host, records, copier);
     supervisor = new Supervisor(log, records, nodeReports, planner);
     sales = new SaleRequests(log, records, nodeReports, planner);
-    houses = new HouseRequests(log, records);
+    houses = new HouseRequests(log, records, spread);
     operator = new OperatorRequests(log, records, nodeReports);
   }
 
@@ -110,16 +113,12 @@ final class Director {
       planning = false;
       return;
     }
-    Facts lost = copier.surplus();
-    Change.Builder change = Change.newBuilder();
-    if (lost.getFactsCount() > 0) {
-      change.setRecall(lost);
-    } else if (!records.rules().liftsEpochs()) {
-      change.setRenew(epoch);
-    } else {
-      change.setLift(epoch);
+    Facts news = copier.replicasNews();
+    if (news == null) {
+      planning = false;
+      return;
     }
-    log.propose(change.build(), logged -> planning = false);
+    log.propose(recall.next(news, epoch), logged -> planning = false);
   }
 
   private List<Change> beginning(ReplicaStatus directory) {
@@ -141,7 +140,10 @@ final class Director {
       return;
     }
     switch (ask.getBodyCase()) {
-      case REPORT -> supervisor.report(ask.getReport(), reply);
+      case REPORT ->
+          supervisor.report(
+              ask.getReport(),
+              answer -> reply.accept(answer.toBuilder().setRevision(records.revision()).build()));
       case OFFER -> reply.accept(gateways.heard(ask.getOffer()));
       case STEER -> reply.accept(gateways.steer(ask.getSteer().getCell()));
       case FIND_SALE -> sales.find(ask.getFindSale(), reply);

@@ -44,6 +44,7 @@ final class DirectoryLog {
     return !change.hasPolicy()
         && !change.hasAgree()
         && !change.hasRecall()
+        && !change.hasUnstage()
         && records.agreedFormat() < Release.FORMAT
         && DirectoryMachine.formatOf(change.toByteString())
             > Math.max(records.agreedFormat(), Release.OLDEST_SERVED_FORMAT);
@@ -71,6 +72,7 @@ final class DirectoryLog {
         && !change.hasClaim()
         && !change.hasRelist()
         && !change.hasRecall()
+        && !change.hasStage()
         && !change.hasChangeHouse()) {
       String text = TextFormat.printer().emittingSingleLine(true).printToString(change);
       LOG.atInfo().addKeyValue("change", text.replace("\"", "")).log("changing the directory");

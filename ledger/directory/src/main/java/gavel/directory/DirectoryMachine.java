@@ -22,6 +22,7 @@ import gavel.protocol.directory.ShardRecord.State;
 import gavel.protocol.house.HouseChange;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The state machine of shard 0. Its owner decides from reports that may be late, so each change is
@@ -30,10 +31,12 @@ import java.util.List;
 public final class DirectoryMachine implements StateMachine {
   private final DirectoryRecords records;
   private final Renewal renewal;
+  private final StagedCopy staged;
 
   public DirectoryMachine(Store store) {
     records = new DirectoryRecords(store);
     renewal = new Renewal(store, records);
+    staged = new StagedCopy(store);
   }
 
   @Override
@@ -54,7 +57,12 @@ public final class DirectoryMachine implements StateMachine {
         case EPOCH -> records.enterEpoch(change.getEpoch());
         case RECALL -> renewal.recall(change.getRecall());
         case RENEW -> records.renew(change.getRenew());
-        case LIFT -> renewal.enter(change.getLift());
+        case STAGE -> staged.add(change.getStage());
+        case UNSTAGE -> Optional.ofNullable(staged.take()).ifPresent(renewal::recall);
+        case LIFT -> {
+          staged.discard();
+          renewal.enter(change.getLift());
+        }
         case RECONCILED -> reconciled(change.getReconciled());
         case CLAIM_IDS -> claim(new IdClaim(records, change.getClaimIds()));
         case RELEASE_PREFIX -> release(change.getReleasePrefix());
@@ -75,7 +83,8 @@ public final class DirectoryMachine implements StateMachine {
 
   @Override
   public ByteString query(ByteString query) {
-    return renewal.since(DirectoryRecords.parse(Pull.parser(), query).getSince()).toByteString();
+    Facts page = renewal.since(DirectoryRecords.parse(Pull.parser(), query).getSince());
+    return (staged.isWhole() ? page.toBuilder().setPartial(true).build() : page).toByteString();
   }
 
   public HouseRecords houses() {

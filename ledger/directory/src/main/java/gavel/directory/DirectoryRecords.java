@@ -40,7 +40,7 @@ final class DirectoryRecords {
   /** Over 100,000 sales, and well within what a link carries in one message. */
   private static final int RECALL_BYTES = 8 << 20;
 
-  // The first byte of each key. EpochStore and Renewal have a longer key that begins with 1.
+  // The first byte of each key. Longer keys that begin with 1 are other classes'.
   private static final byte REVISION = 1;
   private static final byte POLICY = 2;
   private static final byte NODE = 3;
@@ -167,8 +167,13 @@ final class DirectoryRecords {
 
   /** What is recorded under a revocation's key, which may be of another person. */
   @Nullable Revocation underKeyOf(Revocation revocation) {
+    Fact fact = factUnderKeyOf(revocation);
+    return fact == null ? null : fact.getRevocation();
+  }
+
+  @Nullable Fact factUnderKeyOf(Revocation revocation) {
     byte[] value = store.get(revocationKey(revocation));
-    return value == null ? null : fact(value).getRevocation();
+    return value == null ? null : fact(value);
   }
 
   /** The date of the same person's last revocation, or 0. */
@@ -229,11 +234,21 @@ final class DirectoryRecords {
    * that the replica holds, so it is offered only if it is whole, and in as few entries as hold it.
    */
   Facts surplusOver(long replica) {
-    if (replica == 0 || Epoch.of(replica) >= Epoch.of(revision)) {
+    if (!replaces(replica)) {
       return since(replica);
     }
-    Facts.Builder all = Facts.newBuilder().setMore(!isPartial());
-    for (long bytes = 0; all.getMore() && bytes < RECALL_BYTES; ) {
+    return isPartial() ? Facts.getDefaultInstance() : pages(0, RECALL_BYTES);
+  }
+
+  /** Whether a replica at this revision would forget all that it has for this copy's first fact. */
+  boolean replaces(long replica) {
+    return replica != 0 && Epoch.of(replica) < Epoch.of(revision);
+  }
+
+  /** The pages after a revision as one, until that has so many bytes. */
+  Facts pages(long after, int enough) {
+    Facts.Builder all = Facts.newBuilder().setThrough(after).setMore(true);
+    for (long bytes = 0; all.getMore() && bytes < enough; ) {
       Facts page = since(all.getThrough());
       all.mergeFrom(page).setMore(page.getMore());
       bytes += page.getSerializedSize();
@@ -246,7 +261,7 @@ final class DirectoryRecords {
     return since(after).toBuilder().setPartial(isPartial()).build();
   }
 
-  private boolean isPartial() {
+  boolean isPartial() {
     return rows.get(PARTIAL) != null;
   }
 
@@ -402,7 +417,7 @@ final class DirectoryRecords {
       case POLICY -> policy = fact.getPolicy();
       case NODE -> nodes.put(fact.getNode().getName(), fact.getNode());
       case SHARD -> remember(fact.getShard());
-      case SALE -> houses(fact.getSale()).forEach(house -> houses.remember(house, fact.getSale()));
+      case SALE -> houses(fact.getSale()).forEach(house -> houses.remember(house, fact));
       case HOUSE_CHANGE -> houses.remember(fact.getHouseChange());
       case IDS, REVOCATION, BODY_NOT_SET -> {}
     }

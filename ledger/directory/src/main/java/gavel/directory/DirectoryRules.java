@@ -26,4 +26,9 @@ record DirectoryRules(int format) {
   boolean relistsSales() {
     return format >= 4;
   }
+
+  /** A copy of a later epoch is recalled through a {@link StagedCopy}. */
+  boolean stagesRecalls() {
+    return format >= 5;
+  }
 }

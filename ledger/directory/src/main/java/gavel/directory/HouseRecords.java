@@ -1,11 +1,11 @@
 package gavel.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
 
 import com.google.protobuf.ByteString;
 import gavel.ports.Store;
 import gavel.protocol.directory.Fact;
-import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HousePage;
@@ -15,9 +15,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +42,13 @@ public final class HouseRecords {
   private static final String WEBHOOK = "webhook";
 
   private final Store store;
-  private final BiConsumer<String, Consumer<SalePlacement>> salesOf;
+  private final BiConsumer<String, Consumer<Fact>> salesOf;
   private final SortedMap<String, Long> revisions = new TreeMap<>();
 
-  /** A sale in each shard, for the houses that have been asked about. */
-  private final Map<String, SortedMap<Integer, String>> shards = new HashMap<>();
+  /** The first sale in each shard, for the houses that have been asked about. */
+  private final Map<String, SortedMap<Integer, Fact>> shards = new HashMap<>();
 
-  HouseRecords(Store store, BiConsumer<String, Consumer<SalePlacement>> salesOf) {
+  HouseRecords(Store store, BiConsumer<String, Consumer<Fact>> salesOf) {
     this.store = store;
     this.salesOf = salesOf;
     store.scan(
@@ -65,6 +67,19 @@ public final class HouseRecords {
 
   public boolean hasSaleIn(String house, int shard) {
     return shardsOf(house).containsKey(shard);
+  }
+
+  Set<Integer> shardsWithSales(String house) {
+    return shardsOf(house).keySet();
+  }
+
+  /** Whether a change was recorded before any sale of its house was placed in a shard. */
+  public boolean precedesSalesIn(HouseChange change, int shard) {
+    Fact first = shardsOf(change.getHouse()).get(shard);
+    byte[] recorded = store.get(key(change));
+    return first != null
+        && recorded != null
+        && fact(recorded).getRevision() < SaleLists.position(first);
   }
 
   /** Up to {@code max} of a house's changes after a revision, oldest first. */
@@ -112,7 +127,10 @@ public final class HouseRecords {
 
   HousePage.Builder page(String house, List<HouseChange> changes) {
     var page = HousePage.newBuilder().addAllChanges(changes).setRevision(revision(house));
-    shardsOf(house).forEach((shard, sale) -> page.addShardsBuilder().setShard(shard).setSale(sale));
+    shardsOf(house)
+        .forEach(
+            (shard, sale) ->
+                page.addShardsBuilder().setShard(shard).setSale(sale.getSale().getSale()));
     return page;
   }
 
@@ -141,12 +159,12 @@ public final class HouseRecords {
     return scan(subjectKey(house, kind, after + "\0"), subjectKey(house, kind + "\1", ""), max);
   }
 
-  private SortedMap<Integer, String> shardsOf(String house) {
+  private SortedMap<Integer, Fact> shardsOf(String house) {
     return shards.computeIfAbsent(
         house,
         _ -> {
-          SortedMap<Integer, String> found = new TreeMap<>();
-          salesOf.accept(house, sale -> found.putIfAbsent(sale.getShard(), sale.getSale()));
+          SortedMap<Integer, Fact> found = new TreeMap<>();
+          salesOf.accept(house, sale -> note(found, sale));
           return found;
         });
   }
@@ -155,11 +173,16 @@ public final class HouseRecords {
     revisions.merge(change.getHouse(), change.getRevision(), Math::max);
   }
 
-  void remember(String house, SalePlacement sale) {
-    SortedMap<Integer, String> known = shards.get(house);
+  void remember(String house, Fact sale) {
+    SortedMap<Integer, Fact> known = shards.get(house);
     if (known != null) {
-      known.putIfAbsent(sale.getShard(), sale.getSale());
+      note(known, sale);
     }
+  }
+
+  private static void note(SortedMap<Integer, Fact> firsts, Fact sale) {
+    firsts.merge(
+        sale.getSale().getShard(), sale, BinaryOperator.minBy(comparingLong(SaleLists::position)));
   }
 
   void forgetAll() {
@@ -208,6 +231,10 @@ public final class HouseRecords {
   }
 
   private static HouseChange change(byte[] value) {
-    return DirectoryRecords.parse(Fact.parser(), ByteString.copyFrom(value)).getHouseChange();
+    return fact(value).getHouseChange();
+  }
+
+  private static Fact fact(byte[] value) {
+    return DirectoryRecords.parse(Fact.parser(), ByteString.copyFrom(value));
   }
 }

@@ -14,8 +14,10 @@ import java.util.function.Supplier;
 final class HouseRequests {
   private final DirectoryLog log;
   private final DirectoryRecords records;
+  private final RevocationSpread spread;
 
-  HouseRequests(DirectoryLog log, DirectoryRecords records) {
+  HouseRequests(DirectoryLog log, DirectoryRecords records, RevocationSpread spread) {
+    this.spread = spread;
     this.log = log;
     this.records = records;
   }
@@ -46,7 +48,7 @@ final class HouseRequests {
   void revoke(Revocation asked, Consumer<Answer> reply) {
     log.change(
         Change.newBuilder().setRevoke(asked).build(),
-        reply,
+        answer -> spread.await(answer, reply),
         () -> {
           Revocation first = records.underKeyOf(asked);
           return first == null

@@ -7,6 +7,7 @@ import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Orders;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Tells the directory's owner how this node is, and passes on the orders that it gets. */
 final class Reporter {
@@ -14,12 +15,19 @@ final class Reporter {
   private final DirectoryRecords copy;
   private final DirectoryClient client;
   private final Consumer<Orders> obey;
+  private final LongConsumer ownerHas;
   private List<?> lastShape = List.of();
   private long due = Long.MIN_VALUE;
   private boolean waiting;
   private long refusedSince = Long.MAX_VALUE;
 
-  Reporter(Loop loop, DirectoryRecords copy, DirectoryClient client, Consumer<Orders> obey) {
+  Reporter(
+      Loop loop,
+      DirectoryRecords copy,
+      DirectoryClient client,
+      Consumer<Orders> obey,
+      LongConsumer ownerHas) {
+    this.ownerHas = ownerHas;
     this.loop = loop;
     this.copy = copy;
     this.client = client;
@@ -52,6 +60,7 @@ final class Reporter {
       return;
     }
     refusedSince = Long.MAX_VALUE;
+    ownerHas.accept(answer.getRevision());
     if (answer.getStatus() != Answer.Status.OK) {
       // A new owner would otherwise hear from every node of a large cluster at every tick.
       due = loop.millis() + NodeReports.reportPeriodMillis(copy) / 4;

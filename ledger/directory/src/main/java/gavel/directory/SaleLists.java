@@ -62,11 +62,11 @@ final class SaleLists {
         : fact;
   }
 
-  void forEach(String house, Consumer<SalePlacement> each) {
+  void forEach(String house, Consumer<Fact> each) {
     SHELVES.forEach(
         shelf ->
             between(shelf, house, 0, Long.MAX_VALUE, Integer.MAX_VALUE)
-                .forEach(row -> each.accept(parse(row).getSale())));
+                .forEach(row -> each.accept(parse(row))));
   }
 
   /** No position is above {@code revision}. */

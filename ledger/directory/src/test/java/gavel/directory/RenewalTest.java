@@ -10,9 +10,11 @@ import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.ListSales;
+import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Relist;
 import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
+import gavel.protocol.house.HouseChange;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -193,6 +195,50 @@ class RenewalTest {
     DirectoryRecords renewed = pull(survivor, new Rows());
     assertThat(IntStream.range(0, SALES).filter(n -> renewed.sale("s" + n) == null).count())
         .isZero();
+  }
+
+  @Test
+  void whereverAnOwnerFallsInALongRecallASuccessorWithNoCopyLosesNothing() {
+    apply(original, Change.newBuilder().setPolicy(Policy.newBuilder().setFormat(5)));
+    lift(original, 7);
+    for (int n = 0; n < 4000; n++) {
+      var bar =
+          HouseChange.newBuilder().setHouse("north").setKey("k" + n).setReason("x".repeat(2500));
+      apply(original, Change.newBuilder().setChangeHouse(bar));
+    }
+    IntStream.range(0, SALES).forEach(n -> apply(original, relisting("s" + n)));
+    DirectoryRecords whole = pull(original, copy);
+
+    boolean finished = false;
+    for (int entries = 1; !finished; entries++) {
+      Rows survivor = founded();
+      finished = recall(whole, survivor, entries);
+      assertThat(recall(new DirectoryRecords(new Rows()), survivor, 100)).isTrue();
+
+      DirectoryRecords renewed = pull(survivor, new Rows());
+      assertThat(IntStream.range(0, SALES).filter(n -> renewed.sale("s" + n) == null)).isEmpty();
+      assertThat(renewed.houses().since("north", 0, 5000).size()).isIn(finished ? 4000 : 0, 4000);
+      assertThat(new StagedCopy(survivor).isWhole()).isFalse();
+    }
+  }
+
+  /** It moves the sale's fact to the end of the directory. */
+  private Change.Builder relisting(String sale) {
+    return Change.newBuilder().setClaim(SalePlacement.newBuilder().setSale(sale).setHouse("south"));
+  }
+
+  /** Logs at most so many of a new owner's entries, and says whether it began its epoch. */
+  private static boolean recall(DirectoryRecords ownersCopy, Rows replica, int entries) {
+    var recall = new Recall(ownersCopy);
+    for (int entry = 0; entry < entries; entry++) {
+      ByteString news = new DirectoryMachine(replica).query(ownersCopy.request().toByteString());
+      Change next = recall.next(DirectoryRecords.parse(Facts.parser(), news), 9);
+      apply(replica, next.toBuilder());
+      if (next.hasLift() || next.hasRenew()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Test

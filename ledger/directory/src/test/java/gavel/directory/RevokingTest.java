@@ -44,6 +44,45 @@ class RevokingTest {
   }
 
   @Test
+  void copiesLeaveAParentWhoseOwnIsFrozenAndThatOneSaysSo() {
+    ToyCluster cluster = cluster(Release.FORMAT);
+    cluster.add(3);
+    cluster.run(60_000);
+    String parent = cluster.group(0).voters.first();
+    cluster.group(0).leader = cluster.group(0).voters.last();
+    cluster.group(0).fencingToken++;
+    cluster.run(5_000);
+    cluster.node(parent).frozen = true;
+
+    revoke(cluster, "one");
+    cluster.run(4_000);
+    assertThat(cluster.nodes.values())
+        .filteredOn(node -> !node.frozen)
+        .allMatch(node -> node.agent.revocationsSince(0).getFactsCount() == 1);
+
+    cluster.run(10_000);
+    assertThat(cluster.nodes.values())
+        .allMatch(it -> it.agent.status().getCopyIsStale() == it.frozen);
+  }
+
+  @Test
+  void aRevocationIsSpreadingUntilMostNodesOfEachOfTheHousesShardsHaveIt() {
+    ToyCluster cluster = cluster(Release.FORMAT);
+    cluster.locate(0, "spring", true, "h");
+    cluster.run(2_000);
+    List<ToyNode> others =
+        cluster.nodes.values().stream()
+            .filter(it -> !it.settings.name().equals(cluster.group(0).leader))
+            .toList();
+    others.forEach(node -> node.frozen = true);
+    assertThat(revoke(cluster, "one").getSpreading()).isTrue();
+
+    others.getFirst().frozen = false;
+    Answer again = revoke(cluster, "one");
+    assertThat(again.hasRevocation() && !again.getSpreading()).isTrue();
+  }
+
+  @Test
   void nothingIsRevokedUntilTheUpgradeIsComplete() {
     ToyCluster cluster = cluster(3);
     assertThat(revoke(cluster, "one").getUpgrading()).isTrue();

@@ -34,6 +34,10 @@ final class ToyNode implements Host {
   Agent agent;
   boolean up;
   boolean takesOver = true;
+
+  /** It answers pulls from a copy that gets nothing more, as if its disk hung. */
+  boolean frozen;
+
   long catchUpMillis = CATCH_UP_MILLIS;
   long asksReceived;
   final Set<String> askedToSteerBy = new TreeSet<>();
@@ -144,7 +148,7 @@ final class ToyNode implements Host {
     cluster.after(
         2,
         () -> {
-          if (up) {
+          if (up && !(frozen && control.getAnswer().getFacts().getFactsCount() > 0)) {
             asksReceived += control.hasAsk() ? 1 : 0;
             if (control.getAsk().hasSteer()) {
               askedToSteerBy.add(from.name);
@@ -238,7 +242,9 @@ final class ToyNode implements Host {
 
   @Override
   public @Nullable ByteString readLocal(ByteString query) {
-    return held.contains(0) && member(cluster.group(0)) ? cluster.directory.query(query) : null;
+    return !frozen && held.contains(0) && member(cluster.group(0))
+        ? cluster.directory.query(query)
+        : null;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package gavel.gateway.api;
 
+import gavel.auction.catalogue.Respellings;
 import gavel.directory.HouseEdit;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
@@ -71,6 +72,15 @@ final class HouseChanges {
                       HouseShards.awaitChange(
                           call, house, first, () -> call.reply(render.apply(first)));
                     }));
+  }
+
+  /** Nothing else would show that an id with a pasted space has matched nobody. */
+  static String personMeant(String id, Fields fields) {
+    if (!fields.flag("exact_id") && !Respellings.stripped(id).equals(id)) {
+      throw Problem.invalid(
+          "the id has spaces or invisible marks around it; remove them, or if they are part of it, add \"exact_id\": true");
+    }
+    return id;
   }
 
   static Problem noSuchWebhook() {

@@ -60,12 +60,13 @@ final class HouseRoutes {
   }
 
   static void putBidder(ApiCall call) {
-    Fields fields = call.request().fields().only("status", "reason");
+    Fields fields = call.request().fields().only("status", "reason", "exact_id");
     changeBidder(call, fields, bidder(call).setStatus(fields.choice("status", STATUSES)));
   }
 
   static void eraseBidder(ApiCall call) {
-    changeBidder(call, call.request().fields().only("reason"), bidder(call).setErases(true));
+    changeBidder(
+        call, call.request().fields().only("reason", "exact_id"), bidder(call).setErases(true));
   }
 
   static void getBidder(ApiCall call) {
@@ -90,6 +91,7 @@ final class HouseRoutes {
   }
 
   private static void changeBidder(ApiCall call, Fields fields, HouseBidder.Builder bidder) {
+    bidder.setBidder(HouseChanges.personMeant(bidder.getBidder(), fields));
     HouseChanges.commit(
         call,
         HouseChanges.of(call.request(), fields).setBidder(bidder),

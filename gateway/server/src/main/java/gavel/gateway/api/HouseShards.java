@@ -92,6 +92,13 @@ final class HouseShards {
                         })));
   }
 
+  static Problem notEverywhereYet() {
+    return new Problem(
+        503,
+        "outcome_unknown",
+        "it is recorded, but does not hold in every sale yet; retry with the same key");
+  }
+
   static Query.Builder query(ApiCall call, String sale, Query.Kind kind) {
     return Query.newBuilder().setActor(call.request().caller().actor()).setSale(sale).setKind(kind);
   }
@@ -140,10 +147,7 @@ final class HouseShards {
               sales.size(),
               () -> {
                 if (behind) {
-                  throw new Problem(
-                      503,
-                      "outcome_unknown",
-                      "it is recorded, but does not hold in every sale yet; retry with the same key");
+                  throw notEverywhereYet();
                 }
                 next.run();
               });

@@ -22,7 +22,7 @@ final class RevocationRoutes {
 
   static void revoke(ApiCall call) {
     Request request = call.request();
-    Fields fields = request.fields().only("bidder", "staff");
+    Fields fields = request.fields().only("bidder", "staff", "exact_id");
     boolean staff = fields.has("staff");
     if (fields.has("bidder") == staff) {
       throw Problem.invalid("give either bidder or staff");
@@ -34,11 +34,15 @@ final class RevocationRoutes {
     Revocation asked =
         Revocation.newBuilder()
             .setHouse(request.caller().house())
-            .setName(fields.id(staff ? "staff" : "bidder"))
+            .setName(HouseChanges.personMeant(fields.id(staff ? "staff" : "bidder"), fields))
             .setStaff(staff)
             .setBy(request.caller().name())
             .setKey(Objects.requireNonNullElse(request.key(), UUID.randomUUID().toString()))
             .build();
+    ask(call, asked);
+  }
+
+  private static void ask(ApiCall call, Revocation asked) {
     call.lane()
         .router()
         .ask(
@@ -58,7 +62,13 @@ final class RevocationRoutes {
       throw new Problem(422, "key_reused", "this key was used to revoke another person's tokens");
     }
     call.lane().tokens().revocations().add(first);
-    call.reply(Responses.ok(out -> revocation(out, first)));
+    if (!answer.getSpreading()) {
+      call.reply(Responses.ok(out -> revocation(out, first)));
+    } else if (call.isOverdue()) {
+      throw HouseShards.notEverywhereYet();
+    } else {
+      ask(call, asked);
+    }
   }
 
   static void history(ApiCall call) {

@@ -37,6 +37,14 @@ class HouseApiTest extends ApiFixture {
   }
 
   @Test
+  void anIdWithAPastedSpaceIsRefusedUnlessThatIsMeant() {
+    put(BEN + "%20", admin, "{'status':'barred'}").refuses(400, "invalid", "exact_id");
+    post(BEN + "%C2%A0/erase", admin, "").refuses(400, "invalid", "exact_id");
+    post("/v1/revocations", admin, "{'bidder':' ben'}").refuses(400, "invalid", "exact_id");
+    put(BEN + "%20", admin, "{'status':'barred','exact_id':true}").is(200, "bidder=ben ");
+  }
+
+  @Test
   void aBarStopsAMaximumThatWasLeftEarlier() {
     bid("ben", "k", "{'amount':90000,'kind':'max'}").is(201);
     put(BEN, admin, "{'status':'barred'}").is(200);

@@ -15,6 +15,7 @@ import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.store.LoggedEvent;
 import gavel.protocol.house.FeedPosition;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
@@ -90,6 +91,11 @@ public final class HouseDesk {
     FeedPage page = feed.read(house, after, limit, wanted);
     workingSet.trim();
     return page;
+  }
+
+  public boolean hasEventsBefore(String house, long time) {
+    LoggedEvent first = workingSet.history.at(house, 1);
+    return first != null && first.getEvent().getAt() < time;
   }
 
   public boolean isErasing() {

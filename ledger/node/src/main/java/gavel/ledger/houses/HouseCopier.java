@@ -55,18 +55,28 @@ final class HouseCopier {
         var copy = HouseCommand.Copy.newBuilder();
         directory
             .since(house.getKey(), copied, CHANGES_A_COMMAND)
-            .forEach(change -> copy.addChanges(forShard(change)));
+            .forEach(change -> copy.addChanges(forShard(change, directory)));
         log(HouseCommand.newBuilder().setCopy(copy));
       }
     }
   }
 
-  private static HouseChange.Builder forShard(HouseChange change) {
+  private HouseChange.Builder forShard(HouseChange change, HouseRecords directory) {
     var copy = change.toBuilder().clearBy().clearKey().clearDigest().clearReason();
     if (change.hasAccounts()) {
       copy.getAccountsBuilder().setRevision(change.getRevision());
     }
-    return copy;
+    return isEarlierErasure(change, directory) ? copy.clearBidder() : copy;
+  }
+
+  /**
+   * Any name that such a shard has was saved after the erasure. The order of the directory's facts
+   * is not enough, since a recovery lists lost sales anew.
+   */
+  private boolean isEarlierErasure(HouseChange change, HouseRecords directory) {
+    return change.getBidder().getErases()
+        && directory.precedesSalesIn(change, owner.shard())
+        && !desk.hasEventsBefore(change.getHouse(), change.getAt());
   }
 
   /** A house reads why its calls fail from the shards' state, through any gateway. */

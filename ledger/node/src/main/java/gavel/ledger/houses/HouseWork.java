@@ -95,9 +95,16 @@ public final class HouseWork {
         house ->
             isCurrent(owner)
                 && !auction.holdsHouse(house)
+                && hasPresentState(auction, house)
                 && services.mayCallReceiver().test(replica);
     var couriers = new Couriers(auction.houses(), services, replica::wallTime, mayCall);
     return new Owned(owner, new HouseCopier(owner, auction.houses(), services, couriers));
+  }
+
+  /** A shard that is new to a house passes through all its former webhooks as it copies it. */
+  private boolean hasPresentState(AuctionMachine auction, String house) {
+    long newest = services.houseRecords().get().revisions().getOrDefault(house, 0L);
+    return auction.houses().of(house).getRevision() >= newest;
   }
 
   private boolean isCurrent(Owner owner) {

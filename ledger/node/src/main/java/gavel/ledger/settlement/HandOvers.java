@@ -82,6 +82,11 @@ final class HandOvers {
         end(LostAddress.ADVICE);
         return;
       }
+      if (address.getRevision() > 0
+          && services.houseRecords().get().hasAccountsSince(house, address.getRevision() + 1)) {
+        end("its settlements wait until its newest address is copied");
+        return;
+      }
       if (follow(house) > services.archived().apply(replica).index()) {
         end("its settlements wait until its new address is archived");
         return;

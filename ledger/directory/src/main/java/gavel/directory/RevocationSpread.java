@@ -1,0 +1,117 @@
+package gavel.directory;
+
+import gavel.ports.Deadlines;
+import gavel.ports.Loop;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.ShardRecord;
+import gavel.protocol.wire.Node;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Holds back the answer to a revocation until most nodes of each shard with the house's sales have
+ * it in their copies. A shard that is then cut off from the directory takes commands only while it
+ * has one of those nodes, from which its gateways read the list.
+ */
+final class RevocationSpread {
+  private static final long LOOK_NANOS = 40_000_000;
+
+  /** The answer must go before its asker gives up, who can then ask again. */
+  private static final long WAIT_MILLIS = Deadlines.PEER_CALL / 2;
+
+  /** A pull that brings nothing but the copy's revision. */
+  private static final Ask REVISION =
+      Ask.newBuilder().setPull(Pull.newBuilder().setSince(Long.MAX_VALUE)).build();
+
+  private record Wait(Fact fact, Answer answer, Consumer<Answer> reply, long until) {}
+
+  private final Loop loop;
+  private final DirectoryRecords copy;
+  private final PeerCalls calls;
+  private final AddressBook book;
+  private final List<Wait> waits = new ArrayList<>();
+  private final Set<String> asking = new HashSet<>();
+
+  /** By node, what its copy last said that it has. */
+  private final Map<String, Long> revisions = new HashMap<>();
+
+  RevocationSpread(Loop loop, DirectoryRecords copy, PeerCalls calls, AddressBook book) {
+    this.loop = loop;
+    this.copy = copy;
+    this.calls = calls;
+    this.book = book;
+  }
+
+  void await(Answer answer, Consumer<Answer> reply) {
+    Fact fact = answer.hasRevocation() ? copy.factUnderKeyOf(answer.getRevocation()) : null;
+    if (fact == null) {
+      reply.accept(answer);
+      return;
+    }
+    waits.add(new Wait(fact, answer, reply, loop.millis() + WAIT_MILLIS));
+    if (waits.size() == 1) {
+      loop.execute(this::look);
+    }
+  }
+
+  private void look() {
+    revisions.put(book.self().getName(), copy.revision());
+    List<Wait> all = List.copyOf(waits);
+    waits.clear();
+    List<Runnable> replies = new ArrayList<>();
+    for (Wait wait : all) {
+      List<String> laggards = laggards(wait.fact);
+      laggards.forEach(this::ask);
+      if (laggards.isEmpty() || loop.millis() >= wait.until) {
+        Answer answer = wait.answer.toBuilder().setSpreading(!laggards.isEmpty()).build();
+        replies.add(() -> wait.reply.accept(answer));
+      } else {
+        waits.add(wait);
+      }
+    }
+    if (!waits.isEmpty()) {
+      loop.schedule(LOOK_NANOS, this::look);
+    }
+    replies.forEach(Runnable::run);
+  }
+
+  /** The nodes that may lack it, of those shards in which they are not a minority. */
+  private List<String> laggards(Fact fact) {
+    List<String> laggards = new ArrayList<>();
+    for (int id : copy.houses().shardsWithSales(fact.getRevocation().getHouse())) {
+      ShardRecord shard = copy.shard(id);
+      List<String> voters = shard == null ? List.of() : shard.getVotersList();
+      List<String> lacking =
+          voters.stream()
+              .filter(it -> revisions.getOrDefault(it, 0L) < fact.getRevision())
+              .toList();
+      if (2 * lacking.size() >= voters.size()) {
+        laggards.addAll(lacking);
+      }
+    }
+    return laggards;
+  }
+
+  private void ask(String name) {
+    Node node = book.node(name);
+    if (node != null && asking.add(name)) {
+      calls.ask(
+          node,
+          REVISION,
+          answer -> {
+            asking.remove(name);
+            Facts facts = answer.getFacts();
+            revisions.put(name, facts.getPartial() ? 0 : facts.getThrough());
+          });
+    }
+  }
+}
