@@ -10,9 +10,8 @@ decision was what to key it by. Only the last option was built.
 | The token's text | A client can hold many tokens, and invent any number of bad ones |
 | **Whom a verified token names, and otherwise the address** | Chosen |
 
-Behind a balancer every address is the balancer's. An option to name it would be forgotten, and believing
-`X-Forwarded-For` from anyone would let a client choose its key. So the header's last entry is believed only from a
-loopback or private peer. The price is that a client on the gateway's own private network can forge it.
+Behind a balancer every address is the balancer's. Believing `X-Forwarded-For` from anyone would let a client choose its key.
+Any loopback or private peer was believed at first, since an option would be forgotten. But [those can be clients too](bugs/forwarded-address-forged.md), so the operator now names the balancer.
 
 Each lane keeps its own 8,192 most recent clients, so there is no lock and no sweep. A flood is always recent, and
 forgetting anyone else only renews their burst. A client spread over N lanes gets N times the rate.

@@ -1,13 +1,13 @@
-# A client on the gateway's private network can choose its rate key
+# A client on the gateway's private network could choose its rate key
 
-**Found by** reading. **Still open.**
+**Found by** reading.
 
-**How it shows.** A client with no token sends another `X-Forwarded-For` with each request, and is never refused with 429. Only a peer with a
-loopback or private address can. Bids and all else that needs a token are counted by person, and are not affected.
+**How it showed.** A client with no token sent another `X-Forwarded-For` with each request, and was never refused with 429. Any peer with a loopback or private address could.
 
-**Cause.** The gateway [cannot tell such a client from a balancer](../request-rates.md): both send requests for many addresses on one connection.
+**Cause.** The gateway [cannot tell such a client from a balancer](../request-rates.md), and by default believed both.
 
-**Why it is not fixed.** Only the operator knows which peers are balancers. An option that names them, with none trusted by default, would put all
-visitors behind today's balancers under one allowance at the upgrade. A cap on each peer's total would do the same to them.
+**Fix.** Only the addresses in `--balancer` are believed. It had been left because of the cost.
 
-**Test.** `testing/known-issues/forwarded_address_forged.py`.
+**Cost.** A gateway behind a balancer that it was never given needs the option at the upgrade. Without it, all visitors with no token share one allowance, and a PROXY header is not read.
+
+**Test.** `RequestRatesTest.byDefaultNotEvenAPrivatePeerIsBelieved`, which replaces an expected failure on real processes.

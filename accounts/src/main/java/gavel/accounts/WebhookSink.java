@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /** Posts settlements to the house's accounts system. All the work is done on its own thread. */
 public final class WebhookSink implements SettlementSink, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookSink.class);
-  public static final Duration TIMEOUT = Duration.ofSeconds(10);
+  public static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration WARNING_GAP = Duration.ofSeconds(10);
   private static final int MAX_IN_FLIGHT = 4096;
 
@@ -214,7 +214,11 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
       return Outcome.BOOKED;
     }
     if (status == 429 || status == 503) {
-      restsUntil = System.nanoTime() + RetryAfter.millis(answer) * 1_000_000;
+      long until = System.nanoTime() + RetryAfter.millis(answer) * 1_000_000;
+      // A call that was already open must not cut short the rest that another was asked for.
+      if (until - restsUntil > 0) {
+        restsUntil = until;
+      }
     }
     return switch (status) {
       case Deliveries.FENCED -> Outcome.FENCED;

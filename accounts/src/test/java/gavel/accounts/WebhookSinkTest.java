@@ -307,4 +307,9 @@ class WebhookSinkTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new WebhookSink(url, List.of("whsec_!"), List::of, () -> "", "l:1"));
   }
+
+  @Test
+  void aCallIsGivenAsLongAsStandardWebhooksAdvises() {
+    assertThat(WebhookSink.TIMEOUT).isBetween(Duration.ofSeconds(15), Duration.ofSeconds(30));
+  }
 }

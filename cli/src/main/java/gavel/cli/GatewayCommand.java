@@ -142,8 +142,7 @@ final class GatewayCommand implements Callable<Integer> {
       names = "--balancer",
       split = ",",
       paramLabel = "ADDRESS[/BITS]",
-      description =
-          "Whose X-Forwarded-For or PROXY header is believed: any loopback or private address.")
+      description = "Whose X-Forwarded-For or PROXY header is believed: by default nobody's.")
   List<String> balancers = new ArrayList<>();
 
   @Option(

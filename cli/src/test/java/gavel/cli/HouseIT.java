@@ -264,6 +264,23 @@ class HouseIT {
     assertThat(norths.bodies()).isEmpty();
   }
 
+  @Test
+  void aWebhookIsToldOfARestoreThatLostItsHousesOnlySale() throws Exception {
+    var hook = north.sendJson("PUT", "/v1/webhooks/crm", Map.of("url", crm.url()));
+    crm.secret = hook.body().get("secret").asString();
+    Path backup = temp.resolve("backup");
+    gavel("backup", "--dir", dir, backup).succeeded();
+    open(north, "n", 1);
+    await(() -> !crm.bodies().isEmpty());
+
+    gavel("down", "--dir", dir).succeeded();
+    Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
+    gavel("restore", "--dir", dir, backup).succeeded();
+    gavel("up", "--dir", dir, "--detach").succeeded();
+
+    await(() -> crm.bodies().stream().anyMatch(it -> it.contains("history_lost")));
+  }
+
   private PatientApi admin(String house) throws Exception {
     String token =
         gavel("token", "--dir", dir, "--house", house, "ann", "--role", "admin").succeeded();

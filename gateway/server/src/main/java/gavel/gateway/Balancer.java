@@ -7,7 +7,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,21 +27,9 @@ public record Balancer(
   /** Clients connect directly. */
   public static final Balancer NONE = new Balancer(Duration.ZERO, Duration.ZERO, List.of(), null);
 
-  private static final List<IpSubnetFilterRule> PRIVATE =
-      Stream.of(
-              "127.0.0.0/8",
-              "10.0.0.0/8",
-              "100.64.0.0/10",
-              "172.16.0.0/12",
-              "192.168.0.0/16",
-              "::1",
-              "fc00::/7")
-          .map(Balancer::network)
-          .toList();
-
-  /** One that may be at any loopback or private address. */
+  /** One whose word on its clients is not taken until it is given its addresses. */
   public static Balancer drainingFor(Duration draining) {
-    return new Balancer(Duration.ofSeconds(60), draining, PRIVATE, null);
+    return new Balancer(Duration.ofSeconds(60), draining, List.of(), null);
   }
 
   /** Each is an address, with or without the length of a prefix. */
@@ -64,11 +51,6 @@ public record Balancer(
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(text + " is not an IP address, or one with /BITS", e);
     }
-  }
-
-  /** Whether the operator named this address. A merely private one may be a client's own. */
-  boolean isNamed(InetAddress hop) {
-    return !networks.equals(PRIVATE) && isAt(new InetSocketAddress(hop, 0));
   }
 
   boolean isAt(InetSocketAddress peer) {

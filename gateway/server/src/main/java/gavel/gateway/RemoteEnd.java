@@ -66,7 +66,7 @@ final class RemoteEnd {
     for (String hop : List.of(String.join(",", lines).split(",", -1)).reversed()) {
       client = PORT.matcher(hop.strip()).replaceFirst("$1");
       InetAddress address = NetUtil.createInetAddressFromIpAddressString(client);
-      if (address == null || !balancer.isNamed(address)) {
+      if (address == null || !balancer.isAt(new InetSocketAddress(address, 0))) {
         break;
       }
     }

@@ -992,6 +992,21 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/FeedPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: readEventsAfterLongCursor
+      tags: [House]
+      summary: The same, for a cursor that is too long for a URL
+      security: [bearer: [viewer]]
+      parameters:
+        - $ref: "#/components/parameters/feed_limit"
+        - $ref: "#/components/parameters/wait_s"
+      requestBody:
+        content: {application/json: {schema: {type: object, additionalProperties: false, properties: {after: {type: string}}}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/FeedPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/webhooks:
     get:
       operationId: listWebhooks

@@ -57,13 +57,15 @@ class RequestRatesTest {
     "10.0.0.1,      [2001:db8::7]:50123,      2001:db8::8",
     "100.64.0.1,    198.51.100.7,             198.51.100.7",
     "10.0.0.1,      '192.0.2.9, 10.0.0.2',    10.0.0.2",
+    "10.0.0.2,      198.51.100.7,             10.0.0.2",
     "10.0.0.1,      unknown,                  10.0.0.1",
     "10.0.0.1,      '',                       10.0.0.1",
     "203.0.113.1,   198.51.100.7,             203.0.113.1",
   })
-  void onlyAPrivatePeerCanSpeakForAnother(String peer, String forwarded, String client) {
+  void onlyANamedPeerCanSpeakForAnother(String peer, String forwarded, String client) {
     HttpHeaders headers = new DefaultHttpHeaders().add("X-Forwarded-For", forwarded);
-    new RemoteEnd(Balancer.drainingFor(Duration.ZERO), new InetSocketAddress(peer, 1))
+    List<String> named = List.of("10.0.0.1", "127.0.0.1", "fd00::1", "100.64.0.1");
+    new RemoteEnd(Balancer.drainingFor(Duration.ZERO).at(named), new InetSocketAddress(peer, 1))
         .vouchFor(headers);
     assertThat(of(headers, peer))
         .isSameAs(of(new DefaultHttpHeaders(), client))
@@ -82,6 +84,14 @@ class RequestRatesTest {
     Balancer named = Balancer.NONE.at(List.of("203.0.113.0/24", "192.0.2.1"));
     new RemoteEnd(named, new InetSocketAddress("203.0.113.1", 1)).vouchFor(headers);
     assertThat(of(headers, "203.0.113.1")).isSameAs(of(new DefaultHttpHeaders(), client));
+  }
+
+  @Test
+  void byDefaultNotEvenAPrivatePeerIsBelieved() {
+    HttpHeaders headers = new DefaultHttpHeaders().add("X-Forwarded-For", "198.51.100.7");
+    new RemoteEnd(Balancer.drainingFor(Duration.ZERO), new InetSocketAddress("10.0.0.1", 1))
+        .vouchFor(headers);
+    assertThat(of(headers, "10.0.0.1")).isSameAs(of(new DefaultHttpHeaders(), "10.0.0.1"));
   }
 
   @Test

@@ -71,7 +71,8 @@ final class DirectoryRecords {
     this.rows = rows;
     store = new EpochStore(rows, this::revision);
     lists = new SaleLists(store);
-    houses = new HouseRecords(store, lists::forEach);
+    houses =
+        new HouseRecords(store, lists::forEach, () -> policy == null ? 0 : policy.getRestoredAt());
     byte[] saved = rows.get(new byte[] {REVISION});
     revision = saved == null ? 0 : ByteBuffer.wrap(saved).getLong();
     store.scan(

@@ -10,6 +10,7 @@ import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HousePage;
 import gavel.protocol.house.ReadHouse;
+import gavel.protocol.house.Webhook;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,13 +44,15 @@ public final class HouseRecords {
   private static final String WEBHOOK = "webhook";
 
   private final Store store;
+  private final LongSupplier restoredAt;
   private final BiConsumer<String, Consumer<Fact>> salesOf;
   private final SortedMap<String, Long> revisions = new TreeMap<>();
 
   /** The first sale in each shard, for the houses that have been asked about. */
   private final Map<String, SortedMap<Integer, Fact>> shards = new HashMap<>();
 
-  HouseRecords(Store store, BiConsumer<String, Consumer<Fact>> salesOf) {
+  HouseRecords(Store store, BiConsumer<String, Consumer<Fact>> salesOf, LongSupplier restoredAt) {
+    this.restoredAt = restoredAt;
     this.store = store;
     this.salesOf = salesOf;
     store.scan(
@@ -67,6 +71,16 @@ public final class HouseRecords {
 
   public boolean hasSaleIn(String house, int shard) {
     return shardsOf(house).containsKey(shard);
+  }
+
+  /** Whether a restore has brought back a webhook of the house, and none of its sales. */
+  public boolean hasOnlyRestoredWebhooks(String house) {
+    return shardsOf(house).isEmpty()
+        && webhooks(house).stream().anyMatch(it -> isRestored(it.getWebhook()));
+  }
+
+  public boolean isRestored(Webhook webhook) {
+    return webhook.hasEndpoint() && webhook.getEndpoint().getSince() < restoredAt.getAsLong();
   }
 
   Set<Integer> shardsWithSales(String house) {

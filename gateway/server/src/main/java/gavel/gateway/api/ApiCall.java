@@ -336,7 +336,7 @@ final class ApiCall {
     requireKnownQuery(result);
     if (result.hasRefusal()) {
       var refusal = result.getRefusal();
-      throw new Problem(refusal.getStatus(), refusal.getCode(), refusal.getDetail());
+      throw new Problem(refusal.getStatus(), refusal.getCode(), Problem.detailOf(refusal));
     }
     return result;
   }

@@ -71,12 +71,11 @@ final class FeedRead {
   private final SortedMap<Integer, Source> sources = new TreeMap<>();
   private boolean finished;
 
-  private FeedRead(ApiCall call, Query.Kind kind, String sale) {
+  private FeedRead(ApiCall call, Query.Kind kind, String sale, String after) {
     this.call = call;
     this.kind = kind;
     Request request = call.request();
     loop = call.lane().loop();
-    String after = request.parameter("after");
     FeedCursor start = FeedCursors.start(request.caller().house() + "\0" + sale);
     fromNow = after.equals("now");
     cursor = fromNow || after.isEmpty() ? start : FeedCursors.parse(after, start);
@@ -87,11 +86,21 @@ final class FeedRead {
 
   static void ofSale(ApiCall call) {
     String sale = call.request().sale();
-    new FeedRead(call, Query.Kind.EVENTS, sale).follow(SALES_SHARD, sale);
+    new FeedRead(call, Query.Kind.EVENTS, sale, call.request().parameter("after"))
+        .follow(SALES_SHARD, sale);
   }
 
   static void ofHouse(ApiCall call) {
-    var read = new FeedRead(call, Query.Kind.HOUSE_EVENTS, "");
+    ofHouse(call, call.request().parameter("after"));
+  }
+
+  /** For a cursor that is too long for a URL. */
+  static void ofHouseByBody(ApiCall call) {
+    ofHouse(call, call.request().fields().only("after").optionalText("after", Route.SMALL_BODY));
+  }
+
+  private static void ofHouse(ApiCall call, String after) {
+    var read = new FeedRead(call, Query.Kind.HOUSE_EVENTS, "", after);
     HouseShards.read(call, ReadHouse.newBuilder(), read::begin);
   }
 

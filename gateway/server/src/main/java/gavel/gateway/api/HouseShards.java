@@ -44,7 +44,7 @@ final class HouseShards {
                         : HousePage.getDefaultInstance()));
   }
 
-  /** Asks each shard how its copy stands. Those that do not answer are left out. */
+  /** Asks each shard how its copy stands. One that does not answer counts as failing. */
   static void progress(ApiCall call, HousePage house, Consumer<List<HouseProgress>> next) {
     List<HouseProgress> answers = new ArrayList<>();
     Runnable oneDone = afterAll(call, house.getShardsCount(), () -> next.accept(answers));
@@ -53,12 +53,20 @@ final class HouseShards {
           query(call, shard.getSale(), Query.Kind.HOUSE).build(),
           outcome -> {
             Result result = resultOf(outcome);
-            if (result.hasHouse()) {
-              answers.add(result.getHouse());
-            }
+            answers.add(result.hasHouse() ? result.getHouse() : silent(shard));
             oneDone.run();
           });
     }
+  }
+
+  private static HouseProgress silent(HousePage.Shard shard) {
+    String why =
+        "the ledgers of sale %s do not answer, so some calls may be stuck and uncounted"
+            .formatted(shard.getSale());
+    return HouseProgress.newBuilder()
+        .setAccountsFailure(why)
+        .addBacklogs(HouseProgress.Backlog.newBuilder().setFailure(why))
+        .build();
   }
 
   /** Carries on once every shard has copied a change, and has done any erasure that it asks for. */

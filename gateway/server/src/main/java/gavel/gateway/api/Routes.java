@@ -101,6 +101,8 @@ final class Routes {
           Route.of(GET, BIDDERS + "/{bidder}/bids", VIEWER, BidderRoutes::bids).paged(),
           Route.of(GET, SALE + "/events", VIEWER, FeedRead::ofSale).paged("wait_s"),
           Route.of(GET, "/v1/events", VIEWER, FeedRead::ofHouse).paged("wait_s"),
+          Route.of(POST, "/v1/events", VIEWER, FeedRead::ofHouseByBody)
+              .withQuery("limit", "wait_s"),
           Route.of(GET, "/v1/webhooks", ADMIN, WebhookRoutes::list),
           Route.of(GET, WEBHOOK, ADMIN, WebhookRoutes::get),
           Route.of(PUT, WEBHOOK, ADMIN, WebhookRoutes::put).conditional(),

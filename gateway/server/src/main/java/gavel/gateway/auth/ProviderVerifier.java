@@ -1,5 +1,6 @@
 package gavel.gateway.auth;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -15,7 +16,6 @@ import com.nimbusds.jose.proc.BadJWSException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -24,6 +24,10 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.ExpiredJWTException;
 import gavel.gateway.json.Problem;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,6 +37,9 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,7 +93,8 @@ final class ProviderVerifier {
     this.provider = provider;
     this.ids = ids;
     this.clock = clock;
-    timeoutMillis = Math.toIntExact(fetchTimeout.toMillis());
+    // As long to connect, and as long again to answer.
+    timeoutMillis = Math.toIntExact(2 * fetchTimeout.toMillis());
     processor.setJWSKeySelector(
         new JWSVerificationKeySelector<>(
             ASYMMETRIC, (selector, held) -> selector.select(held.set())));
@@ -212,9 +220,13 @@ final class ProviderVerifier {
   private void fetch() {
     JWKSet fetched = null;
     try {
-      var retriever = new DefaultResourceRetriever(timeoutMillis, timeoutMillis, MAX_BYTES);
-      fetched = readableKeys(retriever.retrieveResource(provider.keys().toURL()).getContent());
-    } catch (IOException | ParseException | RuntimeException e) {
+      fetched = readableKeys(download());
+    } catch (IOException
+        | ExecutionException
+        | TimeoutException
+        | InterruptedException
+        | ParseException
+        | RuntimeException e) {
       log.warn("Cannot fetch keys from {}: {}", provider.keys(), e.toString());
     } finally {
       synchronized (this) {
@@ -226,6 +238,29 @@ final class ProviderVerifier {
         }
         fetching = false;
       }
+    }
+  }
+
+  /** The deadline is for the whole of it, since no other fetch begins while an answer trickles. */
+  private String download()
+      throws IOException, ExecutionException, TimeoutException, InterruptedException {
+    HttpClient http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NORMAL)
+            .build();
+    try {
+      HttpResponse<String> answer =
+          http.sendAsync(
+                  HttpRequest.newBuilder(provider.keys()).build(),
+                  BodyHandlers.limiting(BodyHandlers.ofString(UTF_8), MAX_BYTES))
+              .get(timeoutMillis, TimeUnit.MILLISECONDS);
+      if (answer.statusCode() / 100 != 2) {
+        throw new IOException("HTTP " + answer.statusCode());
+      }
+      return answer.body();
+    } finally {
+      http.shutdownNow();
     }
   }
 

@@ -46,7 +46,8 @@ public final class HouseJson {
     List<HouseProgress.Backlog> backlogs =
         shards.stream()
             .flatMap(shard -> shard.getBacklogsList().stream())
-            .filter(backlog -> backlog.getWebhook().equals(last.getWebhook().getId()))
+            .filter(
+                backlog -> List.of("", last.getWebhook().getId()).contains(backlog.getWebhook()))
             .toList();
     out.number("behind", backlogs.stream().mapToLong(HouseProgress.Backlog::getEvents).sum())
         .textOrNull("failure", anyOf(backlogs.stream().map(HouseProgress.Backlog::getFailure)));

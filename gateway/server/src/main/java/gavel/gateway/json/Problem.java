@@ -1,5 +1,6 @@
 package gavel.gateway.json;
 
+import gavel.protocol.auction.Refusal;
 import gavel.routing.Failure;
 
 /**
@@ -7,6 +8,8 @@ import gavel.routing.Failure;
  * is thrown without a stack trace, since it reports on the request and not on the code.
  */
 public final class Problem extends RuntimeException {
+  private static final String NO_SUCH_SALE = "there is no such sale";
+
   private static final long serialVersionUID = 1;
 
   private final int status;
@@ -43,7 +46,7 @@ public final class Problem extends RuntimeException {
   /** What to tell a client when the ledgers gave no answer. */
   public static Problem of(Failure failure) {
     return switch (failure) {
-      case NO_SUCH_SALE -> new Problem(404, "no_such_sale", "there is no such sale");
+      case NO_SUCH_SALE -> new Problem(404, "no_such_sale", NO_SUCH_SALE);
       case NO_QUORUM ->
           new Problem(
               503, "no_quorum", "the ledgers have no quorum, and this attempt was not recorded");
@@ -80,5 +83,10 @@ public final class Problem extends RuntimeException {
 
   public String detail() {
     return detail;
+  }
+
+  /** A sale that its ledgers hide must read just as one that the directory does not know. */
+  public static String detailOf(Refusal refusal) {
+    return refusal.getCode().equals("no_such_sale") ? NO_SUCH_SALE : refusal.getDetail();
   }
 }

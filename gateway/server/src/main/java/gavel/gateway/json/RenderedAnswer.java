@@ -85,7 +85,7 @@ public final class RenderedAnswer {
   }
 
   private static void refusal(JsonWriter out, Refusal refusal) {
-    heading(out, refusal.getStatus(), refusal.getCode(), refusal.getDetail());
+    heading(out, refusal.getStatus(), refusal.getCode(), Problem.detailOf(refusal));
     if (!refusal.getKey().isEmpty()) {
       out.text("sale", refusal.getSale())
           .text("lot", refusal.getLot())

@@ -45,6 +45,31 @@ class HouseApiTest extends ApiFixture {
   }
 
   @Test
+  void aDraftReadsJustAsAMissingSale() {
+    put("/v1/sales/draft", admin, "{'title':'T','currency':'GBP','visibility':'draft'}").is(201);
+    for (String sale : List.of("draft", "missing")) {
+      get("/v1/sales/" + sale, bidder("ben")).is(404, "detail=there is no such sale");
+      bidIn("/v1/sales/" + sale, bidder("ben")).is(404, "detail=there is no such sale");
+    }
+  }
+
+  @Test
+  void theFeedTakesItsCursorInABodyToo() {
+    String cursor = get("/v1/events", admin).json().get("next").asString();
+    bid("ben", "k", "{'amount':10000}").is(201);
+    post("/v1/events", admin, "{'after':'" + cursor + "'}")
+        .is(200, "events=" + get("/v1/events?after=" + cursor, admin).json().get("events"));
+  }
+
+  @Test
+  void aShardThatDoesNotAnswerIsAFailureOfEachWebhook() {
+    put("/v1/webhooks/crm", admin, "{'url':'https://crm.example/'}").is(201);
+    ledger.shardMute = true;
+    assertThat(get("/v1/webhooks/crm", admin).is(200).json().get("failure").asString())
+        .contains("do not answer");
+  }
+
+  @Test
   void aBarStopsAMaximumThatWasLeftEarlier() {
     bid("ben", "k", "{'amount':90000,'kind':'max'}").is(201);
     put(BEN, admin, "{'status':'barred'}").is(200);

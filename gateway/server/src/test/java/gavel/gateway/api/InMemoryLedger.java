@@ -53,6 +53,9 @@ final class InMemoryLedger implements Loop, Network {
   /** Whether it still takes requests but answers none. */
   boolean mute;
 
+  /** Whether only the directory still answers. */
+  boolean shardMute;
+
   /** How long each answer takes. */
   long delayMillis;
 
@@ -340,7 +343,7 @@ final class InMemoryLedger implements Loop, Network {
     public void send(Message message) {
       if (!gone) {
         Message.Builder answer = answer(message);
-        if (!mute) {
+        if (!mute && (!shardMute || message.hasControl())) {
           schedule(delayMillis * 1_000_000, () -> deliver(answer));
         }
       }

@@ -1,6 +1,7 @@
 package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Revoking through two gateways, whose clocks are ten minutes ahead and ten behind. */
@@ -44,6 +46,17 @@ class RevocationApiTest extends ApiFixture {
     areRevoked(issued, signedIn, offline);
     signIn(unused).is(401, "code=token_revoked");
     send("POST", LOT + "/bids", issued, "{\"amount\":10000}", "Idempotency-Key", "k").is(401);
+  }
+
+  /** Pins a limit: nothing tells this token from one that was made after the revocation. */
+  @Test
+  @Tag("known-limit")
+  void aTokenThatWasMadeOfflineOnAFastClockOutlivesItsRevocation() {
+    var fast =
+        new Tokens(SECRETS, List.of(), () -> Instant.ofEpochMilli(ledger.wallMillis() + 60_000));
+    String token = fast.issue("h", "alice", Role.BIDDER, Duration.ofHours(1));
+    revoke(ALICE).is(200);
+    assertThatThrownBy(() -> areRevoked(token)).isInstanceOf(AssertionError.class);
   }
 
   @Test

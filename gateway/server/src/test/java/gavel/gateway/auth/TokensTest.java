@@ -30,7 +30,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -82,6 +84,36 @@ class TokensTest {
   void stopProvider() {
     mayAnswer.release(100);
     provider.stop(0);
+  }
+
+  @Test
+  void anAnswerThatTricklesForEverDoesNotStopLaterFetches() throws Exception {
+    var first = new AtomicBoolean(true);
+    provider.createContext(
+        "/slow",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          try (var body = exchange.getResponseBody()) {
+            boolean trickles = first.getAndSet(false);
+            while (trickles) {
+              body.write(' ');
+              body.flush();
+              LockSupport.parkNanos(20_000_000);
+            }
+            body.write(published.toString().getBytes(UTF_8));
+          }
+        });
+    mayAnswer.release();
+    String url = "http://127.0.0.1:" + provider.getAddress().getPort() + "/slow";
+    var slow = IdentityProvider.parse("h,https://id.example,gavel," + url);
+    tokens = new Tokens(List.of(NEW), List.of(slow), () -> now, Duration.ofSeconds(1));
+
+    String token = signed(key, claims());
+    while (status(token) == 503) {
+      Thread.sleep(100);
+      now = now.plusSeconds(1);
+    }
+    assertThat(status(token)).isEqualTo(200);
   }
 
   private static ECKey newKey(@Nullable String id) throws JOSEException {

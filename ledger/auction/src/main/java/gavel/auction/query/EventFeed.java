@@ -15,6 +15,8 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.LoggedEvent;
 import gavel.protocol.auction.store.ShardRecord;
 import gavel.protocol.house.FeedPosition;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +32,12 @@ public final class EventFeed {
   /** So that a filter which finds nothing holds the shard no longer than two full pages do. */
   private static final int MAX_VISITED = 2 * MAX_EVENTS;
 
+  private record HouseEpoch(String house, long epoch) {}
+
   private final WorkingSet workingSet;
   private final History history;
   private final Maximums maximums;
+  private final Map<HouseEpoch, Long> epochStarts = new HashMap<>();
 
   public EventFeed(WorkingSet workingSet) {
     this.workingSet = workingSet;
@@ -55,9 +60,9 @@ public final class EventFeed {
       return Code.UPGRADING.result("the feed begins once the upgrade is complete");
     }
     String house = query.getActor().getHouse();
-    FeedPosition after = query.hasPosition() ? query.getPosition() : at(0);
+    FeedPosition after = query.hasPosition() ? query.getPosition() : at(house, 0);
     if (query.getFromNow()) {
-      after = at(end(house, sale));
+      after = at(house, end(house, sale));
     } else if (isForeign(house, after)) {
       return Code.INVALID.result("after is not a cursor of this feed");
     }
@@ -88,7 +93,7 @@ public final class EventFeed {
     long end = end(house, sale);
     // A reader of one sale may be past the start of another sale's strike.
     long next = Math.max(end, Math.min(after.getPosition(), history.end(house)));
-    var page = FeedPage.newBuilder().setNext(at(next));
+    var page = FeedPage.newBuilder().setNext(at(house, next));
     int[] visited = {0};
     int[] bytes = {0};
     History.Visitor visitor =
@@ -104,7 +109,7 @@ public final class EventFeed {
           if (page.getEventsCount() == limit
               || bytes[0] >= MAX_BYTES
               || ++visited[0] == MAX_VISITED) {
-            page.setNext(at(position)).setMore(true);
+            page.setNext(at(house, position)).setMore(true);
           }
           return !page.getMore();
         };
@@ -150,6 +155,10 @@ public final class EventFeed {
       return null;
     }
     long kept = lastOfEpoch(house, after.getEpoch());
+    if (after.hasEpochBegan() && kept == lastOfEpoch(house, after.getEpoch() - 1)) {
+      // The reader's epoch may have branched off before events that only this history has.
+      kept = Math.clamp(after.getEpochBegan(), 0, kept);
+    }
     // A shard or a sale that was lost whole may have been made again, with no recovery of its own.
     boolean madeAgain =
         kept < after.getPosition()
@@ -158,7 +167,7 @@ public final class EventFeed {
       return null;
     }
     long position = Math.min(kept, after.getPosition());
-    var page = FeedPage.newBuilder().setNext(at(position)).setMore(true);
+    var page = FeedPage.newBuilder().setNext(at(house, position)).setMore(true);
     LoggedEvent last = history.at(house, kept);
     page.addEventsBuilder()
         .setPosition(position)
@@ -198,8 +207,14 @@ public final class EventFeed {
     return maximums.isOnOffer(sale, event.getLot());
   }
 
-  private FeedPosition at(long position) {
+  private FeedPosition at(String house, long position) {
     long epoch = workingSet.shard.state.getEpoch();
-    return FeedPosition.newBuilder().setPosition(position).setEpoch(epoch).build();
+    var at = FeedPosition.newBuilder().setPosition(position).setEpoch(epoch);
+    if (epoch > 0 && workingSet.shard.rules().tracesFeedEpochs()) {
+      at.setEpochBegan(
+          epochStarts.computeIfAbsent(
+              new HouseEpoch(house, epoch), _ -> lastOfEpoch(house, epoch - 1)));
+    }
+    return at.build();
   }
 }

@@ -199,7 +199,7 @@ public final class Houses {
           .setWebhook(webhook)
           .getDeliveredBuilder()
           .setPosition(cameLater ? 0 : workingSet.history.end(house))
-          .setEpoch(shard.state.getEpoch());
+          .setEpoch(webhook.getOwedLoss() ? 0 : shard.state.getEpoch());
     }
   }
 

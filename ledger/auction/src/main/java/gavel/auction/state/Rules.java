@@ -299,6 +299,11 @@ public record Rules(
     return format >= 5;
   }
 
+  /** A place in the feed says where its epoch began. */
+  public boolean tracesFeedEpochs() {
+    return format >= 5;
+  }
+
   /** A restore keeps the positions that the books must have passed through. */
   public boolean watchesBooksAcrossRestores() {
     return format >= 5;

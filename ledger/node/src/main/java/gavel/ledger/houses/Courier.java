@@ -34,7 +34,6 @@ final class Courier {
 
   private final Loop loop;
   private final Function<FeedPosition, FeedPage> feed;
-  private final Post post;
   private final Function<FeedEvent, String> idOf;
   private final BooleanSupplier mayCall;
 
@@ -46,6 +45,7 @@ final class Courier {
   /** By sale, why its next event was not taken. */
   private final SequencedMap<String, String> failures = new LinkedHashMap<>();
 
+  private Post post;
   private FeedPosition delivered;
   private FeedPosition pageEnd;
   private long restMillis;
@@ -76,6 +76,13 @@ final class Courier {
   /** Which event has been failing longest, and why, or "". */
   String failure() {
     return failures.isEmpty() ? "" : failures.firstEntry().getValue();
+  }
+
+  /** Ends any rest, and keeps its place in the page, so that what was skipped stays so. */
+  void goOnWith(Post changed) {
+    post = changed;
+    restMillis = 0;
+    restsUntil = Long.MIN_VALUE;
   }
 
   /** It begins no further call. */

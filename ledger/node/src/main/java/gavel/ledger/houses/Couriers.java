@@ -73,7 +73,7 @@ final class Couriers {
         || !courier.failure().equals(logged.getFailure());
   }
 
-  /** A webhook that has been changed starts afresh from where it had got to, with no rest. */
+  /** A webhook that has been changed goes on with no rest, at worst from the start of its page. */
   private void follow() {
     Map<Name, Running> before = running;
     running = new LinkedHashMap<>();
@@ -85,6 +85,10 @@ final class Couriers {
                 Running was = before.get(name);
                 if (was != null && was.webhook().equals(logged.getWebhook())) {
                   running.put(name, was);
+                  before.remove(name);
+                } else if (was != null && hasSamePage(was.webhook(), logged.getWebhook())) {
+                  was.courier().goOnWith(post(house, logged.getWebhook()));
+                  running.put(name, new Running(logged.getWebhook(), was.courier()));
                   before.remove(name);
                 } else {
                   FeedPosition from =
@@ -98,6 +102,12 @@ final class Couriers {
     before.values().forEach(gone -> gone.courier().stop());
   }
 
+  private static boolean hasSamePage(Webhook was, Webhook now) {
+    return since(was) == since(now)
+        && was.getEndpoint().getUrl().equals(now.getEndpoint().getUrl())
+        && was.getTypesList().equals(now.getTypesList());
+  }
+
   private static long since(Webhook webhook) {
     return webhook.getEndpoint().getSince();
   }
@@ -108,23 +118,31 @@ final class Couriers {
       types.removeIf(
           type -> !webhook.getTypesList().contains(type.name().toLowerCase(Locale.ROOT)));
     }
-    HouseCalls calls = services.houseCalls();
-    Courier.Post post =
-        (event, done) -> {
-          if (webhook.getSkipCount() > 0 && webhook.getSkipList().contains(calls.idOf(event))) {
-            services.loop().execute(() -> done.accept(Delivery.TAKEN));
-            return;
-          }
-          long time = wallTime.getAsLong();
-          var target = HouseCalls.Target.of(webhook.getEndpoint(), time);
-          calls
-              .webhook(house, webhook.getId(), target)
-              .post(event, time, delivery -> services.loop().execute(() -> done.accept(delivery)));
-        };
     Function<FeedPosition, FeedPage> feed =
         after -> desk.events(house, after, Courier.EVENTS_A_PAGE, types::contains);
     return new Running(
         webhook,
-        new Courier(services.loop(), from, feed, post, calls::idOf, () -> mayCall.test(house)));
+        new Courier(
+            services.loop(),
+            from,
+            feed,
+            post(house, webhook),
+            services.houseCalls()::idOf,
+            () -> mayCall.test(house)));
+  }
+
+  private Courier.Post post(String house, Webhook webhook) {
+    HouseCalls calls = services.houseCalls();
+    return (event, done) -> {
+      if (webhook.getSkipCount() > 0 && webhook.getSkipList().contains(calls.idOf(event))) {
+        services.loop().execute(() -> done.accept(Delivery.TAKEN));
+        return;
+      }
+      long time = wallTime.getAsLong();
+      var target = HouseCalls.Target.of(webhook.getEndpoint(), time);
+      calls
+          .webhook(house, webhook.getId(), target)
+          .post(event, time, delivery -> services.loop().execute(() -> done.accept(delivery)));
+    };
   }
 }

@@ -2,6 +2,7 @@ package gavel.ledger.houses;
 
 import gavel.auction.house.HouseDesk;
 import gavel.directory.HouseRecords;
+import gavel.directory.Shards;
 import gavel.ledger.Services;
 import gavel.ledger.requests.Owner;
 import gavel.protocol.house.HouseChange;
@@ -51,7 +52,7 @@ final class HouseCopier {
     HouseRecords directory = services.houseRecords().get();
     for (var house : directory.revisions().entrySet()) {
       long copied = desk.of(house.getKey()).getRevision();
-      if (copied < house.getValue() && directory.hasSaleIn(house.getKey(), owner.shard())) {
+      if (copied < house.getValue() && (copied > 0 || concerns(house.getKey(), directory))) {
         var copy = HouseCommand.Copy.newBuilder();
         directory
             .since(house.getKey(), copied, CHANGES_A_COMMAND)
@@ -61,10 +62,20 @@ final class HouseCopier {
     }
   }
 
+  /** A house that has lost all its sales has no shard of its own to tell its webhooks so. */
+  private boolean concerns(String house, HouseRecords directory) {
+    return directory.hasSaleIn(house, owner.shard())
+        || (owner.shard() == Shards.DIRECTORY + 1 && directory.hasOnlyRestoredWebhooks(house));
+  }
+
   private HouseChange.Builder forShard(HouseChange change, HouseRecords directory) {
     var copy = change.toBuilder().clearBy().clearKey().clearDigest().clearReason();
     if (change.hasAccounts()) {
       copy.getAccountsBuilder().setRevision(change.getRevision());
+    }
+    if (directory.isRestored(change.getWebhook())
+        && !directory.hasSaleIn(change.getHouse(), owner.shard())) {
+      copy.getWebhookBuilder().setOwedLoss(true);
     }
     return isEarlierErasure(change, directory) ? copy.clearBidder() : copy;
   }

@@ -43,6 +43,19 @@ class CourierTest {
   }
 
   @Test
+  void aChangedWebhookKeepsItsPlaceInThePage() {
+    append("a", "a", "a");
+    courier.drive();
+    answer(1, Delivery.TAKEN);
+    answer(2, new Delivery("HTTP 429", 30_000));
+
+    courier.goOnWith((event, done) -> open.add(new Call(event, done)));
+    courier.drive();
+
+    assertThat(openPositions()).containsExactly(2L);
+  }
+
+  @Test
   void aReceiverThatHangsCostsOnePageAndAFewCalls() {
     for (int i = 0; i < 5000; i++) {
       append("sale" + i);
