@@ -185,6 +185,9 @@ public final class Agent {
             link.send(
                 envelope(Control.newBuilder().setId(control.getId()).setAnswer(answer).build()));
     Ask ask = control.getAsk();
+    if (releases != null && ask.hasListRevocations()) {
+      releases.askedForRevocations(link);
+    }
     if (link.peerRole() == Link.Role.LEDGER && ask.getPull().getSince() > 0) {
       if (ask.getPull().getToFormerMember()) {
         inquiry.calledBy(link, ask.getPull().getSince());

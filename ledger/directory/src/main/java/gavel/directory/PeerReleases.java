@@ -40,6 +40,13 @@ public final class PeerReleases {
     oldLedgers.remove(link);
   }
 
+  /** The bundled receiver links as a tool does. Once shut out, it would hear of no revocation. */
+  void askedForRevocations(Link link) {
+    if (link.peerRole() == Link.Role.TOOL && link.peerFormat() < Release.FORMAT) {
+      oldSeenAt.put("the accounts receiver", loop.millis());
+    }
+  }
+
   /** Closes the links that opened before this node had heard of the agreement. */
   void closeGatewaysOlderThan(int format) {
     gateways.stream().filter(link -> link.peerFormat() < format).forEach(Link::close);

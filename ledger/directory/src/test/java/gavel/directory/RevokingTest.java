@@ -8,6 +8,7 @@ import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Change;
+import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.ListRevocations;
@@ -80,6 +81,20 @@ class RevokingTest {
     others.getFirst().frozen = false;
     Answer again = revoke(cluster, "one");
     assertThat(again.hasRevocation() && !again.getSpreading()).isTrue();
+  }
+
+  @Test
+  void aReceiverOfThePreviousReleaseHoldsTheUpgradeBackAsAGatewayDoes() {
+    ToyCluster cluster = cluster(Release.PREVIOUS_FORMAT);
+    Agent agent = cluster.node(0).agent;
+    agent.setReleases(new PeerReleases(cluster.node(0).loop()));
+    var ask = Ask.newBuilder().setListRevocations(ListRevocations.getDefaultInstance());
+
+    agent.received(
+        new ToyCluster.Wire(Link.Role.TOOL, Release.PREVIOUS_FORMAT, "operator", _ -> {}),
+        Control.newBuilder().setAsk(ask).build());
+
+    assertThat(agent.status().getOldGatewaysList()).containsExactly("the accounts receiver");
   }
 
   @Test

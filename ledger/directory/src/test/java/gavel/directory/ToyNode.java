@@ -100,6 +100,10 @@ final class ToyNode implements Host {
     agent.start();
   }
 
+  Loop loop() {
+    return new Life(life);
+  }
+
   void kill() {
     up = false;
     agent = new Agent(new Life(++life), cluster.random, settings, saved, this, own);
