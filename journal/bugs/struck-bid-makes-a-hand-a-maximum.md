@@ -10,6 +10,7 @@
 A bid of any source is changed only if the slip had raised the ask that it met.
 
 The first design gave every hand the least that still leads. Against a commission bid of 2,000, a fictitious 1,300 would then still have run the book up to 1,400.
+A hand under its own bidder's maximum was at first carried as a copy of that maximum, which would have outlived a second strike. It is now dropped.
 
 **Cost.** A hand that led only through the slip may now be behind the book, and must bid again.
 

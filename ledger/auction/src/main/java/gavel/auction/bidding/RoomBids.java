@@ -41,9 +41,8 @@ final class RoomBids {
       amount = Math.max(amount, lot.state.getReserve());
     }
     if (leads && amount <= maximum) {
-      // It adds nothing, and must not lift the price to its bidder's own maximum.
-      bid.setKind(maximum > lot.state.getPrice() ? BidKind.MAX : BidKind.EXACT);
-      amount = maximum;
+      // It adds nothing. Under its bidder's own maximum, it is dropped.
+      amount = lot.state.getPrice();
     }
     bid.setAmount(Math.min(bid.getAmount(), amount));
   }

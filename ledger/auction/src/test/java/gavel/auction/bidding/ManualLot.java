@@ -110,16 +110,15 @@ final class ManualLot {
       }
       boolean answers = slipped && next.ask() < bids.get(i).ask();
       boolean againstSelf = next.leads(bid) && next.bids.size() < i;
-      if (next.leads(bid) && bid.amount() < next.maximum) {
-        continue;
-      }
       if (answers || againstSelf) {
         bid =
-            bid.inRoom() && bid.exact()
+            bid.inRoom()
                 ? next.handWithoutSlip(bid, bid.amount() > bids.get(i).ask())
                 : bid.at(bid.amount(), false);
       }
-      next.place(bid);
+      if (!next.leads(bid) || bid.amount() >= next.maximum) {
+        next.place(bid);
+      }
     }
     return next;
   }
@@ -127,7 +126,7 @@ final class ManualLot {
   private Bid handWithoutSlip(Bid bid, boolean jumped) {
     long met = jumped && bid.amount() >= reserve ? reserve : 0;
     if (leads(bid)) {
-      return met > maximum ? bid.at(met, true) : bid.at(maximum, maximum == price);
+      return bid.at(met > maximum ? met : price, true);
     }
     long least = jumped && price > 0 ? maximum + STEP : ask();
     return bid.at(Math.min(bid.amount(), Math.max(least, met)), true);

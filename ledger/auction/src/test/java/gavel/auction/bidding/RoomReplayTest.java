@@ -161,6 +161,15 @@ class RoomReplayTest {
   }
 
   @Test
+  void aHandUnderItsOwnMaximumIsDroppedAndDoesNotCopyIt() {
+    commission(11, 300);
+    long slip = hand(12, 1100);
+    hand(11, 1200);
+    assertThat(strike(slip)).isEqualTo("OPEN p11 100");
+    assertThat(room.view("1").getDroppedBids(1).getCode()).isEqualTo("already_leading");
+  }
+
+  @Test
   void aJumpAfterASlipKeepsItsLeadAndNoMore() {
     commission(11, 300);
     long slip = hand(12, 1100);
