@@ -140,6 +140,7 @@ class _Bid:
     amount: int
     exact: bool
     wins_tie: bool = False
+    in_room: bool = False
 
 
 @dataclass
@@ -161,6 +162,33 @@ class _Bidding:
                 price = max(price or 0, min(maximum, bid.amount + STEP))
         return leader, price, maximum
 
+    def ask(self) -> int:
+        price = self.standing()[1]
+        return price + STEP if price else OPENING
+
+    def strike(self, struck: int) -> None:
+        old, self.bids = self.bids, self.bids[:struck]
+        last_was_dropped = True
+        for place, bid in enumerate(old[struck + 1 :], struck + 1):
+            (leader, _, maximum), met = self.standing(), _Bidding(old[:place]).ask()
+            if bid.bidder == leader or self.ask() < met:
+                bid = self.without_slip(bid, met, last_was_dropped)
+            last_was_dropped = bid.bidder == leader and bid.amount < maximum
+            if not last_was_dropped:
+                self.bids.append(bid)
+
+    def without_slip(self, bid: _Bid, met: int, last_was_dropped: bool) -> _Bid:
+        """What becomes of a bid that met this ask, now that there is another."""
+        leader, price, maximum = self.standing()
+        if not (bid.in_room and bid.exact):
+            return replace(bid, exact=False)
+        wins_tie = bid.wins_tie and not last_was_dropped
+        if price and (wins_tie or bid.bidder == leader):
+            amount = price
+        else:
+            amount = maximum + STEP if price and bid.amount > met else self.ask()
+        return replace(bid, amount=min(bid.amount, amount), wins_tie=wins_tie)
+
     def take(self, step: Json) -> bool:
         """Follows one request, and returns whether it must be accepted."""
         (leader, price, maximum), body = self.standing(), step["body"]
@@ -169,18 +197,18 @@ class _Bidding:
         if step["route"] == "bids":
             if step["bidder"] == leader and (body["kind"] == "exact" or body["amount"] <= maximum):
                 return False
-            self.bids.append(_Bid(step["bidder"], body["amount"], body["kind"] == "exact"))
+            exact, in_room = body["kind"] == "exact", body.get("source") == "telephone"
+            self.bids.append(_Bid(step["bidder"], body["amount"], exact, in_room=in_room))
         elif body.get("override"):
             if body["bidder"] == leader or maximum != price:
                 return False
-            self.bids.append(_Bid(body["bidder"], maximum, exact=True, wins_tie=True))
+            self.bids.append(_Bid(body["bidder"], maximum, exact=True, wins_tie=True, in_room=True))
         elif step["route"] == "maximum":
             for bid in self.bids:
                 if bid.bidder == leader:
                     bid.amount = min(bid.amount, body["amount"])
         elif step["route"] == "reoffer":
-            later = [replace(bid, exact=False) for bid in self.bids[step["struck"] + 1 :]]
-            self.bids[step["struck"] :] = later
+            self.strike(step["struck"])
             self.withdrawn = False
         elif step["route"] == "withdraw":
             self.withdrawn = True

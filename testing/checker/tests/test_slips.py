@@ -28,6 +28,17 @@ class Slips(unittest.TestCase):
     def test_paying_for_the_slip_is_caught(self) -> None:
         self.assertIn("310", _faults(_step("reoffer", {}, "", "c", 1200))[0])
 
+    def test_a_telephone_bid_that_becomes_a_maximum_is_caught(self) -> None:
+        by_telephone = {"amount": 1110, "kind": "exact", "source": "telephone"}
+        steps = [
+            _step("bids", {"amount": 300, "kind": "max"}, "a", "a", 100),
+            _step("bids", {"amount": 1100, "kind": "exact"}, "b", "b", 1100),
+            _step("bids", by_telephone, "c", "c", 1110),
+            _step("reoffer", {}, "", "c", 310) | {"struck": 1},
+        ]
+        (fault,) = corrections_follow_the_rules([steps])
+        self.assertIn("'a', 120", fault)
+
     def test_a_retry_that_differs_is_caught(self) -> None:
         strike = _step("reoffer", {}, "", "c", 310) | {"answers": [[200, "{}"], [409, "{}"]]}
         self.assertIn("another answer", _faults(strike)[0])
