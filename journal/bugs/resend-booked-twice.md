@@ -11,6 +11,9 @@ release withdrew a lot that the books still charged.
 **Fix.** From format 5 a resend concerns one receiver: the cluster's, or with `--house` that house's. For a house that has had several URLs the command
 refuses until `--since` says when the present system took over. A lot whose copy is queued can be withdrawn only once the bookings have been read, have raised a dispute, and did not have it.
 
+That first fix still trusted a close that had never been confirmed. A second test had the receiver book one and answer 504, and a release then withdrew it.
+The same rule now covers those, except in a sale that has been held since it was made.
+
 The cluster's receiver used to get its [hand-overs](../hand-overs.md) back only as a side effect of the houses' resent charges, and only for the newest address.
 Each shard now remembers its hand-overs, and a resend queues their marks.
 
@@ -21,4 +24,4 @@ Each shard now remembers its hand-overs, and a resend queues their marks.
 **What is left.** A settlement that is in flight during a second `PUT` may be booked at both addresses. Hand-overs to addresses that were replaced before format 5 are not remembered.
 A release trusts bookings that were read before the resend began.
 
-**Tests.** `ReceiverSwitchTest`, and `ResentDisputesTest.aResentCopyDoesNotShowThatTheBooksLackItsLot`.
+**Tests.** `ReceiverSwitchTest`, and in `ResentDisputesTest`, `aResentCopyDoesNotShowThatTheBooksLackItsLot` and `aChargeThatWasNeverConfirmedMayBeBookedAllTheSame`.

@@ -2,6 +2,7 @@ package gavel.cli;
 
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.accounts.Bookings;
 import gavel.ledger.settlement.Marks;
@@ -279,6 +280,58 @@ class HouseIT {
     gavel("up", "--dir", dir, "--detach").succeeded();
 
     await(() -> crm.bodies().stream().anyMatch(it -> it.contains("history_lost")));
+  }
+
+  /** Pins a limit: each shard makes the hand-over for itself. */
+  @Test
+  @Tag("known-limit")
+  void aHousesFirstChargeInAnotherShardStillWaitsForTheClustersReceiver() throws Exception {
+    settleWith(north, norths);
+    open(north, "n", 1);
+    withdraw(north, "n", 1);
+    await(() -> lotsOf(norths).size() == 1);
+    LocalCluster.stop(folder, "accounts");
+    String sale = "n";
+    while (shardOf(north, sale) == shardOf(north, "n")) {
+      sale += "n";
+      open(north, sale, 1);
+    }
+
+    withdraw(north, sale, 1);
+    await(
+        () ->
+            lotsOf(norths).size() == 2
+                || north.get("/v1/house").body().toString().contains("hand-over"));
+    assertThatThrownBy(() -> assertThat(lotsOf(norths)).hasSize(2))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /**
+   * Pins a limit: the first system may have booked it, and Gavel cannot tell it from the second.
+   */
+  @Test
+  @Tag("known-limit")
+  void anUnansweredChargeStillFollowsItsHouseToAnotherSystem() throws Exception {
+    settleWith(north, norths);
+    open(north, "n", 2);
+    withdraw(north, "n", 1);
+    await(() -> lotsOf(norths).size() == 1);
+    norths.hangs = true;
+    withdraw(north, "n", 2);
+    await(() -> norths.hung.get() > 0);
+
+    settleWith(north, souths);
+    norths.mend();
+    await(
+        () ->
+            north
+                .get("/v1/sales/n/lots/2/settlement")
+                .body()
+                .get("status")
+                .asString()
+                .equals("settled"));
+    assertThatThrownBy(() -> assertThat(lotsOf(souths)).isEmpty())
+        .isInstanceOf(AssertionError.class);
   }
 
   private PatientApi admin(String house) throws Exception {

@@ -1,11 +1,13 @@
 package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
 import gavel.protocol.wire.Reply;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What belongs to a whole house: its bidders, their erasure, and its accounts system. */
@@ -67,6 +69,23 @@ class HouseApiTest extends ApiFixture {
     ledger.shardMute = true;
     assertThat(get("/v1/webhooks/crm", admin).is(200).json().get("failure").asString())
         .contains("do not answer");
+  }
+
+  @Test
+  void aBiddersOwnRegistrationIsAnEvent() {
+    String cursor = get("/v1/events", admin).json().get("next").asString();
+    put(SALE + "/my/registration", bidder("ben"), "{'name':'Ben'}").is(201);
+    get("/v1/events?after=" + cursor, admin)
+        .is(200, "events/0/type=bidder_changed", "events/0/bidder=ben");
+  }
+
+  /** Pins a limit: a house's write is known by the digest of its bytes. */
+  @Test
+  @Tag("known-limit")
+  void aRetryWithItsFieldsInAnotherOrderIsStillRefused() {
+    keyed("PUT", BEN, admin, "{'status':'barred','reason':'x'}", "k").is(200);
+    Reply retry = keyed("PUT", BEN, admin, "{'reason':'x','status':'barred'}", "k");
+    assertThatThrownBy(() -> retry.is(200)).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -116,6 +116,11 @@ public final class Registry {
       bidder.state.setEmail(request.getEmail());
     }
     sale.changed(bidder);
+    if (created && workingSet.shard.rules().recordsOwnRegistrations()) {
+      var event = Event.newBuilder().setType(Event.Type.BIDDER_CHANGED).setBidder(id);
+      workingSet.history.add(
+          sale, event.setCode(bidder.state.getStatus().name().toLowerCase(Locale.ROOT)));
+    }
     return result(sale, bidder, created);
   }
 

@@ -38,9 +38,8 @@ public final class Disputes {
     return areAnyOpen() && !open(Keys.disputes().text(sale), 1).isEmpty();
   }
 
-  /** Whether an open dispute of the sale came from reading the books. */
-  boolean quoteBooks(String sale) {
-    return open(Keys.disputes().text(sale), Integer.MAX_VALUE).stream().anyMatch(Dispute::hasBooks);
+  List<Dispute> openOf(String sale) {
+    return open(Keys.disputes().text(sale), Integer.MAX_VALUE);
   }
 
   /** A charge that was itself refused is still tried, since that dispute ends if it is taken. */

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Delivers a sale's settlements again, for an accounts system that has lost some. */
 public final class Resending {
@@ -24,6 +25,8 @@ public final class Resending {
 
   /** Begins a cursor that is among the kept bookings. No lot's id has a control character. */
   private static final String AMONG_KEPT = "\t";
+
+  private static final Pattern HAND_OVER = Pattern.compile("rcv_to_\\w+");
 
   private final WorkingSet workingSet;
   private final PendingSettlements pendingSettlements;
@@ -38,7 +41,8 @@ public final class Resending {
   /** A later recovery learns from these marks which houses' books it needs. */
   public void queueHandOvers(List<Settlement> marks) {
     for (Settlement mark : marks) {
-      if (!pendingSettlements.hasKeptCopy(mark.getId())) {
+      if (HAND_OVER.matcher(mark.getId()).matches()
+          && !pendingSettlements.hasKeptCopy(mark.getId())) {
         pendingSettlements.addKept(mark.toBuilder().setBookedByHouse(false).build());
       }
     }

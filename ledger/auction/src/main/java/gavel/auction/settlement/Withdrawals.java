@@ -6,6 +6,7 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.Dispute;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
@@ -49,28 +50,33 @@ final class Withdrawals {
               .formatted(SizeLimits.quote(id)));
     }
     if (status == LotStatus.SOLD && !pendingSettlements.hasCloseOf(sale, id)) {
-      return booked(id, "run 'gavel resend' first");
+      return Code.CLOSED.result(
+          "the accounts system has booked lot %s; if it has lost that, run 'gavel resend' first"
+              .formatted(SizeLimits.quote(id)));
     }
     return status == LotStatus.SOLD && mayStillBeBooked(sale, lot)
-        ? booked(id, "show it with 'gavel vouch --bookings' first")
+        ? Code.CLOSED.result(
+            "the accounts system may have booked lot %s; only 'gavel vouch --bookings' can show that it has not"
+                .formatted(SizeLimits.quote(id)))
         : null;
   }
 
-  /** A resend queues a copy of a close whether or not the books have lost it. */
+  /**
+   * A resend queues a copy of a close whether or not the books have lost it, and they may have
+   * booked a pending one whose confirmation was lost. Only reading them shows what they lack.
+   */
   private boolean mayStillBeBooked(String sale, @Nullable Lot lot) {
-    if (!workingSet.shard.rules().resendsToOneReceiver()
-        || (lot != null
-            && !pendingSettlements.isDelivered(lot.state.getSettlement().getSequence()))) {
+    if (!workingSet.shard.rules().resendsToOneReceiver()) {
       return false;
     }
-    return !new Disputes(workingSet).quoteBooks(sale)
+    List<Dispute> disputes = new Disputes(workingSet).openOf(sale);
+    boolean booksRead = disputes.stream().anyMatch(Dispute::hasBooks);
+    if (lot != null && !pendingSettlements.isDelivered(lot.state.getSettlement().getSequence())) {
+      // An unfenced sale has been held since it was made, so none of its charges was ever sent.
+      return !booksRead && disputes.stream().noneMatch(it -> it.getKind() == Dispute.Kind.UNFENCED);
+    }
+    return !booksRead
         || (lot != null && !pendingSettlements.isDelivered(lot.state.getBookedDespite()));
-  }
-
-  private static Result booked(String id, String remedy) {
-    return Code.CLOSED.result(
-        "the accounts system has booked lot %s; if it has lost that, %s"
-            .formatted(SizeLimits.quote(id), remedy));
   }
 
   void withdraw(String saleId, String id, Event.Builder why) {

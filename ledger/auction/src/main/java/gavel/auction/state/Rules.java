@@ -299,6 +299,11 @@ public record Rules(
     return format >= 5;
   }
 
+  /** A bidder's own registration is an event. */
+  public boolean recordsOwnRegistrations() {
+    return format >= 5;
+  }
+
   /** A place in the feed says where its epoch began. */
   public boolean tracesFeedEpochs() {
     return format >= 5;

@@ -83,6 +83,19 @@ class ResentDisputesTest extends ResendScenarios {
     assertThat(Saleroom.code(withdraw(List.of("1")))).isEqualTo("closed");
   }
 
+  @Test
+  void aChargeThatWasNeverConfirmedMayBeBookedAllTheSame() {
+    room = Saleroom.of(terms(), Saleroom.lot("1"), Saleroom.lot("2"));
+    accepted(room.max("ben", "2", 200));
+    sell(room, "1", "ann");
+    Settlement refused = sendable().getLast();
+    room.entry(SettlementCommands.refused(refused.getSequence()));
+    assertThat(withdraw(List.of("1")).getRefusal().getDetail()).contains("--bookings");
+
+    give(List.of(Disputes.asBooked(refused).toBuilder().setBuyer("cy").build()));
+    accepted(withdraw(List.of("1")));
+  }
+
   @Override
   void upgrade() {
     room.upgrade();
