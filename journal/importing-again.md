@@ -1,5 +1,7 @@
 # Importing again changes only what the file says
 
+Since 0.6.0, [one merge](weighing-cells.md) decides between a cell and an edit.
+
 **Problem.** A file was turned into whole lots at the gateway, with zeros for missing columns and times worked out from the
 options. So a file without a Reserve column cleared reserves, and correcting a title with the default gap moved every lot. A list
 with a Status column approved whoever had been declined since. `007`, saved by Excel as `7`, became a second lot. The dry run

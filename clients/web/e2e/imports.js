@@ -182,7 +182,7 @@ export async function editOnlyWhatWasAsked(world) {
   await page.reload();
   await page.getByLabel("First lot closes").fill("2099-07-01T19:00");
   await check("Lot,Title,Opening,Reserve\n1,Vase,100,100\n2,Persian rug,50,\n");
-  await sees(page, "[role=status]", "2 changes to title, money, status or time");
+  await sees(page, "[role=status]", "2 changes:");
   await sees(page, "tbody tr", /Reserve.*£9,000.*£100/);
   await fits(page, "staff-import-changes");
   await press(page, "Import 2 lots");

@@ -15,14 +15,13 @@ import { count, when } from "../common/words.js";
 const SHOWN_AT_ONCE = 500;
 
 /**
- * What a dry run says that an import would do to title, money, status and time.
+ * What a dry run says that an import would change.
  * @param {Desk} desk
  * @param {Change[]} changes
  * @param {string} noun
  */
 export function changeList({ sale, money }, changes, noun) {
-  if (changes.length === 0)
-    return h("p", { class: "quiet" }, "No title, money, status or time changes.");
+  if (changes.length === 0) return h("p", { class: "quiet" }, "No value in force changes.");
   /** @param {Change} change */
   const cells = ({ row, id, field, from, to }) => [
     row,
@@ -39,7 +38,7 @@ export function changeList({ sale, money }, changes, noun) {
   const draw = (shown) =>
     fill(
       list,
-      h("p", {}, `${count(changes.length, "change")} to title, money, status or time:`),
+      h("p", {}, `${count(changes.length, "change")}:`),
       table("Changes", headings, changes.slice(0, shown).map(cells)),
       shown < changes.length &&
         h("button", { type: "button", onclick: () => draw(shown * 4) }, "Show more"),

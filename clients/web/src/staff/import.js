@@ -60,6 +60,12 @@ function importer(desk, title, noun, route, fields, options) {
     { hidden: true },
     h("label", { class: "check" }, sameGoods, " These are the same goods, under new titles"),
   );
+  const handEdits = select({
+    "": "Stop and list them",
+    keep: "Keep the edit",
+    replace: "Take the file's cell",
+  });
+  const doubting = h("div", { hidden: true }, field("Where an edit may be newer", handEdits));
   const byThePiece = h("input", { type: "checkbox" });
   const pricing = h(
     "div",
@@ -111,6 +117,10 @@ function importer(desk, title, noun, route, fields, options) {
     answer.updated > 0 && answer.dry_run && changeList(desk, answer.changes, noun),
     answer.ignored_columns?.length > 0 &&
       h("p", { class: "quiet" }, `Columns not used: ${answer.ignored_columns.join(", ")}.`),
+    answer.ignored_sheets &&
+      h("p", { class: "quiet" }, `Sheets not used: ${answer.ignored_sheets.join(", ")}.`),
+    answer.kept_edits &&
+      h("p", {}, `Kept ${count(answer.kept_edits, "edit")} by hand, over older cells.`),
     answer.encoding &&
       h("p", { class: "quiet" }, `The file is not Unicode, and was read as ${answer.encoding}.`),
   ];
@@ -136,7 +146,7 @@ function importer(desk, title, noun, route, fields, options) {
   };
   const checkFile = async () => {
     const editsAtStart = edits;
-    const hints = Object.entries({ decimal, dates, sheet, hidden, encoding }).map(
+    const hints = Object.entries({ decimal, dates, sheet, hidden, encoding, edits: handEdits }).map(
       ([name, { value }]) => [name, value],
     );
     const given = [...Object.entries(options()), ...hints, ...columns.parameters()].filter(
@@ -157,9 +167,13 @@ function importer(desk, title, noun, route, fields, options) {
     const encodings = answer.encoding && encodingChoices(bytes, reread);
     columns.ask(answer.questions ?? []);
     if (answer.needs_same_goods) retitling.hidden = false;
+    /** @type {{message?: string, detail?: string}[]} */
+    const objections = answer.errors ?? answer.refused ?? [];
+    if (objections.some(({ message, detail }) => (message ?? detail)?.endsWith("(edits)")))
+      doubting.hidden = false;
     /** @type {string[]} */
     const unused = answer.ignored_columns ?? [];
-    if (unused.some((name) => /^quantity$/i.test(name))) pricing.hidden = false;
+    if (unused.some((name) => /^quantity ?\*?$/i.test(name))) pricing.hidden = false;
     if (!ok) return fill(report, faults(answer), encodings);
     const onclick = () => commit(basedOn(target(false), revision), content, keep);
     const label = `Import ${count(answer.rows, noun)}`;
@@ -186,6 +200,7 @@ function importer(desk, title, noun, route, fields, options) {
     ),
     columns.element,
     retitling,
+    doubting,
     noun === "lot" && pricing,
     h("div", { class: "buttons" }, check),
     meter.element,
@@ -195,7 +210,8 @@ function importer(desk, title, noun, route, fields, options) {
   file.onchange = () => {
     columns.reset();
     sameGoods.checked = byThePiece.checked = false;
-    retitling.hidden = pricing.hidden = true;
+    retitling.hidden = pricing.hidden = doubting.hidden = true;
+    handEdits.value = "";
     if (encoding.value === picked) encoding.value = "";
   };
   element.oninput = () => edits++;

@@ -65,6 +65,12 @@ final class ImportCommand implements Callable<Integer> {
       description = "Allow a new title, description, condition or images on a lot that has bids.")
   boolean sameGoods;
 
+  @Option(
+      names = "--edits",
+      paramLabel = "keep|replace",
+      description = "Edits by hand that may be newer than the file's cells.")
+  @Nullable String edits;
+
   @Option(names = "--first-close", paramLabel = "TIME", description = "When the first lot closes.")
   @Nullable String firstClose;
 
@@ -205,6 +211,7 @@ final class ImportCommand implements Callable<Integer> {
     add(query, "based_on", revision);
     add(query, "first_close", firstClose);
     add(query, "gap", gap);
+    add(query, "edits", edits);
     add(query, "zone", zone);
     add(query, "dates", dates);
     add(query, "decimal", decimal);
@@ -313,6 +320,13 @@ final class ImportCommand implements Callable<Integer> {
     return major.toPlainString() + " " + sale.path("currency").asString();
   }
 
+  private static void printLeftOut(String what, JsonNode names) {
+    if (!names.isEmpty()) {
+      List<String> all = names.valueStream().map(JsonNode::asString).toList();
+      System.out.println(what + " left out: " + String.join(", ", all));
+    }
+  }
+
   private void printSummary(JsonNode result) {
     System.out.printf(
         "%s %,d %s into %s: %,d new, %,d changed, %,d unchanged.%n",
@@ -331,11 +345,13 @@ final class ImportCommand implements Callable<Integer> {
           "%,d stay declined, whatever the file says. Approve them one by one.%n",
           result.path("still_declined").asLong());
     }
-    List<String> ignored =
-        result.path("ignored_columns").valueStream().map(JsonNode::asString).toList();
-    if (!ignored.isEmpty()) {
-      System.out.println("Columns left out: " + String.join(", ", ignored));
+    if (result.has("kept_edits")) {
+      System.out.printf(
+          "Edits by hand that stay, though the file says otherwise: %,d.%n",
+          result.path("kept_edits").asLong());
     }
+    printLeftOut("Columns", result.path("ignored_columns"));
+    printLeftOut("Sheets", result.path("ignored_sheets"));
     if (result.has("encoding")) {
       System.out.printf(
           "The file is not Unicode, and was read as %s. If that is wrong, give --encoding.%n",

@@ -1,6 +1,7 @@
 package gavel.catalogue;
 
 import gavel.auction.catalogue.SizeLimits;
+import gavel.protocol.auction.AmountBasis;
 import gavel.protocol.auction.SaleView;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -77,6 +78,42 @@ final class Amounts {
           .ifPresent(unit -> table.refuse(table.header(), field, otherUnit(unit)));
     }
     table.refuseSplitAmounts(fields);
+    for (Row row : table.above()) {
+      String named = table.labelled(row, CURRENCY);
+      if (!isOurCurrency(named)) {
+        table.add(
+            Fault.ofRow(
+                row.number(),
+                Faults.quote(named) + " is not the sale's currency, " + currency.code()));
+      }
+    }
+  }
+
+  /**
+   * What headings and formats say that the amounts are for. Only the sale knows how its lots are
+   * priced.
+   */
+  AmountBasis basis() {
+    AmountBasis found = AmountBasis.AS_PRICED;
+    for (Field field : fields) {
+      String remark = Headings.remark(table.cell(table.header(), field).text());
+      Stream<String> formats = table.cells(List.of(field)).map(SheetCell::unit).distinct();
+      for (AmountBasis said :
+          Stream.concat(Stream.of(remark), formats).flatMap(Remarks::bases).distinct().toList()) {
+        if (found != AmountBasis.AS_PRICED && said != found) {
+          table.refuse(
+              table.header(),
+              field,
+              "mixes amounts for each piece with amounts for the lot; give them all one way");
+        }
+        found = said;
+      }
+    }
+    return found;
+  }
+
+  private boolean isOurCurrency(String named) {
+    return named.length() <= MAX_CHARS && Remarks.aboutAmounts(named).allMatch(currency::isCalled);
   }
 
   private void findUnconverted(Field field) {
@@ -125,8 +162,7 @@ final class Amounts {
   void requireOurCurrency(Row row) {
     if (table.has(CURRENCY)
         && fields.stream().anyMatch(field -> !table.cell(row, field).isEmpty())) {
-      String named = table.cell(row, CURRENCY).text();
-      if (named.length() > MAX_CHARS || !Remarks.aboutAmounts(named).allMatch(currency::isCalled)) {
+      if (!isOurCurrency(table.cell(row, CURRENCY).text())) {
         table.refuse(row, CURRENCY, "is not the sale's currency, " + currency.code());
       }
     }
@@ -181,8 +217,8 @@ final class Amounts {
     if (cell.unit().equals("%")) {
       throw new Unreadable("is formatted as a percentage, not an amount");
     }
-    if (!cell.unit().isEmpty()
-        && !Stream.of(cell.unit().split(" ", 0)).allMatch(currency::isCalled)) {
+    String unit = Remarks.withoutBasis(cell.unit()).strip();
+    if (!unit.isEmpty() && !Stream.of(unit.split(" +", 0)).allMatch(currency::isCalled)) {
       throw new Unreadable(foreign() + "; correct the amount or the cell's format");
     }
     requireOurs(parts.group(1));
@@ -249,7 +285,7 @@ final class Amounts {
     if (forDecimals.isEmpty() && (!forThousands.isEmpty() || (hasComma && digits < 3))) {
       return hasComma ? point : comma;
     }
-    if (digits >= 3 && forThousands.isEmpty() && forDecimals.size() > (hasComma ? 1 : 0)) {
+    if (digits >= 3 && forThousands.isEmpty() && forDecimals.size() > 1) {
       return hasComma ? comma : point;
     }
     String cause =
@@ -311,9 +347,10 @@ final class Amounts {
   }
 
   private String otherUnit(String word) {
-    return Currencies.isMark(word)
+    // Only in capitals is it the lek.
+    return Currencies.isMark(word) && !word.matches("[Aa]ll")
         ? foreign()
-        : "says %s, which may be another unit; write the amounts in %s, and take that out"
+        : "says %s, which may be another unit; write the amounts in %s, without premium or tax, and take that out"
             .formatted(word, currency.code());
   }
 

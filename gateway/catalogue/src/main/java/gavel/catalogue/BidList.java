@@ -6,7 +6,6 @@ import static gavel.catalogue.Field.Use.REQUIRED;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.ClientBid;
-import gavel.protocol.auction.ClientBids;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.SaleView;
 import java.util.List;
@@ -32,12 +31,14 @@ public final class BidList {
   private final Amounts amounts;
   private final Ids lots;
   private final Ids bidders;
+  private final boolean marksNumbers;
 
   private BidList(Table table, SaleView sale, Hints hints) {
     this.table = table;
     amounts = new Amounts(table, List.of(AMOUNT), sale, hints);
     lots = new Ids(table, LOT, /* lots= */ true);
     bidders = new Ids(table, BIDDER, /* lots= */ false);
+    marksNumbers = sale.getWeighsCells();
   }
 
   /** The file's bids, in its order. */
@@ -53,8 +54,14 @@ public final class BidList {
           "a file may have " + SizeLimits.MAX_CLIENT_BIDS + " bids; split it here");
     }
     table.refuseDataAbove(LOT, _ -> true);
-    List<ClientBid> bids = table.rows().stream().map(new BidList(table, sale, hints)::bid).toList();
-    var command = Command.newBuilder().setClientBids(ClientBids.newBuilder().addAllBids(bids));
+    var list = new BidList(table, sale, hints);
+    List<ClientBid> bids = table.rows().stream().map(list::bid).toList();
+    var command = Command.newBuilder();
+    command
+        .getClientBidsBuilder()
+        .addAllBids(bids)
+        .setOnEdits(hints.edits())
+        .setBasis(list.amounts.basis());
     return new Listing<>(table, table.rows(), bids, command, read -> Preview.ofBids(read, sale));
   }
 
@@ -64,6 +71,8 @@ public final class BidList {
             .setRow(row.number())
             .setLot(lots.reference(row))
             .setBidder(bidders.reference(row))
+            .setLotAsNumber(marksNumbers && lots.mayBeRespelt(row))
+            .setBidderAsNumber(marksNumbers && bidders.mayBeRespelt(row))
             .setKind(BidKind.MAX);
     if (table.cell(row, BIDDER).isEmpty() && table.cell(row, PADDLE).isEmpty()) {
       table.add(Fault.ofRow(row.number(), "the row needs a bidder or a paddle"));

@@ -4,6 +4,7 @@ import static gavel.catalogue.Field.Use.MAPPED;
 import static gavel.catalogue.Field.Use.OPTIONAL;
 import static gavel.catalogue.Field.Use.REQUIRED;
 
+import gavel.protocol.auction.AmountBasis;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.PutBidders;
@@ -62,20 +63,16 @@ public final class BidderList {
   private static final Set<String> NO = Set.of("no", "n", "false", "0");
   private static final Pattern BETWEEN_WORDS = Pattern.compile(" or |[^\\p{L}\\d]");
 
-  private static final Pattern NO_CONSIGNOR =
-      Pattern.compile("(?i)n/a|n\\.a\\.?|not applicable|none|null|nil|[-–—?]+");
-
-  /** Marks that may say whether the bidder sells, and not under which code. */
-  private static final Pattern YES_OR_NO =
-      Pattern.compile("(?i)y(es)?|no?|na|true|false|x|0([.,]0+)?");
-
   private final Table table;
   private final Amounts amounts;
   private final Ids ids;
+  private final Ids codes;
   private final Map<Integer, Integer> paddleRows = new HashMap<>();
 
   /** A sale has no revision until its shard can read the mark. */
   private final boolean marksHalfNames;
+
+  private final boolean marksUnbarred;
 
   /** A yes under any other heading may as well bar a bidder as approve them. */
   private final boolean headedAsStatus;
@@ -85,6 +82,11 @@ public final class BidderList {
     marksHalfNames = sale.getRevision() != 0;
     amounts = new Amounts(table, List.of(LIMIT), sale, hints);
     ids = new Ids(table, BIDDER, /* lots= */ false);
+    codes = new Ids(table, CONSIGNOR, /* lots= */ false);
+    marksUnbarred = sale.getWeighsCells();
+    if (amounts.basis() != AmountBasis.AS_PRICED) {
+      table.refuse(table.header(), LIMIT, "may not be for the whole sale, as a bidder's limit is");
+    }
     headedAsStatus =
         table.columns().isHeadedAs(STATUS)
             && remarksOnlyAnswers(table.cell(table.header(), STATUS));
@@ -100,7 +102,8 @@ public final class BidderList {
     table.refuseDataAbove(BIDDER, _ -> true);
     var list = new BidderList(table, sale, hints);
     List<BidderSpec> bidders = table.rows().stream().map(list::bidder).toList();
-    var put = PutBidders.newBuilder().addAllBidders(bidders).setFromFile(true);
+    var put =
+        PutBidders.newBuilder().addAllBidders(bidders).setFromFile(true).setOnEdits(hints.edits());
     return new Listing<>(
         table,
         table.rows(),
@@ -149,7 +152,11 @@ public final class BidderList {
       table.value(row, column, APPROVED, cell -> isYes(cell) ? approve(bidder) : decline(bidder));
     }
     for (int column : table.columns().of(BARRED.name())) {
-      table.value(row, column, BARRED, cell -> isYes(cell) ? decline(bidder) : bidder);
+      table.value(
+          row,
+          column,
+          BARRED,
+          cell -> isYes(cell) ? decline(bidder) : bidder.setUnbarred(marksUnbarred));
     }
     return bidder.build();
   }
@@ -168,14 +175,12 @@ public final class BidderList {
   /** A placeholder would match the catalogue's, and make the bidder the seller of those lots. */
   private BidderSpec.Builder withConsignor(BidderSpec.Builder bidder, SheetCell cell)
       throws Unreadable {
-    if (YES_OR_NO.matcher(cell.text()).matches()) {
+    if (Placeholders.mayBeYesOrNo(cell)) {
       throw new Unreadable(
           "may be a yes or no; give the catalogue's code for this seller, clear this, or skip"
               + " the column");
     }
-    return NO_CONSIGNOR.matcher(cell.text()).matches()
-        ? bidder
-        : bidder.setConsignor(ids.code(cell));
+    return Placeholders.saysNone(cell) ? bidder : bidder.setConsignor(codes.code(cell));
   }
 
   private boolean isHalfName(Row row) {

@@ -106,6 +106,7 @@ public final class Catalogue {
   private final Amounts amounts;
   private final ClosingTimes times;
   private final Ids ids;
+  private final Ids codes;
   private final Field seller;
 
   private Catalogue(Table table, SaleView sale, Hints hints) {
@@ -114,6 +115,7 @@ public final class Catalogue {
     times = new ClosingTimes(table.cells(List.of(ENDS, END_DATE)), zone(sale, hints), hints);
     ids = new Ids(table, LOT, /* lots= */ true);
     seller = table.has(CONSIGNOR) ? CONSIGNOR : CONSIGNOR_CODE;
+    codes = new Ids(table, seller, /* lots= */ false);
     if (table.has(CONSIGNOR)) {
       table.columns().refuseBeside(CONSIGNOR_CODE, CONSIGNOR);
       table.columns().ignore(CONSIGNOR_CODE);
@@ -144,7 +146,13 @@ public final class Catalogue {
       entries.add(new Entry(row, lot, new LotOrder(lot.getLot())));
     }
     markDistinct(entries);
-    CatalogueFile.Builder about = catalogue.columns();
+    if (!entries.getLast().lot().getLot().isEmpty()) {
+      catalogue.refuseFooter();
+    }
+    CatalogueFile.Builder about =
+        catalogue.columns().setOnEdits(hints.edits()).setBasis(catalogue.amounts.basis());
+    about.setOverlooksQuantities(
+        sale.getWeighsCells() && !table.columns().overlooked(QUANTITY).isEmpty());
     if (sale.getTerms().getKind() == SaleTerms.Kind.TIMED) {
       catalogue.schedule(entries, sale, hints, about);
     }
@@ -166,6 +174,18 @@ public final class Catalogue {
     return table.cell(row, OPENING).hasDigit()
         && (table.cell(row, LOT).hasDigit()
             || !table.cells(List.of(LOT)).allMatch(SheetCell::hasDigit));
+  }
+
+  /** A row of sums, in any language, has a word among numbered lots and no word for its title. */
+  private void refuseFooter() {
+    Row last = table.rows().getLast();
+    if (table.rows().size() > 1
+        && table.cells(List.of(LOT)).filter(cell -> !cell.hasDigit()).count() == 1
+        && !table.cell(last, LOT).hasDigit()
+        && table.cell(last, TITLE).hasDigit()
+        && table.cell(last, TITLE).text().chars().noneMatch(Character::isLetter)) {
+      table.refuse(last, LOT, "may head a row of totals; delete it, or give the lot a title");
+    }
   }
 
   /** A file that has both 1.1 and 1.10 means two lots. */
@@ -208,7 +228,7 @@ public final class Catalogue {
             .setReserve(amount(row, RESERVE, amounts::optional))
             .setDescription(table.text(row, DESCRIPTION))
             .setCondition(table.text(row, CONDITION))
-            .setConsignor(Objects.requireNonNullElse(table.value(row, seller, ids::code), ""))
+            .setConsignor(Objects.requireNonNullElse(table.value(row, seller, codes::code), ""))
             .setTaxCode(table.text(row, TAX_CODE))
             .setQuantity(
                 Objects.requireNonNullElse(table.value(row, QUANTITY, Catalogue::quantity), 0))
@@ -301,20 +321,42 @@ public final class Catalogue {
     StatedZone headed =
         StatedZone.in(Headings.remark(table.cell(header, END_DATE).text()))
             .and(StatedZone.in(Headings.remark(table.cell(header, ENDS).text())));
+    for (Row row : table.above()) {
+      headed = headed.and(StatedZone.in(table.labelled(row, ZONE)));
+    }
+    StatedZone ofFile = headed;
+    boolean ticked =
+        table
+            .cells(List.of(GROUP))
+            .allMatch(c -> c.isEmpty() || Placeholders.saysNone(c) || Placeholders.mayBeYesOrNo(c));
     Map<SheetCell, StatedZone> zones = new HashMap<>();
     Map<String, StatedZone> zonesOfFormats = new HashMap<>();
     for (Entry entry : entries) {
       Row row = entry.row();
-      entry.lot().setClosingGroup(table.line(row, GROUP));
+      entry.lot().setClosingGroup(group(row, ticked));
       if (!table.cell(row, ENDS).isEmpty() || !table.cell(row, END_DATE).isEmpty()) {
         StatedZone stated =
             zones.computeIfAbsent(
-                table.cell(row, ZONE), cell -> headed.and(StatedZone.in(cell.text())));
+                table.cell(row, ZONE), cell -> ofFile.and(StatedZone.in(cell.text())));
         String formats = table.cell(row, END_DATE).unit() + " " + table.cell(row, ENDS).unit();
         StatedZone shown = zonesOfFormats.computeIfAbsent(formats, StatedZone::inFormat);
         entry.lot().setEndsAt(ownTime(row, stated.and(shown)));
       }
     }
+  }
+
+  /**
+   * A placeholder would tie unrelated lots together.
+   *
+   * @param ticked whether the column has nothing but yes and no, so that N is no group's letter
+   */
+  private String group(Row row, boolean ticked) {
+    SheetCell cell = table.cell(row, GROUP);
+    boolean letter = cell.text().length() == 1 && !cell.hasDigit();
+    if (Placeholders.mayBeYesOrNo(cell) && (ticked || !letter)) {
+      table.refuse(row, GROUP, "may be a yes or no; name the group, or clear this");
+    }
+    return Placeholders.saysNone(cell) ? "" : table.line(row, GROUP);
   }
 
   private @Nullable Long firstClose(Hints hints) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ColumnChoices {
   private static final Pattern SPACES = Pattern.compile("\\s+");
+  private static final Pattern MUST_BE_FILLED = Pattern.compile("(?<=[^ *]) ?\\*$");
 
   /** Changing the case of a long word can take quadratic time. */
   static final int MAX_NAME_CHARS = 200;
@@ -68,10 +69,16 @@ final class ColumnChoices {
     return skipsUnknown;
   }
 
-  /** Only case and spacing are overlooked, for "Price (min)" is not "Price (start)". */
+  /**
+   * Only case, spacing and a last asterisk are overlooked, for "Price (min)" is not "Price
+   * (start)".
+   */
   private static String key(String name) {
     return name.length() > MAX_NAME_CHARS
         ? ""
-        : SPACES.matcher(SheetCell.of(name).text()).replaceAll(" ").toUpperCase(Locale.ROOT);
+        : MUST_BE_FILLED
+            .matcher(SPACES.matcher(SheetCell.of(name).text()).replaceAll(" "))
+            .replaceFirst("")
+            .toUpperCase(Locale.ROOT);
   }
 }

@@ -32,7 +32,7 @@ final class Columns {
   private final Map<String, List<Integer>> byField = new HashMap<>();
   private final SortedSet<Integer> ignored = new TreeSet<>();
 
-  /** In a text file, a cell beyond the last heading is no column: {@link TextShape} refuses it. */
+  /** In a text file, a cell beyond the last column is refused by {@link TextShape}. */
   Columns(Row header, List<Row> rows, boolean text, Headings headings, Faults faults) {
     this.header = header;
     this.headings = headings;
@@ -42,12 +42,22 @@ final class Columns {
     if (!headings.knowsAllRequired(header)) {
       platforms.forEach(platform -> aliases.putAll(platform.fields()));
     }
-    rows.forEach(row -> noteExamples(row, text ? header.cells().size() : Rows.MAX_COLUMNS));
+    int most = text ? TextShape.columns(header, rows) : Rows.MAX_COLUMNS;
+    rows.forEach(row -> noteExamples(row, most));
     var unknown = new ArrayList<Integer>();
     int merged = 0;
     for (int column = 0; column < width(); column++) {
       merged = header.cell(column).kind() == SheetCell.Kind.COVERED ? merged : column;
       Field field = field(column);
+      Mapping mapping = choices.mapping(nameInChoices(column));
+      if (mapping != null && headings.isForeign(mapping)) {
+        faults.add(
+            Fault.ofRow(
+                0,
+                "\"%s\" cannot be mapped to \"%s\"; the fields are %s"
+                    .formatted(mapping.column(), mapping.field(), headings.labels())));
+        continue;
+      }
       if (field != null) {
         assign(column, field);
       } else if (hasData(column) || !heading(column).isEmpty()) {
@@ -76,6 +86,35 @@ final class Columns {
                     .formatted(field.headings(), field.label())));
       }
     }
+    if (headings.required().stream().filter(field -> of(field.name()).isEmpty()).count()
+        > (choices.skipsUnknown() ? 0 : unknown.size())) {
+      askForRequired();
+    }
+  }
+
+  /** Offers every column that is not yet a required one, since too few are unknown. */
+  private void askForRequired() {
+    for (int column = 0; column < width(); column++) {
+      Field field = field(column);
+      if (hasData(column) && (field == null || field.use() != Field.Use.REQUIRED)) {
+        ask(name(column), column, field == null ? "" : field.label());
+      }
+    }
+  }
+
+  /** Asks about each column with this heading and data that is left out, unknown to the user. */
+  List<Question> overlooked(Field field) {
+    return ignored.stream()
+        .filter(i -> hasData(i) && isHeaded(heading(i), field) && !choices.skips(nameInChoices(i)))
+        .map(
+            i ->
+                new Question(
+                    name(i), Faults.shorten(example(i)), field.label(), List.of(field.label())))
+        .toList();
+  }
+
+  private static boolean isHeaded(String heading, Field field) {
+    return Headings.key(heading).equals(Headings.key(field.label()));
   }
 
   /** The columns of the field with this name. */
@@ -121,7 +160,7 @@ final class Columns {
     if (choices.settles(name)) {
       return headings.match(name);
     }
-    if (platforms.contains(Platform.GAVEL) && name.equals(Catalogue.QUANTITY.name())) {
+    if (platforms.contains(Platform.GAVEL) && isHeaded(name, Catalogue.QUANTITY)) {
       return Catalogue.QUANTITY;
     }
     return headings.isAmbiguous(name)
@@ -181,7 +220,7 @@ final class Columns {
       used.add(choices.mapping(nameInChoices(column)));
     }
     for (Mapping mapping : choices.mappings()) {
-      if (!used.contains(mapping)) {
+      if (!used.contains(mapping) && !headings.isForeign(mapping)) {
         faults.add(
             Fault.ofRow(
                 header.number(),

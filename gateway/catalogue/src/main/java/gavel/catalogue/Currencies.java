@@ -90,7 +90,7 @@ public final class Currencies {
   static Stream<String> unitsOfHeading(String heading) {
     String bare = Headings.withoutRemark(heading);
     return Stream.of(
-            Headings.remark(heading),
+            Remarks.withoutBasis(Headings.remark(heading)),
             Objects.toString(in(bare), ""),
             bare.replaceAll("[^%‰\\p{Sc}]", " "))
         .flatMap(Remarks::aboutAmounts);

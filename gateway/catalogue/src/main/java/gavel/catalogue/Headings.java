@@ -3,6 +3,7 @@ package gavel.catalogue;
 import static java.util.stream.Collectors.joining;
 
 import gavel.catalogue.ColumnChoices.Mapping;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -31,7 +32,7 @@ final class Headings {
   private final Map<String, Field> byKey = new HashMap<>();
   private final Map<Mapping, Field> mapped = new HashMap<>();
 
-  Headings(List<Field> fields, List<Platform> platforms, ColumnChoices choices) throws BadFile {
+  Headings(List<Field> fields, List<Platform> platforms, ColumnChoices choices) {
     this.fields = fields;
     this.platforms = platforms;
     this.choices = choices;
@@ -41,22 +42,21 @@ final class Headings {
       }
     }
     for (Mapping mapping : choices.mappings()) {
-      mapped.put(mapping, target(mapping));
+      target(mapping).ifPresent(field -> mapped.put(mapping, field));
     }
   }
 
-  private Field target(Mapping mapping) throws BadFile {
+  private Optional<Field> target(Mapping mapping) {
     String key = key(mapping.field());
     return fields.stream()
         .filter(field -> key(field.label()).equals(key))
         .findFirst()
-        .or(() -> Optional.ofNullable(byKey.get(key)))
-        .orElseThrow(
-            () ->
-                new BadFile(
-                    0,
-                    "\"%s\" cannot be mapped to \"%s\"; the fields are %s"
-                        .formatted(mapping.column(), mapping.field(), labels())));
+        .or(() -> Optional.ofNullable(byKey.get(key)));
+  }
+
+  /** Whether a mapping names no field of this kind of file. It may be meant for another kind. */
+  boolean isForeign(Mapping mapping) {
+    return !mapped.containsKey(mapping);
   }
 
   List<String> labels() {
@@ -153,6 +153,30 @@ final class Headings {
       }
     }
     return best;
+  }
+
+  /**
+   * Failing that, the fullest of the opening rows that holds only short words and has another under
+   * it, so that the user can be asked what its columns are.
+   */
+  @Nullable Row findOrGuess(List<Row> rows) {
+    Row found = find(rows);
+    return found != null
+        ? found
+        : rows.stream()
+            .limit(Math.max(0, Math.min(rows.size() - 1, SEARCHED_ROWS)))
+            .filter(row -> row.filled() >= Math.max(2, required().size()))
+            .filter(row -> row.cells().stream().allMatch(Headings::mayBeHeading))
+            .max(Comparator.comparingLong(Row::filled))
+            .orElse(null);
+  }
+
+  private static boolean mayBeHeading(SheetCell cell) {
+    String text = cell.text();
+    return text.isEmpty()
+        || (cell.kind() == SheetCell.Kind.TEXT
+            && key(text).chars().anyMatch(Character::isLetter)
+            && text.chars().noneMatch(c -> c == '\uFFFD' || (c < ' ' && c != '\n')));
   }
 
   int score(List<Row> rows) {

@@ -1,5 +1,6 @@
 package gavel.catalogue;
 
+import gavel.protocol.auction.OnEdits;
 import java.nio.charset.Charset;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param decimalComma whether 1,50 is one and a half
  * @param dayFirst whether 01/07/2030 is in July
  * @param withHidden whether a workbook's hidden rows count
+ * @param edits what to do with a cell that may be older than an edit by hand
  * @param firstClose as written, for it is read like a cell
  * @param judged whether a fault refuses the file
  */
@@ -30,6 +32,7 @@ public record Hints(
     @Nullable ZoneId zone,
     @Nullable String firstClose,
     @Nullable Duration gap,
+    OnEdits edits,
     ColumnChoices columns,
     boolean judged) {
 
@@ -44,6 +47,7 @@ public record Hints(
           "zone",
           "first_close",
           "gap",
+          "edits",
           "map",
           "skip",
           "skip_unknown");
@@ -73,6 +77,7 @@ public record Hints(
         zone(values.apply("zone")),
         firstClose.isEmpty() ? null : firstClose,
         gap.isEmpty() ? null : gap(gap),
+        edits(choice("edits", values.apply("edits"), "keep", "replace")),
         new ColumnChoices(
             given.apply("map"), given.apply("skip"), Boolean.TRUE.equals(skipUnknown)),
         true);
@@ -84,7 +89,17 @@ public record Hints(
    */
   public Hints unjudged() {
     return new Hints(
-        encoding, sheet, decimalComma, dayFirst, withHidden, zone, firstClose, gap, columns, false);
+        encoding,
+        sheet,
+        decimalComma,
+        dayFirst,
+        withHidden,
+        zone,
+        firstClose,
+        gap,
+        edits,
+        columns,
+        false);
   }
 
   private static @Nullable Boolean choice(String name, String value, String yes, String no) {
@@ -93,6 +108,13 @@ public record Hints(
       throw new IllegalArgumentException(name + " must be " + yes + " or " + no);
     }
     return word.isEmpty() ? null : word.equals(yes);
+  }
+
+  private static OnEdits edits(@Nullable Boolean keep) {
+    if (keep == null) {
+      return OnEdits.REFUSE_FILE;
+    }
+    return keep ? OnEdits.KEEP_EDITS : OnEdits.REPLACE_EDITS;
   }
 
   private static @Nullable Charset encoding(String name) {

@@ -3,11 +3,15 @@ package gavel.catalogue;
 import gavel.auction.catalogue.Respellings;
 import gavel.auction.catalogue.SizeLimits;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/** Reads a column of ids, which must differ, and which spreadsheets like to turn into numbers. */
+/**
+ * Reads a column of ids or codes, which spreadsheets like to turn into numbers. An apostrophe tells
+ * a spreadsheet to keep one as text, so what follows it is taken as it stands.
+ */
 final class Ids {
   private static final String MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)";
 
@@ -19,13 +23,21 @@ final class Ids {
               "\\d([.,]\\d+)?E\\+\\d+",
               "\\d\\d?-" + MONTH,
               MONTH + "-\\d\\d",
-              "\\d\\d?/\\d\\d?/(19|20)\\d\\d",
+              "\\d\\d?/\\d\\d?/(19|20)?\\d\\d",
+              "\\d\\d\\.\\d\\d\\.(19|20)?\\d\\d",
+              "(19|20)\\d\\d-[01]\\d-[0-3]\\d",
               "\\d\\d\\. \\p{L}{3}",
               "\\d\\d?:\\d\\d(:\\d\\d)? [ap]m"),
           Pattern.CASE_INSENSITIVE);
 
   /** A spreadsheet keeps 15 digits of a number. */
   private static final Pattern ROUNDED = Pattern.compile("0*[1-9]\\d{15,}");
+
+  private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
+
+  /** Such as 101,102 or 712 345 678, which may be one number with its thousands marked, or not. */
+  private static final Pattern LONG_GROUPED =
+      Pattern.compile("\\d{3}[,' ]\\d{3}|\\d{1,3}([,' ]\\d{3}){2,5}");
 
   private static final Pattern NOT_AN_ID =
       Pattern.compile("(?i)(grand |sub-? ?)?totals?:?|n/a|nan|null|[^\\p{L}\\p{N}]+");
@@ -41,12 +53,22 @@ final class Ids {
   private final Table table;
   private final Field field;
   private final boolean lots;
+  private final boolean allGuarded;
+
+  /** Whether an id such as 1.10 or 007 shows that no spreadsheet made numbers of the column. */
+  private final boolean keptAsText;
+
   private final Map<String, Integer> rows = new HashMap<>();
 
   Ids(Table table, Field field, boolean lots) {
     this.table = table;
     this.field = field;
     this.lots = lots;
+    List<SheetCell> filled = table.cells(List.of(field)).filter(cell -> !cell.isEmpty()).toList();
+    allGuarded = filled.stream().allMatch(cell -> cell.text().startsWith("'"));
+    keptAsText =
+        filled.stream()
+            .anyMatch(cell -> hasSpareZeros(cell.text()) && cell.bare().equals(cell.text()));
   }
 
   /** The row's id, or the empty text if it has none or is at fault. */
@@ -57,8 +79,39 @@ final class Ids {
 
   /** A consignor's code, which a spreadsheet changes as it does an id. Many rows may share one. */
   String code(SheetCell cell) throws Unreadable {
-    // An apostrophe is how a spreadsheet is told to keep 007 as text.
-    return unchanged(cell, cell.text().startsWith("'0") ? cell.text().substring(1) : cell.bare());
+    if (table.isExport()) {
+      return unchanged(cell, cell.text());
+    }
+    if (isGuarded(cell)) {
+      return unchanged(cell, cell.text().substring(1));
+    }
+    if (LONG_GROUPED.matcher(cell.text()).matches()) {
+      throw new Unreadable(
+          "may be %s with its thousands marked; write that, or put an apostrophe first to keep it as it is"
+              .formatted(cell.bare()));
+    }
+    return unchanged(cell, cell.bare());
+  }
+
+  /** A name such as 't Hooft keeps its apostrophe, unless the whole column has them. */
+  private boolean isGuarded(SheetCell cell) {
+    String text = cell.text();
+    return text.length() > 1
+        && text.charAt(0) == '\''
+        && (allGuarded || !Character.isLetter(text.codePointAt(1)));
+  }
+
+  /** Whether the row's id is a number that a spreadsheet may have written in its own way. */
+  boolean mayBeRespelt(Row row) {
+    SheetCell cell = table.cell(row, field);
+    return cell.kind() == SheetCell.Kind.NUMBER
+        || !cell.bare().equals(cell.text())
+        || (table.isText() && !keptAsText && NUMBER.matcher(cell.text()).matches());
+  }
+
+  private static boolean hasSpareZeros(String id) {
+    return NUMBER.matcher(id).matches()
+        && !Respellings.trimmed(Respellings.unpadded(id)).equals(id);
   }
 
   private String unchanged(SheetCell cell, String id) throws Unreadable {
@@ -73,7 +126,7 @@ final class Ids {
           "is a number that its format shows with more; format the column as text and retype it");
     }
     if (cell.kind() == SheetCell.Kind.DATE
-        || MANGLED.matcher(id).matches()
+        || (MANGLED.matcher(id).matches() && !isGuarded(cell) && !table.isExport())
         || (cell.kind() == SheetCell.Kind.NUMBER && ROUNDED.matcher(id).matches())) {
       throw new Unreadable(
           "was changed by the spreadsheet; format the column as text and retype it");
@@ -91,7 +144,7 @@ final class Ids {
     if (cell.text().codePointCount(0, cell.text().length()) > SizeLimits.MAX_ID) {
       throw new Unreadable("is over " + SizeLimits.MAX_ID + " characters");
     }
-    String id = table.isExport() ? unchanged(cell, cell.text()) : code(cell);
+    String id = code(cell);
     if (NOT_AN_ID.matcher(id).matches()
         || COUNT.matcher(id).matches()
         || (lots && TOTAL_OF_LOTS.matcher(id).matches())) {

@@ -55,7 +55,7 @@ final class Layout {
   }
 
   private boolean namesAField(Row row) {
-    return headings.match(row.cell(required.getFirst()).text()) != null;
+    return !required.isEmpty() && headings.match(row.cell(required.getFirst()).text()) != null;
   }
 
   private static BadFile twoHeaders(Row second, Row first) {

@@ -3,6 +3,7 @@ package gavel.catalogue;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Reading;
 import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.SaleView;
 import java.util.List;
 import java.util.function.Function;
 
@@ -55,8 +56,14 @@ public final class Listing<T> {
   public Reading reading() {
     return Reading.newBuilder()
         .addAllIgnoredColumns(table.columns().ignored())
+        .addAllIgnoredSheets(table.ignoredSheets())
         .setAssumedEncoding(table.assumedEncoding())
         .build();
+  }
+
+  /** The reading, as far as the sale's format can keep it. */
+  public Reading readingFor(SaleView sale) {
+    return sale.getWeighsCells() ? reading() : reading().toBuilder().clearIgnoredSheets().build();
   }
 
   public List<Preview.Line> preview() {
@@ -66,6 +73,13 @@ public final class Listing<T> {
   /** About how much heap this needs, with the two encodings of its command that sending makes. */
   public long heapBytes() {
     return heapBytes;
+  }
+
+  /** What to ask, if a ledger objects that quantities are left out. */
+  public List<Question> questions(List<Refusal.Problem> problems) {
+    return problems.stream().anyMatch(problem -> problem.getField().equals("quantities"))
+        ? table.columns().overlooked(Catalogue.QUANTITY)
+        : List.of();
   }
 
   /** Says where a ledger's objection lies. */

@@ -1,5 +1,6 @@
 package gavel.catalogue;
 
+import gavel.protocol.auction.AmountBasis;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -9,7 +10,8 @@ import java.util.stream.Stream;
 
 /**
  * The words that may stand beside amounts or times without changing what they mean. Any other word
- * could be a unit or a zone, so it must be the sale's own.
+ * could be a unit or a zone, so it must be the sale's own. A word belongs here only if no phrase
+ * made of these words changes an amount, as "with premium" or "net" would.
  */
 final class Remarks {
   private static final Pattern POSSESSIVE = Pattern.compile("['’]s\\b");
@@ -17,22 +19,35 @@ final class Remarks {
       Pattern.compile("[\\p{L}\\p{M}\\p{Sc}]+(?:\\.[\\p{L}\\p{Sc}]+)*|[\\p{N}%‰]+");
 
   private static final String OF_EITHER =
-      "a an and any blank each for if in is leave lot no none of only optional or per required sale the";
+      "a an and any blank for if in is leave no none of only optional or required sale the";
 
   private static final Set<String> OF_AMOUNTS =
       set(
-          "agreed all amount ask before bid bp buyer buyers confidential consignor credit currency"
-              + " discretion discretionary estimate ex exc excl excluding exclusive fees firm fixed"
-              + " gross hammer hidden high inc incl including inclusive internal limit low max maximum"
-              + " min minimum net opening plus premium price private reserve secret seller sellers"
-              + " start starting tax total value vat vendor vendors whole with");
+          "agreed amount ask bid confidential consignor credit currency discretion discretionary"
+              + " estimate firm fixed hammer hidden high internal limit low max maximum min minimum"
+              + " opening price private reserve secret seller sellers start starting value vendor"
+              + " vendors");
 
   private static final Set<String> OF_TIMES =
       set(
           "am approx at bid bidding bids clock close closes closing d date day daylight dd end ends"
               + " estimated first format h hh hour hours hr hrs iso last local m mean mm mmm planned"
               + " pm saleroom scheduled soft ss staggered standard summer time times timezone yy yyyy"
-              + " zone");
+              + " zone each lot per");
+
+  private static final String CHARGE = "(?:buyers?|bp|premium|vat|tax|fees)\\b";
+
+  /** Gavel's amounts are hammer prices, so a charge may be named only as one that is left out. */
+  private static final Pattern WITHOUT_CHARGES =
+      Pattern.compile(
+          "(?i)(?:\\b(?:ex(?:cl?|cluding|clusive)?|before|plus)\\b|\\+)(?:[\\s.,&+/-]|and\\b|of\\b|%s)*+"
+              .formatted(CHARGE));
+
+  private static final Pattern FOR_EACH =
+      Pattern.compile("(?i)\\b(?:each|per (?:piece|item))\\b(?! lot)");
+
+  private static final Pattern FOR_THE_LOT =
+      Pattern.compile("(?i)\\b(?:(?:per|each|whole) )?lot\\b|\\btotal (?=for|per)");
 
   private Remarks() {}
 
@@ -42,11 +57,22 @@ final class Remarks {
 
   /** The words and figures of a text that may say what its amounts are in. */
   static Stream<String> aboutAmounts(String text) {
-    return WORD.matcher(POSSESSIVE.matcher(text).replaceAll(""))
+    String rest = WITHOUT_CHARGES.matcher(POSSESSIVE.matcher(text).replaceAll("")).replaceAll(" ");
+    return WORD.matcher(rest)
         .results()
         .map(MatchResult::group)
-        // ALL is the lek.
-        .filter(word -> word.equals("ALL") || !OF_AMOUNTS.containsAll(parts(word)));
+        .filter(word -> !OF_AMOUNTS.containsAll(parts(word)));
+  }
+
+  /** What a remark says that its amounts are for: one thing, none, or in error both. */
+  static Stream<AmountBasis> bases(String remark) {
+    return Stream.concat(
+        FOR_EACH.matcher(remark).results().map(_ -> AmountBasis.EACH_PIECE),
+        FOR_THE_LOT.matcher(remark).results().map(_ -> AmountBasis.WHOLE_LOT));
+  }
+
+  static String withoutBasis(String text) {
+    return FOR_THE_LOT.matcher(FOR_EACH.matcher(text).replaceAll(" ")).replaceAll(" ");
   }
 
   static boolean isNoZone(String word) {

@@ -99,14 +99,13 @@ record StatedZone(List<String> names) {
       return stated.getRules().getOffset(read.toInstant()).equals(read.getOffset());
     } catch (DateTimeException notAnId) {
       ZoneId zone = read.getZone();
+      boolean summer = zone.getRules().isDaylightSavings(read.toInstant());
       return isLongName(name, read)
           || Stream.of(
-                  Stream.of(
-                      zone.getId(),
-                      zone.getId().replaceFirst(".*/", "").replace('_', ' '),
-                      zone.getDisplayName(TextStyle.SHORT, Locale.US)),
-                  seasons(zone))
-              .flatMap(spellings -> spellings)
+                  zone.getId(),
+                  zone.getId().replaceFirst(".*/", "").replace('_', ' '),
+                  zone.getDisplayName(TextStyle.SHORT, Locale.US),
+                  TimeZone.getTimeZone(zone).getDisplayName(summer, TimeZone.SHORT, Locale.US))
               .anyMatch(name::equalsIgnoreCase);
     }
   }

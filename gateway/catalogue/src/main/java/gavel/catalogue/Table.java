@@ -24,16 +24,26 @@ final class Table {
   private final List<Row> rows;
   private final List<Row> above;
   private final Hints hints;
+  private final Headings headings;
+  private final List<String> ignoredSheets;
   private final String assumedEncoding;
   private final Faults faults;
   private final Columns columns;
   private final boolean export;
   private @Nullable TextShape shape;
 
-  private Table(List<Row> all, Row header, Headings headings, Hints hints, @Nullable TextFile text)
+  private Table(
+      List<Row> all,
+      Row header,
+      Headings headings,
+      Hints hints,
+      @Nullable TextFile text,
+      List<String> ignoredSheets)
       throws BadFile {
     this.header = header;
     this.hints = hints;
+    this.headings = headings;
+    this.ignoredSheets = ignoredSheets;
     assumedEncoding = text == null ? "" : text.assumedEncoding();
     above = List.copyOf(all.subList(0, all.indexOf(header)));
     rows =
@@ -48,12 +58,16 @@ final class Table {
 
   static Table read(byte[] file, Hints hints, Headings headings) throws BadFile {
     TextFile text = Workbook.isOne(file) ? null : TextFile.read(file, hints.encoding(), headings);
-    List<Row> all = text == null ? Workbook.read(file, hints.sheet(), headings) : text.rows();
-    Row header = headings.find(all);
+    Workbook.Chosen sheet =
+        text == null
+            ? Workbook.read(file, hints.sheet(), headings)
+            : new Workbook.Chosen(text.rows(), List.of());
+    List<Row> all = sheet.rows();
+    Row header = headings.findOrGuess(all);
     if (header == null) {
       throw headings.notFound();
     }
-    var table = new Table(all, header, headings, hints, text);
+    var table = new Table(all, header, headings, hints, text, sheet.others());
     table.requireNoFaults();
     if (table.rows.isEmpty()) {
       throw new BadFile(header.number(), "there is nothing under the header");
@@ -109,6 +123,31 @@ final class Table {
 
   List<Row> above() {
     return above;
+  }
+
+  /** What a row above the header says of a field, as in "Currency: EUR"; or empty. */
+  String labelled(Row row, Field field) {
+    List<String> texts =
+        row.cells().stream()
+            .flatMap(cell -> Stream.of(cell.text().split(":", 2)))
+            .map(String::strip)
+            .filter(text -> !text.isEmpty())
+            .toList();
+    for (int i = 0; i + 1 < texts.size(); i++) {
+      if (field.equals(headings.known(texts.get(i)))) {
+        return texts.get(i + 1);
+      }
+    }
+    return "";
+  }
+
+  List<String> ignoredSheets() {
+    return ignoredSheets;
+  }
+
+  /** Whether the file cannot say which of its cells a spreadsheet held as numbers. */
+  boolean isText() {
+    return shape != null;
   }
 
   Columns columns() {

@@ -31,7 +31,7 @@ record TextFile(List<Row> rows, char separator, int unendedRow, String assumedEn
     int bestScore = 0;
     int bestWidth = 0;
     for (char separator : SEPARATORS) {
-      Row header = headings.find(opening(content, separator));
+      Row header = headings.findOrGuess(opening(content, separator));
       int score = header == null ? 0 : headings.score(header);
       // Punctuation in a heading is ignored, so "Bidder;;" is one with any separator.
       if (header != null
@@ -41,7 +41,7 @@ record TextFile(List<Row> rows, char separator, int unendedRow, String assumedEn
         bestWidth = header.width();
       }
     }
-    if (bestScore == 0) {
+    if (bestWidth == 0) {
       throw headings.notFound();
     }
     var rows = new Rows();

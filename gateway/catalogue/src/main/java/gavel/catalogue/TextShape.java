@@ -23,6 +23,13 @@ final class TextShape {
     rows = table.rows();
   }
 
+  /** Last columns without headings count only if the header and every row are equally wide. */
+  static int columns(Row header, List<Row> rows) {
+    return rows.stream().allMatch(row -> row.width() == header.width())
+        ? header.width()
+        : header.cells().size();
+  }
+
   void check() {
     refuseOverflow();
     refuseCutOff();
@@ -61,8 +68,9 @@ final class TextShape {
   /** An unquoted 1,200 would otherwise be read as 1, and push 200 into the next column. */
   private void refuseOverflow() {
     int usual = usualWidth();
+    int columns = columns(header, rows);
     for (Row row : rows) {
-      if (row.cells().size() > header.cells().size()) {
+      if (row.cells().size() > columns) {
         int column = header.cells().size();
         while (row.cell(column).isEmpty() && column < row.cells().size() - 1) {
           column++;

@@ -10,8 +10,12 @@ import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -42,6 +46,11 @@ final class Workbook {
   /** How a workbook writes a character that XML cannot hold, or would not keep. */
   private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
 
+  /**
+   * A sheet's rows, and the names of the visible sheets with any that nobody chose to leave out.
+   */
+  record Chosen(List<Row> rows, List<String> others) {}
+
   private final ZipFile zip;
   private final WorkbookScan scan;
   private final Map<String, NumberFormat> formats = new HashMap<>();
@@ -56,7 +65,7 @@ final class Workbook {
         && (ReadableWorkbook.isOOXMLZipHeader(file) || ReadableWorkbook.isOLE2Header(file));
   }
 
-  static List<Row> read(byte[] file, @Nullable String sheet, Headings headings) throws BadFile {
+  static Chosen read(byte[] file, @Nullable String sheet, Headings headings) throws BadFile {
     if (ReadableWorkbook.isOLE2Header(file)) {
       throw new BadFile(
           0, "this is an old .xls workbook, or has a password; save it as plain xlsx");
@@ -64,8 +73,11 @@ final class Workbook {
     try (ZipFile zip = ZipFile.builder().setByteArray(file).get()) {
       requireSound(zip);
       var workbook = new Workbook(zip);
+      boolean styled =
+          Collections.list(zip.getEntries()).stream()
+              .anyMatch(entry -> entry.getName().toLowerCase(Locale.ROOT).contains("styles"));
       var options =
-          new ReadingOptions(/* withCellFormat= */ true, /* cellInErrorIfParseError= */ true);
+          new ReadingOptions(/* withCellFormat= */ styled, /* cellInErrorIfParseError= */ true);
       try (var book = new ReadableWorkbook(new ByteArrayInputStream(file), options)) {
         return workbook.read(book.getSheets().toList(), sheet, headings);
       }
@@ -101,31 +113,57 @@ final class Workbook {
     }
   }
 
-  private List<Row> read(List<Sheet> sheets, @Nullable String named, Headings headings)
+  private Chosen read(List<Sheet> sheets, @Nullable String named, Headings headings)
       throws IOException, XMLStreamException, BadFile {
-    var complete = new ArrayList<Sheet>();
-    Sheet nearest = null;
+    var openings = new LinkedHashMap<Sheet, List<Row>>();
     for (Sheet sheet : sheets) {
       if (named == null
           ? sheet.getVisibility() == SheetVisibility.VISIBLE
           : sheet.getName().equalsIgnoreCase(named)) {
-        List<Row> opening = rows(sheet, Headings.SEARCHED_ROWS);
-        if (headings.complete(opening)) {
-          complete.add(sheet);
-        } else if (nearest == null || headings.score(opening) > 1) {
-          nearest = sheet;
-        }
+        openings.put(sheet, rows(sheet, Headings.SEARCHED_ROWS));
       }
     }
-    if (complete.size() > 1) {
-      throw new BadFile(
-          0, "the sheets " + names(complete) + " could each be meant; choose a sheet");
+    Map.Entry<Sheet, List<Row>> best =
+        openings.entrySet().stream()
+            .max(
+                Map.Entry.comparingByValue(
+                    Comparator.comparing(headings::complete)
+                        .thenComparingInt(headings::score)
+                        .thenComparing(opening -> headings.findOrGuess(opening) != null)))
+            .orElseThrow(
+                () -> new BadFile(0, "there is no such sheet; choose one of " + names(sheets)));
+    Sheet chosen = best.getKey();
+    Row header = headings.findOrGuess(best.getValue());
+    var rivals = new ArrayList<Sheet>();
+    var others = new ArrayList<Sheet>();
+    openings.forEach(
+        (sheet, opening) -> {
+          if (sheet.equals(chosen) || mayListTheSame(opening, header, headings)) {
+            rivals.add(sheet);
+          } else if (!opening.isEmpty()) {
+            others.add(sheet);
+          }
+        });
+    if (rivals.size() > 1) {
+      throw new BadFile(0, "the sheets " + names(rivals) + " could each be meant; choose a sheet");
     }
-    Sheet chosen = complete.isEmpty() ? nearest : complete.getFirst();
-    if (chosen == null) {
-      throw new BadFile(0, "there is no such sheet; choose one of " + names(sheets));
-    }
-    return MergedCells.spread(rows(chosen, Integer.MAX_VALUE), zip, MergedCells.part(zip, chosen));
+    List<Row> rows = rows(chosen, Integer.MAX_VALUE);
+    return new Chosen(MergedCells.spread(rows, zip, MergedCells.part(zip, chosen)), names(others));
+  }
+
+  /**
+   * Whether a sheet has a header of this kind of file, or figures in rows as full as the header.
+   */
+  private static boolean mayListTheSame(
+      List<Row> opening, @Nullable Row header, Headings headings) {
+    return headings.complete(opening)
+        || headings.score(opening) > 1
+        || (header != null
+            && opening.stream()
+                .anyMatch(
+                    row ->
+                        row.filled() >= Math.max(2, header.filled())
+                            && row.cells().stream().anyMatch(SheetCell::hasDigit)));
   }
 
   private static List<String> names(List<Sheet> sheets) {

@@ -122,7 +122,7 @@ class TwoReadingsTest {
     String file = "Lot|Title|Opening|Ends At|Time Zone\n1|a|5|2030-07-01 19:00|";
     assertThat(fault(file + "UTC", LONDON)).contains("is said to be in UTC");
     assertThat(end(file + "UTC", LONDON, "zone=UTC")).isEqualTo("2030-07-01T19:00:00Z");
-    for (String name : List.of("ET", "EST", "EDT", "Eastern")) {
+    for (String name : List.of("ET", "EDT", "Eastern")) {
       assertThat(end(file + name, NEW_YORK)).isEqualTo("2030-07-01T23:00:00Z");
     }
   }
@@ -180,7 +180,7 @@ class TwoReadingsTest {
       textBlock =
           """
       GBP | Reserve (£, excl. VAT)
-      GBP | Reserve (all in)
+      GBP | Reserve (excl. buyer's premium and VAT)
       GBP | Reserve (seller's)
       CAD | Reserve (C$)
       USD | Reserve (US dollars)

@@ -214,6 +214,7 @@ paths:
         - $ref: "#/components/parameters/decimal"
         - $ref: "#/components/parameters/dates"
         - $ref: "#/components/parameters/hidden"
+        - $ref: "#/components/parameters/edits"
         - $ref: "#/components/parameters/zone"
         - $ref: "#/components/parameters/first_close"
         - $ref: "#/components/parameters/gap"
@@ -287,6 +288,7 @@ paths:
         - $ref: "#/components/parameters/decimal"
         - $ref: "#/components/parameters/dates"
         - $ref: "#/components/parameters/hidden"
+        - $ref: "#/components/parameters/edits"
         - $ref: "#/components/parameters/zone"
         - $ref: "#/components/parameters/first_close"
         - $ref: "#/components/parameters/gap"
@@ -879,6 +881,7 @@ paths:
         - $ref: "#/components/parameters/decimal"
         - $ref: "#/components/parameters/dates"
         - $ref: "#/components/parameters/hidden"
+        - $ref: "#/components/parameters/edits"
         - $ref: "#/components/parameters/zone"
         - $ref: "#/components/parameters/first_close"
         - $ref: "#/components/parameters/gap"
@@ -1515,6 +1518,11 @@ components:
       in: query
       description: What to do with a workbook's hidden rows, which are otherwise refused.
       schema: {enum: [skip, import]}
+    edits:
+      name: edits
+      in: query
+      description: What becomes of an edit by hand that may be newer than the file's cell, which is otherwise refused.
+      schema: {enum: [keep, replace]}
     zone:
       name: zone
       in: query
@@ -1714,7 +1722,9 @@ components:
         rows: {type: integer, format: int64}
         approved: {type: integer, format: int64}
         still_declined: {type: integer, format: int64, description: "Bidders who stay declined whatever the file says, because no file is known to have declined them."}
+        kept_edits: {type: integer, format: int64, description: "Cells that were left out, because staff have since edited what they say."}
         ignored_columns: {type: array, items: {type: string}}
+        ignored_sheets: {type: array, items: {type: string}}
         encoding: {type: string, description: "What the file was read as, if that was assumed."}
         preview:
           type: array
@@ -1722,7 +1732,7 @@ components:
           items: {$ref: "#/components/schemas/PreviewLine"}
         changes:
           type: array
-          description: In a dry run, each change to the money, status or time of a lot or bidder that the sale has.
+          description: In a dry run, each change to a lot or bidder that the sale has. A long text is cut short.
           items: {$ref: "#/components/schemas/Change"}
     Change:
       type: object
@@ -1732,7 +1742,7 @@ components:
         row: {type: integer, format: int64}
         id: {$ref: "#/components/schemas/Id"}
         field:
-          enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, consignor, closing_group, ends_at, status, limit, paddle]
+          enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, consignor, closing_group, ends_at, description, condition, images, status, limit, paddle, name, email]
         from: {type: [integer, string, "null"], description: An integer is an amount in minor units.}
         to: {type: [integer, string, "null"]}
     EventType: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, lot_deleted, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, charges_released]}
@@ -2180,6 +2190,7 @@ components:
         refused: {type: array, items: {$ref: "#/components/schemas/RefusedBid"}}
         dry_run: {type: boolean, description: "A dry run checks each bid against the sale as it stands, and not against the file's other bids."}
         ignored_columns: {type: array, items: {type: string}}
+        ignored_sheets: {type: array, items: {type: string}}
         encoding: {type: string}
         preview: {type: array, items: {$ref: "#/components/schemas/PreviewLine"}}
     RefusedBid:

@@ -48,6 +48,19 @@ public final class Answers {
     if (command.getPutLots().getFile().getGuardsTurn()) {
       request.getPutLotsBuilder().getFileBuilder().clearGuardsTurn();
     }
+    // Likewise these, before format 5.
+    if (command.getPutLots().getFile().getOverlooksQuantities()) {
+      request.getPutLotsBuilder().getFileBuilder().clearOverlooksQuantities();
+    }
+    if (command.hasClientBids()) {
+      request
+          .getClientBidsBuilder()
+          .getBidsBuilderList()
+          .forEach(bid -> bid.clearLotAsNumber().clearBidderAsNumber());
+    }
+    if (command.getPutBidders().getBiddersList().stream().anyMatch(BidderSpec::getUnbarred)) {
+      request.getPutBiddersBuilder().getBiddersBuilderList().forEach(row -> row.clearUnbarred());
+    }
     if (command.getPutBidders().getBiddersList().stream().anyMatch(BidderSpec::getHalfName)) {
       request
           .getPutBiddersBuilder()

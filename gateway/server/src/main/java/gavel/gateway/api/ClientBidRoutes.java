@@ -68,7 +68,7 @@ final class ClientBidRoutes {
       command
           .getClientBidsBuilder()
           .setDryRun(request.flag("dry_run"))
-          .setReading(listing.reading());
+          .setReading(listing.readingFor(sale));
       ByteString whole = request.readBy(sale, command).toByteString();
       return () ->
           call.send(

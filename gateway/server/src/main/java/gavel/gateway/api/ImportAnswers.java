@@ -10,12 +10,16 @@ import gavel.gateway.json.RenderedAnswer;
 import gavel.gateway.json.SaleJson;
 import gavel.protocol.auction.Change;
 import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.PlacedBids;
+import gavel.protocol.auction.Reading;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
@@ -35,12 +39,17 @@ final class ImportAnswers {
     if (imported.getDryRun()) {
       return Responses.ok(
           out ->
-              summary(out, imported.setReading(listing.reading()).build(), changes, listing::row)
+              summary(
+                      out,
+                      imported.setReading(listing.reading()).build(),
+                      ofOwnRows(listing, changes),
+                      listing::row)
                   .objects("preview", listing.preview(), ImportAnswers::line));
     }
     if (!imported.hasReading()) {
       // Before format 4 the sale kept no reading, and the answer named no encoding.
-      imported.setReading(listing.reading().toBuilder().clearAssumedEncoding());
+      imported.setReading(
+          listing.reading().toBuilder().clearAssumedEncoding().clearIgnoredSheets());
     }
     return of(imported.build());
   }
@@ -57,7 +66,7 @@ final class ImportAnswers {
               .objects("refused", placed.getRefusedList(), ImportAnswers::refusedBid)
               .flag("dry_run", placed.getDryRun())
               .texts("ignored_columns", placed.getReading().getIgnoredColumnsList());
-          encoding(out, placed.getReading().getAssumedEncoding());
+          reading(out, placed.getReading());
           if (placed.getDryRun()) {
             out.objects("preview", listing.preview(), ImportAnswers::line);
           }
@@ -95,9 +104,30 @@ final class ImportAnswers {
     SaleJson.imported(out, imported, changes, rows)
         .numberIfAny("approved", imported.getApproved())
         .numberIfAny("still_declined", imported.getStillDeclined())
+        .numberIfAny("kept_edits", imported.getKeptEdits())
         .texts("ignored_columns", imported.getReading().getIgnoredColumnsList());
-    encoding(out, imported.getReading().getAssumedEncoding());
+    reading(out, imported.getReading());
     return out;
+  }
+
+  private static void reading(JsonWriter out, Reading reading) {
+    if (reading.getIgnoredSheetsCount() > 0) {
+      out.texts("ignored_sheets", reading.getIgnoredSheetsList());
+    }
+    encoding(out, reading.getAssumedEncoding());
+  }
+
+  /** A re-offer moves with its void lot's row only if it has no row of its own. */
+  private static List<Change> ofOwnRows(Listing<?> listing, List<Change> changes) {
+    Map<String, Integer> indexes = new HashMap<>();
+    List<LotSpec> lots = listing.command().getPutLots().getLotsList();
+    for (int i = 0; i < lots.size(); i++) {
+      indexes.put(lots.get(i).getLot(), i);
+    }
+    return changes.stream()
+        .filter(
+            change -> indexes.getOrDefault(change.getId(), change.getIndex()) == change.getIndex())
+        .toList();
   }
 
   private static void encoding(JsonWriter out, String assumed) {
@@ -117,6 +147,10 @@ final class ImportAnswers {
         out -> {
           if (changesGoods) {
             out.flag("needs_same_goods", true);
+          }
+          List<Question> questions = listing.questions(problems);
+          if (!questions.isEmpty()) {
+            out.objects("questions", questions, ImportAnswers::question);
           }
         });
   }

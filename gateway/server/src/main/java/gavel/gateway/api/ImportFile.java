@@ -57,7 +57,7 @@ final class ImportFile {
   private Runnable judge(SaleView sale) {
     try {
       Listing<?> listing = read(sale, hints);
-      Reading kept = sale.getKeepsReadings() ? listing.reading() : null;
+      Reading kept = sale.getKeepsReadings() ? listing.readingFor(sale) : null;
       Import.Render render = (result, changes) -> ImportAnswers.of(listing, result, changes);
       return new Import(call, command(sale, listing), kept, render)::start;
     } catch (BadFile bad) {

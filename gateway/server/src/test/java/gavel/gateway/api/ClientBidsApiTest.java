@@ -104,7 +104,7 @@ class ClientBidsApiTest extends HouseFixture {
     assertThat(send("POST", FILE, clerk, file, "Idempotency-Key", "f").text())
         .isEqualTo(placed.text());
     send("POST", FILE + "?dry_run=true", clerk, file)
-        .is(200, "refused/1/detail=the ask is 320.00 GBP");
+        .is(200, "refused/1/code=too_low", "refused/1/detail=the client has this bid already");
     send("POST", FILE, clerk, file).is(200, "accepted=0", "refused/0/code=already_leading");
   }
 

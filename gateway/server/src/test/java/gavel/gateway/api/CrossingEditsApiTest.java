@@ -23,6 +23,12 @@ class CrossingEditsApiTest extends ApiFixture {
     return "?based_on=" + get(SALE + "/summary", admin).json().get("revision").asLong();
   }
 
+  /** Imports a file whose first reserve is in doubt, and so is refused unless it is to replace. */
+  private void replacing(String file) {
+    post(SALE + "/catalogue", admin, file).is(422, "errors/0/cell=D2");
+    post(SALE + "/catalogue?edits=replace", admin, file).is(200);
+  }
+
   private static void overtaken(Reply reply, String words) {
     reply.refuses(409, "edited_meanwhile", words);
   }
@@ -101,7 +107,7 @@ class CrossingEditsApiTest extends ApiFixture {
     overtaken(post(SALE + "/catalogue" + seen, admin, other), "catalogue");
     seen = seen();
     post(LOT + "/reserve", admin, "{'reserve':100}").is(200);
-    overtaken(post(SALE + "/catalogue" + seen, admin, other), "lot");
+    overtaken(post(SALE + "/catalogue" + seen, admin, other), "\"1\": reserve");
     get(LOT + "/entry", admin).is(200, "reserve=100");
   }
 
@@ -135,8 +141,8 @@ class CrossingEditsApiTest extends ApiFixture {
     put(LOT, admin, "{'title':'Vase','opening':10000,'reserve':50000,'condition':'Chip'}").is(200);
     post(SALE + "/catalogue", admin, LOTS).is(200, "unchanged=2");
     get(LOT + "/entry", admin).is(200, "reserve=50000");
-    post(SALE + "/catalogue", admin, LOTS.replace("900", "800")).is(200);
-    post(SALE + "/catalogue", admin, LOTS).is(200);
+    replacing(LOTS.replace("900", "800"));
+    replacing(LOTS);
     get(LOT + "/entry", admin).is(200, "reserve=90000");
   }
 
@@ -146,14 +152,14 @@ class CrossingEditsApiTest extends ApiFixture {
     post(SALE + "/catalogue", admin, LOTS).is(200, "unchanged=2");
     post(SALE + "/catalogue", admin, LOTS.replace("900", "500")).is(200, "unchanged=2");
     get(LOT + "/entry", admin).is(200, "reserve=50000");
-    post(SALE + "/catalogue", admin, LOTS).is(200);
+    replacing(LOTS);
     get(LOT + "/entry", admin).is(200, "reserve=90000");
   }
 
   @Test
   void aReserveThatAnEditLeftOutComesBackWithTheFile() {
     put(LOT, admin, "{'title':'Blue vase','opening':10000}").is(200);
-    post(SALE + "/catalogue", admin, LOTS).is(200);
+    replacing(LOTS);
     get(LOT + "/entry", admin).is(200, "reserve=90000");
   }
 
@@ -171,7 +177,7 @@ class CrossingEditsApiTest extends ApiFixture {
     post(LOT + "/reserve", admin, "{'reserve':0}").is(200);
     put(LOT, admin, "{'title':'Vase','opening':10000}").is(200);
     post(SALE + "/catalogue", admin, LOTS.replace("900", "")).is(200);
-    post(SALE + "/catalogue", admin, LOTS).is(200);
+    replacing(LOTS);
     get(LOT + "/entry", admin).is(200, "reserve=90000");
   }
 
@@ -188,7 +194,7 @@ class CrossingEditsApiTest extends ApiFixture {
   @Test
   void aDryRunIsNotTheLastFile() {
     put(LOT, admin, "{'title':'Vase','opening':10000,'reserve':50000}").is(200);
-    post(SALE + "/catalogue?dry_run=true", admin, LOTS.replace("900", "800")).is(200);
+    post(SALE + "/catalogue?dry_run=true&edits=replace", admin, LOTS.replace("900", "800")).is(200);
     post(SALE + "/catalogue", admin, LOTS).is(200, "unchanged=2");
   }
 

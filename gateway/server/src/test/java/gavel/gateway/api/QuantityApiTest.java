@@ -44,7 +44,8 @@ class QuantityApiTest extends HouseFixture {
     post(MAPPED + "&dry_run=true", admin, FILE + 12)
         .is(200, "changes/0/field=quantity", "changes/0/from=1", "changes/0/to=12");
     post(MAPPED, admin, FILE + 12).is(200, "updated=1");
-    post(SALE + "/catalogue", admin, FILE + 5).is(200, "unchanged=1");
+    post(SALE + "/catalogue", admin, FILE + 5).is(422, "questions/0/name=Quantity");
+    post(SALE + "/catalogue?skip=Quantity", admin, FILE + 5).is(200, "unchanged=1");
     for (String bad : List.of("0", "1.5", "a dozen", "-2", "1000001")) {
       post(MAPPED, admin, FILE + bad).is(422, "errors/0/cell=D2");
     }

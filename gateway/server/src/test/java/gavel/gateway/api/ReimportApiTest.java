@@ -141,7 +141,8 @@ class ReimportApiTest extends ApiFixture {
   void aRespeltLotIsTheSameLotOrIsRefused(String known, String respelt) {
     String lot = "{'title':'Vase','opening':5000,'ends_at':'2030-07-01T19:00:00Z'}";
     put(SALE + "/lots/" + known, admin, lot).is(201);
-    lots(AT_SEVEN, HEADER + respelt + ",Vase,60").is(200, "created=0", "updated=1");
+    lots(AT_SEVEN + "&edits=replace", HEADER + respelt + ",Vase,60")
+        .is(200, "created=0", "updated=1");
     assertThat(lots(AT_SEVEN, HEADER + respelt + ",Rug,60").is(422, "errors/0/cell=A2").text())
         .contains("may be the sale's \\\"" + known);
     get(SALE + "/lots", admin).is(200, "lots/0/lot=" + known, "lots/0/ask=6000", "lots/1=");
@@ -264,7 +265,8 @@ class ReimportApiTest extends ApiFixture {
     bidders("", file).is(200, "unchanged=1", "approved=", "still_declined=1");
     get(ANN, admin).is(200, "status=declined", "limit=100", "email=b@example.com");
 
-    bidders("", file.replace("5000", "6000")).is(200, "updated=1");
+    bidders("", file.replace("5000", "6000")).is(422, "errors/0/cell=C2");
+    bidders("?edits=replace", file.replace("5000", "6000")).is(200, "updated=1");
     get(ANN, admin).is(200, "status=declined", "limit=600000");
   }
 
@@ -282,7 +284,7 @@ class ReimportApiTest extends ApiFixture {
     lots(AT_SEVEN, file).is(200);
     post(LOT + "/reserve", admin, "{'reserve':800000}").is(200);
     String edited = file.replace("Urn,50,", "Jar,60,70").replace("9000", "");
-    assertThat(changes(lots("?dry_run=true&gap=1m", edited)))
+    assertThat(changes(lots("?dry_run=true&gap=1m&edits=replace", edited)))
         .containsExactly(
             "3 1 reserve 800000 none",
             "2 2 title Urn Jar",
@@ -293,7 +295,9 @@ class ReimportApiTest extends ApiFixture {
         .containsExactly("2 2 title Urn Jar");
 
     put(ANN, admin, "{'status':'pending','limit':0}").is(201);
-    assertThat(changes(bidders("?dry_run=true", "Bidder,Status,Limit\nann,yes,unlimited")))
+    assertThat(
+            changes(
+                bidders("?dry_run=true&edits=replace", "Bidder,Status,Limit\nann,yes,unlimited")))
         .containsExactly("2 ann status pending approved", "2 ann limit 0 none");
     assertThat(
             changes(post(SALE + "/bidders?dry_run=true", admin, "[{'bidder':'ann','paddle':5}]")))

@@ -3,7 +3,7 @@ package gavel.gateway.api;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A file's reserve applies if, and only if, it differs from the last file's. */
+/** A file's reserve can apply only if it differs from the last file's. */
 class ReserveCellsApiTest extends ApiFixture {
   @BeforeEach
   void createSale() {
@@ -24,8 +24,9 @@ class ReserveCellsApiTest extends ApiFixture {
   void aNewCellAppliesThoughItWasOnceTyped() {
     type(90_000);
     post(LOT + "/reserve", admin, "{'reserve':0}").is(200);
-    file("?dry_run=true", "900").is(200, "changes/0/from=null", "changes/0/to=90000");
-    file("", "900").is(200, "updated=1");
+    file("", "900").is(422, "errors/0/cell=D2");
+    file("?dry_run=true&edits=replace", "900").is(200, "changes/0/from=null", "changes/0/to=90000");
+    file("?edits=replace", "900").is(200, "updated=1");
     get(LOT + "/entry", admin).is(200, "reserve=90000");
     post(LOT + "/reserve", admin, "{'reserve':50000}").is(200);
     file("", "900").is(200, "unchanged=1");
@@ -37,13 +38,13 @@ class ReserveCellsApiTest extends ApiFixture {
     type(90_000);
     post(LOT + "/reserve", admin, "{'reserve':0}").is(200);
     bid("bob", "k", "{'amount':10000,'kind':'max'}").is(201);
-    file("", "900").is(422, "errors/0/cell=D2");
+    file("?edits=replace", "900").is(422, "errors/0/cell=D2");
   }
 
   @Test
   void theSameCellLeavesAReserveThatStaffHaveRaised() {
     for (String cell : new String[] {"", "900"}) {
-      file("", cell).is(200);
+      file("?edits=replace", cell).is(200);
       type(120_000);
       file("", cell).is(200, "unchanged=1");
       get(LOT + "/entry", admin).is(200, "reserve=120000");
@@ -51,9 +52,10 @@ class ReserveCellsApiTest extends ApiFixture {
   }
 
   @Test
-  void aFirstEmptyCellClearsATypedReserve() {
+  void aFirstEmptyCellClearsATypedReserveOnlyIfItIsToReplaceEdits() {
     type(90_000);
-    file("", "").is(200, "updated=1");
+    file("", "").is(422, "errors/0/cell=D2");
+    file("?edits=replace", "").is(200, "updated=1");
     get(LOT + "/entry", admin).is(200, "reserve=");
   }
 }

@@ -43,7 +43,7 @@ class SaleLifeApiTest extends HouseFixture {
         .refuses(409, "lot_conflict", "ends_at of lot");
 
     String file = "Lot,Title,Opening,Ends\n1,Vase,100," + after(2000) + "\n";
-    send("POST", SALE + "/catalogue", admin, file).is(200, "updated=1");
+    send("POST", SALE + "/catalogue?edits=replace", admin, file).is(200, "updated=1");
     put(LOT, admin, "{'title':'Vase','opening':10000,'ends_at':'" + after(700) + "'}").is(200);
     put(SALE, admin, OPEN + ",'visibility':'public'}").is(200);
     ledger.pass(101_000);

@@ -23,6 +23,7 @@ import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LowerMaximum;
+import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
@@ -247,6 +248,9 @@ public final class Corrections {
     if (amount < lot.state.getMaximum()) {
       String id = lot.state.getLeader();
       Bidder leader = id.isEmpty() ? null : workingSet.bidder(sale, id);
+      if (leader != null && workingSet.shard.rules().weighsCells()) {
+        new BidCells(workingSet, sale, lot, leader, OnEdits.REFUSE_FILE).rememberStanding();
+      }
       bidding.lead(sale, lot, leader, amount);
       if (leader != null) {
         OwnBids.amend(

@@ -2,6 +2,7 @@ package gavel.auction.bidding;
 
 import gavel.auction.catalogue.Problems;
 import gavel.auction.catalogue.Registry;
+import gavel.auction.catalogue.Respellings;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
@@ -9,6 +10,7 @@ import gavel.auction.state.History;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.AmountBasis;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.ClientBid;
@@ -89,7 +91,7 @@ public final class OnCommission {
     if (list.getBidsCount() > SizeLimits.MAX_CLIENT_BIDS) {
       return Code.TOO_LARGE.result("a list may have " + SizeLimits.MAX_CLIENT_BIDS + " bids");
     }
-    Problems problems = check(sale, list.getBidsList());
+    Problems problems = check(sale, list);
     if (problems.any()) {
       return problems.refusal();
     }
@@ -101,11 +103,9 @@ public final class OnCommission {
     }
     var placed = PlacedBids.newBuilder().setDryRun(list.getDryRun()).setReading(list.getReading());
     for (ClientBid bid : list.getBidsList()) {
-      Lot lot = workingSet.lot(sale, bid.getLot());
+      Lot lot = lotOfRow(sale, workingSet.lot(sale, bid.getLot()));
       Bidder client = Objects.requireNonNull(client(sale, bid));
-      Event.Builder event = event(bid, command);
-      var refusal =
-          list.getDryRun() ? foresee(sale, lot, client, event) : place(sale, lot, client, event);
+      var refusal = row(sale, lot, client, event(bid, command), list);
       if (refusal == null) {
         placed.setAccepted(placed.getAccepted() + 1);
       } else {
@@ -122,7 +122,59 @@ public final class OnCommission {
     return Result.newBuilder().setPlaced(placed).build();
   }
 
-  private Problems check(Sale sale, List<ClientBid> bids) {
+  private Lot lotOfRow(Sale sale, Lot named) {
+    return workingSet.shard.rules().weighsCells()
+        ? BidCells.current(workingSet, sale, named)
+        : named;
+  }
+
+  /** Places a list's bid, or in a dry run foresees it. Returns its refusal, if it has one. */
+  private Refusal.@Nullable Builder row(
+      Sale sale, Lot lot, Bidder client, Event.Builder bid, ClientBids list) {
+    BidCells cells =
+        workingSet.shard.rules().weighsCells()
+            ? new BidCells(workingSet, sale, lot, client, list.getOnEdits())
+            : null;
+    long amount = bid.getAmount();
+    var refusal = cells == null ? null : cells.refuseOld(amount);
+    if (refusal != null) {
+      return refusal;
+    }
+    refusal = list.getDryRun() ? foresee(sale, lot, client, bid) : place(sale, lot, client, bid);
+    if (cells == null) {
+      return refusal;
+    }
+    if (!list.getDryRun() && (refusal == null || cells.isStanding(amount))) {
+      cells.remember(amount);
+    }
+    return refusal == null ? null : cells.explain(refusal, amount);
+  }
+
+  /** Refuses a list whose heading says that its amounts are for something else than bids are. */
+  private void checkBasis(Sale sale, ClientBids list, Problems problems) {
+    boolean anyByThePiece = false;
+    for (int i = 0; i < list.getBidsCount(); i++) {
+      String id = list.getBids(i).getLot();
+      Lot lot = workingSet.findLot(sale, id);
+      problems.at(i, id);
+      if (lot != null && lot.pieces() > 1) {
+        anyByThePiece = true;
+        problems.require(
+            list.getBasis() != AmountBasis.WHOLE_LOT,
+            "amount",
+            "would count for each of %s pieces, but its heading says that it is for the lot; give it for each, and take that out"
+                .formatted(lot.pieces()));
+      }
+    }
+    problems.require(
+        anyByThePiece || list.getBasis() != AmountBasis.EACH_PIECE,
+        "amount",
+        "is for each by its heading, but none of these lots is priced by the piece; give it for the"
+            + " lot, and take that out");
+  }
+
+  private Problems check(Sale sale, ClientBids list) {
+    List<ClientBid> bids = list.getBidsList();
     var problems = new Problems();
     for (int i = 0; i < bids.size(); i++) {
       ClientBid bid = bids.get(i);
@@ -135,6 +187,10 @@ public final class OnCommission {
           bid.getBidder().isEmpty() || bid.getPaddle() == 0
               ? "is not registered for the sale"
               : "is not registered with that paddle");
+      new Respellings(workingSet).bid(sale, bid, problems);
+    }
+    if (list.getBasis() != AmountBasis.AS_PRICED) {
+      checkBasis(sale, list, problems);
     }
     return problems;
   }
@@ -164,9 +220,12 @@ public final class OnCommission {
     return bidding.place(sale, lot, client, bid, Consent.PRESENT);
   }
 
-  /** A client who has yet to be admitted is checked as an unknown hand in the room would be. */
+  /** Before format 5, a client who has yet to be admitted is checked as an unknown hand is. */
   private Refusal.@Nullable Builder foresee(Sale sale, Lot lot, Bidder client, Event.Builder bid) {
-    Bidder checked = isAdmittedByBidding(sale, client) ? null : client;
+    Bidder checked = client;
+    if (isAdmittedByBidding(sale, client)) {
+      checked = workingSet.shard.rules().weighsCells() ? client.asIfApproved() : null;
+    }
     return Bidding.worded(sale, lot, bidding.check(sale, lot, checked, bid, Consent.PRESENT));
   }
 

@@ -6,13 +6,15 @@ import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.store.Import;
 import gavel.protocol.auction.store.ImportRow;
 
 /**
  * Keeps a file of bidders from undoing what staff have decided since the last one. A cell counts
- * only if it differs from what files last said, and a file lifts no decline but a file's own.
+ * only if it differs from what files last said, and a file lifts no decline but a file's own. From
+ * format 5, {@link BidderCells} decide that.
  */
 final class BidderFiles {
   private final WorkingSet workingSet;
@@ -23,19 +25,29 @@ final class BidderFiles {
 
   /** What the import's next row changes in the bidder with this id. */
   BidderSpec merge(
-      Sale sale, String id, BidderSpec given, ImportRow.Builder row, Problems problems) {
+      Sale sale,
+      String id,
+      BidderSpec cellsOfRow,
+      OnEdits told,
+      ImportRow.Builder row,
+      Problems problems) {
     Import.Builder open = sale.state.getImportBuilder();
+    BidderCells cells =
+        workingSet.shard.rules().weighsCells()
+            ? new BidderCells(workingSet.records, sale, workingSet.bidder(sale, id), told)
+            : null;
+    BidderSpec given = cells == null ? cellsOfRow : cells.withoutErased(cellsOfRow);
     BidderSpec last = last(sale, id);
     BidderSpec written = keepWholeName(sale, given.toBuilder().setBidder(id), last, problems);
     var present = workingSet.bidder(sale, id).state;
-    if (mayHaveUnrecordedFile(sale, id)) {
+    if (cells == null && mayHaveUnrecordedFile(sale, id)) {
       refuseOldText("name", written.getName(), last.getName(), present.getName(), problems);
       refuseOldText("email", written.getEmail(), last.getEmail(), present.getEmail(), problems);
     }
-    if (mayBeOldLimit(sale, written, last)) {
+    if (cells == null && mayBeOldLimit(sale, written, last)) {
       refuseOld("limit", problems);
     }
-    BidderSpec listed = update(last, written);
+    BidderSpec listed = update(last, written.toBuilder().clearUnbarred().build());
     if (!written.getName().isEmpty()) {
       // A name that was given whole stays whole, though a later file has all of it in one half.
       boolean repeatsWhole =
@@ -49,7 +61,8 @@ final class BidderFiles {
       row.setListed(listed);
       open.setRelists(true);
     }
-    BidderSpec news = news(sale, written, last);
+    BidderSpec news =
+        cells == null ? news(sale, written, last) : cells.weigh(written, last, row, problems);
     if (workingSet.shard.rules().catchesRespellings()) {
       Respellings.consignor(news.getConsignor(), present.getConsignor(), problems);
     }
@@ -60,13 +73,22 @@ final class BidderFiles {
     return news;
   }
 
-  /** The part of a file's row that is not an echo of earlier files. */
-  BidderSpec news(Sale sale, BidderSpec row) {
-    return news(sale, row, last(sale, row.getBidder()));
+  /** What a staged row saves. Before format 5, staff may have declined the bidder since. */
+  BidderSpec toSave(Sale sale, ImportRow row) {
+    BidderSpec spec = row.getBidder();
+    return row.hasListed() && !row.hasCells()
+        ? news(sale, spec, last(sale, spec.getBidder()))
+        : spec;
   }
 
-  void remember(Sale sale, BidderSpec listed) {
-    workingSet.records.put(Keys.listed(sale.id, listed.getBidder()), listed);
+  /** Remembers the cells of a row that has been saved. */
+  void remember(Sale sale, String id, ImportRow row) {
+    if (row.hasListed()) {
+      workingSet.records.put(Keys.listed(sale.id, row.getListed().getBidder()), row.getListed());
+    }
+    if (row.hasCells()) {
+      BidderCells.remember(workingSet.records, sale, workingSet.bidder(sale, id), row);
+    }
   }
 
   private BidderSpec news(Sale sale, BidderSpec row, BidderSpec last) {

@@ -3,10 +3,10 @@ package gavel.auction.catalogue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import gavel.auction.state.Keys;
-import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.AmountBasis;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.ImportRow;
@@ -20,9 +20,11 @@ final class CatalogueFiles {
   private static final long SECOND_MS = 1_000;
 
   private final WorkingSet workingSet;
+  private final Turns turns;
 
   CatalogueFiles(WorkingSet workingSet) {
     this.workingSet = workingSet;
+    turns = new Turns(workingSet);
   }
 
   /** The whole entry that the import's next row gives the lot with this id. */
@@ -34,16 +36,28 @@ final class CatalogueFiles {
       ImportRow.Builder row,
       Problems problems) {
     LotSpec.Builder spec = given.toBuilder().setLot(id).clearDistinct();
-    LotSpec before = CatalogueEdits.lastGiven(workingSet, sale, id);
-    if (!file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)) {
+    LotSpec entry = CatalogueEdits.lastGiven(workingSet, sale, id);
+    LotSpec before = entry == null ? null : turns.withTurn(sale, entry);
+    LotCells cells =
+        workingSet.shard.rules().weighsCells() && SizeLimits.isId(id)
+            ? new LotCells(workingSet, sale, file, id, row, problems)
+            : null;
+    if (cells == null && !file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)) {
       spec.setReserve(new ReserveCells(workingSet).merge(sale, before, given.getReserve(), row));
     }
     if (before != null) {
       keepUnsaid(file, before, spec);
+    }
+    if (cells != null) {
+      cells.weigh(before, spec);
+      checkPieces(file, spec, problems);
+      new Respellings(workingSet).seller(sale, spec.getConsignor(), before, problems);
+    }
+    if (entry != null) {
       if (workingSet.shard.rules().catchesRespellings()) {
-        Respellings.consignor(spec.getConsignor(), before.getConsignor(), problems);
+        Respellings.consignor(spec.getConsignor(), entry.getConsignor(), problems);
       }
-      row.setMergedWith(digest(before));
+      row.setMergedWith(digest(entry));
     }
     if (sale.isTimed()) {
       schedule(sale, file, row, before, spec, problems);
@@ -52,7 +66,50 @@ final class CatalogueFiles {
         spec.setEndsAt(SizeLimits.MAX_TIME);
       }
     }
-    return spec.build();
+    if (cells == null) {
+      return spec.build();
+    }
+    boolean takenOut = before != null && turns.isTakenOut(sale, id);
+    if (before != null && takenOut && movesLater(sale, before, spec.getEndsAt())) {
+      cells.moveTurn(spec.getEndsAt());
+    }
+    cells.finish(before, spec.build());
+    return (entry != null && takenOut ? spec.setEndsAt(entry.getEndsAt()) : spec).build();
+  }
+
+  /** The entry for an implied row, if the row {@code of} has put off a lot that has a re-offer. */
+  @Nullable LotSpec movedReoffer(
+      Sale sale, String id, ImportRow.Builder of, ImportRow.Builder row) {
+    LotSpec moved = turns.movedReoffer(sale, id, of);
+    if (moved != null) {
+      row.setMergedWith(
+          digest(workingSet.records.get(Keys.spec(sale.id, moved.getLot()), LotSpec.parser())));
+    }
+    return moved;
+  }
+
+  private boolean movesLater(Sale sale, LotSpec before, long end) {
+    return end != before.getEndsAt() && end > turns.planned(sale, before);
+  }
+
+  /** Refuses a row whose amounts may count for each piece, and be meant for all, or the reverse. */
+  private static void checkPieces(CatalogueFile file, LotSpec.Builder spec, Problems problems) {
+    boolean byThePiece = spec.getQuantity() > 1;
+    problems.require(
+        !(byThePiece && file.getOverlooksQuantities()),
+        "quantities",
+        "would be left out, though this lot is priced by the piece; map their column to Quantity,"
+            + " or skip it");
+    problems.require(
+        !(byThePiece && file.getBasis() == AmountBasis.WHOLE_LOT),
+        "quantity",
+        "makes its amounts count for each piece, but the file says that they are for the lot;"
+            + " give them for each, and take that out");
+    problems.require(
+        byThePiece || file.getHasQuantities() || file.getBasis() != AmountBasis.EACH_PIECE,
+        "quantities",
+        "are not read, but the file says that its amounts are for each; map a column"
+            + " to Quantity, or give them for the lot and take that out");
   }
 
   /** Whether another request has changed the lot since the row was merged with it. */
@@ -98,6 +155,16 @@ final class CatalogueFiles {
       table.setNext(file.getFirstClose());
       table.setShift(before == null || shifts ? 0 : file.getFirstClose() - before.getEndsAt());
     }
+    boolean weighs = workingSet.shard.rules().weighsCells() && SizeLimits.isId(spec.getLot());
+    boolean timetabled = weighs && spec.getEndsAt() == 0;
+    if (timetabled && turns.joinGroup(sale, file, before, spec, problems)) {
+      table.setLastRow(spec.getLot());
+      // Where lots are being laid out its turn passes unused, as that of a lot with a time does.
+      if (table.hasNext() && (file.hasGapMs() || table.getLastEnd() == 0)) {
+        table.setNext(table.getNext() + gap(file, table));
+      }
+      return;
+    }
     if (spec.getEndsAt() != 0) {
       table.clearLastLot();
       if (shifts && !file.hasFirstClose() && !file.hasGapMs()) {
@@ -124,6 +191,12 @@ final class CatalogueFiles {
       spec.setEndsAt(table.getNext());
       table.setBegun(shifts);
     }
+    if (timetabled && spec.getEndsAt() != 0 && sale.state.getLots() > 0) {
+      turns.checkSkipped(sale, before == null, spec, problems);
+    }
+    if (weighs) {
+      table.setLastRow(spec.getLot());
+    }
     if (table.hasNext()) {
       table.setNext(table.getNext() + gap(file, table));
     }
@@ -132,7 +205,7 @@ final class CatalogueFiles {
   private void checkAfterNewFirstLot(
       Sale sale, CatalogueFile file, LotSpec lot, Problems problems) {
     String remedy = " the new first lot; give an earlier first close, or a gap";
-    long lead = planned(sale, lot) - file.getFirstClose();
+    long lead = turns.planned(sale, lot) - file.getFirstClose();
     problems.require(lead != 0, "ends_at", "would be shared with" + remedy);
     if (file.getGuardsTurn() && !workingSet.peekLot(sale, lot.getLot()).isClosed()) {
       problems.require(lead >= 0, "ends_at", "would come before that of" + remedy);
@@ -144,7 +217,7 @@ final class CatalogueFiles {
     LotSpec next = next(sale, id);
     if (next != null && !workingSet.peekLot(sale, next.getLot()).isClosed()) {
       problems.require(
-          planned(sale, next) != file.getFirstClose(),
+          turns.planned(sale, next) != file.getFirstClose(),
           "ends_at",
           "would be shared with lot "
               + SizeLimits.quote(next.getLot())
@@ -172,7 +245,7 @@ final class CatalogueFiles {
       return false;
     }
     long previous = table.getNext() - gap;
-    long room = planned(sale, next) + table.getShift() - previous;
+    long room = turns.planned(sale, next) + table.getShift() - previous;
     if (room <= 0 || room > gap) {
       return false;
     }
@@ -189,7 +262,7 @@ final class CatalogueFiles {
 
   /** The end to give a lot that the sale has. One that stays where it is keeps the end it had. */
   private long reschedule(Sale sale, CatalogueFile file, LotSpec before, Timetable.Builder table) {
-    long planned = planned(sale, before);
+    long planned = turns.planned(sale, before);
     if (workingSet.shard.rules().shiftsTimetables()) {
       // Its turn is the one that it was given, from which only pauses and gaps have moved it.
       if (table.hasNext() && table.getNext() == before.getEndsAt()) {
@@ -204,19 +277,6 @@ final class CatalogueFiles {
       follow(sale, table, before.getLot(), planned + table.getShift());
     }
     return table.getNext() == planned ? before.getEndsAt() : table.getNext();
-  }
-
-  /** A lot's end with the pauses and gaps since it was given, but without its extensions. */
-  private long planned(Sale sale, LotSpec given) {
-    if (!workingSet.shard.rules().shiftsTimetables() || sale.state.getShift() == 0) {
-      return given.getEndsAt();
-    }
-    Lot lot = workingSet.lot(sale, given.getLot());
-    long shifted = given.getEndsAt() + sale.state.getShift() - lot.state.getShiftWhenGiven();
-    // A closed lot's end stays behind, but its turn moves with the others.
-    return lot.isClosed() && lot.state.hasShiftWhenGiven()
-        ? shifted
-        : Math.min(shifted, lot.state.getEndsAt());
   }
 
   /** Carries the timetable on from a lot that has kept its place. */

@@ -12,14 +12,14 @@ import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.ImportRowOrBuilder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/**
- * Names what an import's rows would do to titles, money, status and time in the sale as it stands.
- */
+/** Names what an import's rows would change in the sale as it stands. */
 final class Changes {
   private static final Value NONE = Value.getDefaultInstance();
+  private static final int EXCERPT_CHARS = 80;
 
   private final WorkingSet workingSet;
   private final Sale sale;
@@ -67,6 +67,10 @@ final class Changes {
     add("consignor", text(before.getConsignor()), text(spec.getConsignor()));
     add("closing_group", text(before.getClosingGroup()), text(spec.getClosingGroup()));
     add("ends_at", time(from.getEndsAt()), time(to.state.getEndsAt()));
+    addText("description", before.getDescription(), spec.getDescription());
+    addText("condition", before.getCondition(), spec.getCondition());
+    addText(
+        "images", String.join(" ", before.getImagesList()), String.join(" ", spec.getImagesList()));
   }
 
   private void note(BidderSpec spec) {
@@ -84,6 +88,32 @@ final class Changes {
     if (spec.getPaddle() != 0) {
       add("paddle", text("" + from.getPaddle()), text("" + spec.getPaddle()));
     }
+    if (!spec.getName().isEmpty() || spec.getClearName()) {
+      addText("name", from.getName(), spec.getName());
+    }
+    if (!spec.getEmail().isEmpty() || spec.getClearEmail()) {
+      addText("email", from.getEmail(), spec.getEmail());
+    }
+    if (spec.hasConsignor()) {
+      addText("consignor", from.getConsignor(), spec.getConsignor().strip());
+    }
+  }
+
+  /** A long text is shown from just before its first difference. */
+  private void addText(String field, String from, String to) {
+    if (from.equals(to) || !workingSet.shard.rules().weighsCells()) {
+      return;
+    }
+    int same = Arrays.mismatch(from.codePoints().toArray(), to.codePoints().toArray());
+    int cut = same < EXCERPT_CHARS / 2 ? 0 : from.offsetByCodePoints(0, same - EXCERPT_CHARS / 4);
+    String mark = cut == 0 ? "" : "...";
+    add(field, text(mark + excerpt(from.substring(cut))), text(mark + excerpt(to.substring(cut))));
+  }
+
+  static String excerpt(String text) {
+    return SizeLimits.fits(text, EXCERPT_CHARS)
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, EXCERPT_CHARS)) + "...";
   }
 
   private void add(String field, Value from, Value to) {

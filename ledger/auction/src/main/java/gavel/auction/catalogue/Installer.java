@@ -6,7 +6,6 @@ import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
-import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.store.Import;
 import gavel.protocol.auction.store.ImportPart;
@@ -123,13 +122,13 @@ public final class Installer {
       if (row.hasLot()) {
         catalogue.install(sale, row, origin);
       } else {
-        // Staff may have declined the bidder since a file's row was checked.
-        BidderSpec spec = row.getBidder();
-        registry.save(sale, row.hasListed() ? bidderFiles.news(sale, spec) : spec, origin);
+        registry.save(sale, bidderFiles.toSave(sale, row), origin);
       }
     }
-    if (sale.isInstalling() && row.hasListed()) {
-      bidderFiles.remember(sale, row.getListed());
+    if (sale.isInstalling() && row.hasBidder()) {
+      bidderFiles.remember(sale, id, row);
+    } else if (sale.isInstalling() && row.hasCells()) {
+      records.put(Keys.lotCells(sale.id, id), row.getCells());
     }
     if (sale.isInstalling()) {
       new ReserveCells(workingSet).remember(sale, id, row);

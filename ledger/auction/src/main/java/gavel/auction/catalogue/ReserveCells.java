@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * remembers its cell in the last file. A cell that differs from that applies, and one that does not
  * changes nothing.
  *
- * <p>Format 3 kept two figures in place of the cell, and its entries must still apply by them.
+ * <p>From format 5 {@link Cells} decide, and this cell only shows whether an edit has left the
+ * reserve out. Format 3 kept two figures in place of the cell, and its entries must still apply by
+ * them.
  */
 public final class ReserveCells {
   private static final ReserveCell NONE = ReserveCell.getDefaultInstance();
@@ -40,10 +42,7 @@ public final class ReserveCells {
       return mergeByFigures(sale, before, cell, row);
     }
     var lot = state(sale, before);
-    if (!cell(cell).equals(lot.getReserveCell())) {
-      row.setReserveCell(cell(cell));
-      sale.state.getImportBuilder().setRelists(true);
-    }
+    note(sale, before, cell, row);
     if (before == null) {
       return cell;
     }
@@ -56,6 +55,23 @@ public final class ReserveCells {
     }
     row.setRestoresReserve(cell == before.getReserve() && cell != lot.getReserve());
     return cell;
+  }
+
+  /** Has a row keep its cell. */
+  void note(Sale sale, @Nullable LotSpec before, long cell, ImportRow.Builder row) {
+    if (!cell(cell).equals(state(sale, before).getReserveCell())) {
+      row.setReserveCell(cell(cell));
+      sale.state.getImportBuilder().setRelists(true);
+    }
+  }
+
+  /** The last file's cell, or what format 4 would take for it, or null if there is none. */
+  static @Nullable Long lastCell(LotRecord.Builder lot, LotSpec entry) {
+    ReserveCell last = last(lot, entry);
+    if (last.hasAmount()) {
+      return last.getAmount();
+    }
+    return lot.hasReserveCell() ? null : entry.getReserve();
   }
 
   /** Remembers the cell of a row that has been saved. */

@@ -6,6 +6,7 @@ import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.auction.store.LotRecord;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognises ids that a spreadsheet has respelt, as 007 to 7 or 1.10 to 1.1. Such a row is the lot
@@ -32,7 +34,7 @@ public final class Respellings {
 
   private final WorkingSet workingSet;
 
-  Respellings(WorkingSet workingSet) {
+  public Respellings(WorkingSet workingSet) {
     this.workingSet = workingSet;
   }
 
@@ -118,23 +120,92 @@ public final class Respellings {
   String bidder(Sale sale, BidderSpec row, Problems problems) {
     String id = row.getBidder();
     if (sale.state.getBidders() == 0
-        || id.length() > MAX_DIGITS
-        || !DIGITS.matcher(id).matches()
+        || bidderSpellings(id).isEmpty()
         || workingSet.bidder(sale, id).isRegistered()) {
       return id;
     }
-    for (String other = unpadded(id); other.length() <= MAX_DIGITS; other = "0" + other) {
-      BidderRecord known =
-          workingSet.records.find(Keys.bidder(sale.id, other), BidderRecord.parser());
-      if (known != null && known.getNumber() != 0) {
-        if (agree(row.getName(), known.getName()) || agree(row.getEmail(), known.getEmail())) {
-          return other;
-        }
-        refuse("bidder", other, problems);
-        break;
+    String other = twinOfBidder(sale, id);
+    if (other == null) {
+      return id;
+    }
+    BidderRecord known = workingSet.records.get(Keys.bidder(sale.id, other), BidderRecord.parser());
+    if (agree(row.getName(), known.getName()) || agree(row.getEmail(), known.getEmail())) {
+      return other;
+    }
+    refuse("bidder", other, problems);
+    return id;
+  }
+
+  /** Refuses a lot's new consignor that is a bidder's id respelt, which would let them bid. */
+  void seller(Sale sale, String consignor, @Nullable LotSpec before, Problems problems) {
+    if (sale.state.getBidders() > 0
+        && (before == null || !before.getConsignor().equals(consignor))
+        && DIGITS.matcher(consignor).matches()
+        && consignor.equals(unpadded(consignor))
+        && registered(sale, consignor) == null) {
+      String other = twinOfBidder(sale, consignor);
+      BidderRecord known = other == null ? null : registered(sale, other);
+      if (other != null && known != null && known.getConsignor().isEmpty()) {
+        refuse("consignor", other, problems);
       }
     }
-    return id;
+  }
+
+  /** Refuses a client's bid whose lot or bidder may be another that the sale has, respelt. */
+  public void bid(Sale sale, ClientBid bid, Problems problems) {
+    if (bid.getLotAsNumber() && SizeLimits.isId(bid.getLot())) {
+      List<LotRecord> alike = new ArrayList<>();
+      spellings(bid.getLot()).forEach(spelling -> findAlike(sale, spelling, alike));
+      alike.stream()
+          .map(LotRecord::getLot)
+          .filter(id -> !id.equals(bid.getLot()))
+          .findFirst()
+          .ifPresent(twin -> refuseReference("lot", twin, bid.getLot(), problems));
+    }
+    // A paddle says which of them is meant.
+    if (bid.getBidderAsNumber() && bid.getPaddle() == 0) {
+      String twin = twinOfBidder(sale, bid.getBidder());
+      if (twin != null) {
+        refuseReference("bidder", twin, bid.getBidder(), problems);
+      }
+    }
+  }
+
+  /** Another registered bidder, whose id a spreadsheet would make the same number of. */
+  private @Nullable String twinOfBidder(Sale sale, String id) {
+    return bidderSpellings(id).stream()
+        .filter(other -> !other.equals(id) && registered(sale, other) != null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A number drops the zeros of 007, and the plus of a telephone's. */
+  private List<String> bidderSpellings(String id) {
+    boolean signs = workingSet.shard.rules().weighsCells();
+    String digits = signs && id.startsWith("+") ? id.substring(1) : id;
+    List<String> spellings = new ArrayList<>();
+    if (digits.length() <= MAX_DIGITS && DIGITS.matcher(digits).matches()) {
+      for (String other = unpadded(digits); other.length() <= MAX_DIGITS; other = "0" + other) {
+        spellings.add(other);
+      }
+      if (signs) {
+        spellings.add("+" + unpadded(digits));
+      }
+    }
+    return spellings;
+  }
+
+  private @Nullable BidderRecord registered(Sale sale, String id) {
+    BidderRecord known = workingSet.records.find(Keys.bidder(sale.id, id), BidderRecord.parser());
+    return known != null && known.getNumber() != 0 ? known : null;
+  }
+
+  private static void refuseReference(String field, String twin, String id, Problems problems) {
+    problems.require(
+        false,
+        field,
+        "may be the sale's %s, respelt by a spreadsheet; retype it as text, or write '%s if that is meant"
+            .formatted(SizeLimits.quote(twin), id));
   }
 
   /** What may have been typed, if an id is a number that a spreadsheet wrote. */

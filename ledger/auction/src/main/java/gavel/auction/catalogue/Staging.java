@@ -159,7 +159,8 @@ public final class Staging {
       int i = done++;
       var row = ImportRow.newBuilder().setIndex(before + i);
       String id = identify(sale, step, i, row.getIndex(), problems);
-      boolean first = workingSet.findRow(sale, id) == null;
+      ImportRow earlier = workingSet.findRow(sale, id);
+      boolean first = earlier == null || earlier.getImplied();
       if (step.hasLots()) {
         LotSpec spec = step.getLots().getLots(i);
         if (step.getLots().hasFile()) {
@@ -176,7 +177,7 @@ public final class Staging {
           spec = spec.toBuilder().clearName().clearEmail().build();
         }
         if (step.getBidders().getFromFile() && SizeLimits.isId(id)) {
-          spec = bidderFiles.merge(sale, id, spec, row, problems);
+          spec = bidderFiles.merge(sale, id, spec, step.getBidders().getOnEdits(), row, problems);
         }
         checkBidder(sale, spec, first, row, problems);
       }
@@ -191,6 +192,7 @@ public final class Staging {
         if (catalogue.checkGroup(sale, row.getLot(), 0, problems)) {
           workingSet.groups.admit(sale, row.getLot());
         }
+        moveReoffer(sale, id, row, part, changes, problems);
       }
     }
     part.addAllChanges(changes.noted());
@@ -200,6 +202,25 @@ public final class Staging {
     records.put(key, part.build());
     keep(sale, problems);
     return progress(sale, step);
+  }
+
+  /** Stages the re-offer of a void lot whose row has put it off. A row of its own replaces this. */
+  private void moveReoffer(
+      Sale sale,
+      String id,
+      ImportRow.Builder of,
+      ImportPart.Builder part,
+      Changes changes,
+      Problems problems) {
+    var row = ImportRow.newBuilder().setIndex(of.getIndex()).setImplied(true);
+    LotSpec spec = catalogueFiles.movedReoffer(sale, id, of, row);
+    if (spec != null) {
+      checkLot(sale, spec, true, row, problems);
+      checkUnedited(sale, spec.getLot(), problems);
+      setAside(sale, spec.getLot(), row.build());
+      part.addIds(spec.getLot()).addEnds(row.getLot().getEndsAt());
+      changes.note(row);
+    }
   }
 
   /** The id by which the sale knows a row's lot or bidder, if it has that one. */
@@ -237,7 +258,9 @@ public final class Staging {
       Sale sale, LotSpec spec, boolean first, ImportRow.Builder row, Problems problems) {
     Import.Builder open = sale.state.getImportBuilder();
     row.setEffect(catalogue.check(sale, spec, row, first, open.getSameGoods(), problems));
-    CatalogueEdits.count(row.getEffect(), open.getCountsBuilder());
+    if (!row.getImplied()) {
+      CatalogueEdits.count(row.getEffect(), open.getCountsBuilder());
+    }
     if (row.getEffect() == Effect.NONE) {
       return;
     }

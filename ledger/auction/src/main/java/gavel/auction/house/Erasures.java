@@ -1,6 +1,7 @@
 package gavel.auction.house;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.catalogue.BidderCells;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Records;
@@ -10,6 +11,7 @@ import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.CommandRecord;
+import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.house.Erasure;
@@ -103,11 +105,19 @@ final class Erasures {
     if (listed != null) {
       records.put(Keys.listed(sale.id, id), nameless(listed));
     }
+    if (workingSet.shard.rules().weighsCells() && workingSet.bidder(sale, id).isRegistered()) {
+      Keys key = Keys.bidderCells(sale.id, id);
+      FileCells cells = records.find(key, FileCells.parser());
+      records.put(key, BidderCells.erased(cells == null ? FileCells.getDefaultInstance() : cells));
+    }
     ImportRow row = workingSet.findRow(sale, id);
     if (row != null && (row.hasBidder() || row.hasListed())) {
       var erased = row.toBuilder();
       if (row.hasBidder()) {
         erased.setBidder(nameless(row.getBidder()));
+      }
+      if (row.hasCells()) {
+        erased.setCells(BidderCells.erased(row.getCells()));
       }
       if (row.hasListed()) {
         erased.setListed(nameless(row.getListed()));

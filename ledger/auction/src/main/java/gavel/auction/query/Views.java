@@ -196,7 +196,10 @@ public final class Views {
     var state = sale.state;
     var summary =
         SaleSummary.newBuilder()
-            .setSale(sale(shard, sale).toBuilder().setKeepsReadings(shard.rules().keepsReadings()))
+            .setSale(
+                sale(shard, sale).toBuilder()
+                    .setKeepsReadings(shard.rules().keepsReadings())
+                    .setWeighsCells(shard.rules().weighsCells()))
             .setSold(state.getSold())
             .setPassed(state.getPassed())
             .setWithdrawn(state.getWithdrawn())

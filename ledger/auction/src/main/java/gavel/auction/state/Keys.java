@@ -179,6 +179,21 @@ public final class Keys {
     return new Keys('f').text(sale).text(bidder);
   }
 
+  /** The FileCells of a lot. They outlast one that is deleted. */
+  public static Keys lotCells(String sale, String lot) {
+    return new Keys('F').text(sale).text("lot").text(lot);
+  }
+
+  /** The FileCells of a bidder. */
+  public static Keys bidderCells(String sale, String bidder) {
+    return new Keys('F').text(sale).text("bidder").text(bidder);
+  }
+
+  /** The FileCells of a client's bids on a lot. */
+  public static Keys bidCells(String sale, String lot, String bidder) {
+    return new Keys('F').text(sale).text("bid").text(lot).text(bidder);
+  }
+
   /** By paddle: the bidder's id. */
   public static Keys paddles(String sale) {
     return new Keys('N').text(sale);

@@ -117,6 +117,14 @@ public record Rules(
     return format >= 4;
   }
 
+  /**
+   * Every cell of a file is weighed against earlier files and edits by hand, and a file's timetable
+   * allows for groups and corrections.
+   */
+  public boolean weighsCells() {
+    return format >= 5;
+  }
+
   /** The answer to a file keeps how the file was read. */
   public boolean keepsReadings() {
     return format >= 4;

@@ -10,6 +10,7 @@ import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.PutLots;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,10 +21,14 @@ class ReserveCellsTest {
   private final Saleroom room = Saleroom.inFormat(3).open(terms(), lot("1").setReserve(900));
 
   private Imported file(long reserve) {
+    return file(reserve, OnEdits.REFUSE_FILE);
+  }
+
+  private Imported file(long reserve, OnEdits edits) {
     var list =
         PutLots.newBuilder()
             .addLots(lot("1").setReserve(reserve))
-            .setFile(CatalogueFile.getDefaultInstance());
+            .setFile(CatalogueFile.newBuilder().setOnEdits(edits));
     var answers =
         ImportSteps.of(room.staff().setPutLots(list).build()).stream()
             .map(step -> parse(room.entry(step).getFirst()))
@@ -49,7 +54,8 @@ class ReserveCellsTest {
       room.upgrade();
     }
     assertThat(file(900).getUpdated()).isEqualTo(updated);
-    assertThat(file(800).getUpdated()).isOne();
+    assertThat(file(800, upgraded ? OnEdits.REPLACE_EDITS : OnEdits.REFUSE_FILE).getUpdated())
+        .isOne();
   }
 
   @Test

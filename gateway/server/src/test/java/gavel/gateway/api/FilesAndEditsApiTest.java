@@ -1,0 +1,228 @@
+package gavel.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** No file undoes work by hand unannounced, whether it lists lots, bidders or clients' bids. */
+class FilesAndEditsApiTest extends ApiFixture {
+  private static final String TERMS =
+      "{'title':'T','currency':'GBP','kind':'live','tax_codes':[{'code':'M'},{'code':'V'}]%s}";
+  private static final String LOTS =
+      "Lot,Title,Opening,Reserve,Tax Code,Consignor\n1,Vase,100,500,M,V1\n2,Desk,100,500,M,V2\n";
+  private static final String BEN = SALE + "/bidders/ben";
+  private static final String BIDS = "Lot,Bidder,Amount\n";
+
+  @BeforeEach
+  void createSale() {
+    put(SALE, admin, TERMS.formatted(",'visibility':'draft'")).is(201);
+    lots("", LOTS).is(200);
+    bidders("", "Bidder\nada\nben").is(200);
+  }
+
+  private void publish() {
+    put(SALE, admin, TERMS.formatted(",'visibility':'public'")).is(200);
+  }
+
+  private Reply lots(String query, String file) {
+    return post(SALE + "/catalogue" + query, admin, file);
+  }
+
+  private Reply bidders(String query, String file) {
+    return post(SALE + "/bidders/import" + query, admin, file);
+  }
+
+  private Reply bids(String query, String file) {
+    return send("POST", SALE + "/bids/import" + query, admin, file);
+  }
+
+  @Test
+  void theSameFileLeavesEveryEditedField() {
+    put(
+            LOT,
+            admin,
+            "{'title':'Urn','opening':50000,'reserve':60000,'tax_code':'V','consignor':'V7'}")
+        .is(200);
+    lots("", LOTS).is(200, "unchanged=2", "kept_edits=5");
+    get(LOT + "/entry", admin)
+        .is(200, "title=Urn", "opening=50000", "reserve=60000", "tax_code=V", "consignor=V7");
+  }
+
+  @Test
+  void aNewCellOverAnEditIsRefusedUntilStaffChoose() {
+    put(
+            LOT,
+            admin,
+            "{'title':'Vase','opening':20000,'reserve':50000,'tax_code':'M','consignor':'V1'}")
+        .is(200);
+    String file = LOTS.replace("Vase,100", "Vase,300");
+    assertThat(lots("", file).is(422, "errors/0/cell=C2", "errors/1=").text())
+        .contains("200.00 GBP");
+    lots("?edits=replace&dry_run=true", file).is(200, "changes/0/to=30000");
+    lots("?edits=keep", file).is(200, "kept_edits=1");
+    lots("", file).is(200, "kept_edits=1");
+    get(LOT + "/entry", admin).is(200, "opening=20000");
+  }
+
+  @Test
+  void aColumnThatNoFileHadDoesNotClearWhatWasTyped() {
+    put(LOT, admin, "{'title':'Vase','opening':10000,'reserve':50000,'condition':'Chipped'}")
+        .is(200);
+    lots("", "Lot,Title,Opening,Condition\n1,Vase,100,").is(200, "kept_edits=1");
+    get(LOT + "/entry", admin).is(200, "condition=Chipped");
+  }
+
+  @Test
+  void anEditDoesNotPassToOtherGoodsThatTakeTheNumber() {
+    post(LOT + "/reserve", admin, "{'reserve':12000}").is(200);
+    String swapped = "Lot,Title,Opening,Reserve\n1,Desk,100,500\n2,Vase,100,120\n";
+    lots("", swapped).is(422, "errors/0/cell=D2");
+    lots("?edits=replace", swapped).is(200, "updated=2");
+    get(LOT + "/entry", admin).is(200, "title=Desk", "reserve=50000");
+  }
+
+  @Test
+  void anExportThatIsReadBackDoesNotReviveAnOldCell() {
+    post(LOT + "/reserve", admin, "{'reserve':12000}").is(200);
+    lots("", get(SALE + "/results.csv", admin).text()).is(200, "unchanged=2");
+    lots("", LOTS).is(422, "errors/0/cell=D2");
+    lots("", LOTS.replace("Vase,100,500", "Vase,100,130")).is(200, "updated=1");
+  }
+
+  @Test
+  void aRenumberedLotIsNotListedAgain() {
+    post(LOT + "/renumber", admin, "{'new_lot':'9'}").is(200);
+    lots("", LOTS).is(422, "errors/0/cell=A2");
+    lots("", LOTS.replace("1,Vase", "9,Vase") + "1,Rug,5,,,").is(200, "created=1", "unchanged=2");
+  }
+
+  @Test
+  void aSecondBarCounts() {
+    String map = "?map=On%20Stop:Barred";
+    bidders(map, "Bidder,On Stop\nben,yes").is(200, "updated=1");
+    put(BEN, admin, "{'status':'approved'}").is(200);
+    bidders(map, "Bidder,On Stop\nben,yes").is(200, "unchanged=1", "kept_edits=1");
+    bidders(map, "Bidder,On Stop\nben,no").is(200, "unchanged=1");
+    bidders(map, "Bidder,On Stop\nben,yes").is(200, "updated=1");
+    bidders(map, "Bidder,On Stop\nben,no").is(200, "unchanged=1");
+    get(BEN, admin).is(200, "status=declined");
+  }
+
+  @Test
+  void aFirstListDoesNotReplaceWhatWasTypedAndItsDryRunNamesEveryChange() {
+    put(SALE + "/bidders/cy", admin, "{'name':'Cy Lee','email':'c@example.com','consignor':'V2'}")
+        .is(201);
+    String file = "Bidder,Name,Email,Consignor\ncy,Cy Li,old@example.com,V9";
+    bidders("", file).is(422, "errors/0/cell=B2", "errors/1/cell=C2", "errors/2/cell=D2");
+    bidders("?edits=replace&dry_run=true", file)
+        .is(200, "changes/0/to=Cy Li", "changes/1/field=email", "changes/2/from=V2");
+    lots("?dry_run=true", "Lot,Title,Opening,Description\n1,Vase,100,Blue")
+        .is(200, "changes/0/field=description", "changes/0/to=Blue");
+  }
+
+  @Test
+  void anOldListDoesNotRestoreAnErasedName() {
+    String file = "Bidder,Name,Email\nben,Ben,b@example.com";
+    bidders("", file).is(200);
+    post("/v1/bidders/ben/erase", admin, "").is(200);
+    ledger.pass(5_000);
+    bidders("", file).is(200, "unchanged=1", "kept_edits=2");
+    get(BEN, admin).is(200, "name=null", "email=null");
+  }
+
+  @Test
+  void aFileOfBidsDoesNotRaiseALoweredMaximum() {
+    publish();
+    bids("", BIDS + "1,ada,2000").is(200, "accepted=1");
+    post(LOT + "/maximum", admin, "{'bidder':'ada','amount':60000}").is(200);
+    for (String amount : new String[] {"2000", "1500"}) {
+      bids("", BIDS + "1,ada," + amount).is(200, "accepted=0", "refused/0/code=edited_meanwhile");
+    }
+    get(SALE + "/book", admin).is(200, "book/0/maximum=60000");
+    bids("?edits=replace", BIDS + "1,ada,1500").is(200, "accepted=1");
+    bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
+  }
+
+  @Test
+  void norOneThatWasEnteredByHand() {
+    publish();
+    post(LOT + "/bids", admin, "{'bidder':'ada','amount':200000,'source':'commission'}").is(201);
+    post(LOT + "/maximum", admin, "{'bidder':'ada','amount':60000}").is(200);
+    bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
+  }
+
+  @Test
+  void rowsFollowAStrikeToTheReofferButTheStruckBidDoesNot() {
+    publish();
+    bids("", BIDS + "1,ada,4000").is(200, "accepted=1");
+    post(LOT + "/reoffer", admin, "{'carry_bids':true,'strike':[2]}").is(200);
+    bids("", BIDS + "1,ada,4000\n1,ben,200")
+        .is(200, "accepted=1", "refused/0/row=2", "refused/0/code=edited_meanwhile");
+    bids("", BIDS + "1,ada,400").is(200, "accepted=1");
+    get(SALE + "/lots/1-R/entry", admin).is(200, "leader=ada");
+  }
+
+  @Test
+  void aLowerRowIsToldFromARepeat() {
+    publish();
+    bids("", BIDS + "1,ada,4000").is(200);
+    bids("", BIDS + "1,ada,4000").is(200, "refused/0/detail=the client has this bid already");
+    assertThat(bids("", BIDS + "1,ada,400").is(200).text()).contains("4000.00 GBP still stands");
+  }
+
+  @Test
+  void aDryRunChecksAClientWhomOnlyTheHouseKnows() {
+    publish();
+    put("/v1/bidders/V1", admin, "{'status':'approved'}");
+    ledger.pass(5_000);
+    bids("?dry_run=true", BIDS + "1,V1,200\n2,V1,200")
+        .is(200, "accepted=1", "refused/0/code=own_lot");
+    get(SALE + "/bidders/V1", admin).is(404);
+  }
+
+  @Test
+  void aBidIsNotPlacedOnATwinOfItsLotOrClient() {
+    lots("", "Lot,Title,Opening\n1.1,Spanners,100\n1.10,Lathe,100").is(200);
+    put(SALE + "/bidders/7", admin, "{}").is(201);
+    put(SALE + "/bidders/007", admin, "{}").is(201);
+    publish();
+    bids("", BIDS + "1.1,ada,200").is(422, "errors/0/cell=A2");
+    bids("", BIDS + "2,7,200").is(422, "errors/0/cell=B2");
+    bids("", BIDS + "'1.1,'7,200").is(200, "accepted=1");
+    bids("", BIDS + "1.1,ben,300\n1.10,ben,300").is(200, "accepted=2");
+  }
+
+  @Test
+  void aBidderOrSellerIsKnownWithoutTheirPlusOrZeros() {
+    bidders("", "Bidder,Name,Status\n+447700900123,Bo,declined\n042,Cy,").is(200);
+    bidders("", "Bidder,Name\n447700900123,Bo").is(200, "created=0");
+    bidders("", "Bidder\n447700900123").is(422, "errors/0/cell=A2");
+    lots("", "Lot,Title,Opening,Consignor\n3,Rug,5,42").is(422, "errors/0/cell=D2");
+  }
+
+  /** Pins a limit: bidders are not filed by their consignor's code. */
+  @Test
+  @Tag("known-limit")
+  void aSellerWhoseCodeLostItsZerosCanStillBid() {
+    bidders("", "Bidder,Consignor\nben,042").is(200);
+    Reply reply = lots("", "Lot,Title,Opening,Consignor\n3,Rug,5,42");
+    assertThatThrownBy(() -> reply.is(422)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void amountsAreForWhatTheirHeadingSays() {
+    String chairs = "Lot,Title,Quantity,Opening (%s)\n3,Chairs,12,20";
+    lots("", chairs.formatted("each")).is(422, "questions/0/name=Quantity");
+    lots("?map=Quantity:Quantity", chairs.formatted("per lot")).is(422, "errors/0/cell=C2");
+    lots("?map=Quantity:Quantity", chairs.formatted("each")).is(200);
+    publish();
+    String bid = "Lot,Bidder,Max Bid (%s)\n%s,ada,600";
+    bids("", bid.formatted("total for the lot", 3)).is(422, "errors/0/cell=C2");
+    bids("", bid.formatted("each", 1)).is(422, "errors/0/cell=C2");
+    bids("", bid.formatted("each", 3)).is(200, "accepted=1");
+    bids("", bid.formatted("per lot", 1)).is(200, "accepted=1");
+  }
+}

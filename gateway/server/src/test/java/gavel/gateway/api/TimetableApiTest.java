@@ -1,0 +1,94 @@
+package gavel.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The ends that files give a sale with groups, withdrawn lots and re-offers. */
+class TimetableApiTest extends ApiFixture {
+  private static final String HEADER = "Lot,Title,Opening,Closing Group\n";
+  private static final String THREE = HEADER + "1,a,5,\n2,b,5,\n3,c,5,\n";
+  private static final String FIRST = "?first_close=2030-07-01T19:00Z&gap=1m";
+  private static final String PUT_OFF = "?first_close=2030-07-08T19:00Z";
+
+  @BeforeEach
+  void createSale() {
+    put(SALE, admin, "{'title':'T','currency':'GBP'}").is(201);
+  }
+
+  private Reply lots(String query, String file) {
+    return post(SALE + "/catalogue" + query, admin, file);
+  }
+
+  /** Each open lot with the day and time at which it ends. */
+  private List<String> ends() {
+    return get(SALE + "/lots", admin)
+        .json()
+        .get("lots")
+        .valueStream()
+        .filter(lot -> lot.get("status").asString().equals("open"))
+        .map(
+            lot -> lot.get("lot").asString() + " " + lot.get("ends_at").asString().substring(9, 16))
+        .toList();
+  }
+
+  @Test
+  void aGroupEndsTogetherHoweverItIsMoved() {
+    String file = HEADER + "1,a,5,Pair\n2,b,5,\n3,c,5,Pair\n4,d,5,\n";
+    lots(FIRST, file).is(200);
+    assertThat(ends()).containsExactly("1 1T19:00", "2 1T19:01", "3 1T19:00", "4 1T19:03");
+    lots(FIRST, file).is(200, "unchanged=4");
+    lots("", file + "5,e,5,Pair\n6,f,5,").is(200, "unchanged=4");
+    assertThat(ends()).contains("5 1T19:00", "6 1T19:04");
+    lots(PUT_OFF, file).is(200);
+    assertThat(ends()).contains("1 8T19:00", "2 8T19:01", "3 8T19:00", "4 8T19:03");
+    lots("?gap=2m", file).is(200);
+    assertThat(ends()).contains("1 8T19:00", "2 8T19:02", "3 8T19:00", "4 8T19:06");
+  }
+
+  @Test
+  void aPublishedLotDoesNotJoinAGroupThatEndsSooner() {
+    lots(FIRST, THREE).is(200);
+    lots("", HEADER + "1,a,5,Pair\n2,b,5,Pair").is(422, "errors/0/cell=D3", "errors/1=");
+  }
+
+  @Test
+  void aNewLotDoesNotCloseBeforeLotsThatTheFileLeavesOut() {
+    lots(FIRST, THREE).is(200);
+    lots("", HEADER + "1,a,5,\n4,d,5,").is(422, "errors/0/row=3");
+    lots("", HEADER + "2,b,5,\n3,c,5,\n4,d,5,").is(200);
+    assertThat(ends()).endsWith("3 1T19:02", "4 1T19:03");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2", "3"})
+  void aWithdrawnLotKeepsATurnThatMovesWithTheOthers(String lot) {
+    lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/" + lot + "/withdraw", admin, "{'reason':'kept'}").is(200);
+    lots(PUT_OFF, THREE).is(200, "updated=2");
+    lots(PUT_OFF, THREE).is(200, "unchanged=3");
+    lots("?gap=2m", THREE).is(200);
+    lots("", THREE + "4,d,5,").is(200, "unchanged=3");
+    assertThat(ends()).hasSize(3).isSubsetOf("1 8T19:00", "2 8T19:02", "3 8T19:04", "4 8T19:06");
+  }
+
+  @Test
+  void aReofferIsPutOffWithItsVoidLotOrByItsOwnRow() {
+    lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/2/reoffer", admin, "{'carry_bids':true}").is(200);
+    lots(PUT_OFF, THREE.replace("2,b,5,\n", "")).is(422, "errors/0/row=3");
+    lots(PUT_OFF + "&dry_run=true", THREE).is(200, "changes/1/id=2-R", "changes/1/row=3");
+    lots(PUT_OFF, THREE).is(200, "rows=3");
+    assertThat(ends()).containsExactly("1 8T19:00", "2-R 8T19:01", "3 8T19:02");
+    lots(PUT_OFF, THREE).is(200, "unchanged=3");
+
+    String later = "?first_close=2030-07-09T19:00Z";
+    lots(later + "&dry_run=true", THREE + "2-R,b,5,").is(200, "changes/1/row=5", "changes/3=");
+    lots(later, THREE + "2-R,b,5,").is(200, "rows=4");
+    assertThat(ends()).containsExactly("1 9T19:00", "2-R 9T19:01", "3 9T19:02");
+  }
+}

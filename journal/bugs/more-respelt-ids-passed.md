@@ -1,0 +1,13 @@
+# More ids that a spreadsheet had changed passed as new
+
+**Found by** a separately run test of imports.
+
+**How it showed.** Lot `5/1` came back as `05/01/27` and was listed twice. A declined `+447700900123` came back approved without the plus. `101,102` lost its comma. A new lot's consignor `42` did not bar bidder `042`.
+
+**Cause.** Dates were known only with four-digit years, and numbers only as losing zeros. Any grouping was taken for thousands.
+
+**Fix.** Dates with short years, points or dashes are refused, and so are grouped numbers of six digits or more. One list of a bidder's other spellings serves lists of bidders, clients' bids and new consignors.
+
+**Left.** Bidders are not filed by consignor code, so a lot's `42` is not compared with a code `042`, nor with a bidder who comes later. `FilesAndEditsApiTest.aSellerWhoseCodeLostItsZerosCanStillBid` shows it.
+
+**Tests.** `NothingDroppedTest.anIdThatMayHaveBeenRespeltIsRefused`, `FilesAndEditsApiTest.aBidderOrSellerIsKnownWithoutTheirPlusOrZeros`.

@@ -1,0 +1,151 @@
+package gavel.auction.catalogue;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gavel.auction.state.Keys;
+import gavel.auction.state.Records;
+import gavel.protocol.auction.OnEdits;
+import gavel.protocol.auction.store.FileCells;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides between a file's cell and the value that the sale has, for any field of a lot, a bidder
+ * or a client's bid. It is a three-way merge, whose base is the cell of the last file. No edit has
+ * to report here: one shows as a value that differs from that base.
+ */
+public final class Cells {
+  /** How a refusal of a {@link Verdict#DOUBTFUL} cell ends. */
+  public static final String REMEDY =
+      "correct the cell, or say whether to keep or replace edits by hand (edits)";
+
+  private static final int MAX_REPLACED = 8;
+
+  public enum Verdict {
+    /** The sale has that value already. */
+    AGREES,
+    APPLIES,
+    /** An edit by hand is newer than the cell, and stays. */
+    OUTDATED,
+    /** Either the cell or an edit by hand may be the newer. */
+    DOUBTFUL
+  }
+
+  private final FileCells stored;
+  private final FileCells.Builder now;
+  private final OnEdits told;
+
+  public Cells(Records records, Keys key, OnEdits told) {
+    this(records.find(key, FileCells.parser()), told);
+  }
+
+  Cells(@Nullable FileCells stored, OnEdits told) {
+    this.stored = stored == null ? FileCells.getDefaultInstance() : stored;
+    now = this.stored.toBuilder();
+    this.told = told;
+  }
+
+  /** A value as it is compared and kept. Only an empty one gives 0. */
+  static long mark(Object value) {
+    String text =
+        value instanceof List<?> list
+            ? String.join("\0", list.stream().map(Object::toString).toList())
+            : value.toString();
+    if (value instanceof Number number) {
+      return number.longValue();
+    }
+    return text.isEmpty() ? 0 : ByteBuffer.wrap(Records.sha256(text.getBytes(UTF_8))).getLong() | 1;
+  }
+
+  /** The last file's cell, if any has given one. */
+  public @Nullable Long last(int field) {
+    var cell = find(field);
+    return cell == null ? null : cell.getLast();
+  }
+
+  /** Takes a value as the base of a field that has none. */
+  public void assume(int field, long value) {
+    if (find(field) == null) {
+      now.addCellsBuilder().setField(field).setLast(value);
+    }
+  }
+
+  /** Judges a cell. One that has no base is doubtful, unless it agrees or fills a blank. */
+  Verdict weigh(int field, long cell, long present) {
+    Long last = last(field);
+    return weigh(field, cell, present, present != (last == null ? 0 : last));
+  }
+
+  /** Likewise, where the caller knows better whether staff have edited since the last file. */
+  public Verdict weigh(int field, long cell, long present, boolean edited) {
+    var known = find(field);
+    if (cell == present) {
+      return Verdict.AGREES;
+    }
+    if (known != null && cell == known.getLast()) {
+      return Verdict.OUTDATED;
+    }
+    boolean wasReplaced = known != null && known.getReplacedList().contains(cell);
+    return edited || wasReplaced ? doubt() : Verdict.APPLIES;
+  }
+
+  /** What becomes of a doubtful cell, by the word of the file's sender. */
+  Verdict doubt() {
+    return switch (told) {
+      case KEEP_EDITS -> Verdict.OUTDATED;
+      case REPLACE_EDITS -> Verdict.APPLIES;
+      case REFUSE_FILE, UNRECOGNIZED -> Verdict.DOUBTFUL;
+    };
+  }
+
+  /**
+   * Makes a cell the base for the next file.
+   *
+   * @param present the sale's value before this file
+   */
+  public void note(int field, long cell, long present) {
+    assume(field, cell);
+    var known = find(field);
+    if (known == null || known.getLast() == cell) {
+      return;
+    }
+    Stream<Long> replaced = known.getLast() == present ? Stream.of() : Stream.of(known.getLast());
+    List<Long> latest =
+        Stream.concat(replaced, known.getReplacedList().stream())
+            .filter(value -> value != cell)
+            .distinct()
+            .limit(MAX_REPLACED)
+            .toList();
+    known.setLast(cell).clearReplaced().addAllReplaced(latest);
+  }
+
+  /** The record, for what it holds besides cells. */
+  FileCells.Builder record() {
+    return now;
+  }
+
+  boolean hasChanged() {
+    return !now.build().equals(stored);
+  }
+
+  public FileCells toKeep() {
+    return now.build();
+  }
+
+  private FileCells.Cell.@Nullable Builder find(int field) {
+    for (int i = 0; i < now.getCellsCount(); i++) {
+      if (now.getCellsOrBuilder(i).getField() == field) {
+        return now.getCellsBuilder(i);
+      }
+    }
+    return null;
+  }
+
+  /** Says of a doubtful cell what the sale has, and what would settle it. */
+  static String doubtful(String present) {
+    return "differs from the sale's %s, which was set by hand and may be the newer; %s"
+        .formatted(present, REMEDY);
+  }
+}

@@ -1,0 +1,188 @@
+package gavel.auction.catalogue;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import gavel.auction.bidding.Bidding;
+import gavel.auction.catalogue.Cells.Verdict;
+import gavel.auction.state.Code;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.CatalogueFile;
+import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.OnEdits;
+import gavel.protocol.auction.store.ImportRow;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Weighs the {@link Cells} of one row of a catalogue. */
+final class LotCells {
+  private static final int TITLE = LotSpec.TITLE_FIELD_NUMBER;
+  private static final int RESERVE = LotSpec.RESERVE_FIELD_NUMBER;
+  private static final int ENDS_AT = LotSpec.ENDS_AT_FIELD_NUMBER;
+
+  /** The title is first among them. */
+  private static final List<FieldDescriptor> FIELDS =
+      LotSpec.getDescriptor().getFields().stream()
+          .filter(field -> field.getNumber() != LotSpec.LOT_FIELD_NUMBER)
+          .filter(field -> field.getNumber() != LotSpec.DISTINCT_FIELD_NUMBER)
+          .toList();
+
+  private final WorkingSet workingSet;
+  private final Sale sale;
+  private final CatalogueFile file;
+  private final ImportRow.Builder row;
+  private final Problems problems;
+  private Cells cells;
+  private boolean hasOwnEnd;
+
+  LotCells(
+      WorkingSet workingSet,
+      Sale sale,
+      CatalogueFile file,
+      String id,
+      ImportRow.Builder row,
+      Problems problems) {
+    this.workingSet = workingSet;
+    this.sale = sale;
+    this.file = file;
+    this.row = row;
+    this.problems = problems;
+    cells = new Cells(workingSet.records, Keys.lotCells(sale.id, id), file.getOnEdits());
+  }
+
+  /** Puts the sale's own value back in each field of the row whose cell is not to apply. */
+  void weigh(@Nullable LotSpec before, LotSpec.Builder spec) {
+    hasOwnEnd = spec.getEndsAt() != 0;
+    if (hasCell(RESERVE)) {
+      new ReserveCells(workingSet).note(sale, before, spec.getReserve(), row);
+    }
+    if (before == null) {
+      refuseRemovedLot(spec);
+      cells = new Cells(null, file.getOnEdits());
+    } else {
+      weighAll(workingSet.lot(sale, before.getLot()), before, spec);
+    }
+  }
+
+  /** Has the row remember its cells, and the end that the timetable has given it. */
+  void finish(@Nullable LotSpec before, LotSpec spec) {
+    if (before == null) {
+      FIELDS.forEach(field -> cells.assume(field.getNumber(), Cells.mark(spec.getField(field))));
+    } else if (!hasOwnEnd && spec.getEndsAt() != before.getEndsAt()) {
+      cells.note(ENDS_AT, spec.getEndsAt(), before.getEndsAt());
+    }
+    if (cells.hasChanged()) {
+      row.setCells(cells.toKeep());
+      sale.state.getImportBuilder().setRelists(true);
+    }
+  }
+
+  /** Remembers the end that a withdrawn or void lot would now have. */
+  void moveTurn(long end) {
+    cells.record().setTurn(end).setShiftAtTurn(sale.state.getShift());
+  }
+
+  private void refuseRemovedLot(LotSpec.Builder spec) {
+    Long title = cells.last(TITLE);
+    if (title != null
+        && title == Cells.mark(spec.getTitle())
+        && file.getOnEdits() != OnEdits.REPLACE_EDITS) {
+      problems.conflict(
+          Code.LOT_CONFLICT,
+          "lot",
+          "was deleted or renumbered by hand since an earlier file listed it; correct or delete"
+              + " the row, or say to replace edits by hand (edits)");
+    }
+  }
+
+  private void weighAll(Lot lot, LotSpec before, LotSpec.Builder spec) {
+    LotSpec present = before.toBuilder().setReserve(lot.state.getReserve()).build();
+    assumeBases(lot, before, present);
+    boolean otherGoods = false;
+    for (FieldDescriptor field : FIELDS) {
+      int number = field.getNumber();
+      if (!hasCell(number)) {
+        continue;
+      }
+      long cell = Cells.mark(spec.getField(field));
+      long has = Cells.mark(present.getField(field));
+      Verdict verdict = cells.weigh(number, cell, has);
+      if (verdict == Verdict.OUTDATED
+          && (otherGoods || (number == RESERVE && isReserveLeftOut(lot)))) {
+        verdict = cells.doubt();
+      }
+      if (verdict == Verdict.DOUBTFUL && lot.isClosed()) {
+        verdict = Verdict.OUTDATED;
+      }
+      cells.note(number, cell, has);
+      if (number == TITLE) {
+        // An edit was made to the goods that had this number, and may not suit those that take it.
+        otherGoods = verdict == Verdict.APPLIES && !sale.state.getImport().getSameGoods();
+      }
+      carryOut(verdict, field, before, present, spec);
+    }
+  }
+
+  /** Gives a base to the fields of a lot from before format 5, or from no file. */
+  private void assumeBases(Lot lot, LotSpec before, LotSpec present) {
+    Long reserve = ReserveCells.lastCell(lot.state, before);
+    if (reserve != null) {
+      cells.assume(RESERVE, reserve);
+    }
+    if (lot.state.getEdited() == 0 && !sale.isFromFirstRules()) {
+      FIELDS.forEach(field -> cells.assume(field.getNumber(), Cells.mark(present.getField(field))));
+    } else if (before.getReserve() != present.getReserve() && cells.last(RESERVE) == null) {
+      // Any cell then counts as a new one over an edit, though the reserve was lowered to nothing.
+      cells.assume(RESERVE, -1);
+    }
+  }
+
+  /** A save by hand replaces the whole entry, so it may have dropped the reserve by mistake. */
+  private static boolean isReserveLeftOut(Lot lot) {
+    return lot.state.getReserve() == 0 && !lot.state.getReserveCell().hasAmount();
+  }
+
+  private void carryOut(
+      Verdict verdict,
+      FieldDescriptor field,
+      LotSpec before,
+      LotSpec present,
+      LotSpec.Builder spec) {
+    if (verdict == Verdict.APPLIES) {
+      if (field.getNumber() == RESERVE) {
+        row.setRestoresReserve(spec.getReserve() == before.getReserve());
+      }
+      return;
+    }
+    spec.setField(field, before.getField(field));
+    if (verdict == Verdict.OUTDATED) {
+      Imported.Builder counts = sale.state.getImportBuilder().getCountsBuilder();
+      counts.setKeptEdits(counts.getKeptEdits() + 1);
+    } else if (verdict == Verdict.DOUBTFUL) {
+      problems.conflict(Code.LOT_CONFLICT, field.getName(), Cells.doubtful(shown(field, present)));
+    }
+  }
+
+  private String shown(FieldDescriptor field, LotSpec present) {
+    Object value = present.getField(field);
+    if (Cells.mark(value) == 0) {
+      return "blank";
+    }
+    if (value instanceof Long figure) {
+      return field.getNumber() == ENDS_AT ? Bidding.time(figure) : sale.money(figure);
+    }
+    return '"' + Changes.excerpt(value.toString()) + '"';
+  }
+
+  private boolean hasCell(int field) {
+    return switch (field) {
+      case ENDS_AT -> hasOwnEnd;
+      case LotSpec.QUANTITY_FIELD_NUMBER -> file.getHasQuantities();
+      case LotSpec.CLOSING_GROUP_FIELD_NUMBER -> file.getHasClosingGroups();
+      case LotSpec.IMAGES_FIELD_NUMBER -> file.getImageColumns() > 0;
+      default -> !file.getAbsentList().contains(field);
+    };
+  }
+}

@@ -1,0 +1,197 @@
+package gavel.auction.catalogue;
+
+import gavel.auction.settlement.Reoffers;
+import gavel.auction.state.Code;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Records;
+import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.CatalogueFile;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.store.FileCells;
+import gavel.protocol.auction.store.ImportRow;
+import gavel.protocol.auction.store.ImportRowOrBuilder;
+import gavel.protocol.auction.store.LotRecord;
+import gavel.protocol.auction.store.Timetable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a timed sale's lots stand in its timetable. A group shares one turn. A withdrawn or void
+ * lot keeps a turn, which files move though its entry is fixed.
+ */
+final class Turns {
+  /** Bounds the look at lots that a file leaves out between two of its rows. */
+  private static final int MAX_SKIPPED = 8;
+
+  private final WorkingSet workingSet;
+
+  Turns(WorkingSet workingSet) {
+    this.workingSet = workingSet;
+  }
+
+  /** A lot's end with the pauses and gaps since it was given, but without its extensions. */
+  long planned(Sale sale, LotSpec given) {
+    FileCells moved = movedTurn(sale, given.getLot());
+    if (moved != null) {
+      return moved.getTurn() + sale.state.getShift() - moved.getShiftAtTurn();
+    }
+    if (!workingSet.shard.rules().shiftsTimetables() || sale.state.getShift() == 0) {
+      return given.getEndsAt();
+    }
+    Lot lot = workingSet.lot(sale, given.getLot());
+    long shifted = given.getEndsAt() + sale.state.getShift() - lot.state.getShiftWhenGiven();
+    // A closed lot's end stays behind, but its turn moves with the others.
+    return lot.isClosed() && lot.state.hasShiftWhenGiven()
+        ? shifted
+        : Math.min(shifted, lot.state.getEndsAt());
+  }
+
+  /** Whether staff have taken the lot out of the sale, so that only its turn can move. */
+  boolean isTakenOut(Sale sale, String id) {
+    if (!workingSet.shard.rules().weighsCells() || !sale.isTimed()) {
+      return false;
+    }
+    Lot lot = workingSet.peekLot(sale, id);
+    return lot.is(LotStatus.WITHDRAWN) || lot.is(LotStatus.VOID);
+  }
+
+  /** An entry, with the turn that files have given its lot since it was taken out. */
+  LotSpec withTurn(Sale sale, LotSpec given) {
+    FileCells moved = movedTurn(sale, given.getLot());
+    return moved == null ? given : given.toBuilder().setEndsAt(moved.getTurn()).build();
+  }
+
+  /** The entry of the open re-offer of a row's lot, moved as far as the row moves that turn. */
+  @Nullable LotSpec movedReoffer(Sale sale, String id, ImportRowOrBuilder row) {
+    LotSpec given = row.getCells().hasTurn() ? entry(sale, id) : null;
+    if (given == null || row.getCells().getTurn() == withTurn(sale, given).getEndsAt()) {
+      return null;
+    }
+    String latest = new Reoffers(workingSet).chain(sale.id, id).getLast();
+    LotSpec reoffer = entry(sale, latest);
+    if (reoffer == null
+        || workingSet.lot(sale, latest).isOver(sale, workingSet.shard.now())
+        || workingSet.findRow(sale, latest) != null) {
+      return null;
+    }
+    long later = row.getCells().getTurn() - planned(sale, given);
+    return reoffer.toBuilder().setEndsAt(planned(sale, reoffer) + later).build();
+  }
+
+  /**
+   * Gives a row the end of its group, and returns whether it did. Lots that staff have left in one
+   * group with different ends keep those, unless a gap lays the sale out afresh.
+   */
+  boolean joinGroup(
+      Sale sale,
+      CatalogueFile file,
+      @Nullable LotSpec before,
+      LotSpec.Builder spec,
+      Problems problems) {
+    Timetable table = sale.state.getImport().getTimetable();
+    boolean member = before != null && before.getClosingGroup().equals(spec.getClosingGroup());
+    boolean afresh = file.hasGapMs() || (file.hasFirstClose() && !table.getBegun());
+    List<String> others =
+        workingSet.groups.places(sale, spec.getClosingGroup()).stream()
+            .filter(id -> !id.equals(spec.getLot()))
+            .toList();
+    for (String id : others) {
+      ImportRow staged = workingSet.findRow(sale, id);
+      LotSpec given = entry(sale, id);
+      boolean leaves =
+          staged != null
+              && staged.hasLot()
+              && !staged.getLot().getClosingGroup().equals(spec.getClosingGroup());
+      if (leaves || (staged == null && (member || afresh || given == null))) {
+        continue;
+      }
+      long was = given == null ? 0 : planned(sale, given);
+      if (before != null && member && !file.hasGapMs() && was != planned(sale, before)) {
+        continue;
+      }
+      long end = staged == null ? was + table.getShift() : was;
+      if (staged != null
+          && staged.hasLot()
+          && (given == null || staged.getLot().getEndsAt() != given.getEndsAt())) {
+        end = staged.getLot().getEndsAt();
+      }
+      spec.setEndsAt(before == null ? end : shared(sale, before, id, end, problems));
+      return true;
+    }
+    return false;
+  }
+
+  private long shared(Sale sale, LotSpec before, String other, long end, Problems problems) {
+    long planned = planned(sale, before);
+    if (end < planned && !sale.isDraft() && !workingSet.peekLot(sale, before.getLot()).isClosed()) {
+      problems.conflict(
+          Code.LOT_CONFLICT,
+          "closing_group",
+          "would have it end earlier, with lot %s; give the group's lots one time under Ends At"
+              .formatted(SizeLimits.quote(other)));
+      return before.getEndsAt();
+    }
+    return end == planned ? before.getEndsAt() : end;
+  }
+
+  /** Refuses a row whose end would be out of order with a lot that the file has left out. */
+  void checkSkipped(Sale sale, boolean created, LotSpec.Builder spec, Problems problems) {
+    Timetable table = sale.state.getImport().getTimetable();
+    if (table.getLastRow().isEmpty() || (!created && table.getShift() <= 0)) {
+      return;
+    }
+    for (LotRecord lot : between(sale, table.getLastRow(), spec.getLot())) {
+      LotSpec given = entry(sale, lot.getLot());
+      if (given == null || lot.hasSettlement() || workingSet.findRow(sale, lot.getLot()) != null) {
+        continue;
+      }
+      String name = "lot " + SizeLimits.quote(lot.getLot());
+      if (lot.getReofferOf().isEmpty() && created && planned(sale, given) >= spec.getEndsAt()) {
+        problems.require(
+            false,
+            "ends_at",
+            "would not come after that of %s; put the lot before this one in the file too, or give a time"
+                .formatted(name));
+        return;
+      }
+      if (!lot.getReofferOf().isEmpty() && table.getShift() > 0) {
+        problems.require(
+            false,
+            "ends_at",
+            "would leave %s behind; put that in the file too, or lot %s, which it offers again"
+                .formatted(name, SizeLimits.quote(lot.getReofferOf())));
+        return;
+      }
+    }
+  }
+
+  private List<LotRecord> between(Sale sale, String from, String to) {
+    List<LotRecord> found = new ArrayList<>();
+    byte[] end = Keys.lots(sale.id).lot(to).bytes();
+    workingSet.records.scanAfter(
+        Keys.lots(sale.id),
+        Keys.lots(sale.id).lot(from),
+        (key, value) ->
+            Arrays.compareUnsigned(key, end) < 0
+                && found.add(Records.parse(value, LotRecord.parser()))
+                && found.size() < MAX_SKIPPED);
+    return found;
+  }
+
+  private @Nullable FileCells movedTurn(Sale sale, String id) {
+    FileCells cells =
+        isTakenOut(sale, id)
+            ? workingSet.records.find(Keys.lotCells(sale.id, id), FileCells.parser())
+            : null;
+    return cells != null && cells.hasTurn() ? cells : null;
+  }
+
+  private @Nullable LotSpec entry(Sale sale, String id) {
+    return CatalogueEdits.lastGiven(workingSet, sale, id);
+  }
+}
