@@ -183,3 +183,51 @@ test("a copy's refusal does not hide that the first attempt went unanswered", as
   await pass(2500);
   assert.equal(await outcome, "outcome_unknown");
 });
+
+test("another sale's bid does not go on the stream", async (t) => {
+  const { socket, outbox, heard, pass } = page(t);
+  outbox.place({ ...BID, sale: "other" });
+  await pass(1000);
+  assert.deepEqual([socket.sent.filter(({ type }) => type === "bid"), heard], [[], ["by two"]]);
+});
+
+test("a bid that a strike dropped is told, and shown as dropped", (t) => {
+  const { stream, socket } = page(t);
+  const onnotice = t.mock.method(stream, "onnotice");
+  socket.say({ type: "leading", lot: "1", version: 7 });
+  socket.say({ type: "lot", lot: "1", version: 8, status: "void", bids_carried: true });
+  socket.say({ type: "bid_dropped", lot: "1", version: 8, amount: 100, code: "struck" });
+  assert.deepEqual([stream.board.standing("1"), onnotice.mock.callCount()], ["dropped", 2]);
+});
+
+test("a long poll is waited for as long as it asks", async (t) => {
+  const { fetched, pass } = page(t);
+  const http = new Http(["http://one"]);
+  t.mock.method(
+    globalThis,
+    "fetch",
+    (/** @type {string} */ url, { signal = AbortSignal.abort() }) => {
+      fetched.push(url);
+      return new Promise((resolve, reject) => {
+        setTimeout(() => resolve(Response.json({ events: [] })), 30_000);
+        signal.addEventListener("abort", reject);
+      });
+    },
+  );
+  http.get("/v1/events?wait_s=30").catch(() => {});
+  await pass(31_000);
+  assert.equal(fetched.length, 1);
+});
+
+test("a bid whose token was refused is asked about when the outbox resumes", async (t) => {
+  const { socket, outbox, pass } = page(t);
+  outbox.place(BID);
+  const [{ key }] = socket.sent;
+  socket.say({ type: "error", key, status: 401, code: "token_expired" });
+  await pass(10);
+  outbox.resume();
+  assert.deepEqual(
+    socket.sent.slice(1).map((bid) => [bid.key, bid.abandon]),
+    [[key, true]],
+  );
+});

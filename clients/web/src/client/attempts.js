@@ -16,10 +16,15 @@ export class Attempts {
   #onfinal = () => {};
   /** Oldest first. @type {Set<AbortController>} */
   #open = new Set();
+  #timeoutMs;
   #attempt;
 
-  /** @param {(turn: number, signal: AbortSignal) => Promise<Ending>} attempt */
-  constructor(attempt) {
+  /**
+   * @param {number} waitMs how long the request asks the gateway to hold back its answer
+   * @param {(turn: number, signal: AbortSignal) => Promise<Ending>} attempt
+   */
+  constructor(waitMs, attempt) {
+    this.#timeoutMs = REQUEST_MS + waitMs;
     this.#attempt = attempt;
   }
 
@@ -86,7 +91,7 @@ export class Attempts {
   /** @param {number} turn */
   async #make(turn) {
     const stop = new AbortController();
-    const timeout = setTimeout(() => stop.abort(), REQUEST_MS);
+    const timeout = setTimeout(() => stop.abort(), this.#timeoutMs);
     stop.signal.onabort = () => clearTimeout(timeout);
     this.#open.add(stop);
     const ending = await this.#attempt(turn, stop.signal);

@@ -33,7 +33,7 @@ export class Board {
   #offerings = new Map();
   /** The lot as which each was offered again, with or without its bids. @type {Map<string, string>} */
   #reoffers = new Map();
-  /** @type {Map<string, DroppedBid | undefined>} */
+  /** @type {Map<string, DroppedBid>} */
   #dropped = new Map();
 
   /** The sale's current lot. @type {string | null} */
@@ -91,6 +91,7 @@ export class Board {
    */
   #forgetReoffer(lot) {
     this.#successors.delete(lot);
+    this.#dropped.delete(lot);
     const others = [...this.#reoffers].filter(([earlier]) => earlier !== lot);
     this.#reoffers.clear();
     this.#offerings.clear();
@@ -200,7 +201,12 @@ export class Board {
   }
 
   /** @param {Notice} notice */
-  takeNotice({ type, lot, version, reason }) {
+  takeNotice(notice) {
+    const { type, lot, version, reason } = notice;
+    if (type === "bid_dropped") {
+      this.#dropped.set(lot, /** @type {DroppedBid} */ (notice));
+      return this.onchange();
+    }
     this.takeWord({ lot, version, leads: type !== "outbid", reason });
   }
 
@@ -230,7 +236,7 @@ export class Board {
     if (known?.version === version) known.leads = leads;
     if (standing === "won") this.#boughtAfter.add(lot);
     this.#cuts.set(lot, cut_to);
-    this.#dropped.set(lot, dropped);
+    if (dropped) this.#dropped.set(lot, dropped);
     this.#takeAmount(lot, version, amount);
     this.takeWord({ lot, version, leads });
     this.takeState(state);

@@ -277,7 +277,8 @@ export class Http {
     // A crowd's reads are never copied. Those of staff, whose stream is a stranger's, are few.
     const urgent = copies > 0 || !shared;
     let inDoubt = false;
-    const made = new Attempts(async (turn, signal) => {
+    const waitMs = 1000 * (Number(new URLSearchParams(target.split("?")[1]).get("wait_s")) || 0);
+    const made = new Attempts(waitMs, async (turn, signal) => {
       const streamed = stream && shared && turn === first && onStream?.(stream, signal);
       let answer = streamed && answerOf(await streamed);
       if (!streamed || answer.code === "use_http")

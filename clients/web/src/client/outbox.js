@@ -35,6 +35,8 @@ export class Outbox {
   #sending = new Map();
   /** What earlier visits left, until it is resumed. @type {Attempt[]} */
   #left = [];
+  /** The bids whose token was refused, until they are resumed. @type {Attempt[]} */
+  #signedOut = [];
   #resumed = false;
   /** Resolves when every bid that has failed so far is answered. @type {Promise<unknown>} */
   #retried = Promise.resolve();
@@ -73,10 +75,11 @@ export class Outbox {
     }));
   }
 
-  /** Finds out what became of the bids that earlier visits left unanswered. It places none. */
+  /** Finds out what became of the bids that earlier visits or tokens left unanswered. It places none. */
   resume() {
     this.#resumed = true;
-    return Promise.all(this.#left.splice(0).map((attempt) => this.#deliver(attempt)));
+    const unanswered = [...this.#left.splice(0), ...this.#signedOut.splice(0)];
+    return Promise.all(unanswered.map((attempt) => this.#deliver(attempt)));
   }
 
   /**
@@ -165,9 +168,10 @@ export class Outbox {
     const answer = await answered;
     this.#sending.delete(key);
     // After a 401 an earlier copy may have won; the bidder's next sign-in will find out.
-    if (!(answer instanceof Problem && answer.status === 401)) {
-      this.#storage.removeItem(this.#prefix + key);
-    }
+    if (answer instanceof Problem && answer.status === 401) {
+      attempt.offer.abort();
+      this.#signedOut.push(attempt);
+    } else this.#storage.removeItem(this.#prefix + key);
     if (answer instanceof Problem) this.onproblem(bid, answer);
     else this.onreceipt(answer);
   }

@@ -21,7 +21,7 @@ const SIGN_IN_AGAIN_MS = 1000;
 const STEER_AGAIN_MS = 70_000;
 /** How many reads a gateway lets one stream have unanswered. */
 const MOST_READS = 16;
-const NOTICES = ["leading", "outbid", "won", "passed", "withdrawn", "void"];
+const NOTICES = ["leading", "outbid", "won", "passed", "withdrawn", "void", "bid_dropped"];
 
 /** @param {{lot?: string | null, turn?: number}} message */
 const watchOf = ({ lot, turn }) => (turn ? CURRENT : (lot ?? CURRENT));
@@ -160,9 +160,11 @@ export class Stream {
    * One attempt at a bid. `Outbox` makes it, and sends copies and retries over HTTP.
    * @param {{key: string} & Record<string, unknown>} bid the fields of the message
    * @param {AbortSignal} signal
-   * @returns {Promise<any>} the `receipt` or `error`, or null if none will come
+   * @returns {Promise<any> | undefined} the `receipt` or `error`, or null if none will come;
+   *   undefined for another sale's bid, whose notices the board would take for its own
    */
   bid(bid, signal) {
+    if (bid.sale !== this.#sale) return undefined;
     this.#dialler.send({ type: "bid", ...bid });
     return this.#calls.expect(bid.key, signal);
   }

@@ -82,7 +82,7 @@
  * @typedef {{lot: string, version: number, leads: boolean, adjustments?: number,
  *   reason?: "reopened"}} Word
  * @typedef {{type: string, sale: string, lot: string, version: number, price: number,
- *   reason?: "reopened"}} Notice
+ *   reason?: "reopened"} & Partial<DroppedBid>} Notice
  *
  * @typedef {{hammer: number, premium: number, tax: number, total: number}} Amounts
  * @typedef {Amounts & {buyer: string | null, paddle: number | null}} Debt

@@ -9,10 +9,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,9 @@ final class Exchange {
 
   /** Each time that this much more has come, the timeout starts again. */
   static final int PROGRESS_BYTES = 16 << 10;
+
+  /** How long a read of the event feed asks the gateway to wait. */
+  private static final Pattern LONG_POLL = Pattern.compile("(?:^|&)wait_s=(\\d{1,9})");
 
   /** Any other 5xx, such as a proxy's 504, may follow a request that was carried out. */
   private static final List<String> NOT_RECORDED =
@@ -64,6 +70,7 @@ final class Exchange {
 
   private final int gateway;
   private final Stopwatch stopwatch;
+  private final Duration timeout;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final CompletableFuture<Ending> ending = new CompletableFuture<>();
   private final CompletableFuture<HttpResponse<Void>> response;
@@ -78,6 +85,8 @@ final class Exchange {
       Consumer<Ending> ended) {
     this.gateway = gateway;
     this.stopwatch = stopwatch;
+    Matcher wait = LONG_POLL.matcher(String.valueOf(request.uri().getRawQuery()));
+    timeout = Waits.REQUEST.plusSeconds(wait.find() ? Long.parseLong(wait.group(1)) : 0);
     progressAt = stopwatch.nanos();
     ending.thenAccept(ended);
     response =
@@ -87,8 +96,8 @@ final class Exchange {
   }
 
   void endIfStalled() {
-    if (stopwatch.nanos() - progressAt >= Waits.REQUEST.toNanos()) {
-      fail(new HttpTimeoutException("the answer stalled for " + Waits.REQUEST.toSeconds() + " s"));
+    if (stopwatch.nanos() - progressAt >= timeout.toNanos()) {
+      fail(new HttpTimeoutException("the answer stalled for " + timeout.toSeconds() + " s"));
       cancel();
     }
   }

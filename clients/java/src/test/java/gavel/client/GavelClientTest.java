@@ -98,6 +98,18 @@ class GavelClientTest extends GavelClientFixture {
   }
 
   @Test
+  void waitsAsLongAsALongPollAsks() throws Exception {
+    script.add(WITHHOLD);
+    GavelClient client = client(Duration.ZERO);
+    Future<Answer> answer =
+        threads.submit(() -> client.call("token", "GET", "/v1/events?after=1&wait_s=30", null));
+    HttpExchange poll = withheld.take();
+    passPollsUntil(Duration.ofSeconds(30));
+    poll.sendResponseHeaders(204, -1);
+    assertThat(answer.get().status()).isEqualTo(204);
+  }
+
+  @Test
   void leavesAGatewayThatStallsInTheMiddleOfAnAnswer() throws Exception {
     script.addAll(List.of(STALL_IN_BODY, 204));
     GavelClient client = client(Duration.ofMinutes(1));
