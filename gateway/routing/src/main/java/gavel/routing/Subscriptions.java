@@ -175,6 +175,8 @@ final class Subscriptions {
         toRetry.add(subscription);
         if (why != Failure.NO_SUCH_SALE) {
           subscription.goStale();
+        } else {
+          show(subscription, ByteString.EMPTY);
         }
       }
     }
@@ -191,7 +193,12 @@ final class Subscriptions {
   }
 
   private static void show(Subscription subscription, ByteString view) {
-    if (subscription.watcher != null && !view.isEmpty()) {
+    if (subscription.watcher == null) {
+      return;
+    }
+    if (view.isEmpty()) {
+      subscription.watcher.missing();
+    } else {
       subscription.watcher.updated(view);
     }
   }

@@ -10,6 +10,12 @@ public interface Watcher {
    */
   void updated(ByteString view);
 
+  /**
+   * An owner has found no view, or no such sale. A view that came meanwhile may be the newer, so
+   * only a later {@link Router#confirm} shows that it is gone.
+   */
+  default void missing() {}
+
   /** The owner has gone quiet, so the last view may be out of date. */
   void stale();
 

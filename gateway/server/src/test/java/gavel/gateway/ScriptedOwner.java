@@ -132,6 +132,11 @@ final class ScriptedOwner extends StandInOwner {
     push(view);
   }
 
+  /** As a recovery may. Nobody is told. */
+  void lose(String lot) {
+    run(() -> lots.remove(topic(lot)));
+  }
+
   void withholdUpdates() {
     run(() -> publishing = false);
   }

@@ -227,8 +227,56 @@ class StreamNoticeTest extends GatewayFixture {
     expectNothing(a);
 
     owner.change(sold.setAdjustments(1).setAdjustedHammer(70));
+    expect(a, "won 1 v3");
     owner.change(sold.clone().setTurn(1));
+    expect(a, "lot 1 v3");
+    owner.set(lot("3", 1));
+    watching(a, "3");
+    expectNothing(a);
+  }
+
+  @Test
+  void theCurrentLotsWinnerHearsThatItHasGoneToAnotherBuyer() throws IOException {
+    LotView.Builder sold = lot("1", 3).setLeader("a").setStatus(LotStatus.SOLD);
+    BlockingStream a = winnerOfTheCurrentLot(sold);
+    owner.change(sold.setLeader("b").setAdjustments(1).setAdjustedHammer(70));
+    owner.change(sold.clone().setTurn(1));
+    assertThat(List.of(next(a), next(a))).containsExactlyInAnyOrder("outbid 1 v3", "lot 1 v3");
+    expectNothing(a);
+  }
+
+  @Test
+  void aWinIsNotRepeatedAfterAnotherLotsClose() throws IOException {
+    BlockingStream a = winnerOfTheCurrentLot(lot("1", 3).setLeader("a").setStatus(LotStatus.SOLD));
+    a.send(bid("2", 20));
+    expect(a, "receipt 2 v2");
+    owner.change(lot("2", 3).setLeader("a").setStatus(LotStatus.SOLD));
+    expect(a, "won 2 v3");
+    a.send(authFor(Duration.ofHours(1)));
+    expectNothing(a);
+    owner.set(lot("3", 1));
+    watching(a, "3");
+    expectNothing(a);
+  }
+
+  private BlockingStream winnerOfTheCurrentLot(LotView.Builder sold) throws IOException {
+    owner.set(sold);
+    owner.set(sold.clone().setTurn(1));
+    BlockingStream a = bidder("a");
+    a.send(watch(""));
     expect(a, "lot 1 v3", "won 1 v3");
+    return a;
+  }
+
+  @Test
+  void aBuyerHearsOfACancellationThatComesWithItsReoffer() throws IOException {
+    var sold = lot("1", 3).setLeader("a").setStatus(LotStatus.SOLD);
+    owner.set(sold);
+    BlockingStream a = watching(bidder("a"), "1");
+    expect(a, "won 1 v3");
+    sold.clearLeader().setAdjustments(1).setVersion(4);
+    owner.change(sold.setReofferedAs("2").setBidsCarried(true));
+    expect(a, "lot 1 v4", "outbid 1 v4");
   }
 
   @Test

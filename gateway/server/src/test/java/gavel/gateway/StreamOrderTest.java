@@ -189,6 +189,42 @@ class StreamOrderTest extends GatewayFixture {
   }
 
   @Test
+  void aLeaderWhoWatchesAgainInAnOutageIsToldAgainThatTheLotIsStale() throws IOException {
+    owner.set(lot("1", 2).setLeader("a"));
+    BlockingStream a = watching(bidder("a"), "1");
+    expect(a, "leading 1 v2");
+    owner.goQuiet();
+    time.passForRequests(Duration.ofMillis(1_001));
+    expect(a, "stale 1");
+    a.send(json("{'type':'unwatch','sale':'s','lot':'1'}"), watch("1"));
+    expect(a, "stale 1");
+  }
+
+  @Test
+  void aLotThatARecoveryLostEndsItsWatchesAndIsNotShownAgain() throws IOException {
+    BlockingStream a = bidder("a");
+    a.send(bid("1", 20));
+    expect(a, "receipt 1 v2");
+    BlockingStream watcher = watching(stream(), "1");
+    owner.goQuiet();
+    time.passForRequests(Duration.ofMillis(1_001));
+    expect(watcher, "stale 1");
+    owner.lose("1");
+    owner.resume();
+    expect(watcher, "no_such_lot 1");
+    expect(a, "no_such_lot 1");
+    watcher.send(watch("1"));
+    expect(watcher, "no_such_lot 1");
+  }
+
+  @Test
+  void aFollowOfAMissingLotEnds() throws IOException {
+    BlockingStream stream = stream();
+    stream.send(json("{'type':'join','sale':'s','follow':['3']}"));
+    expect(stream, "no_such_lot 3");
+  }
+
+  @Test
   void unwatchEndsUpdatesOfThatLotOnly() throws IOException {
     BlockingStream stream = watching(watching(stream(), "1"), "2");
     stream.send(json("{'type':'unwatch','sale':'s','lot':'1'}"));

@@ -46,12 +46,16 @@ final class Feed implements Watcher {
   private boolean stale;
   private boolean resting;
 
+  /** Whether a view that was stale stays so, because its new owner may not have the lot. */
+  private boolean doubted;
+
   // Confirmations are numbered, and one is out at a time.
   private long wanted;
   private long asked;
   private long confirmed;
   private long missing;
   private long askedAt;
+  private long statesWhenAsked;
   private boolean asking;
   private boolean unreachable;
 
@@ -103,12 +107,12 @@ final class Feed implements Watcher {
   }
 
   boolean isStaleFor(Watch watch) {
-    return stale || (unreachable && !isConfirmedFor(watch));
+    return stale || doubted || (unreachable && !isConfirmedFor(watch));
   }
 
-  /** Why the watch's confirmation found nothing to follow, if so. */
+  /** Why there is nothing to follow, if a confirmation since the watch began has found that. */
   @Nullable Problem absenceFor(Watch watch) {
-    if (view != null || !watch.visible || missing < watch.confirmation) {
+    if (view != null || missing < Math.max(watch.firstConfirmation, watch.confirmation)) {
       return null;
     }
     return followsSale() || followsEditions()
@@ -119,9 +123,13 @@ final class Feed implements Watcher {
             "there is no lot " + topic.getLot() + " in the sale " + topic.getSale());
   }
 
+  long nextConfirmation() {
+    return asked + 1;
+  }
+
   /** Returns the number of a confirmation that will be asked for after this call began. */
   long confirmAfresh() {
-    long number = asked + 1;
+    long number = nextConfirmation();
     wanted = number;
     if (!asking) {
       ask();
@@ -185,6 +193,14 @@ final class Feed implements Watcher {
   }
 
   @Override
+  public void missing() {
+    if (view != null) {
+      doubted |= stale;
+      confirmAfresh();
+    }
+  }
+
+  @Override
   public void stale() {
     setStale(true);
   }
@@ -198,10 +214,14 @@ final class Feed implements Watcher {
     if (stale != now) {
       stale = now;
       lane.metrics.staleFeeds.inc(now ? 1 : -1);
-      bidders.wake(Turn.FIRST);
-      onlookers.wake(Turn.IN_ORDER);
-      unconfirmed.wake(Turn.IN_ORDER);
+      wakeAll();
     }
+  }
+
+  private void wakeAll() {
+    bidders.wake(Turn.FIRST);
+    onlookers.wake(Turn.IN_ORDER);
+    unconfirmed.wake(Turn.IN_ORDER);
   }
 
   private static boolean isNewer(LotView next, LotView held) {
@@ -233,6 +253,7 @@ final class Feed implements Watcher {
     } else if (asking) {
       askedAt = lane.loop.nanos();
       asked++;
+      statesWhenAsked = states;
       lane.router.confirmWatch(topic, this::answered);
     }
   }
@@ -242,11 +263,12 @@ final class Feed implements Watcher {
     switch (outcome) {
       case Outcome.Done<ByteString>(ByteString found) when !found.isEmpty() -> {
         updated(found);
-        settle(false);
+        settle(false, doubted);
       }
       // A sale may have no current lot yet, and is still worth following.
-      case Outcome.Done<ByteString> _ -> settle(!followsSale());
-      case Outcome.Failed<ByteString>(Failure why) when why == Failure.NO_SUCH_SALE -> settle(true);
+      case Outcome.Done<ByteString> _ -> settle(!followsSale(), dropView());
+      case Outcome.Failed<ByteString>(Failure why) when why == Failure.NO_SUCH_SALE ->
+          settle(true, dropView());
       case Outcome.Failed<ByteString> _ -> {
         unreachable = true;
         unconfirmed.wake(Turn.IN_ORDER);
@@ -255,13 +277,30 @@ final class Feed implements Watcher {
     }
   }
 
-  private void settle(boolean absent) {
+  /**
+   * A recovery can lose a lot, but a view that came during the confirmation may be newer than its
+   * answer. Returns whether the view was dropped.
+   */
+  private boolean dropView() {
+    if (view == null || states != statesWhenAsked) {
+      return false;
+    }
+    view = null;
+    renderings.forget();
+    return true;
+  }
+
+  private void settle(boolean absent, boolean isNewsToAll) {
     confirmed = asked;
     if (absent) {
       missing = asked;
     }
     unreachable = false;
     unconfirmed.wake(unconfirmed.size() < CROWD_OF_NEWCOMERS ? Turn.FIRST : Turn.IN_ORDER);
+    if (isNewsToAll) {
+      doubted = false;
+      wakeAll();
+    }
     ask();
   }
 }

@@ -25,18 +25,12 @@ final class Notices {
   private @Nullable Pass pass;
   private boolean toldLapse;
 
-  /** The last close that the bidder was told of. The current lot's feed may bring it again. */
-  private @Nullable LotView toldClose;
-
   Notices(Streams lane, Screen screen) {
     this.lane = lane;
     this.screen = screen;
   }
 
   void signIn(Bidders.@Nullable Id id, @Nullable Pass token) {
-    if (id == null || !id.equals(bidder)) {
-      toldClose = null;
-    }
     bidder = id;
     pass = token;
     toldLapse = false;
@@ -113,14 +107,12 @@ final class Notices {
       watch.forgetBidder();
       return;
     }
-    if (view.getBidsCarried() && !watch.leading && watch.standingVersion > 0) {
+    boolean isOwed = watch.leading || (watch.won && !leads);
+    if (view.getBidsCarried() && !isOwed && watch.standingVersion > 0) {
       // Offering a closed lot again gives it a new version, but no new close.
       return;
     }
     if (watch.feed.followsSale()) {
-      if (wasTold(view)) {
-        return;
-      }
       // The lot's own feed will still tell the outcome when the sale has moved on.
       Watch own = screen.follow(Messages.topic(view.getSale(), view.getLot()), view.getVersion());
       if (own != null && own.standingVersion == 0) {
@@ -136,20 +128,11 @@ final class Notices {
             || view.getAdjustments() > watch.standingAdjustments)) {
       LotStatus status = view.getStatus();
       tell(watch, Outcomes.isSold(view) ? "won" : status.name().toLowerCase(Locale.ROOT), view);
-      toldClose = view;
     } else if (!closed && !watch.leading) {
       tell(watch, "leading", view);
     }
     watch.leading = leads && !closed;
     watch.won = leads && Outcomes.isSold(view);
-  }
-
-  private boolean wasTold(LotView view) {
-    return toldClose != null
-        && toldClose.getSale().equals(view.getSale())
-        && toldClose.getLot().equals(view.getLot())
-        && toldClose.getVersion() >= view.getVersion()
-        && toldClose.getAdjustments() >= view.getAdjustments();
   }
 
   /** Tells the bidder which of their bids a re-offer dropped, and follows the others to it. */

@@ -22,6 +22,13 @@ final class SaleFloors {
 
   void remove(Watch current) {
     sales.remove(current.feed.topic.getSale());
+    current.releaseCompanion();
+  }
+
+  /** Whether a current-lot watch needs this one, which has told the bidder something. */
+  boolean keeps(Watch own) {
+    Sale sale = sales.get(own.feed.topic.getSale());
+    return sale != null && own.standingVersion > 0 && sale.current().keeps(own);
   }
 
   long of(Watch current, LotView view) {

@@ -132,7 +132,7 @@ final class Screen extends Swept {
         watch.visible = false;
         watch.followed = false;
       }
-      if (!watch.visible && !follows && !watch.awaitsOutcome()) {
+      if (!follows && !isNeeded(watch)) {
         end(watch);
       }
     }
@@ -219,6 +219,7 @@ final class Screen extends Swept {
     watch.visible = true;
     watch.shown = 0;
     watch.shape = 0;
+    watch.toldStale = false;
     watch.floor = Math.max(watch.floor, since);
     confirm(watch);
     return watch;
@@ -235,7 +236,7 @@ final class Screen extends Swept {
     if (watch != null && watch.visible) {
       visible--;
       watch.visible = false;
-      if (!watch.awaitsOutcome()) {
+      if (!isNeeded(watch)) {
         end(watch);
       }
     }
@@ -371,9 +372,8 @@ final class Screen extends Swept {
     Problem absence = feed.absenceFor(watch);
     if (absence != null) {
       lane.batch.add(Messages.error(absence, feed.topic));
-      watch.forgetBidder();
-      watch.followed = false;
-      unwatch(feed.topic);
+      visible -= watch.visible ? 1 : 0;
+      end(watch);
       return;
     }
     boolean stale = feed.isStaleFor(watch);
@@ -408,11 +408,17 @@ final class Screen extends Swept {
       lane.batch.add(Messages.stale(feed.topic));
       watch.toldStale = true;
     }
-    if (watch.visible || watch.awaitsOutcome() || watch.expectant) {
+    if (watch.expectant || isNeeded(watch)) {
       feed.park(watch);
     } else {
       end(watch);
     }
+  }
+
+  private boolean isNeeded(Watch watch) {
+    return watch.visible
+        || watch.awaitsOutcome()
+        || (saleFloors != null && saleFloors.keeps(watch));
   }
 
   private void show(Watch watch, LotView view, boolean stale) {

@@ -1,5 +1,6 @@
 package gavel.gateway.stream;
 
+import gavel.protocol.auction.LotView;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ final class Watch {
 
   final Screen screen;
   final Feed feed;
+
+  /** The feed's first confirmation to be asked for after this began. */
+  final long firstConfirmation;
 
   /** False when the lot is followed only to tell a bidder of the outcome. */
   boolean visible;
@@ -71,6 +75,9 @@ final class Watch {
 
   boolean ended;
 
+  /** For a watch of the current lot, the unseen watch that it keeps from ending. */
+  @Nullable Watch companion;
+
   /** The next in the screen's list of due watches. */
   @Nullable Watch nextDue;
 
@@ -80,11 +87,34 @@ final class Watch {
   Watch(Screen screen, Feed feed) {
     this.screen = screen;
     this.feed = feed;
+    firstConfirmation = feed.nextConfirmation();
   }
 
   /** Whether the bidder is owed news of this lot, watching or not. */
   boolean awaitsOutcome() {
     return leading || bidOn || followed;
+  }
+
+  /**
+   * Whether this watch of the current lot needs that lot's own watch, which holds what the bidder
+   * has been told. It does until another lot's takes its place.
+   */
+  boolean keeps(Watch own) {
+    LotView current = feed.view();
+    if (!own.equals(companion)
+        && current != null
+        && current.getLot().equals(own.feed.topic.getLot())) {
+      releaseCompanion();
+      companion = own;
+    }
+    return own.equals(companion);
+  }
+
+  void releaseCompanion() {
+    if (companion != null && !companion.ended) {
+      screen.wake(companion, Sweeper.Turn.IN_ORDER);
+    }
+    companion = null;
   }
 
   /** Forgets what a bidder was told, and owed. */
