@@ -28,3 +28,21 @@ high enough, or a new life. Only a link's first pulses are judged, since two lin
 
 Two narrower gaps could be closed, at a price. A peer that restarts knows the count only as of its own last sync. A restored node that makes up the difference before it meets a peer passes.
 `SecondHistoryTest.aNodeWhoseWitnessWentBackTooIsKnownToBeBelievedByAPeerThatForgot` shows the first, with a peer whose disk has stalled since the snapshot. No test shows the second.
+
+## A second attempt: wait in both runs
+
+The argument above says that A and C must go on if A was only paused. They need not. They already wait if A has rebooted, and a wait costs only time.
+
+- **A node that finds a gap of 10 s in its own running, on either clock, begins a new generation.** It looks at each tick and before each peer's message, so before it can vote or count an acknowledgement.
+  With an owner about, it is readmitted within a round trip. `SecondHistoryTest.aNodeThatHasSleptLongFormsNoQuorumWithOneThatWasAwayAllAlong` shows the wait.
+- **A witness notes its inode.** That catches a witness folder that was restored from a copy of files, as with a container's volumes. The script did just that, and no longer showed the bug. It now puts the bytes back in place.
+
+**Cost.** If one ledger of three is lost and another is frozen for 10 s, or has its clock stepped forward by that much, the shard waits for the third or for a vouch.
+
+**Still open.** A guest's clocks may carry on from the snapshot until something corrects them, and a ledger that was not running sees no gap.
+
+| Also considered | Why not |
+|---|---|
+| Distrust the disk when a peer's clock is far ahead | That is how an uncorrected guest would know. But for its first 100 ms it takes its dead links for live ones that agree with it, and an owner commits in that time. And one wrong clock would make every sound node unproven |
+| Distrust it after any long time down | Two crashed ledgers of three would then wait for the third, which is what the witness is for |
+| The hypervisor's generation id | No virtual machine was at hand to try it on |

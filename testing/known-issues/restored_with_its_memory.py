@@ -1,6 +1,7 @@
 """A node that returns on an old disk should not vote, though its memory went back with it.
 
-Putting the witness back with the data folder stands for restoring a virtual machine's snapshot.
+Putting the witness's bytes back in place, with the data folder, stands for restoring a snapshot of
+a virtual machine whose ledger was not running, so that it cannot notice having slept.
 The only other node that returns was down before the copy was made, so it knows no better.
 """
 
@@ -23,10 +24,10 @@ def check(site: Site) -> str | None:
         shutil.copytree(site.dir / folder, site.dir / f"{folder}.copy")
     site.start("l1")
     site.bid(1, "ann", 1000)
-    site.kill("l2", "g1")
-    site.lose("l1")
+    site.kill("l1", "l2", "g1")
+    shutil.rmtree(site.dir / "l1")
     for folder in KEPT:
-        (site.dir / f"{folder}.copy").rename(site.dir / folder)
+        shutil.copytree(site.dir / f"{folder}.copy", site.dir / folder, dirs_exist_ok=True)
     site.start("l1", "l3", "g1")
     bid = ("POST", "/v1/sales/s/lots/1/bids", {"amount": 20, "kind": "exact"}, token, "low")
     if within(25, lambda: site.call(*bid).status == 201):

@@ -169,7 +169,7 @@ public final class LedgerNode implements Link.Listener {
     agent.setFormat(format);
     agent.setReleases(peerReleases);
     var generations = new Generations(name, loop, random, walWriter, recovered);
-    vetting = new Vetting(name, generations, agent);
+    vetting = new Vetting(name, loop, generations, agent);
     namesakes = new Namesakes(loop, peers, agent::addressOf);
     FolderId.pair(recovered, local, keyspaces, walWriter, random);
     boolean hasData = !recovered.shards().isEmpty() || agent.status().getRevision() > 0;
@@ -193,7 +193,7 @@ public final class LedgerNode implements Link.Listener {
     agent.start();
     archiver.start();
     RevocationSaver.start(loop, agent, keyspaces);
-    replicas.start(peerMessages::stalled);
+    replicas.start(peerMessages::ticked);
     houseWork.start();
     loop.every(Deadlines.PEER_HEARTBEAT, this::peerHeartbeat);
     publisher.name(agent.holders());

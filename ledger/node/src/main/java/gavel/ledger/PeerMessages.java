@@ -54,6 +54,7 @@ final class PeerMessages {
   }
 
   void received(Link link, Message message) {
+    checkForSleep();
     if (isBelieved(link, message)) {
       fromPeer(link, message);
     }
@@ -73,16 +74,30 @@ final class PeerMessages {
       switch (vetting.heard(link, message.getPeerHeartbeat())) {
         case LATER_GENERATION -> heartbeats.send();
         case SENDER_OUTLIVED -> link.send(heartbeats.messageFor(link.peer()));
-        case OUTLIVED -> {
-          replicas.all().forEach(replica -> replica.drive(Raft::distrust));
-          heartbeats.sendOnEveryLink();
-        }
+        case OUTLIVED -> distrustDisk();
         case NONE -> {}
       }
     } else if (message.hasReplication() && vetting.takesPart(link)) {
       heartbeats.send();
     }
     return !vetting.isOutlived(link);
+  }
+
+  /** Takes how late this node's own tick has come. */
+  void ticked(long lateMillis) {
+    checkForSleep();
+    stalled(lateMillis);
+  }
+
+  private void checkForSleep() {
+    if (vetting.hasSlept()) {
+      distrustDisk();
+    }
+  }
+
+  private void distrustDisk() {
+    replicas.all().forEach(replica -> replica.drive(Raft::distrust));
+    heartbeats.sendOnEveryLink();
   }
 
   private void fromPeer(Link link, Message message) {
@@ -122,7 +137,7 @@ final class PeerMessages {
   }
 
   /** Notes how much later than expected a peer heartbeat, or this node's own tick, has come. */
-  void stalled(long millis) {
+  private void stalled(long millis) {
     if (!isWarmingUpAside(name, agent.isCold())) {
       electionTimeout.late(millis);
     }

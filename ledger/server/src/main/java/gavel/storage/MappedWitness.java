@@ -16,7 +16,8 @@ import java.util.UUID;
 
 /**
  * The witness in a mapped file, beside the kernel's boot id. A file that has outlived a reboot is
- * on a disk, and may have been rolled back with the data, so its mark is forgotten.
+ * on a disk, and may have been rolled back with the data, so its mark is forgotten. So is that of a
+ * copy, which has another inode.
  */
 public final class MappedWitness implements Witness {
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
@@ -27,7 +28,11 @@ public final class MappedWitness implements Witness {
   private static final int BATCH_ID = 0;
   private static final int BOOT_HIGH = 8;
   private static final int BOOT_LOW = 16;
-  private static final int BYTES = 24;
+
+  /** 0 in a new file, and in one that a release before 0.6.0 wrote. */
+  private static final int INODE = 24;
+
+  private static final int BYTES = 32;
 
   private final MappedByteBuffer words;
 
@@ -45,9 +50,12 @@ public final class MappedWitness implements Witness {
       words = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
     }
     var writtenIn = new UUID(words.getLong(BOOT_HIGH), words.getLong(BOOT_LOW));
-    if (!writtenIn.equals(boot) && !writtenIn.equals(NO_BOOT)) {
+    long inode = (Long) Files.getAttribute(file, "unix:ino");
+    boolean copied = words.getLong(INODE) != inode && words.getLong(INODE) != 0;
+    if (copied || (!writtenIn.equals(boot) && !writtenIn.equals(NO_BOOT))) {
       write(NONE);
     }
+    words.putLong(INODE, inode);
     words.putLong(BOOT_HIGH, boot.getMostSignificantBits());
     words.putLong(BOOT_LOW, boot.getLeastSignificantBits());
   }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +36,14 @@ class NodeWitnessTest {
     open("/a", "host:1").write(7);
     open("/a", "host:2").write(9);
     assertThat(open("/a", "host:1").read()).isEqualTo(9);
+  }
+
+  @Test
+  void aCopyOfItSpeaksForNothing() throws IOException {
+    Path file = memory.resolve("witness");
+    new MappedWitness(file).write(7);
+    Files.move(Files.copy(file, memory.resolve("copy")), file, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(new MappedWitness(file).read()).isEqualTo(Witness.NONE);
   }
 
   @Test

@@ -171,6 +171,26 @@ class SecondHistoryTest {
         .isInstanceOf(Check.Violation.class);
   }
 
+  /** To both of them, it is as if A had been put back to a snapshot from before B's last bids. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aNodeThatHasSleptLongFormsNoQuorumWithOneThatWasAwayAllAlong(int seed) {
+    var house = new House(seed, 3).founded().bid();
+    house.c.stop(true);
+    house.bid();
+    SimProcess sleeper = house.a.running().process();
+    sleeper.pause();
+    house.world.run(A_WHILE_MILLIS + 1000);
+
+    house.b.stop(true);
+    house.c.start();
+    sleeper.resume();
+
+    house.assertNothingIsProvenOn(house.a);
+    assertThat(Cluster.replicasOn(house.c)).noneMatch(ReplicaStatus::getOwner);
+    house.assertNothingIsLost();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void oldDisksOfShardsThatHaveMovedAwayFormNoSecondGroup(int seed) {

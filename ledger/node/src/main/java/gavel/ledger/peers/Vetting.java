@@ -2,6 +2,7 @@ package gavel.ledger.peers;
 
 import gavel.directory.Agent;
 import gavel.ports.Link;
+import gavel.ports.Loop;
 import gavel.protocol.wire.PeerHeartbeat;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,6 +34,7 @@ public final class Vetting {
   private final String self;
   private final Generations generations;
   private final Agent agent;
+  private final Sleeps sleeps;
   private final Map<Link, Long> generationOf = new HashMap<>();
 
   /**
@@ -46,10 +48,24 @@ public final class Vetting {
    */
   private final Map<String, String> untold = new HashMap<>();
 
-  public Vetting(String self, Generations generations, Agent agent) {
+  public Vetting(String self, Loop loop, Generations generations, Agent agent) {
+    sleeps = new Sleeps(loop);
     this.self = self;
     this.generations = generations;
     this.agent = agent;
+  }
+
+  /**
+   * Call at each tick, and before each message. Returns whether this node has slept so long that it
+   * has begun a new generation, in which nothing is proven.
+   */
+  public boolean hasSlept() {
+    if (!sleeps.hasSlept()) {
+      return false;
+    }
+    generations.beginAfter(generations.of(self));
+    LOG.warn("this node has slept, or its clock has jumped, so this disk must be proven again");
+    return true;
   }
 
   /** Says who this node is, and what it knows of these others. */
