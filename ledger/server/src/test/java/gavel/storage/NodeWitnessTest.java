@@ -1,5 +1,6 @@
 package gavel.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.disk.Witness;
@@ -109,7 +110,9 @@ class NodeWitnessTest {
     open("/a", "host:1");
     try (var files = Files.walk(memory)) {
       for (Path file : files.filter(it -> it.toString().endsWith(".witness")).toList()) {
-        new MappedWitness(file, earlierBoot).write(7);
+        if (!Files.readString(file, ISO_8859_1).startsWith("ledger-1@")) {
+          new MappedWitness(file, earlierBoot).write(7);
+        }
       }
     }
 
