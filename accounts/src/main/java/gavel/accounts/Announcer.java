@@ -22,7 +22,7 @@ final class Announcer {
   static final String ID = "ledger";
 
   /** A proxy says these of a receiver that is down. */
-  private static final Set<Integer> NO_ANSWER = Set.of(502, 503, 504);
+  static final Set<Integer> NO_ANSWER = Set.of(502, 503, 504);
 
   private final Poster poster;
   private final Signatures signatures;
@@ -35,7 +35,11 @@ final class Announcer {
     this.poster = poster;
     this.signatures = signatures;
     this.address = address;
-    mayBeBundled = url.getRawPath().endsWith("/v1/settlements");
+    mayBeBundled = mayBeBundled(url);
+  }
+
+  static boolean mayBeBundled(URI url) {
+    return url.getRawPath().endsWith("/v1/settlements");
   }
 
   /** Called on any thread. */

@@ -11,9 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** What an accounts system has booked, for reconciling a cluster that has lost history with it. */
 public final class Bookings {
@@ -38,6 +40,11 @@ public final class Bookings {
     return Files.isDirectory(source)
         ? rows(source, "SELECT max(token) FROM fences", row -> row.getLong(1)).getFirst()
         : 0;
+  }
+
+  /** See {@link LatestBookings}. */
+  public static Map<Integer, Instant> latest(Path folder) throws IOException {
+    return ask(folder, database -> LatestBookings.in(database, 0));
   }
 
   /** Of the bundled receiver's first so many bookings. A file gives 0. */

@@ -57,6 +57,7 @@ public final class Receiver implements AutoCloseable {
   private final Bookkeeper bookkeeper;
   private final Deliveries deliveries;
   private final Reports reports;
+  private final Signatures signatures;
 
   Receiver(
       InetSocketAddress listen,
@@ -70,6 +71,7 @@ public final class Receiver implements AutoCloseable {
     SqliteDatabase writing = SqliteDatabase.open(data);
     this.reports = new Reports(SqliteDatabase.open(data));
     this.staff = staff;
+    this.signatures = signatures;
     this.bookkeeper = Bookkeeper.start(writing, pinnedCluster);
     this.deliveries = new Deliveries(signatures, bookkeeper);
     this.port = new HttpPort(listen, tls, maxConnections, this::handle);
@@ -102,6 +104,13 @@ public final class Receiver implements AutoCloseable {
 
   private FullHttpResponse answer(Request request) {
     try {
+      if (request.method().equals("OPTIONS") && request.headers().contains(LatestBookings.HEADER)) {
+        FullHttpResponse response = response(200, "application/json", Map.of());
+        response
+            .headers()
+            .add(LatestBookings.HEADER, LatestBookings.answer(request, signatures, reports));
+        return response;
+      }
       FullHttpResponse response = response(200, "application/json", route(request));
       // It counts every house's bookings, so only ledgers are told.
       if (!request.method().equals("GET")) {

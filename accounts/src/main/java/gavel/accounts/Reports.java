@@ -2,6 +2,7 @@ package gavel.accounts;
 
 import java.math.BigInteger;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,10 @@ final class Reports implements AutoCloseable {
                         .add(BigInteger.valueOf(row.getLong(4)))),
             house,
             sale));
+  }
+
+  synchronized Map<Integer, Instant> latest(int firstShard) throws SQLException {
+    return LatestBookings.in(database, firstShard);
   }
 
   @Override

@@ -32,6 +32,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   private static final Duration WARNING_GAP = Duration.ofSeconds(10);
   private static final int MAX_IN_FLIGHT = 4096;
 
+  private final URI url;
   private final Signatures signatures;
   private final Supplier<String> clusterId;
   private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
@@ -86,6 +87,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     if (!Poster.canCall(url)) {
       throw new IllegalArgumentException("the accounts URL must be like https://HOST/PATH");
     }
+    this.url = url;
     signatures = new Signatures(secrets);
     this.clusterId = clusterId;
     loop = dialling.loop;
@@ -140,6 +142,11 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
         () ->
             request(Deliveries.CHECK_ID, positions, new Fence(shard, token), time)
                 .setMethod(HttpMethod.PUT));
+  }
+
+  @Override
+  public String url() {
+    return url.toString();
   }
 
   @Override

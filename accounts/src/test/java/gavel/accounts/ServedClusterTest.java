@@ -5,6 +5,7 @@ import static gavel.accounts.Samples.SECRET;
 import static gavel.accounts.Samples.deliver;
 import static gavel.accounts.Samples.sold;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ports.Deadlines;
 import gavel.ports.SettlementSink.BooksRead;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +56,14 @@ class ServedClusterTest {
       assertThat(rehearsal.lastFailure()).contains("another cluster");
       assertThat(deliver(live, 1, 1, sold(1)).get()).isEqualTo(Outcome.BOOKED);
     }
+  }
+
+  /** Pins a limit: with no pin, nothing tells the receiver that the silent one will return. */
+  @Test
+  @Tag("known-limit")
+  void aRehearsalStillDisplacesAClusterThatIsDown() throws Exception {
+    boolean displaced = keepsAsking("rehearsal");
+    assertThatThrownBy(() -> assertThat(displaced).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -106,7 +106,7 @@ final class LedgerCommand implements Callable<Integer> {
       names = "--call-houses",
       paramLabel = "ID",
       description =
-          "The cluster with this id calls the houses' URLs, though it was restored under a new cluster secret.")
+          "The cluster with this id calls the houses' URLs, though its restore was taken for a rehearsal.")
   @Nullable String callHouses;
 
   @Option(

@@ -113,7 +113,7 @@ public final class Secrets {
   }
 
   /** What vouches for the certificates that nodes issue to themselves: one for each secret. */
-  List<X509Certificate> authorities() {
+  public List<X509Certificate> authorities() {
     return cluster().stream().map(secret -> Authority.of(secret).certificate()).toList();
   }
 

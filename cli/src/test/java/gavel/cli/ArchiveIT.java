@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,7 @@ class ArchiveIT {
     }
     awaitStatus(dir, "\"restorable\":true,\"lag_ms\":0");
 
+    Set<Path> older = objectsIn(archive);
     Files.move(archive, temp.resolve("unmounted"));
     assertThat(staff.sendJson("POST", SALE + "/lots/1/withdraw", WHY).ok()).isTrue();
     awaitStatus(dir, "there is no folder");
@@ -55,6 +58,22 @@ class ArchiveIT {
 
     assertThat(gavel("restore", "--archive", archive, "--check", "--dir", dir).succeeded())
         .contains("with no bookings", "sales: 1");
+    String[] running = {
+      "--ledger=" + folder.read().nodes(ClusterFile.Role.LEDGER).getFirst().address(),
+      "--secrets=" + dir.resolve("secrets")
+    };
+    assertThat(
+            gavel("restore", "--archive", archive, "--check", running[0], running[1]).succeeded())
+        .doesNotContain("not compared");
+    Path lagging = temp.resolve("lagging");
+    for (Path object : older) {
+      Files.createDirectories(lagging.resolve(object).getParent());
+      Files.copy(archive.resolve(object), lagging.resolve(object));
+    }
+    gavel("restore", "--archive", lagging, "--check", running[0], running[1])
+        .failedWithOneLine("the books have a close");
+    gavel("restore", "--archive", lagging, "--check", "--dir", dir)
+        .failedWithOneLine("the books have a close");
     Object[] rival = {
       "restore", "--archive", archive, "--dir", dir, "--name", "l", "--data", temp.resolve("rival")
     };
@@ -100,6 +119,20 @@ class ArchiveIT {
     gavel("vouch", "--lost", "ledger-1,ledger-2", "--dir", dir).succeeded();
     assertThat(Poll.until(PATIENCE, () -> isSettled(staff, 3))).isTrue();
     assertThat(staff.get(SALE + "/lots/4").ok()).as("a lot that only the archive had").isTrue();
+  }
+
+  private static Set<Path> objectsIn(Path archive) throws IOException {
+    Set<Path> objects = new HashSet<>();
+    try (var entries = Files.newDirectoryStream(archive, "[!.]*")) {
+      for (Path entry : entries) {
+        if (Files.isDirectory(entry)) {
+          objectsIn(entry).forEach(it -> objects.add(entry.getFileName().resolve(it)));
+        } else {
+          objects.add(entry.getFileName());
+        }
+      }
+    }
+    return objects;
   }
 
   private static boolean isSettled(PatientApi staff, int lot) throws InterruptedException {

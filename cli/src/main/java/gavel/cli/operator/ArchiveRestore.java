@@ -1,20 +1,15 @@
 package gavel.cli.operator;
 
-import gavel.auction.AuctionMachine;
 import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
-import gavel.directory.Shards;
 import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.archive.ClusterLineage.Claim;
 import gavel.ledger.archive.Holdings;
-import gavel.ledger.archive.ShardLoader;
-import gavel.ledger.replication.ShardState;
 import gavel.ports.Canvass;
 import gavel.ports.ObjectStore;
 import gavel.protocol.archive.RestorePlan;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.NodeRecord;
-import gavel.storage.ArchiveLoader;
 import gavel.storage.ScratchDatabase;
 import gavel.storage.archive.PatientStore;
 import gavel.storage.archive.Stores;
@@ -25,11 +20,11 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A restore from the archive, or its rehearsal: what to restore, the seal and the claim. */
 final class ArchiveRestore {
@@ -94,7 +89,9 @@ final class ArchiveRestore {
   }
 
   private String latest() throws IOException {
-    return lineage.latest(Objects.requireNonNullElse(options.cluster, secrets.pinnedCluster()));
+    return options.cluster == null
+        ? lineage.latest(secrets.pinnedCluster())
+        : lineage.named(options.cluster);
   }
 
   private Holdings holdings(String cluster) throws IOException {
@@ -103,50 +100,28 @@ final class ArchiveRestore {
     }
   }
 
-  /** Loads every shard as a restore would, and keeps none. */
+  private ReceiversWord askReceiver() throws IOException {
+    return options.bookings != null || until != 0
+        ? ReceiversWord.NOT_NEEDED
+        : ReceiversWord.ask(options, secrets);
+  }
+
   private void check(String cluster) throws IOException {
-    Holdings holdings = holdings(cluster);
-    if (!holdings.missing().isEmpty()) {
-      throw new CommandFailure(lacks(holdings));
+    ReceiversWord word = askReceiver();
+    var judgement = new ArchiveJudgement(options, store, holdings(cluster), word);
+    judgement.requireAccepted();
+    if (options.bookings != null) {
+      books(judgement);
     }
-    List<RestorePlan.Shard> shards = new ArrayList<>();
-    holdings
-        .sources()
-        .tailMap(Shards.DIRECTORY, false)
-        .forEach(
-            (shard, source) ->
-                shards.add(
-                    RestorePlan.Shard.newBuilder().setShard(shard).setSource(source).build()));
-    record Seen(int sales, long stamp) {}
-    List<Seen> seen;
-    try (var scratch = new ScratchDatabase()) {
-      seen =
-          ArchiveLoader.forEach(
-              shards,
-              scratch.workspaces(),
-              Runtime.getRuntime().availableProcessors(),
-              (shard, workspace) -> {
-                ShardState state =
-                    new ShardLoader(store, workspace).load(shard.getShard(), shard.getSource());
-                int sales = ((AuctionMachine) state.machine()).houses("", Integer.MAX_VALUE).size();
-                workspace.await(workspace.keyspaces()::makeDurable);
-                workspace.keyspaces().discard(state.keyspace());
-                return new Seen(sales, state.stamp());
-              });
-    }
+    ArchiveJudgement.Trial trial = judgement.trial();
+    judgement.remarks().forEach(out::println);
     out.printf(
         "Cluster %s can be restored, %s. Shards: %d, sales: %d, last entry: %s.%n",
         cluster,
-        holdings.needsBookings() ? "with the bookings" : "with no bookings",
-        seen.size(),
-        seen.stream().mapToInt(Seen::sales).sum(),
-        Instant.ofEpochMilli(seen.stream().mapToLong(Seen::stamp).max().orElse(0)));
-  }
-
-  private static String lacks(Holdings holdings) {
-    return ("the archive has no snapshot of shards %s; restore a backup, or give --bookings to go"
-            + " on with their sales lost")
-        .formatted(holdings.missing());
+        judgement.needsBookings() ? "with the bookings" : "with no bookings",
+        trial.shards(),
+        trial.settledLots().size(),
+        Instant.ofEpochMilli(trial.lastStamp()));
   }
 
   private void restore(String cluster) throws IOException, InterruptedException {
@@ -171,6 +146,7 @@ final class ArchiveRestore {
       out.flush();
       nodes.load(claim, store);
     }
+    lineage.remarks(claim.plan()).forEach(out::println);
     report(claim.plan());
   }
 
@@ -184,14 +160,23 @@ final class ArchiveRestore {
   private Claim claim(String cluster, Optional<Claim> last, Destination destination)
       throws IOException, InterruptedException {
     List<NodeRecord> nodes = destination.emptyNodes();
+    ReceiversWord word = askReceiver();
     Holdings before = holdings(cluster);
     if (!options.takeOver && !lineage.isSealed(cluster)) {
       requireSilent(cluster, before);
     }
-    EpochLimit.check(plan(before, nodes, last).getEpoch());
+    var judgement = new ArchiveJudgement(options, store, before, word);
+    judgement.requireAccepted();
+    ExportedBooks books =
+        judgement.needsBookings() || options.bookings != null ? books(judgement) : null;
+    EpochLimit.check(plan(before, books, nodes, last).getEpoch());
     lineage.seal(cluster, last);
-    RestorePlan plan =
-        plan(holdings(cluster), nodes, last).setTarget(destination.describe()).build();
+    Holdings sealed = holdings(cluster);
+    if (books == null && sealed.needsBookings()) {
+      throw new CommandFailure("the cluster changed its archive as it was sealed; restore again");
+    }
+    judgement.remarks().forEach(out::println);
+    RestorePlan plan = plan(sealed, books, nodes, last).setTarget(destination.describe()).build();
     return lineage.claim(plan, last);
   }
 
@@ -217,12 +202,11 @@ final class ArchiveRestore {
     }
   }
 
-  private RestorePlan.Builder plan(Holdings holdings, List<NodeRecord> nodes, Optional<Claim> last)
-      throws IOException {
-    ExportedBooks books =
-        holdings.needsBookings() || options.bookings != null
-            ? options.houses.readWith(bookings(holdings))
-            : null;
+  private RestorePlan.Builder plan(
+      Holdings holdings,
+      @Nullable ExportedBooks books,
+      List<NodeRecord> nodes,
+      Optional<Claim> last) {
     long known =
         Math.max(
             last.map(it -> it.plan().getEpoch()).orElse(0L), books == null ? 0 : books.lastEpoch());
@@ -230,21 +214,26 @@ final class ArchiveRestore {
     RestorePlan.Builder plan =
         holdings.plan(nodes, replicas, known, Instant.now(), new SecureRandom());
     if (books != null) {
-      options.shortfall.checkHouses(books);
       plan.addAllBookings(books.toRestore());
       options.shortfall.toConfirm(books).ifPresent(plan::setToConfirm);
     }
     return plan;
   }
 
-  private Path bookings(Holdings holdings) throws IOException {
+  private ExportedBooks books(ArchiveJudgement judgement) throws IOException {
+    ExportedBooks books = options.houses.readWith(bookings());
+    options.shortfall.checkHouses(books);
+    if (!options.shortfall.accepted) {
+      options.shortfall.check(books.bookings(), judgement.trial().settledLots());
+    }
+    return books;
+  }
+
+  private Path bookings() throws IOException {
     if (options.bookings != null) {
       return options.bookings;
     }
-    if (!holdings.missing().isEmpty()) {
-      throw new CommandFailure(lacks(holdings));
-    }
-    if (options.data != null || !options.target.ledgers.isEmpty()) {
+    if (!options.isLocal()) {
       throw new CommandFailure(
           "give --bookings, since lots may have been settled after what %s"
               .formatted(until == 0 ? "the archive has of some shards" : "--until leaves in"));

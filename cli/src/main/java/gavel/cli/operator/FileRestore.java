@@ -5,6 +5,7 @@ import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
 import gavel.directory.Recoveries;
 import gavel.ledger.disk.Workspace;
+import gavel.ledger.houses.RehearsalGuard;
 import gavel.ledger.restore.Restore;
 import gavel.ports.Affiliations;
 import gavel.protocol.auction.BooksGiven;
@@ -46,11 +47,16 @@ final class FileRestore {
   private final Path file;
   private final Shortfall shortfall;
   private final HouseBookings houses;
+  private final Set<String> localLedgers;
+  private final boolean takeOver;
   private final long afterEpoch;
   private final @Nullable Integer replicas;
   private final PrintWriter out;
 
-  FileRestore(RestoreCommand options, Path file) {
+  /** {@code localLedgers} are the addresses of the local cluster that it restores into, if any. */
+  FileRestore(RestoreCommand options, Path file, Set<String> localLedgers) {
+    this.localLedgers = localLedgers;
+    takeOver = options.takeOver;
     this.file = file;
     shortfall = options.shortfall;
     houses = options.houses;
@@ -82,6 +88,12 @@ final class FileRestore {
       boolean byMark = toConfirm.filter(BooksGiven::getByMark).isPresent();
       backup.facts.replaceAll(fact -> restoredByMark(fact, byMark ? epoch : 0));
       backup.facts.replaceAll(this::withReplicas);
+      boolean copy = !takeOver && !isInPlace(backup.facts);
+      if (copy) {
+        backup.facts.replaceAll(RehearsalGuard::ofACopy);
+      } else if (takeOver) {
+        backup.facts.replaceAll(fact -> RehearsalGuard.callingAs(clusterId, fact));
+      }
       digest(() -> restore.begin(epoch, Instant.now(), backup.facts, workspace::breathe));
       int unknown = 0;
       Set<String> said = new HashSet<>();
@@ -109,10 +121,20 @@ final class FileRestore {
       out.printf(
           "It is a new cluster, %s, so restart any gateway that is running. Empty ledgers wait for it if given: --join %s%n%s%n",
           clusterId, clusterId, Secrets.howToPin(clusterId));
+      if (copy) {
+        out.printf(
+            "With no --take-over, it may be a rehearsal, so it calls no house's own accounts system or webhook. If it is none, start its ledgers with --call-houses %s.%n",
+            clusterId);
+      }
       if (byMark || (toConfirm.isPresent() && !houses.sources.isEmpty())) {
         out.println(SECOND_EXPORT);
       }
     }
+  }
+
+  /** A local cluster that is put back on its own addresses cannot run beside the original. */
+  private boolean isInPlace(List<Fact> facts) {
+    return facts.stream().anyMatch(it -> localLedgers.contains(it.getNode().getAddress()));
   }
 
   /**

@@ -9,7 +9,9 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,15 +70,22 @@ public final class RestoreCommand implements Callable<Integer> {
   @Nullable OffsetDateTime until;
 
   @Option(
+      names = "--accept-gaps",
+      description =
+          "With --until: go on although the archive lacks some of what came before that time.")
+  boolean acceptGaps;
+
+  @Option(
       names = "--cluster",
       paramLabel = "ID",
-      description = "With --archive: which cluster, if it holds several that are unrelated.")
+      description = "With --archive: which cluster, if it holds several, such as a rehearsal's.")
   @Nullable String cluster;
 
   @Option(
       names = "--take-over",
       description =
-          "With --archive: go on although another restore has claimed it, or its cluster still answers. Either is shut out for good.")
+          "With --archive: go on although another restore has claimed it, or its cluster still answers. Either is shut out for good."
+              + " With FILE: this is no rehearsal, so the new cluster calls the houses' URLs and goes on with the archive.")
   boolean takeOver;
 
   @Option(
@@ -109,22 +118,34 @@ public final class RestoreCommand implements Callable<Integer> {
       new ArchiveRestore(this, archive).run();
     } else if (archive != null || file == null) {
       throw new CommandFailure("give either a backup's FILE or --archive URL");
-    } else if (check || until != null || cluster != null || takeOver || !target.ledgers.isEmpty()) {
+    } else if (check
+        || until != null
+        || cluster != null
+        || acceptGaps
+        || !target.ledgers.isEmpty()) {
       throw new CommandFailure(
-          "--check, --until, --cluster, --take-over and --ledger need --archive");
+          "--check, --until, --accept-gaps, --cluster and --ledger need --archive");
     } else if (data != null && name != null && bookings != null) {
-      new FileRestore(this, file).restore(data, name, bookings);
+      new FileRestore(this, file, Set.of()).restore(data, name, bookings);
     } else if (data != null || name != null || bookings != null) {
       throw new CommandFailure("--data, --name and --bookings go together");
     } else {
       List<ClusterFile.Node> ledgers = target.folder.read().nodes(ClusterFile.Role.LEDGER);
       ledgers.forEach(ledger -> requireEmpty(target.folder.dataDir(ledger.name())));
       String first = ledgers.getFirst().name();
-      new FileRestore(this, file)
+      new FileRestore(
+              this,
+              file,
+              ledgers.stream().map(ClusterFile.Node::address).collect(Collectors.toSet()))
           .restore(target.folder.dataDir(first), first, ExportedBooks.in(target.folder));
       stopLocalGateways();
     }
     return 0;
+  }
+
+  /** Whether it restores into the folder of a cluster that 'gavel up' made. */
+  boolean isLocal() {
+    return data == null && target.ledgers.isEmpty();
   }
 
   void requireEmpty(Path folder) {

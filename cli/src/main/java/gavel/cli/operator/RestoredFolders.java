@@ -15,13 +15,10 @@ import gavel.storage.archive.SideBySide;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** The data folders on this machine that a restore from the archive fills, side by side. */
 final class RestoredFolders implements ArchiveRestore.Destination {
@@ -79,7 +76,6 @@ final class RestoredFolders implements ArchiveRestore.Destination {
   @Override
   public void load(Claim claim, ObjectStore store) throws IOException, InterruptedException {
     int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), folders.size());
-    Set<String> remarks = Collections.synchronizedSet(new LinkedHashSet<>());
     List<Background.Job<Path>> jobs = new ArrayList<>();
     for (var each : folders.entrySet()) {
       String node = each.getKey().getName();
@@ -90,8 +86,7 @@ final class RestoredFolders implements ArchiveRestore.Destination {
         jobs.add(
             () -> {
               try (var folder = new RestoredFolder(root, node)) {
-                folder.finish(
-                    ArchiveLoader.load(restore, folder.workspaces(), threads, remarks::add));
+                folder.finish(ArchiveLoader.load(restore, folder.workspaces(), threads));
               }
               return root;
             });
@@ -102,7 +97,6 @@ final class RestoredFolders implements ArchiveRestore.Destination {
       options.stopLocalGateways();
     }
     SideBySide.run(jobs);
-    remarks.forEach(options.out()::println);
   }
 
   @Override

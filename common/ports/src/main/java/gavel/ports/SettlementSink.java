@@ -95,4 +95,9 @@ public interface SettlementSink {
   default String lastFailure() {
     return "no answer";
   }
+
+  /** Where a command can ask the receiver, or "". */
+  default String url() {
+    return "";
+  }
 }

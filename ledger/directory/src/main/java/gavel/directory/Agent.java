@@ -290,7 +290,8 @@ public final class Agent {
   }
 
   private Answer inspect(Inspect inspect) {
-    var inspection = Answer.Inspection.newBuilder().setStatus(status());
+    var inspection =
+        Answer.Inspection.newBuilder().setStatus(status()).setAccountsUrl(host.accountsUrl());
     if (!inspect.getStatusOnly()) {
       inspection
           .setPolicy(Objects.requireNonNullElse(copy.policy(), Policy.getDefaultInstance()))

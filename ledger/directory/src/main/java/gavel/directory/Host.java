@@ -83,4 +83,9 @@ public interface Host {
 
   /** Gives this node's replica an operator's word about lost disks, if it is waiting for any. */
   void vouch(int shard, Waiver waiver);
+
+  /** Where this node posts settlements, or "". */
+  default String accountsUrl() {
+    return "";
+  }
 }

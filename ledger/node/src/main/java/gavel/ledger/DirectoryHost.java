@@ -35,18 +35,26 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryHost implements Host {
   private final Replicas replicas;
   private final Peers peers;
+  private final String accountsUrl;
   private final Supplier<Archiver> archiver;
   private final Function<Control, Message> envelope;
 
   DirectoryHost(
       Replicas replicas,
       Peers peers,
+      String accountsUrl,
       Supplier<Archiver> archiver,
       Function<Control, Message> envelope) {
     this.envelope = envelope;
     this.replicas = replicas;
     this.peers = peers;
+    this.accountsUrl = accountsUrl;
     this.archiver = archiver;
+  }
+
+  @Override
+  public String accountsUrl() {
+    return accountsUrl;
   }
 
   @Override

@@ -164,7 +164,8 @@ public final class LedgerNode implements Link.Listener {
     peerReleases = new PeerReleases(loop);
     relays = new Relays(loop, peers, this);
     var host =
-        new DirectoryHost(replicas, peers, this::archiver, control -> agent().envelope(control));
+        new DirectoryHost(
+            replicas, peers, accounts.url(), this::archiver, control -> agent().envelope(control));
     agent = new Agent(loop, random, settings.place(), local, host, cluster);
     agent.setFormat(format);
     agent.setReleases(peerReleases);

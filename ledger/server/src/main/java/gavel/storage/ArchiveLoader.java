@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,14 +42,13 @@ public final class ArchiveLoader {
   private ArchiveLoader() {}
 
   /** Returns the first batch of the node's log, once every node of the restore has loaded. */
-  public static WalBatch load(
-      NodeRestore restore, Workspaces workspaces, int threads, Consumer<String> remarks)
+  public static WalBatch load(NodeRestore restore, Workspaces workspaces, int threads)
       throws IOException {
     List<NodeRestore.Loaded> loaded = forEach(restore.shards(), workspaces, threads, restore::load);
     restore.report(loaded);
     Workspace workspace = workspaces.open();
     while (true) {
-      Optional<WalBatch> first = restore.finish(loaded, workspace, remarks);
+      Optional<WalBatch> first = restore.finish(loaded, workspace);
       if (first.isPresent()) {
         return first.get();
       }
@@ -88,8 +86,7 @@ public final class ArchiveLoader {
               LOG.atInfo().addKeyValue("plan", plan).log("restoring");
               var restore =
                   new NodeRestore(store, new ClusterLineage(store).read(plan).plan(), node);
-              WalBatch first =
-                  load(restore, new Workspaces(database, () -> null), threads, LOG::warn);
+              WalBatch first = load(restore, new Workspaces(database, () -> null), threads);
               loop.execute(() -> loaded.accept(first));
             } catch (IOException | RuntimeException e) {
               LOG.atError().addKeyValue("cause", e).log("the restore failed");

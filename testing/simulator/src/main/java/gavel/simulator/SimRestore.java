@@ -60,7 +60,7 @@ final class SimRestore {
   }
 
   private void finish(NodeRestore restore) throws IOException {
-    Optional<WalBatch> first = restore.finish(loaded, workspace, _ -> {});
+    Optional<WalBatch> first = restore.finish(loaded, workspace);
     if (first.isEmpty()) {
       later(() -> finish(restore));
       return;

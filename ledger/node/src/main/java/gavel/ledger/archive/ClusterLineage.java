@@ -3,11 +3,13 @@ package gavel.ledger.archive;
 import com.google.protobuf.ByteString;
 import gavel.ports.ObjectStore;
 import gavel.protocol.archive.LoadReport;
+import gavel.protocol.archive.Remarks;
 import gavel.protocol.archive.RestorePlan;
 import gavel.protocol.directory.SalePlacement;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +48,38 @@ public final class ClusterLineage {
     return parents;
   }
 
-  /** The cluster from which no other has gone on, among those that descend from one, or any. */
-  public String latest(String ancestor) throws IOException {
+  /**
+   * The cluster from which no other has gone on, among those that descend from a pinned one, or
+   * any.
+   */
+  public String latest(String pinned) throws IOException {
+    String latest = latest(pinned, parents());
+    if (!pinned.isEmpty() && !latest.equals(named(pinned))) {
+      throw several(List.of(named(pinned), latest));
+    }
+    return latest;
+  }
+
+  /**
+   * That cluster, or the last that was restored from its archive. A backup's copies do not count.
+   */
+  public String named(String cluster) throws IOException {
     Map<String, String> parents = parents();
+    for (var child : parents.entrySet()) {
+      if (store.list(new ObjectNames(child.getKey()).reports(), "", 1).isEmpty()) {
+        child.setValue("");
+      }
+    }
+    return latest(cluster, parents);
+  }
+
+  private static Refusal several(List<String> clusters) {
+    return new Refusal(
+        "the archive holds several clusters, so name one with --cluster: "
+            + String.join(", ", clusters));
+  }
+
+  private static String latest(String ancestor, Map<String, String> parents) throws Refusal {
     List<String> last = new ArrayList<>(parents.keySet());
     last.removeAll(parents.values());
     last.removeIf(id -> !ancestor.isEmpty() && !descends(id, ancestor, parents));
@@ -59,9 +90,7 @@ public final class ClusterLineage {
               : "cluster " + ancestor + " has not archived there");
     }
     if (last.size() > 1) {
-      throw new Refusal(
-          "the archive holds several clusters, so name one with --cluster: "
-              + String.join(", ", last));
+      throw several(last);
     }
     return last.getFirst();
   }
@@ -141,6 +170,24 @@ public final class ClusterLineage {
   /** Says that a node has loaded its shards, and what they know that the directory may not. */
   public void report(RestorePlan plan, String node, LoadReport report) throws IOException {
     store.create(new ObjectNames(plan.getClusterId()).report(node), report.toByteString());
+  }
+
+  /** Leaves what a node has to tell the operator, before it joins the restored cluster. */
+  public void remark(RestorePlan plan, String node, Collection<String> lines) throws IOException {
+    if (!lines.isEmpty()) {
+      store.create(
+          new ObjectNames(plan.getClusterId()).remarks(node),
+          Remarks.newBuilder().addAllLines(lines).build().toByteString());
+    }
+  }
+
+  /** Those of all nodes, each once. */
+  public Set<String> remarks(RestorePlan plan) throws IOException {
+    Set<String> lines = new LinkedHashSet<>();
+    for (String name : store.list(new ObjectNames(plan.getClusterId()).remarks())) {
+      lines.addAll(Remarks.parseFrom(store.get(name)).getLinesList());
+    }
+    return lines;
   }
 
   /** All the reports as one, once every node has reported. */

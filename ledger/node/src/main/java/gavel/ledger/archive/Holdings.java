@@ -8,7 +8,6 @@ import gavel.ports.ObjectStore;
 import gavel.protocol.Epoch;
 import gavel.protocol.archive.RestorePlan;
 import gavel.protocol.archive.Run;
-import gavel.protocol.directory.ArchivePolicy;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
@@ -34,7 +33,10 @@ public final class Holdings {
   private final long until;
   private final NavigableMap<Integer, RestorePlan.Source> sources = new TreeMap<>();
   private final List<Fact> facts;
-  private final int earlierShards;
+
+  /** By shard, its first run that is too late for the time. */
+  private final Map<Integer, RestorePlan.Source> tooLate = new TreeMap<>();
+
   private int shards;
   private long lastEpoch;
 
@@ -45,7 +47,7 @@ public final class Holdings {
     this.lineage = new ClusterLineage(store);
     this.cluster = cluster;
     this.until = until;
-    earlierShards = gather(cluster, until, false).getEarlierShards();
+    gather(cluster, until, false);
     RestorePlan.Source directory = sources.get(Shards.DIRECTORY);
     if (directory == null) {
       throw new ClusterLineage.Refusal(
@@ -57,7 +59,7 @@ public final class Holdings {
   }
 
   /** A restored shard settles nothing before its first run, so until then its parent's will do. */
-  private ArchivePolicy gather(String id, long before, boolean needsBookings) throws IOException {
+  private void gather(String id, long before, boolean needsBookings) throws IOException {
     var names = new ObjectNames(id);
     Controls controls = Controls.read(store, names);
     lastEpoch = Math.max(lastEpoch, Epoch.of(controls.highestFence()));
@@ -70,11 +72,13 @@ public final class Holdings {
     runs.keySet().removeAll(sources.keySet());
     // Before it was restored, the history is its parent's, with all that the restore left out.
     Optional<RestorePlan> later =
-        before == 0 ? Optional.empty() : lineage.originOf(id).filter(it -> before < it.getTime());
+        before == 0 || hadBegun(names, runs, before)
+            ? Optional.empty()
+            : lineage.originOf(id).filter(it -> before < it.getTime());
     if (later.isPresent()) {
       lastEpoch = Math.max(lastEpoch, later.get().getEpoch());
       gather(later.get().getParentId(), before, true);
-      return controls.newest();
+      return;
     }
     for (var each : runs.entrySet()) {
       var history = new ShardHistory(store, names, each.getKey());
@@ -94,6 +98,8 @@ public final class Holdings {
                   .build());
           break;
         }
+        tooLate.put(
+            each.getKey(), RestorePlan.Source.newBuilder().setCluster(id).setRun(name).build());
       }
     }
     int restored = controls.oldest().getEarlierShards();
@@ -106,7 +112,20 @@ public final class Holdings {
       boolean renewed = controls.newest().getGeneration() > plan.getArchive().getGeneration();
       gather(plan.getParentId(), earlier, needsBookings || renewed || plan.getBookingsCount() > 0);
     }
-    return controls.newest();
+  }
+
+  /**
+   * A run shows it without the restore's plan, which may be under a secret that has been dropped.
+   */
+  private boolean hadBegun(ObjectNames names, Map<Integer, List<String>> runs, long time)
+      throws IOException {
+    var history = new ShardHistory(store, names, Shards.DIRECTORY);
+    for (String name : runs.getOrDefault(Shards.DIRECTORY, List.of())) {
+      if (history.run(name).getTime() <= time) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public List<Fact> facts() {
@@ -122,8 +141,88 @@ public final class Holdings {
     return Recoveries.shards(facts).stream()
         .filter(shard -> shard.getSales() > 0 && !sources.containsKey(shard.getShard()))
         .map(ShardRecord::getShard)
-        .filter(shard -> shard < earlierShards || until != 0)
         .toList();
+  }
+
+  public List<String> missingSales() {
+    List<Integer> missing = missing();
+    return facts.stream()
+        .filter(fact -> fact.hasSale() && missing.contains(fact.getSale().getShard()))
+        .map(fact -> fact.getSale().getSale())
+        .distinct()
+        .toList();
+  }
+
+  /** Says of each shard what it may lack from before the time, though the archive goes on later. */
+  public List<String> gaps() throws IOException {
+    List<String> gaps = new ArrayList<>();
+    for (var each : tooLate.entrySet()) {
+      int shard = each.getKey();
+      Run next = history(shard, each.getValue()).run(each.getValue().getRun());
+      Instant resumed = Instant.ofEpochMilli(next.getSnapshot().getStamp());
+      RestorePlan.Source source = sources.get(shard);
+      if (source == null) {
+        if (missing().contains(shard)) {
+          gaps.add("the archive has nothing of shard %d before %s".formatted(shard, resumed));
+        }
+      } else if (source.getCluster().equals(each.getValue().getCluster())) {
+        endBefore(history(shard, source), source, next)
+            .ifPresent(
+                end ->
+                    gaps.add(
+                        "the archive has nothing of shard %d between %s and %s"
+                            .formatted(shard, end, resumed)));
+      }
+    }
+    return gaps;
+  }
+
+  private static Optional<Instant> endBefore(
+      ShardHistory history, RestorePlan.Source source, Run next) throws IOException {
+    try {
+      long end = history.lastStamp(source.getRun());
+      List<Long> stamps = next.getEarlierStampsList();
+      boolean quiet =
+          stamps.contains(end)
+              && stamps.stream().noneMatch(it -> it > end && it <= source.getUntil());
+      return quiet
+              || end >= source.getUntil()
+              || history.wasLevelAfter(history.run(source.getRun()), source.getUntil())
+          ? Optional.empty()
+          : Optional.of(Instant.ofEpochMilli(end));
+    } catch (ObjectStore.DamagedException _) {
+      // Loading it shows whether the damage comes before the time.
+      return Optional.empty();
+    }
+  }
+
+  /** Says of each shard whose latest booking is later than its archive's end that it is. */
+  public List<String> unarchived(Map<Integer, Instant> latestBookings) throws IOException {
+    // Earlier bookings are another cluster's, or were dealt with by the restore.
+    long began = Math.max(policy().getFoundedAt(), policy().getRestoredAt());
+    List<String> unarchived = new ArrayList<>();
+    for (var booked : latestBookings.entrySet()) {
+      int shard = booked.getKey();
+      RestorePlan.Source source = sources.get(shard);
+      long end =
+          source == null
+              ? began
+              : Math.max(began, history(shard, source).lastStamp(source.getRun()));
+      if (booked.getValue().toEpochMilli() > end) {
+        unarchived.add(
+            "the archive has shard %d until %s, and the books have a close of %s"
+                .formatted(shard, Instant.ofEpochMilli(end), booked.getValue()));
+      }
+    }
+    return unarchived;
+  }
+
+  private ShardHistory history(int shard, RestorePlan.Source source) {
+    return new ShardHistory(store, new ObjectNames(source.getCluster()), shard);
+  }
+
+  private Policy policy() {
+    return facts.stream().filter(Fact::hasPolicy).findFirst().orElseThrow().getPolicy();
   }
 
   public boolean needsBookings() {
@@ -140,7 +239,6 @@ public final class Holdings {
    */
   public RestorePlan.Builder plan(
       List<NodeRecord> nodes, int replicas, long afterEpoch, Instant now, RandomGenerator random) {
-    Policy lost = facts.stream().filter(Fact::hasPolicy).findFirst().orElseThrow().getPolicy();
     RestorePlan.Builder plan =
         RestorePlan.newBuilder()
             .setParentId(cluster)
@@ -148,7 +246,7 @@ public final class Holdings {
             .setEpoch(Recoveries.forRestore(Math.max(afterEpoch, lastEpoch), now))
             .setTime(now.toEpochMilli())
             .addAllNodes(nodes)
-            .setReplicas(replicas == 0 ? lost.getReplicas() : replicas)
+            .setReplicas(replicas == 0 ? policy().getReplicas() : replicas)
             .setUntil(until);
     plan.getArchiveBuilder()
         .setId(Affiliations.drawId(random))

@@ -16,6 +16,7 @@ import java.util.HexFormat;
  * CLUSTER/snapshots/TIME-STREAM-NUMBER/PART    Pairs
  * CLUSTER/restores/NUMBER                      a RestorePlan, with this cluster as its parent
  * CLUSTER/loaded/NODE                          a LoadReport of the restore that made this cluster
+ * CLUSTER/remarks/NODE                         Remarks of that restore
  * </pre>
  */
 record ObjectNames(String cluster) {
@@ -118,7 +119,19 @@ record ObjectNames(String cluster) {
   }
 
   String report(String node) {
-    return reports() + HexFormat.of().formatHex(node.getBytes(StandardCharsets.UTF_8));
+    return reports() + hex(node);
+  }
+
+  String remarks() {
+    return cluster + "/remarks/";
+  }
+
+  String remarks(String node) {
+    return remarks() + hex(node);
+  }
+
+  private static String hex(String node) {
+    return HexFormat.of().formatHex(node.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Sorts after every name that begins so. */

@@ -14,6 +14,8 @@ import gavel.protocol.archive.Run;
 import gavel.protocol.archive.Segment;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Position;
+import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardArchiver {
   /** A successor sends again what came after the last note. */
   private static final long NOTE_MILLIS = 1000;
+
+  private static final int EARLIER_ENTRIES = 16;
 
   /** What has yet to go into a segment, by how soon it should. */
   enum Unsent {
@@ -263,7 +267,19 @@ final class ShardArchiver {
       lastCut = mark();
       stored = lastCut;
     }
-    draft = new Draft(runAfter(at).setPrevious(note.getRun()).build(), at.getIndex(), upload);
+    Run.Builder run = runAfter(at).setPrevious(note.getRun());
+    if (!hasRun()) {
+      run.addAllEarlierStamps(lastStamps(at.getIndex()));
+    }
+    draft = new Draft(run.build(), at.getIndex(), upload);
+  }
+
+  /** They show a restore that a quiet shard had no command between its last run and this one. */
+  private List<Long> lastStamps(long through) {
+    return LongStream.range(Math.max(raft.baseIndex(), through - EARLIER_ENTRIES), through)
+        .mapToObj(index -> ShardState.stampOf(raft.entries(index, index + 1, 1).getFirst()))
+        .filter(stamp -> stamp > 0)
+        .toList();
   }
 
   private Mark mark() {

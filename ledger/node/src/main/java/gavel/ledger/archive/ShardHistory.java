@@ -3,6 +3,7 @@ package gavel.ledger.archive;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import gavel.ledger.archive.ObjectNames.SegmentName;
+import gavel.ledger.replication.ShardState;
 import gavel.ports.ObjectStore;
 import gavel.ports.ObjectStore.DamagedException;
 import gavel.protocol.archive.Run;
@@ -67,6 +68,41 @@ final class ShardHistory {
   }
 
   Tail tail(String name) throws IOException {
+    return tail(name, _ -> true);
+  }
+
+  /** The stamp of a run's last command. */
+  long lastStamp(String name) throws IOException {
+    Run run = run(name);
+    Tail tail = tail(name, part -> lastStamp(part) > 0);
+    Segment.Part part =
+        tail.lastObject().equals(name) ? null : partOf(store.get(tail.lastObject()), run);
+    if (part != null) {
+      return lastStamp(part);
+    }
+    return run.hasSnapshot() ? run.getSnapshot().getStamp() : lastStamp(run.getPrevious());
+  }
+
+  private static long lastStamp(Segment.Part part) {
+    return part.getEntriesList().stream().mapToLong(ShardState::stampOf).max().orElse(0);
+  }
+
+  /** Whether the run's writer is known to have had nothing more for it at some time after this. */
+  boolean wasLevelAfter(Run run, long time) throws IOException {
+    var segments = new Segments(run, run.getFirstSegment(), Long.MAX_VALUE);
+    while (segments.hasMore()) {
+      for (SegmentName segment : segments.page()) {
+        if (segment.time() > time) {
+          Segment.Part part = partOf(store.get(segment.name()), run);
+          return part != null && part.getEntriesCount() == 0;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** As if the run ended with the last of its parts that will do. */
+  private Tail tail(String name, Predicate<Segment.Part> willDo) throws IOException {
     Run run = run(name);
     var segments = new Segments(run, run.getFirstSegment(), Long.MAX_VALUE);
     Deque<Long> earlierPages = new ArrayDeque<>();
@@ -84,7 +120,7 @@ final class ShardHistory {
     while (!page.isEmpty()) {
       for (SegmentName segment : page.reversed()) {
         Segment.Part part = segment.mayHold(shard) ? partOf(store.get(segment.name()), run) : null;
-        if (part != null) {
+        if (part != null && willDo.test(part)) {
           Position last =
               part.getIndex() > run.getAfter().getIndex()
                   ? Position.newBuilder().setIndex(part.getIndex()).setTerm(part.getTerm()).build()

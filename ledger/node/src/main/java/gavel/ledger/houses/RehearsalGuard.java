@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.ports.HouseCalls;
 import gavel.ports.SettlementSink;
 import gavel.protocol.auction.FeedEvent;
+import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.HouseCaller;
 import gavel.protocol.directory.Policy;
 import java.util.function.Consumer;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a rehearsed restore from calling the houses, whose URLs and secrets it has from the backup.
- * The directory records which cluster calls them. A restored one takes that over only if it has the
- * same cluster secret, or if its operator names it.
+ * The directory records which cluster calls them. A restored one takes that over if its operator
+ * names it, or if it has the same cluster secret and is known to replace the original.
  */
 public final class RehearsalGuard implements HouseCalls {
   private final HouseCalls calls;
@@ -22,6 +23,26 @@ public final class RehearsalGuard implements HouseCalls {
   public RehearsalGuard(HouseCalls calls, Supplier<@Nullable Policy> policy) {
     this.calls = calls;
     this.policy = policy;
+  }
+
+  /** A backup's fact, for a restore that is neither the original's heir nor shares its right. */
+  public static Fact ofACopy(Fact fact) {
+    return fact.hasPolicy()
+        ? fact.toBuilder()
+            .setPolicy(
+                fact.getPolicy().toBuilder()
+                    .clearClusterId()
+                    .setHouseCaller(HouseCaller.getDefaultInstance()))
+            .build()
+        : fact;
+  }
+
+  /** A backup's fact, for a restore that its operator says is real. */
+  public static Fact callingAs(String cluster, Fact fact) {
+    HouseCaller.Builder caller = HouseCaller.newBuilder().setClusterId(cluster);
+    return fact.hasPolicy()
+        ? fact.toBuilder().setPolicy(fact.getPolicy().toBuilder().setHouseCaller(caller)).build()
+        : fact;
   }
 
   /** What the directory should record and does not, or null. It follows a change of secret. */
@@ -55,7 +76,7 @@ public final class RehearsalGuard implements HouseCalls {
     }
     return mayCall(now)
         ? null
-        : "not called, since a restore under another cluster secret is taken for a rehearsal; if it"
+        : "not called, since this restored cluster may be a rehearsal; if it"
             + " is none, start the ledgers with --call-houses "
             + now.getClusterId();
   }

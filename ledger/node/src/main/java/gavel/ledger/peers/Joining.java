@@ -47,6 +47,7 @@ public final class Joining {
   private final Network network;
   private final OwnCluster own;
   private final OrderedRestore restore;
+  private final String accountsUrl;
   private final Runnable joined;
   private final long startedAt;
   private final Map<String, Canvass.Reply> callers = new TreeMap<>();
@@ -77,6 +78,7 @@ public final class Joining {
   public Joining(
       Services services, Network network, OwnCluster own, OrderedRestore restore, Runnable joined) {
     this.restore = restore;
+    accountsUrl = services.accounts().url();
     place = services.settings().place();
     format = services.settings().format();
     loop = services.loop();
@@ -308,7 +310,8 @@ public final class Joining {
     Answer.Builder answer =
         reply.getControlBuilder().setId(message.getControl().getId()).getAnswerBuilder();
     if (ask.hasInspect()) {
-      NodeStatus.Builder status = answer.getInspectionBuilder().getStatusBuilder();
+      NodeStatus.Builder status =
+          answer.getInspectionBuilder().setAccountsUrl(accountsUrl).getStatusBuilder();
       status.setFormat(format).setHeld(held).setRestoring(restore.plan());
       status.setWaiting(restore.isOrdered() && !held ? restore.describe() : waiting);
       status.getNodeBuilder().setName(place.name()).setAddress(place.address());

@@ -21,10 +21,10 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * One node's part in a restore from the archive. It loads the shards that it will vote in, reports,
@@ -81,13 +81,8 @@ public final class NodeRestore {
     new ClusterLineage(store).report(plan, node, report.build());
   }
 
-  /**
-   * The first batch of the node's log, or empty while some node has yet to report.
-   *
-   * @param remarks takes a line for each booking that could not be applied as it was
-   */
-  public Optional<WalBatch> finish(
-      List<Loaded> loaded, Workspace workspace, Consumer<String> remarks) throws IOException {
+  /** The first batch of the node's log, or empty while some node has yet to report. */
+  public Optional<WalBatch> finish(List<Loaded> loaded, Workspace workspace) throws IOException {
     Optional<LoadReport> reports = new ClusterLineage(store).reports(plan);
     if (reports.isEmpty()) {
       return Optional.empty();
@@ -102,10 +97,12 @@ public final class NodeRestore {
     loaded.forEach(shard -> restore.take(shard.shard(), shard.keyspace()));
     Instant time = Instant.ofEpochMilli(plan.getTime());
     restore.begin(plan.getEpoch(), time, facts(workspace, reports.get()), workspace::breathe);
+    Set<String> remarks = new LinkedHashSet<>();
     for (Settlement booking : plan.getBookingsList()) {
-      restore.reconcile(booking).ifPresent(remarks);
+      restore.reconcile(booking).ifPresent(remarks::add);
       workspace.breathe();
     }
+    new ClusterLineage(store).remark(plan, node, remarks);
     restore.releaseFinishedSales(workspace::breathe);
     restore.booksRead(Optional.of(plan.getToConfirm()).filter(_ -> plan.hasToConfirm()));
     workspace.await(workspace.keyspaces()::makeDurable);

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import gavel.ports.HouseCalls;
 import gavel.ports.SettlementSink;
 import gavel.protocol.auction.FeedEvent;
+import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.HouseCaller;
 import gavel.protocol.directory.Policy;
 import java.util.List;
@@ -36,6 +37,21 @@ class RehearsalGuardTest {
     assertThat(callsWith("restored", "spare")).isFalse();
     policy.setClusterId("a copy of the rehearsal");
     assertThat(callsWith("restored", "spare")).isFalse();
+  }
+
+  @Test
+  void aBackupsCopyCallsOnlyOnItsOperatorsWordEvenWithTheSameSecret() {
+    assertThat(callsWith("", "same")).isTrue();
+    Fact backedUp = Fact.newBuilder().setPolicy(policy).build();
+
+    policy.clear().mergeFrom(RehearsalGuard.ofACopy(backedUp).getPolicy()).setClusterId("copy");
+    assertThat(callsWith("", "same")).isFalse();
+    assertThat(callsWith("copy", "same")).isTrue();
+    policy
+        .clear()
+        .mergeFrom(RehearsalGuard.callingAs("real", backedUp).getPolicy())
+        .setClusterId("real");
+    assertThat(callsWith("", "another")).isTrue();
   }
 
   /** Runs the directory's owner with these credentials. */

@@ -1,0 +1,143 @@
+package gavel.cli.operator;
+
+import gavel.auction.AuctionMachine;
+import gavel.cli.CommandFailure;
+import gavel.directory.Shards;
+import gavel.ledger.archive.Holdings;
+import gavel.ledger.archive.ShardLoader;
+import gavel.ledger.replication.ShardState;
+import gavel.ports.ObjectStore;
+import gavel.protocol.archive.RestorePlan;
+import gavel.storage.ArchiveLoader;
+import gavel.storage.ScratchDatabase;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Whether what an archive holds may be restored as asked. A check and a restore both come here. */
+final class ArchiveJudgement {
+  /**
+   * What loading every shard showed.
+   *
+   * @param settledLots by sale, of every sale
+   */
+  record Trial(int shards, Map<String, Long> settledLots, long lastStamp) {}
+
+  private final RestoreCommand options;
+  private final ObjectStore store;
+  private final Holdings holdings;
+  private final List<String> gaps;
+  private final List<String> unarchived;
+  private final String unasked;
+  private @Nullable Trial trial;
+
+  /** The receiver must have been asked before the archive was read, since both may be growing. */
+  ArchiveJudgement(RestoreCommand options, ObjectStore store, Holdings holdings, ReceiversWord word)
+      throws IOException {
+    this.options = options;
+    this.store = store;
+    this.holdings = holdings;
+    gaps = holdings.gaps();
+    unarchived = holdings.unarchived(word.latest());
+    unasked = word.unasked();
+  }
+
+  boolean needsBookings() {
+    return holdings.needsBookings() || !unarchived.isEmpty();
+  }
+
+  /** Refuses whatever loss the operator has not accepted in so many words. */
+  void requireAccepted() {
+    if (!gaps.isEmpty() && !options.acceptGaps) {
+      throw new CommandFailure(
+          "%s; choose another time, or give --accept-gaps to go on without that"
+              .formatted(String.join("; ", gaps)));
+    }
+    if (options.bookings == null && !holdings.missing().isEmpty()) {
+      throw new CommandFailure(
+          "%s; restore a backup, or give --bookings to go on with those lost"
+              .formatted(missing().getFirst()));
+    }
+    // A restore in a local cluster's folder reads that one's books by itself.
+    if (!unarchived.isEmpty() && (options.check || !options.isLocal())) {
+      throw new CommandFailure(
+          ("%s. Put its newest objects back from a copy, or give"
+                  + " --bookings to go on with only the booked closes of that time")
+              .formatted(String.join("; ", unarchived)));
+    }
+  }
+
+  private List<String> missing() {
+    return holdings.missing().isEmpty()
+        ? List.of()
+        : List.of(
+            "the archive has no snapshot of shards %s, which had sales %s"
+                .formatted(holdings.missing(), abridged(holdings.missingSales())));
+  }
+
+  private static String abridged(List<String> names) {
+    int most = 20;
+    return names.size() <= most
+        ? names.toString()
+        : "%s and %d more".formatted(names.subList(0, most), names.size() - most);
+  }
+
+  /** A line for each accepted loss, and for what could not be compared. */
+  List<String> remarks() {
+    List<String> lines = new ArrayList<>();
+    Stream.of(gaps, missing(), unarchived)
+        .flatMap(List::stream)
+        .forEach(it -> lines.add("Lost: " + it + "."));
+    if (!unasked.isEmpty() && !needsBookings()) {
+      lines.add(
+          "The archive was not compared with the books, since %s. If it may lack its newest objects, give --bookings."
+              .formatted(unasked));
+    }
+    return lines;
+  }
+
+  /** Loads every shard as a restore would, and keeps none. */
+  Trial trial() throws IOException {
+    if (trial == null) {
+      List<Trial> each = loadEach();
+      Map<String, Long> settled = new TreeMap<>();
+      each.forEach(it -> settled.putAll(it.settledLots()));
+      long last = each.stream().mapToLong(Trial::lastStamp).max().orElse(0);
+      trial = new Trial(each.size(), settled, last);
+    }
+    return trial;
+  }
+
+  private List<Trial> loadEach() throws IOException {
+    List<RestorePlan.Shard> shards = new ArrayList<>();
+    holdings
+        .sources()
+        .tailMap(Shards.DIRECTORY, false)
+        .forEach(
+            (shard, source) ->
+                shards.add(
+                    RestorePlan.Shard.newBuilder().setShard(shard).setSource(source).build()));
+    try (var scratch = new ScratchDatabase()) {
+      return ArchiveLoader.forEach(
+          shards,
+          scratch.workspaces(),
+          Runtime.getRuntime().availableProcessors(),
+          (shard, workspace) -> {
+            ShardState state =
+                new ShardLoader(store, workspace).load(shard.getShard(), shard.getSource());
+            var auction = (AuctionMachine) state.machine();
+            Map<String, Long> settled = new TreeMap<>();
+            for (String sale : auction.houses("", Integer.MAX_VALUE).keySet()) {
+              settled.put(sale, auction.settledLots(sale));
+            }
+            workspace.await(workspace.keyspaces()::makeDurable);
+            workspace.keyspaces().discard(state.keyspace());
+            return new Trial(1, settled, state.stamp());
+          });
+    }
+  }
+}

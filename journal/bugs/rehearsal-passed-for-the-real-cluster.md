@@ -1,0 +1,15 @@
+# A rehearsed backup passed for the real cluster
+
+**Found by** separately run tests of the archive and of suspected bugs.
+
+**How it showed.** A rehearsal kept the usual `--archive`. Every later restore took its copy, even with `--cluster` and the real id, so receipts were lost and a booked lot was on offer again. And a rehearsal with the real secrets file had a practice sale booked by a house's own receiver, which then refused the real cluster.
+
+**Cause.** Every restore from a backup announced itself as its parent's heir, though it seals nothing. The same `cluster` secret passed for proof that it was real.
+
+**Fix.** Only the operator knows, so `gavel restore FILE --take-over` says it. Without that, the copy names no parent and calls no house. A local cluster that is restored onto its own addresses cannot run beside the original, and is treated as before. `--cluster` follows only restores from the archive, so it also reaches a cluster that a backup has replaced. Where two could be meant, the command lists them.
+
+**Cost.** A real restore that forgets the option calls no house until its ledgers get `--call-houses`. The command and each house's record say so.
+
+**Still open.** With no pin, a rehearsal that is given the real receiver's address and secret takes it from a cluster that is down. The option cannot gate that call: a rehearsal must call its spare receiver, and a ledger cannot tell the two apart. The word has to be given at the receiver, where the pin is, and making that compulsory stops the settlements of every restore that has not pinned.
+
+**Tests.** `RehearsalGuardTest.aBackupsCopyCallsOnlyOnItsOperatorsWordEvenWithTheSameSecret` and `ArchiveRestoreTest.aClusterThatIsNamedIsNotMistakenForACopyOfItsBackup`. `ServedClusterTest.aRehearsalStillDisplacesAClusterThatIsDown` pins what is open.
