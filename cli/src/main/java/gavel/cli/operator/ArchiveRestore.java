@@ -7,6 +7,7 @@ import gavel.ledger.archive.ClusterLineage.Claim;
 import gavel.ledger.archive.Holdings;
 import gavel.ports.Canvass;
 import gavel.ports.ObjectStore;
+import gavel.ports.Release;
 import gavel.protocol.archive.RestorePlan;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.NodeRecord;
@@ -152,6 +153,7 @@ final class ArchiveRestore {
 
   private boolean isUnfinished(Claim claim, Destination nodes) throws IOException {
     return claim.plan().getUntil() == until
+        && claim.plan().getFormat() == Release.FORMAT
         && !lineage.isSealed(claim.plan().getClusterId())
         && nodes.hasBegun(claim);
   }

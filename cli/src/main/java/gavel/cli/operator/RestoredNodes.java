@@ -6,6 +6,7 @@ import gavel.ledger.archive.ClusterLineage.Claim;
 import gavel.ports.Affiliations;
 import gavel.ports.Canvass;
 import gavel.ports.ObjectStore;
+import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Inspect;
@@ -65,9 +66,24 @@ final class RestoredNodes implements ArchiveRestore.Destination {
   @Override
   public List<NodeRecord> emptyNodes() throws InterruptedException {
     List<NodeRecord> nodes = InitCommand.emptyNodes(ledgers, addresses, "nothing was restored");
+    requireOwnRelease();
     // An order that names no plan only asks whether the node could obey one.
     requireAccepted(askAll(Ask.newBuilder().setRestore("").build()));
     return nodes;
+  }
+
+  /** A node of an earlier release would not refuse by itself. */
+  private void requireOwnRelease() {
+    askAll(INSPECT)
+        .forEach(
+            (address, answer) -> {
+              if (answer.hasInspection()
+                  && answer.getInspection().getStatus().getFormat() != Release.FORMAT) {
+                throw new CommandFailure(
+                    "the ledger node at %s runs another release than this command; a restore needs one release throughout"
+                        .formatted(address));
+              }
+            });
   }
 
   private static void requireAccepted(Map<String, Answer> answers) {
@@ -83,6 +99,7 @@ final class RestoredNodes implements ArchiveRestore.Destination {
   @Override
   public void load(Claim claim, ObjectStore store) throws InterruptedException {
     Ask order = Ask.newBuilder().setRestore(claim.name()).build();
+    requireOwnRelease();
     long heardAt = System.nanoTime();
     while (true) {
       requireAccepted(askAll(order));

@@ -409,6 +409,20 @@ class ArchiveRestoreTest {
         .contains("not restored", lost.id());
   }
 
+  @Test
+  void aNodeLoadsNoPlanOfAnotherRelease() throws IOException {
+    var sale = new ArchivedSale(15, 3);
+    sale.awaitArchived();
+    sale.machines.forEach(machine -> machine.stop(false));
+    sale.machines.forEach(sale::empty);
+    RestorePlan plan = sale.plan(sale.machines, 0).toBuilder().clearFormat().build();
+    sale.world.run(500);
+    sale.order(sale.machines, new ClusterLineage(sale.store).claim(plan, Optional.empty()));
+    sale.world.run(3000);
+
+    assertThat(sale.operator.waitingOf(sale.machines.getFirst().name)).contains("another release");
+  }
+
   /** Damage to one object at a time either does no harm or is reported. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -5,6 +5,7 @@ import gavel.directory.Shards;
 import gavel.ledger.disk.Workspace;
 import gavel.ports.Affiliations;
 import gavel.ports.ObjectStore;
+import gavel.ports.Release;
 import gavel.protocol.Epoch;
 import gavel.protocol.archive.RestorePlan;
 import gavel.protocol.archive.Run;
@@ -247,6 +248,7 @@ public final class Holdings {
             .setTime(now.toEpochMilli())
             .addAllNodes(nodes)
             .setReplicas(replicas == 0 ? policy().getReplicas() : replicas)
+            .setFormat(Release.FORMAT)
             .setUntil(until);
     plan.getArchiveBuilder()
         .setId(Affiliations.drawId(random))

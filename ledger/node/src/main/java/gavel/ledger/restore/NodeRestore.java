@@ -9,6 +9,7 @@ import gavel.ledger.disk.Workspace;
 import gavel.ledger.replication.ShardState;
 import gavel.ports.Affiliations;
 import gavel.ports.ObjectStore;
+import gavel.ports.Release;
 import gavel.protocol.archive.LoadReport;
 import gavel.protocol.archive.RestorePlan;
 import gavel.protocol.auction.Settlement;
@@ -39,7 +40,10 @@ public final class NodeRestore {
   private final RestorePlan plan;
   private final String node;
 
-  public NodeRestore(ObjectStore store, RestorePlan plan, String node) {
+  public NodeRestore(ObjectStore store, RestorePlan plan, String node) throws IOException {
+    if (plan.getFormat() != Release.FORMAT) {
+      throw new IOException("the restore was planned by another release than this node's");
+    }
     this.store = store;
     this.plan = plan;
     this.node = node;
