@@ -78,6 +78,21 @@ class ArchiveIT {
       "restore", "--archive", archive, "--dir", dir, "--name", "l", "--data", temp.resolve("rival")
     };
     gavel(rival).failedWithOneLine("still runs");
+    String secrets = Files.readString(dir.resolve("secrets"));
+    Path other =
+        Files.writeString(
+            temp.resolve("other"), secrets.replaceFirst("(?m)^cluster=", "cluster=another-"));
+    gavel(
+            "restore",
+            "--archive",
+            archive,
+            "--secrets",
+            other,
+            "--name",
+            "l",
+            "--data",
+            temp.resolve("rival"))
+        .failedWithOneLine("still works with this archive");
     Run.discardCluster(dir);
     gavel("restore", "--archive", archive, "--dir", dir).failedWithOneLine("holds data");
     for (ClusterFile.Node node : folder.read().nodes(ClusterFile.Role.LEDGER)) {

@@ -6,6 +6,7 @@ import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.archive.ClusterLineage.Claim;
 import gavel.ledger.archive.Holdings;
 import gavel.ports.Canvass;
+import gavel.ports.Deadlines;
 import gavel.ports.ObjectStore;
 import gavel.ports.Release;
 import gavel.protocol.archive.RestorePlan;
@@ -182,7 +183,20 @@ final class ArchiveRestore {
     return lineage.claim(plan, last);
   }
 
-  private void requireSilent(String cluster, Holdings holdings) {
+  private void requireSilent(String cluster, Holdings holdings)
+      throws IOException, InterruptedException {
+    // Nodes with another secret cannot answer on their own addresses.
+    if (!secrets
+        .clusterFingerprints()
+        .contains(holdings.policy().getHouseCaller().getFingerprint())) {
+      String call = lineage.call(cluster, new SecureRandom());
+      Thread.sleep(2 * Deadlines.ARCHIVE_WAIT);
+      if (lineage.isAnswered(cluster, call)) {
+        throw new CommandFailure(
+            "cluster %s still works with this archive, and a restore would shut it out for good; stop its nodes, or to rehearse, use a copy of the archive"
+                .formatted(cluster));
+      }
+    }
     List<String> addresses =
         holdings.facts().stream()
             .filter(Fact::hasNode)

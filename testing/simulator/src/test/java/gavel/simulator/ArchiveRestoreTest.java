@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.archive.ShardLoader;
+import gavel.ports.Deadlines;
 import gavel.ports.ObjectStore;
 import gavel.protocol.archive.RestorePlan;
 import gavel.protocol.auction.Query;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -421,6 +423,39 @@ class ArchiveRestoreTest {
     sale.world.run(3000);
 
     assertThat(sale.operator.waitingOf(sale.machines.getFirst().name)).contains("another release");
+  }
+
+  @Test
+  void aClusterAnswersThroughTheStoreWhileItRuns() throws IOException {
+    var sale = new ArchivedSale(16, 3);
+    sale.awaitArchived();
+    var lineage = new ClusterLineage(sale.store);
+    String cluster = lineage.latest("");
+    for (boolean running : List.of(true, false)) {
+      String call = lineage.call(cluster, sale.world.split());
+      sale.world.run(Deadlines.ARCHIVE_WAIT);
+
+      assertThat(lineage.isAnswered(cluster, call)).isEqualTo(running);
+      sale.machines.forEach(machine -> machine.stop(false));
+      sale.world.run(100);
+    }
+  }
+
+  /** Pins a limit: it cannot tell a seal that it does not see from an outage of the store. */
+  @Test
+  @Tag("known-limit")
+  void aLostClusterThatCannotReachTheStoreStillCallsTheReceiver() throws IOException {
+    var sale = new ArchivedSale(1, 3);
+    sale.cluster.receiver.health = Receiver.Health.DOWN;
+    Lot closed = sale.closeOne();
+    sale.awaitArchived();
+    sale.store.health = SimStore.Health.DOWN;
+    sale.claim(sale.machines, 0);
+    sale.cluster.receiver.health = Receiver.Health.UP;
+    sale.world.run(60_000);
+
+    assertThatThrownBy(() -> assertThat(sale.isBooked(closed)).isFalse())
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Damage to one object at a time either does no harm or is reported. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** The clusters in a store, and the restores that lead from one to the next. Every call blocks. */
@@ -121,6 +122,17 @@ public final class ClusterLineage {
 
   public boolean isSealed(String cluster) throws IOException {
     return Controls.read(store, new ObjectNames(cluster)).isSealed();
+  }
+
+  /** Asks through the store whether the cluster is at work there. It looks every few seconds. */
+  public String call(String cluster, RandomGenerator random) throws IOException {
+    String id = ObjectNames.hex(random.nextLong());
+    Controls.call(store, new ObjectNames(cluster), id);
+    return id;
+  }
+
+  public boolean isAnswered(String cluster, String call) throws IOException {
+    return Controls.read(store, new ObjectNames(cluster)).isAnswered(call);
   }
 
   /** Shuts out a cluster's owners, and the cluster of an earlier claim that this one replaces. */

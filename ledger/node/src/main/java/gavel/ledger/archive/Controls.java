@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The empty objects that say who may archive, as one listing found them. A writer lists them after
@@ -21,6 +23,7 @@ import java.util.Map;
  * policy-GENERATION-ID-SHARDS    this store is the one that an ArchivePolicy names
  * fence-GENERATION-SHARD-TOKEN   a vouch has shut the shard's lower tokens out
  * sealed                         a restore has shut everyone out
+ * call-ID, answer-ID             a restore asks whether any node is at work, and one is
  * </pre>
  */
 final class Controls {
@@ -30,6 +33,8 @@ final class Controls {
 
   private final List<ArchivePolicy> policies = new ArrayList<>();
   private final Map<Fenced, Long> fences = new HashMap<>();
+  private final Set<String> calls = new TreeSet<>();
+  private final Set<String> answers = new TreeSet<>();
   private final int size;
   private boolean sealed;
 
@@ -48,6 +53,8 @@ final class Controls {
         case "fence" ->
             fences.merge(
                 new Fenced(parse(fields[1]), parse(fields[2])), parse(fields[3]), Math::max);
+        case "call" -> calls.add(fields[1]);
+        case "answer" -> answers.add(fields[1]);
         case SEALED -> sealed = true;
         default -> {}
       }
@@ -75,6 +82,22 @@ final class Controls {
   static void fence(ObjectStore store, ObjectNames names, int generation, int shard, long token)
       throws IOException {
     create(store, names, "fence", hex(generation), hex(shard), hex(token));
+  }
+
+  static void call(ObjectStore store, ObjectNames names, String id) throws IOException {
+    create(store, names, "call", id);
+  }
+
+  void answerCalls(ObjectStore store, ObjectNames names) throws IOException {
+    for (String id : calls) {
+      if (!isAnswered(id)) {
+        create(store, names, "answer", id);
+      }
+    }
+  }
+
+  boolean isAnswered(String call) {
+    return answers.contains(call);
   }
 
   /** Returns whether it was not sealed yet. */

@@ -222,7 +222,7 @@ public final class Holdings {
     return new ShardHistory(store, new ObjectNames(source.getCluster()), shard);
   }
 
-  private Policy policy() {
+  public Policy policy() {
     return facts.stream().filter(Fact::hasPolicy).findFirst().orElseThrow().getPolicy();
   }
 

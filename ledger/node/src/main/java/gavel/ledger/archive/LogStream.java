@@ -231,6 +231,7 @@ final class LogStream {
         .run(
             () -> {
               Look found = look.run();
+              found.controls().answerCalls(archive.store(), names);
               if (announce && found.controls().isNamedBy(policy)) {
                 // A restore seals a cluster before it concludes that this has not begun.
                 archive.store().create(names.begun(parent), ByteString.EMPTY);
