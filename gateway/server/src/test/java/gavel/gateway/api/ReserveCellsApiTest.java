@@ -34,6 +34,15 @@ class ReserveCellsApiTest extends ApiFixture {
   }
 
   @Test
+  void aListThatIsNoFileSetsTheReserveThatItNames() {
+    type(90_000);
+    post(LOT + "/reserve", admin, "{'reserve':5000}").is(200);
+    post(SALE + "/lots", admin, "[{'lot':'1','title':'Vase','opening':10000,'reserve':90000}]")
+        .is(200, "updated=1");
+    get(LOT + "/entry", admin).is(200, "reserve=90000");
+  }
+
+  @Test
   void itRaisesNoReserveUnderABid() {
     type(90_000);
     post(LOT + "/reserve", admin, "{'reserve':0}").is(200);

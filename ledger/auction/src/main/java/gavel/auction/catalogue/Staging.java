@@ -165,6 +165,8 @@ public final class Staging {
         LotSpec spec = step.getLots().getLots(i);
         if (step.getLots().hasFile()) {
           spec = catalogueFiles.merge(sale, step.getLots().getFile(), id, spec, row, problems);
+        } else {
+          row.setRestoresReserve(catalogue.restoresReserve(sale, spec));
         }
         checkLot(sale, spec, first, row, problems);
         if (bounded) {
