@@ -44,7 +44,7 @@ paths:
         - $ref: "#/components/parameters/based_on"
         - name: Edition
           in: header
-          description: The sale's edition as the bidder saw it. The bid is refused as charges_changed if a rate that it could pay has since risen, and as lot_changed if the lot's title or quantity has since changed, or the edition is from before a recovery or has yet to be reached. It counts in place of Made-At and Made-Ago.
+          description: The sale's edition as the bidder saw it. The bid is refused as charges_changed if a rate that it could pay has since risen, and as lot_changed if the lot's quantity, or what would need same_goods, has since changed, or the edition is from before a recovery or has yet to be reached. It counts in place of Made-At and Made-Ago.
           schema: {type: integer, format: int64, minimum: 0, maximum: 999999999999999999}
         - name: Max-Total
           in: header
@@ -2137,7 +2137,7 @@ components:
         house_status: {enum: [approved, barred], description: "What the house says of the bidder in all its sales, if anything."}
         limit: {type: integer, format: int64}
         consignor: {type: string}
-        committed: {type: integer, format: int64, description: "Left out for a viewer until all of the sale's lots have closed."}
+        committed: {type: integer, format: int64, description: "Left out for a viewer, as the limit is, until all of the sale's lots have closed."}
         registered_at: {type: [string, "null"], format: date-time}
     BidderFields:
       type: object

@@ -40,6 +40,7 @@ public final class Answers {
       return command.getImportStep().getDigest();
     }
     var request = command.toBuilder().clearActor().clearBasedOn().clearReadAt().clearAsSent();
+    request.clearClientSaw();
     // The same request lacks these marks before an upgrade to format 3.
     request.clearGuardsLimits();
     if (command.hasClientBids()) {

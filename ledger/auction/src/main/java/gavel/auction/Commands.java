@@ -287,7 +287,7 @@ public final class Commands {
       return OnlineBids.UNDECIDED;
     }
     if (dryList) {
-      return run(sale, command).toByteString();
+      return run(sale, command, readAt).toByteString();
     }
     if (command.hasRegister()) {
       Bidder bidder = workingSet.bidder(sale, command.getActor().getSubject());
@@ -304,7 +304,7 @@ public final class Commands {
     if (role(command) != Role.BIDDER && !dryRun && answers.isOverAllowance(command)) {
       return Answers.OVER_ALLOWANCE;
     }
-    Result result = run(sale, command);
+    Result result = run(sale, command, readAt);
     timers.reindex(sale);
     if (sale.isStriking()) {
       return Strikes.WAIT;
@@ -312,7 +312,7 @@ public final class Commands {
     return dryRun || result.hasProgress() ? result.toByteString() : remember(command, result);
   }
 
-  private Result run(Sale sale, Command command) {
+  private Result run(Sale sale, Command command, long readAt) {
     Result misplaced = Drafts.check(sale, command);
     if (misplaced != null) {
       return misplaced;
@@ -322,14 +322,14 @@ public final class Commands {
       return overtaken;
     }
     SaleTerms before = sale.terms();
-    Result result = carryOut(sale, command);
+    Result result = carryOut(sale, command, readAt);
     if (!sale.isStriking()) {
       revisions.note(sale, command, before, result);
     }
     return result;
   }
 
-  private Result carryOut(Sale sale, Command command) {
+  private Result carryOut(Sale sale, Command command, long readAt) {
     return switch (command.getBodyCase()) {
       case REGISTER ->
           registry.register(sale, command.getActor().getSubject(), command.getRegister());
@@ -353,7 +353,10 @@ public final class Commands {
       }
       case IMPORT_STEP -> staging.step(sale, command);
       case CLIENT_BID ->
-          onLot(sale, command.getClientBid().getLot(), lot -> onCommission.one(sale, lot, command));
+          onLot(
+              sale,
+              command.getClientBid().getLot(),
+              lot -> onCommission.one(sale, lot, command, readAt));
       case CLIENT_BIDS -> onCommission.list(sale, command);
       case END_SALE -> endOfSale.begin(sale, command);
       case DELETE_LOT ->

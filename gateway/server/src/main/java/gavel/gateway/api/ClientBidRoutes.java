@@ -1,6 +1,7 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.bidding.BidRequest;
 import gavel.catalogue.BadFile;
 import gavel.catalogue.BidList;
 import gavel.catalogue.Hints;
@@ -46,9 +47,25 @@ final class ClientBidRoutes {
             .setAmount(fields.money("amount"))
             .setKind(fields.optionalChoice("kind", telephone ? kinds : kinds.reversed()))
             .setTelephone(telephone);
+    Command.Builder command = request.command(fields).setClientBid(bid);
+    Command.Seen seen = seen(LotRoutes.withConditions(request, new BidRequest()));
+    if (!seen.equals(Command.Seen.getDefaultInstance())) {
+      command.setClientSaw(seen);
+    }
     call.bidForClient(
-        request.command(fields).setClientBid(bid).build(),
-        result -> Responses.of(RenderedAnswer.of(result.getReceipt())));
+        command.build(), result -> Responses.of(RenderedAnswer.of(result.getReceipt())));
+  }
+
+  private static Command.Seen seen(BidRequest conditions) {
+    var seen =
+        Command.Seen.newBuilder()
+            .setMaxTotal(conditions.maxTotal)
+            .setMadeAt(conditions.madeAt)
+            .setMadeAgo(conditions.madeAgo);
+    return (conditions.edition == BidRequest.NO_EDITION
+            ? seen
+            : seen.setEdition(conditions.edition))
+        .build();
   }
 
   static void file(ApiCall call) {

@@ -43,6 +43,11 @@ final class LotRoutes {
     }
     Fields fields = request.fields().only("amount", "kind", "abandon");
     BidRequest bid = Bids.read(request.caller(), request.sale(), request.lot(), key, fields);
+    return withConditions(request, bid);
+  }
+
+  /** Adds what the request says that its bidder saw. */
+  static BidRequest withConditions(Request request, BidRequest bid) {
     bid.edition = condition(request, "Edition", 0).orElse(BidRequest.NO_EDITION);
     bid.maxTotal = condition(request, "Max-Total", 1).orElse(0);
     bid.madeAt = condition(request, "Made-At", 1).orElse(0);

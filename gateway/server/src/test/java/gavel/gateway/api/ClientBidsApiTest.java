@@ -49,6 +49,25 @@ class ClientBidsApiTest extends HouseFixture {
   }
 
   @Test
+  void itsConditionsCountAndAreNoPartOfItsKey() {
+    liveSale("");
+    String body = WRITTEN.replace('\'', '"');
+    String seen = get(SALE, NOBODY).json().get("edition").toString();
+    put(LOT, admin, "{'title':'Chairs','opening':10000,'quantity':12}").is(200);
+    send("POST", LOT + "/bids", clerk, body, "Idempotency-Key", "a", "Edition", seen)
+        .is(409, "code=lot_changed");
+    send("POST", LOT + "/bids", clerk, body, "Idempotency-Key", "b", "Max-Total", "50000")
+        .is(409, "code=charges_changed");
+    Reply first =
+        send("POST", LOT + "/bids", clerk, body, "Idempotency-Key", "c", "Max-Total", "9000000")
+            .is(201);
+    assertThat(
+            send("POST", LOT + "/bids", clerk, body, "Idempotency-Key", "c", "Made-Ago", "5")
+                .text())
+        .isEqualTo(first.text());
+  }
+
+  @Test
   void aClientWhomTheHouseApprovesNeedsNoRegistration() {
     liveSale("");
     put("/v1/bidders/di", admin, "{'status':'approved'}").is(200);

@@ -2,6 +2,7 @@ package gavel.auction.bidding;
 
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
+import gavel.protocol.auction.Command;
 
 /**
  * Places a bid among the changes to its sale, and so says what its bidder agreed to. A change has a
@@ -25,6 +26,21 @@ record Consent(long readAt, long madeAt, long edition, long maxTotal) {
     boolean named = bid.edition != BidRequest.NO_EDITION && shard.rules().bindsBids();
     long edition = named ? bid.edition - shard.version(0) : UNNAMED;
     return new Consent(readAt, madeAt, edition, bid.maxTotal);
+  }
+
+  /** Of a bid that staff enter for a client. */
+  static Consent ofClient(Command command, long readAt, Shard shard) {
+    if (!command.hasClientSaw()) {
+      return PRESENT;
+    }
+    Command.Seen seen = command.getClientSaw();
+    var bid = new BidRequest();
+    bid.readAt = readAt;
+    bid.maxTotal = seen.getMaxTotal();
+    bid.madeAt = seen.getMadeAt();
+    bid.madeAgo = seen.getMadeAgo();
+    bid.edition = seen.hasEdition() ? seen.getEdition() : BidRequest.NO_EDITION;
+    return of(bid, shard);
   }
 
   /** Whether it names an edition that the sale has not reached, or one of another epoch. */

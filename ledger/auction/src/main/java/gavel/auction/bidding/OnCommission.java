@@ -20,9 +20,7 @@ import gavel.protocol.auction.Event;
 import gavel.protocol.auction.PlacedBids;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Refusal;
-import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
-import gavel.protocol.house.HouseBidder;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,14 +33,16 @@ public final class OnCommission {
   private final WorkingSet workingSet;
   private final Bidding bidding;
   private final Registry registry;
+  private final Eligibility eligibility;
 
   public OnCommission(WorkingSet workingSet, Bidding bidding, Registry registry) {
     this.workingSet = workingSet;
     this.bidding = bidding;
     this.registry = registry;
+    eligibility = new Eligibility(workingSet);
   }
 
-  public Result one(Sale sale, Lot lot, Command command) {
+  public Result one(Sale sale, Lot lot, Command command, long readAt) {
     ClientBid bid = command.getClientBid();
     var problems = new Problems();
     checkForm(bid, problems);
@@ -54,7 +54,8 @@ public final class OnCommission {
       return Code.noSuchBidder();
     }
     Event.Builder event = event(bid, command);
-    var refusal = place(sale, lot, client, event);
+    var refusal =
+        place(sale, lot, client, event, Consent.ofClient(command, readAt, workingSet.shard));
     if (refusal != null) {
       return Code.result(
           refusal
@@ -140,7 +141,10 @@ public final class OnCommission {
     if (refusal != null) {
       return refusal;
     }
-    refusal = list.getDryRun() ? foresee(sale, lot, client, bid) : place(sale, lot, client, bid);
+    refusal =
+        list.getDryRun()
+            ? foresee(sale, lot, client, bid)
+            : place(sale, lot, client, bid, Consent.PRESENT);
     if (cells == null) {
       return refusal;
     }
@@ -200,32 +204,22 @@ public final class OnCommission {
     problems.require(bid.getKind() != BidKind.UNRECOGNIZED, "kind", "is unknown");
   }
 
-  /** Even where registration is open, a mistyped id must not become a bidder. */
   private @Nullable Bidder client(Sale sale, ClientBid bid) {
-    Bidder known = registry.find(sale, bid.getBidder(), bid.getPaddle());
-    if (known != null || bid.getPaddle() != 0 || !SizeLimits.isId(bid.getBidder())) {
-      return known;
-    }
-    Bidder stranger = workingSet.bidder(sale, bid.getBidder());
-    return isAdmittedByBidding(sale, stranger) ? stranger : null;
+    return eligibility.named(registry, sale, bid.getBidder(), bid.getPaddle());
   }
 
-  private boolean isAdmittedByBidding(Sale sale, Bidder client) {
-    return (!client.isRegistered() || client.state.getStatus() == RegistrationStatus.PENDING)
-        && workingSet.houses.statusOf(sale, client) == HouseBidder.Status.APPROVED;
-  }
-
-  private Refusal.@Nullable Builder place(Sale sale, Lot lot, Bidder client, Event.Builder bid) {
+  private Refusal.@Nullable Builder place(
+      Sale sale, Lot lot, Bidder client, Event.Builder bid, Consent consent) {
     registry.admitIfOpen(sale, client);
-    return bidding.place(sale, lot, client, bid, Consent.PRESENT);
+    return bidding.place(sale, lot, client, bid, consent);
   }
 
   /** Before format 5, a client who has yet to be admitted is checked as an unknown hand is. */
   private Refusal.@Nullable Builder foresee(Sale sale, Lot lot, Bidder client, Event.Builder bid) {
-    Bidder checked = client;
-    if (isAdmittedByBidding(sale, client)) {
-      checked = workingSet.shard.rules().weighsCells() ? client.asIfApproved() : null;
-    }
+    boolean asAHand =
+        !workingSet.shard.rules().admitsOnEveryPath()
+            && eligibility.isAdmittedByBidding(sale, client);
+    Bidder checked = asAHand ? null : client;
     return Bidding.worded(sale, lot, bidding.check(sale, lot, checked, bid, Consent.PRESENT));
   }
 

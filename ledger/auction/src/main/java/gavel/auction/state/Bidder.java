@@ -36,11 +36,6 @@ public final class Bidder extends Cached {
     sale.cache.reweigh(this, Weights.of(this, record));
   }
 
-  /** A copy that is approved, for a check that saves nothing. */
-  public Bidder asIfApproved() {
-    return new Bidder(sale, id, state.clone().setStatus(RegistrationStatus.APPROVED));
-  }
-
   public boolean isRegistered() {
     return state.getStatus() != RegistrationStatus.UNREGISTERED;
   }

@@ -12,7 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.auction.Saleroom;
 import gavel.auction.house.HouseDesk;
+import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.ClientBids;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Reoffer;
@@ -21,6 +23,7 @@ import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +48,15 @@ class HouseApprovalTest {
     var step = Rostrum.newBuilder().setLot("1").setAction(action).setBidder(bidder);
     step.setAmount(action == BID ? pounds(100) : 0).setVersion(room.view("1").getVersion());
     accepted(room.send(room.staff().setRostrum(step)));
+  }
+
+  @Test
+  void aDryRunHoldsHerToTheDefaultLimit() {
+    approveAda();
+    var list = ClientBids.newBuilder().setDryRun(true);
+    list.addBidsBuilder().setLot("1").setBidder("ada").setKind(BidKind.MAX).setAmount(pounds(9000));
+    assertThat(room.send(room.staff().setClientBids(list)).getPlaced().getRefused(0).getCode())
+        .isEqualTo("over_limit");
   }
 
   @ParameterizedTest
