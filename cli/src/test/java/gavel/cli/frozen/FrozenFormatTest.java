@@ -64,7 +64,7 @@ class FrozenFormatTest {
             OwnerCommand.getDescriptor(),
             HouseCommand.getDescriptor(),
             Change.getDescriptor());
-    assertThat(commands.flatMap(it -> it.getFields().stream()))
+    assertThat(commands.flatMap(it -> it.getFields().stream()).filter(Schema::isOfFormat4))
         .map(FieldDescriptor::getFullName)
         .filteredOn(name -> !used.contains(name))
         .isEmpty();

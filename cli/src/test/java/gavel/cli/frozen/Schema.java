@@ -6,6 +6,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import gavel.ports.Release;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ShardRecord;
 import gavel.protocol.directory.Change;
 import gavel.protocol.disk.Batch;
@@ -19,13 +20,21 @@ final class Schema {
   private static final List<Descriptor> LOGGED =
       List.of(Batch.getDescriptor(), Command.getDescriptor(), Change.getDescriptor());
 
+  /** Rows that only later formats write. */
+  private static final Set<Descriptor> LATER = Set.of(FileCells.getDescriptor());
+
   private Schema() {}
+
+  static boolean isOfFormat4(FieldDescriptor field) {
+    return field.getNumber() < Release.firstFieldAfter(4);
+  }
 
   /** One line for each field of an entry, a command or a row, less those of later formats. */
   static List<String> lines() {
     List<Descriptor> rows = ShardRecord.getDescriptor().getFile().getMessageTypes();
     Set<FieldDescriptor> found = new HashSet<>();
-    Stream.concat(LOGGED.stream(), rows.stream()).forEach(message -> collect(message, found));
+    Stream.concat(LOGGED.stream(), rows.stream().filter(row -> !LATER.contains(row)))
+        .forEach(message -> collect(message, found));
     return found.stream().map(Schema::line).sorted().toList();
   }
 
@@ -45,8 +54,7 @@ final class Schema {
 
   private static void collect(Descriptor message, Set<FieldDescriptor> found) {
     for (FieldDescriptor field : message.getFields()) {
-      boolean ofFormat4 = field.getNumber() < Release.firstFieldAfter(4);
-      if (ofFormat4
+      if (isOfFormat4(field)
           && found.add(field)
           && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
         collect(field.getMessageType(), found);
