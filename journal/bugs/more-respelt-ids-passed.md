@@ -6,7 +6,7 @@
 
 **Cause.** Dates were known only with four-digit years, and numbers only as losing zeros. Any grouping was taken for thousands.
 
-**Fix.** Dates with short years, points or dashes are refused, and so are grouped numbers of six digits or more. One list of a bidder's other spellings serves lists of bidders, clients' bids and new consignors.
+**Fix.** Dates with short years, points or dashes are refused, and so are grouped numbers of six digits or more, or any with points in a file whose amounts have those. One list of a bidder's other spellings serves lists of bidders, clients' bids and new consignors.
 
 **Left.** Bidders are not filed by consignor code, so a lot's `42` is not compared with a code `042`, nor with a bidder who comes later. `FilesAndEditsApiTest.aSellerWhoseCodeLostItsZerosCanStillBid` shows it.
 

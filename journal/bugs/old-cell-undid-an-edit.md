@@ -7,7 +7,8 @@
 **Cause.** Only the reserve's last cell was remembered, and the export replaced even that.
 
 **Fix.** Every field goes through [the one merge](../weighing-cells.md). It also keeps the cells that edits have replaced, and outlasts a deleted lot.
+The end that a first close and gap gave counts as a cell too, so the same options do not move a lot back.
 
 **Cost.** A file that changes a value which was set by hand is now refused until its sender says which is to stand.
 
-**Tests.** `FilesAndEditsApiTest.theSameFileLeavesEveryEditedField`, `FilesAndEditsApiTest.anExportThatIsReadBackDoesNotReviveAnOldCell`, `FilesAndEditsApiTest.aRenumberedLotIsNotListedAgain`, `FilesAndEditsPropertyTest`.
+**Tests.** `FilesAndEditsApiTest.theSameFileLeavesEveryEditedField`, `FilesAndEditsApiTest.anExportThatIsReadBackDoesNotReviveAnOldCell`, `FilesAndEditsApiTest.aRenumberedLotIsNotListedAgain`, `FilesAndEditsPropertyTest`, `TimetableApiTest.theSameOptionsUndoNoEndThatWasGivenByHand`.

@@ -41,6 +41,11 @@ export const CROSSINGS = {
     await sees(page, ".note", /saved by another request.*Check the file again/);
     assert.equal((await world.cluster.staff.get(`${sale.api}/lots/1/entry`)).reserve, 500_000);
     await press(page, "Check catalogue");
+    await sees(page, "tbody tr", "set by hand and may be the newer");
+    await page
+      .getByRole("combobox", { name: "Where an edit may be newer" })
+      .selectOption("replace");
+    await press(page, "Check catalogue");
     await sees(page, "tbody tr", /Reserve.*£5,000.*£500/);
     await press(page, "Import 1 lot");
     await sees(page, ".note", "Imported 1 lot");

@@ -17,11 +17,24 @@ export const PIECES = {
       .getByLabel("Catalogue file")
       .setInputFiles({ name: "jugs.csv", mimeType: "text/csv", buffer });
     await press(desk, "Check catalogue");
+    await sees(desk, "tr", "set by hand and may be the newer");
+    await desk
+      .getByRole("combobox", { name: "Where an edit may be newer" })
+      .selectOption("replace");
+    await press(desk, "Check catalogue");
     await desk.getByLabel("Bids are for each piece").check();
     await press(desk, "Check catalogue");
     await sees(desk, "tr", /Quantity112$/);
     await press(desk, "Import 1 lot");
     await sees(desk, ".note", "Imported 1 lot");
+
+    await desk
+      .getByLabel("Catalogue file")
+      .setInputFiles({ name: "jugs-2.csv", mimeType: "text/csv", buffer });
+    await press(desk, "Check catalogue");
+    await sees(desk, "tr", "though this lot is priced by the piece");
+    await press(desk, "Check catalogue");
+    await sees(desk, ".note", "0 changed, 1 unchanged");
 
     await sale.rostrum(1, "open");
     const [ada, clerk] = [await sale.open("ada"), await sale.console()];

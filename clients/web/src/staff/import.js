@@ -26,7 +26,8 @@ export function importView(desk) {
   const timed = sale.kind === "timed";
   const schedule = () => (timed ? { zone, first_close: firstClose.value, gap: gap.value } : {});
   return [
-    importer(desk, "Catalogue", "lot", "catalogue", timed ? closing : [], schedule),
+    desk.may("admin") &&
+      importer(desk, "Catalogue", "lot", "catalogue", timed ? closing : [], schedule),
     importer(desk, "Bidders", "bidder", "bidders/import", [], () => ({})),
   ];
 }

@@ -112,6 +112,14 @@ final class Amounts {
     return found;
   }
 
+  /** Whether the file marks thousands with points, as it then may in its ids. */
+  boolean groupsWithPoints() {
+    return (told != null ? told : !withComma.isEmpty())
+        && table
+            .cells(fields)
+            .anyMatch(cell -> cell.kind() == SheetCell.Kind.TEXT && cell.text().contains("."));
+  }
+
   private boolean isOurCurrency(String named) {
     return named.length() <= MAX_CHARS && Remarks.aboutAmounts(named).allMatch(currency::isCalled);
   }

@@ -36,8 +36,8 @@ public final class BidList {
   private BidList(Table table, SaleView sale, Hints hints) {
     this.table = table;
     amounts = new Amounts(table, List.of(AMOUNT), sale, hints);
-    lots = new Ids(table, LOT, /* lots= */ true);
-    bidders = new Ids(table, BIDDER, /* lots= */ false);
+    lots = new Ids(table, LOT, amounts, /* lots= */ true);
+    bidders = new Ids(table, BIDDER, amounts, /* lots= */ false);
     marksNumbers = sale.getWeighsCells();
   }
 

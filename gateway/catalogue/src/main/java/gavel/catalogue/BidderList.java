@@ -81,8 +81,8 @@ public final class BidderList {
     this.table = table;
     marksHalfNames = sale.getRevision() != 0;
     amounts = new Amounts(table, List.of(LIMIT), sale, hints);
-    ids = new Ids(table, BIDDER, /* lots= */ false);
-    codes = new Ids(table, CONSIGNOR, /* lots= */ false);
+    ids = new Ids(table, BIDDER, amounts, /* lots= */ false);
+    codes = new Ids(table, CONSIGNOR, amounts, /* lots= */ false);
     marksUnbarred = sale.getWeighsCells();
     if (amounts.basis() != AmountBasis.AS_PRICED) {
       table.refuse(table.header(), LIMIT, "may not be for the whole sale, as a bidder's limit is");

@@ -113,9 +113,9 @@ public final class Catalogue {
     this.table = table;
     amounts = new Amounts(table, List.of(OPENING, RESERVE, LOW, HIGH, ESTIMATE), sale, hints);
     times = new ClosingTimes(table.cells(List.of(ENDS, END_DATE)), zone(sale, hints), hints);
-    ids = new Ids(table, LOT, /* lots= */ true);
+    ids = new Ids(table, LOT, amounts, /* lots= */ true);
     seller = table.has(CONSIGNOR) ? CONSIGNOR : CONSIGNOR_CODE;
-    codes = new Ids(table, seller, /* lots= */ false);
+    codes = new Ids(table, seller, amounts, /* lots= */ false);
     if (table.has(CONSIGNOR)) {
       table.columns().refuseBeside(CONSIGNOR_CODE, CONSIGNOR);
       table.columns().ignore(CONSIGNOR_CODE);
@@ -341,6 +341,31 @@ public final class Catalogue {
         String formats = table.cell(row, END_DATE).unit() + " " + table.cell(row, ENDS).unit();
         StatedZone shown = zonesOfFormats.computeIfAbsent(formats, StatedZone::inFormat);
         entry.lot().setEndsAt(ownTime(row, stated.and(shown)));
+      }
+    }
+    linkGroups(entries);
+  }
+
+  /** A time in one row of a group is that of its rows which have none. */
+  private void linkGroups(List<Entry> entries) {
+    Map<String, String> spellings = new HashMap<>();
+    Map<String, Long> ends = new HashMap<>();
+    for (Entry entry : entries) {
+      String group = entry.lot().getClosingGroup();
+      String other = spellings.putIfAbsent(table.cell(entry.row(), GROUP).word(), group);
+      if (other != null && !other.equals(group) && other.equalsIgnoreCase(group)) {
+        table.refuse(
+            entry.row(),
+            GROUP,
+            "would be another group than " + Faults.quote(other) + "; spell them alike");
+      }
+      if (!group.isEmpty() && entry.lot().getEndsAt() != 0) {
+        ends.putIfAbsent(group, entry.lot().getEndsAt());
+      }
+    }
+    for (Entry entry : entries) {
+      if (entry.lot().getEndsAt() == 0) {
+        entry.lot().setEndsAt(ends.getOrDefault(entry.lot().getClosingGroup(), 0L));
       }
     }
   }

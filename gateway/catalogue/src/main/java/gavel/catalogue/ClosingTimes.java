@@ -25,7 +25,8 @@ final class ClosingTimes {
               + "(?<hour>\\d\\d?)(?=[:.]\\d\\d|\\h*[ap]\\.?m)"
               + "(?:[:.](?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?)?)?"
               + "\\h*(?:(?<half>[ap])\\.?m\\.?)?"
-              + "\\h*(?<utc>z|utc|gmt)?(?<offset>[+-]\\d\\d?(?::?\\d\\d)?)?");
+              + "\\h*(?<utc>z|utc|gmt)?(?<offset>[+-]\\d\\d?(?::?\\d\\d)?)?"
+              + "(?<named>(?<=\\h)(?-i:[A-Z]{1,4}T))?");
   private static final Pattern YEAR_FIRST = Pattern.compile("(\\d{4})[-/.](\\d\\d?)[-/.](\\d\\d?)");
   private static final Pattern YEAR_LAST =
       Pattern.compile("'?(\\d\\d?)[-/.](\\d\\d?)[-/.](\\d{4}|\\d\\d)\\b");
@@ -112,7 +113,8 @@ final class ClosingTimes {
       throw new Unreadable(String.valueOf(e.getMessage()));
     }
     if (parts.group("utc") == null && parts.group("offset") == null) {
-      stated.require(instant.atZone(where));
+      String named = Objects.requireNonNullElse(parts.group("named"), "");
+      stated.and(StatedZone.in(named)).require(instant.atZone(where));
     } else if (where instanceof ZoneOffset offset && mayBeASpan(parts, local, offset)) {
       throw new Unreadable(
           "could be a span of time; give one time, or write UTC before the offset");

@@ -39,6 +39,8 @@ final class Ids {
   private static final Pattern LONG_GROUPED =
       Pattern.compile("\\d{3}[,' ]\\d{3}|\\d{1,3}([,' ]\\d{3}){2,5}");
 
+  private static final Pattern POINT_GROUPED = Pattern.compile("[1-9]\\d{0,2}(\\.\\d{3}){1,5}");
+
   private static final Pattern NOT_AN_ID =
       Pattern.compile("(?i)(grand |sub-? ?)?totals?:?|n/a|nan|null|[^\\p{L}\\p{N}]+");
 
@@ -54,16 +56,18 @@ final class Ids {
   private final Field field;
   private final boolean lots;
   private final boolean allGuarded;
+  private final boolean pointsGroup;
 
   /** Whether an id such as 1.10 or 007 shows that no spreadsheet made numbers of the column. */
   private final boolean keptAsText;
 
   private final Map<String, Integer> rows = new HashMap<>();
 
-  Ids(Table table, Field field, boolean lots) {
+  Ids(Table table, Field field, Amounts amounts, boolean lots) {
     this.table = table;
     this.field = field;
     this.lots = lots;
+    pointsGroup = amounts.groupsWithPoints();
     List<SheetCell> filled = table.cells(List.of(field)).filter(cell -> !cell.isEmpty()).toList();
     allGuarded = filled.stream().allMatch(cell -> cell.text().startsWith("'"));
     keptAsText =
@@ -85,10 +89,11 @@ final class Ids {
     if (isGuarded(cell)) {
       return unchanged(cell, cell.text().substring(1));
     }
-    if (LONG_GROUPED.matcher(cell.text()).matches()) {
+    if (LONG_GROUPED.matcher(cell.text()).matches()
+        || (pointsGroup && POINT_GROUPED.matcher(cell.text()).matches())) {
       throw new Unreadable(
           "may be %s with its thousands marked; write that, or put an apostrophe first to keep it as it is"
-              .formatted(cell.bare()));
+              .formatted(cell.bare().replace(".", "")));
     }
     return unchanged(cell, cell.bare());
   }

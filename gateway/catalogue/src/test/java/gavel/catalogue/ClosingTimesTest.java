@@ -52,7 +52,7 @@ class ClosingTimesTest {
       2030-07-01       | is not a date with a time of day
       19:00            | is not a date with a time of day
       2030-02-30 19:00 | is not a date with a time of day
-      2030-07-01 19:00 EST | is not a date with a time of day
+      2030-07-01 19:00 EST | is said to be in EST
       47665.79         | is not a date with a time of day
       """)
   void refuses(String cell, String message) {

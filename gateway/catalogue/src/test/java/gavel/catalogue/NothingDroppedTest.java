@@ -122,6 +122,29 @@ class NothingDroppedTest {
   }
 
   @Test
+  void aGroupHasOneSpellingAndSharesATime() throws BadFile {
+    String file = "Lot,Title,Opening,Closing Group,Ends\n1,a,5,Pair,\n2,b,5,%s,2030-07-01 19:00";
+    assertThat(faults(() -> lots(file.formatted("pair"), LONDON))).hasSize(1);
+    List<LotSpec> pair = lots(file.formatted("Pair"), LONDON);
+    assertThat(pair.getFirst().getEndsAt()).isEqualTo(pair.getLast().getEndsAt());
+  }
+
+  @Test
+  void anIdMayHaveThePointsOfTheFilesThousands() throws BadFile {
+    String file = "Lot;Title;Opening\n1.001;a;%s";
+    assertThat(faults(() -> lots(file.formatted("1.200,50"), LIVE))).hasSize(1);
+    assertThat(lots(file.formatted("1200.50"), LIVE).getFirst().getLot()).isEqualTo("1.001");
+  }
+
+  @Test
+  void whatADryRunPrintsCanBeReadBack() throws BadFile {
+    String file = "Lot,Title,Opening,Ends\n1,a,100.00 GBP,1 July 2030 19:00:00 BST";
+    assertThat(lots(file, LONDON))
+        .isEqualTo(lots("Lot,Title,Opening,Ends\n1,a,100,2030-07-01T18:00Z", LONDON));
+    assertThat(faults(() -> lots(file.replace("BST", "CEST"), LONDON))).hasSize(1);
+  }
+
+  @Test
   void anApostropheKeepsAnIdAsItIs() throws BadFile {
     byte[] file = "Bidder\n'099\n'100\n't Hooft\n'712 345 678\nann".getBytes(UTF_8);
     assertThat(BidderList.read(file, LIVE, hints()).items())

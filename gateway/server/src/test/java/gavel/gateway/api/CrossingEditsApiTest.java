@@ -107,7 +107,7 @@ class CrossingEditsApiTest extends ApiFixture {
     overtaken(post(SALE + "/catalogue" + seen, admin, other), "catalogue");
     seen = seen();
     post(LOT + "/reserve", admin, "{'reserve':100}").is(200);
-    overtaken(post(SALE + "/catalogue" + seen, admin, other), "\"1\": reserve");
+    overtaken(post(SALE + "/catalogue" + seen, admin, other), "lot");
     get(LOT + "/entry", admin).is(200, "reserve=100");
   }
 

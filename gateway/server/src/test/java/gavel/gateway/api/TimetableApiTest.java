@@ -56,6 +56,33 @@ class TimetableApiTest extends ApiFixture {
     lots("", HEADER + "1,a,5,Pair\n2,b,5,Pair").is(422, "errors/0/cell=D3", "errors/1=");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {FIRST, "?first_close=2030-07-01T19:00Z"})
+  void theSameOptionsUndoNoEndThatWasGivenByHand(String options) {
+    lots(FIRST, THREE).is(200);
+    put(LOT, admin, "{'title':'a','opening':500,'ends_at':'2030-07-01T20:00:00Z'}").is(200);
+    lots(options, THREE).is(200, "unchanged=3", "kept_edits=1");
+    assertThat(ends()).containsExactly("1 1T20:00", "2 1T19:01", "3 1T19:02");
+  }
+
+  @Test
+  void anExportIsReadBackWhateverHasBecomeOfItsLots() {
+    lots(FIRST, THREE).is(200);
+    post(LOT + "/withdraw", admin, "{'reason':'kept'}").is(200);
+    post(SALE + "/lots/2/reoffer", admin, "{'carry_bids':true}").is(200);
+    post(SALE + "/pause", admin, "").is(200);
+    ledger.pass(60_000);
+    post(SALE + "/resume", admin, "").is(200);
+    send("POST", SALE + "/catalogue", admin, get(SALE + "/results.csv", admin).text())
+        .is(200, "unchanged=4");
+    lots(PUT_OFF, THREE).is(200);
+    List<String> ends = ends();
+    send("POST", SALE + "/catalogue", admin, get(SALE + "/results.csv", admin).text())
+        .is(200, "unchanged=4");
+    lots(PUT_OFF, THREE).is(200, "unchanged=3", "kept_edits=");
+    assertThat(ends()).isEqualTo(ends);
+  }
+
   @Test
   void aNewLotDoesNotCloseBeforeLotsThatTheFileLeavesOut() {
     lots(FIRST, THREE).is(200);

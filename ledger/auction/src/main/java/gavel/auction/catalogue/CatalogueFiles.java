@@ -60,7 +60,11 @@ final class CatalogueFiles {
       row.setMergedWith(digest(entry));
     }
     if (sale.isTimed()) {
-      schedule(sale, file, row, before, spec, problems);
+      if (cells == null || before == null) {
+        schedule(sale, file, row, before, spec, problems);
+      } else {
+        scheduleAroundEdit(sale, file, row, before, spec, cells, problems);
+      }
       if (spec.getEndsAt() == 0) {
         problems.require(false, "ends_at", "is needed for a new lot; give a time or a first close");
         spec.setEndsAt(SizeLimits.MAX_TIME);
@@ -75,6 +79,29 @@ final class CatalogueFiles {
     }
     cells.finish(before, spec.build());
     return (entry != null && takenOut ? spec.setEndsAt(entry.getEndsAt()) : spec).build();
+  }
+
+  /** The same first close and gap again are like an old cell: they undo no end given by hand. */
+  private void scheduleAroundEdit(
+      Sale sale,
+      CatalogueFile file,
+      ImportRow.Builder row,
+      LotSpec before,
+      LotSpec.Builder spec,
+      LotCells cells,
+      Problems problems) {
+    boolean oldFirstClose =
+        row.getIndex() == 0
+            && file.hasFirstClose()
+            && !file.hasGapMs()
+            && cells.isOutdatedEnd(before, file.getFirstClose());
+    CatalogueFile meant =
+        oldFirstClose ? file.toBuilder().setFirstClose(before.getEndsAt()).build() : file;
+    schedule(sale, meant, row, before, spec, problems);
+    if (oldFirstClose || (file.hasGapMs() && cells.isOutdatedEnd(before, spec.getEndsAt()))) {
+      spec.setEndsAt(before.getEndsAt());
+      cells.countKept();
+    }
   }
 
   /** The entry for an implied row, if the row {@code of} has put off a lot that has a re-offer. */

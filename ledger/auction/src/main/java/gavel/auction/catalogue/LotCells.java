@@ -79,6 +79,16 @@ final class LotCells {
     }
   }
 
+  /** Whether an earlier file gave this end to the lot, and staff have moved it since. */
+  boolean isOutdatedEnd(LotSpec before, long end) {
+    return !hasOwnEnd && end != before.getEndsAt() && Long.valueOf(end).equals(cells.last(ENDS_AT));
+  }
+
+  void countKept() {
+    Imported.Builder counts = sale.state.getImportBuilder().getCountsBuilder();
+    counts.setKeptEdits(counts.getKeptEdits() + 1);
+  }
+
   /** Remembers the end that a withdrawn or void lot would now have. */
   void moveTurn(long end) {
     cells.record().setTurn(end).setShiftAtTurn(sale.state.getShift());
@@ -104,6 +114,13 @@ final class LotCells {
     for (FieldDescriptor field : FIELDS) {
       int number = field.getNumber();
       if (!hasCell(number)) {
+        continue;
+      }
+      if (number == ENDS_AT
+          && spec.getEndsAt() == lot.state.getEndsAt()
+          && lot.state.getEndsAt() != before.getEndsAt()) {
+        // An export has the end as bids and pauses have left it.
+        spec.setEndsAt(before.getEndsAt());
         continue;
       }
       long cell = Cells.mark(spec.getField(field));
@@ -158,8 +175,7 @@ final class LotCells {
     }
     spec.setField(field, before.getField(field));
     if (verdict == Verdict.OUTDATED) {
-      Imported.Builder counts = sale.state.getImportBuilder().getCountsBuilder();
-      counts.setKeptEdits(counts.getKeptEdits() + 1);
+      countKept();
     } else if (verdict == Verdict.DOUBTFUL) {
       problems.conflict(Code.LOT_CONFLICT, field.getName(), Cells.doubtful(shown(field, present)));
     }

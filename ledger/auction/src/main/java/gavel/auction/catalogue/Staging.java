@@ -161,10 +161,13 @@ public final class Staging {
       String id = identify(sale, step, i, row.getIndex(), problems);
       ImportRow earlier = workingSet.findRow(sale, id);
       boolean first = earlier == null || earlier.getImplied();
+      // An edit that the sender cannot have seen is all that need be said of the row's cells.
+      Problems ofCells =
+          workingSet.shard.rules().weighsCells() && isEdited(sale, id) ? new Problems() : problems;
       if (step.hasLots()) {
         LotSpec spec = step.getLots().getLots(i);
         if (step.getLots().hasFile()) {
-          spec = catalogueFiles.merge(sale, step.getLots().getFile(), id, spec, row, problems);
+          spec = catalogueFiles.merge(sale, step.getLots().getFile(), id, spec, row, ofCells);
         } else {
           row.setRestoresReserve(catalogue.restoresReserve(sale, spec));
         }
@@ -179,7 +182,7 @@ public final class Staging {
           spec = spec.toBuilder().clearName().clearEmail().build();
         }
         if (step.getBidders().getFromFile() && SizeLimits.isId(id)) {
-          spec = bidderFiles.merge(sale, id, spec, step.getBidders().getOnEdits(), row, problems);
+          spec = bidderFiles.merge(sale, id, spec, step.getBidders().getOnEdits(), row, ofCells);
         }
         checkBidder(sale, spec, first, row, problems);
       }
@@ -296,13 +299,16 @@ public final class Staging {
 
   /** A list never replaces a write that its sender cannot have seen. */
   private void checkUnedited(Sale sale, String id, Problems problems) {
-    var open = sale.state.getImportOrBuilder();
-    if (open.getOfLots()
-        ? revisions.isLotEdited(sale, id, revisions.basisOfImport(sale))
-        : revisions.isBidderEdited(sale, id, revisions.basisOfImport(sale))) {
-      String field = open.getOfLots() ? "lot" : "bidder";
+    if (isEdited(sale, id)) {
+      String field = sale.state.getImportOrBuilder().getOfLots() ? "lot" : "bidder";
       problems.conflict(Code.EDITED_MEANWHILE, field, Revisions.SAVED_MEANWHILE);
     }
+  }
+
+  private boolean isEdited(Sale sale, String id) {
+    return sale.state.getImportOrBuilder().getOfLots()
+        ? revisions.isLotEdited(sale, id, revisions.basisOfImport(sale))
+        : revisions.isBidderEdited(sale, id, revisions.basisOfImport(sale));
   }
 
   private void setAside(Sale sale, String id, ImportRow row) {
