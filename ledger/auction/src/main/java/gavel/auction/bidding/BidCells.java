@@ -22,7 +22,6 @@ final class BidCells {
 
   private final WorkingSet workingSet;
   private final Sale sale;
-  private final Lot lot;
   private final Bidder client;
   private final Keys key;
   private final Cells cells;
@@ -33,7 +32,6 @@ final class BidCells {
   BidCells(WorkingSet workingSet, Sale sale, Lot lot, Bidder client, OnEdits told) {
     this.workingSet = workingSet;
     this.sale = sale;
-    this.lot = lot;
     this.client = client;
     long struck = 0;
     Lot first = lot;
