@@ -36,8 +36,12 @@ class RoomReplayTest {
   private Saleroom room = live(0);
 
   private static Saleroom live(long reserve) {
+    return live(new Saleroom(), reserve);
+  }
+
+  private static Saleroom live(Saleroom room, long reserve) {
     var first = lot("1").clearEndsAt().setReserve(pounds(reserve));
-    var room = Saleroom.of(terms().setKind(SaleTerms.Kind.LIVE), first, lot("2").clearEndsAt());
+    room.open(terms().setKind(SaleTerms.Kind.LIVE), first, lot("2").clearEndsAt());
     for (int paddle = 11; paddle <= 14; paddle++) {
       room.put(BidderSpec.newBuilder().setBidder("p" + paddle).setPaddle(paddle));
     }
@@ -167,6 +171,19 @@ class RoomReplayTest {
     hand(11, 1200);
     assertThat(strike(slip)).isEqualTo("OPEN p11 100");
     assertThat(room.view("1").getDroppedBids(1).getCode()).isEqualTo("already_leading");
+  }
+
+  @Test
+  void aStrikeThatBeganInFormat4EndsUnderItsRules() {
+    room = live(Saleroom.inFormat(4), 0);
+    hand(11, 100);
+    long slip = hand(12, 500);
+    hand(13, 550);
+    hand(14, 600);
+    var strike = Reoffer.newBuilder().setLot("1").setCarryBids(true).addStrike(slip);
+    room.send(room.staff().setReoffer(strike.setBidsAStep(bidsAStep)));
+    room.upgrade().closeDue();
+    assertThat(standing()).isEqualTo("OPEN p14 600");
   }
 
   @Test
