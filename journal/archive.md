@@ -36,7 +36,7 @@ The policy names the store by a random id. Otherwise `--archive /var/archive`, o
 
 ## How often it writes
 
-A busy node writes five objects a second, however many shards it owns, and lists a few names after each. It writes sooner when a settlement is waiting. An idle node lists them every 2 s.
+A busy node writes five objects a second, however many shards it owns, and after each lists a few names and [looks for the one before](bugs/archive-with-a-gap-passed-for-whole.md). It writes sooner when a settlement is waiting. An idle node lists them every 2 s.
 
 A shard takes a snapshot when the log since its last one outweighs both that snapshot and 128 MB, and at least once a day. Once its owner has had fewer than 1,000 requests a second for 5 s,
 an eighth of that snapshot and 4 MB are enough. Expired objects are deleted every six hours.
@@ -122,7 +122,7 @@ For 300,000 bids and 160,000 lots, `gavel restore --check` on one core of a busy
 It now deals the shards afresh if any node is new. That was found by reading after the run.
 That deal at first went by the order of addresses, so a shard could span cells or sit in one zone until placement had copied it again. `RestoredVoters` keeps it in its cell and spreads it over zones.
 
-A restore also ignored `--bookings` unless it needed them. It now reads them, which is the only cure for an archive whose newest objects were deleted.
+A restore also ignored `--bookings` unless it needed them. It now reads them, which is the only cure for an archive whose newest objects were deleted, and [asks for them](bugs/restore-did-not-know-what-it-lacked.md) when the receiver has booked beyond its end.
 
 ### After a lull, onto three sizes
 
@@ -148,7 +148,8 @@ Every second seed of the simulator has an archive, whose store goes down, slows 
 `ArchiveTest` and `ArchiveRestoreTest` script the rest, and `ArchiveIT` runs real processes.
 
 `testing/archive-drills/run` has the longer plays. These passed on a folder and on SeaweedFS 4.18: a restore whose command and nodes are killed again and again, a frozen cluster that wakes after a restore and a rival, and a vouch with no bookings.
-A store that is down, slow and losing replies was played on SeaweedFS. A damaged segment, old disks, and a power cut with silent nodes were played on a folder. Amazon's own S3 was never tried.
+A store that is down, slow and losing replies was played on SeaweedFS. A damaged segment, old disks, and a power cut with silent nodes were played on a folder.
+One drill draws faults of nodes, the store and the receiver at random, and then loses every disk. `with-s3` starts a store for the drills. Amazon's own S3 was never tried.
 
 The damaged segment found a bug. `--until` read one segment too far, only to learn that it had gone far enough, and so failed on the damage that it was meant to avoid.
 
