@@ -63,6 +63,9 @@ public interface ObjectStore {
     return list(folder, name.substring(0, name.length() - 1), 16).contains(name);
   }
 
+  /** Removes what writes that were killed before a time have left in the prefix's folders. */
+  default void deleteUnfinished(String prefix, long beforeMillis) throws IOException {}
+
   /** Does nothing if there is no such object. */
   void delete(String name) throws IOException;
 }

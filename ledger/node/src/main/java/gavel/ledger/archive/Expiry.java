@@ -73,6 +73,8 @@ final class Expiry {
           String time = ObjectNames.fields(snapshot.substring(0, snapshot.length() - 1))[0];
           return ObjectNames.parse(time) < cutoff && !snapshots.contains(snapshot);
         });
+    store.deleteUnfinished(names.log(), cutoff);
+    store.deleteUnfinished(names.snapshots(), cutoff);
     return deleted;
   }
 

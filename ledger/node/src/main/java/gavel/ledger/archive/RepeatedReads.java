@@ -56,6 +56,11 @@ record RepeatedReads(ObjectStore store) implements ObjectStore {
   }
 
   @Override
+  public void deleteUnfinished(String prefix, long beforeMillis) throws IOException {
+    store.deleteUnfinished(prefix, beforeMillis);
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     store.delete(name);
   }

@@ -118,6 +118,11 @@ final class EncryptedStore implements ObjectStore {
   }
 
   @Override
+  public void deleteUnfinished(String prefix, long beforeMillis) throws IOException {
+    store.deleteUnfinished(prefix, beforeMillis);
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     store.delete(name);
   }

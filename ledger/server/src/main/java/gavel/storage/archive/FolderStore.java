@@ -100,6 +100,27 @@ final class FolderStore implements ObjectStore {
   }
 
   @Override
+  public void deleteUnfinished(String prefix, long beforeMillis) throws IOException {
+    try (var folders = Files.newDirectoryStream(root.resolve(prefix), Files::isDirectory)) {
+      for (Path folder : folders) {
+        try (var drafts = Files.newDirectoryStream(folder, ".*")) {
+          for (Path draft : drafts) {
+            if (Files.getLastModifiedTime(draft).toMillis() < beforeMillis) {
+              delete(root.relativize(draft).toString());
+            }
+          }
+        } catch (NoSuchFileException _) {
+          // Its writer is at work, and the next expiry looks again.
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // No object has that prefix.
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
+    }
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     Path file = root.resolve(name);
     Files.deleteIfExists(file);

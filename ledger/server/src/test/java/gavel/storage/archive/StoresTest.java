@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -87,5 +88,17 @@ class StoresTest {
     assertThatThrownBy(() -> store.get("a/b")).isExactlyInstanceOf(IOException.class);
     assertThatThrownBy(() -> store.list("a/")).isExactlyInstanceOf(IOException.class);
     assertThat(root).isEmptyDirectory();
+  }
+
+  @Test
+  void theOldDraftsOfKilledWritersAreDeleted(@TempDir Path root) throws IOException {
+    Path stream = Files.createDirectories(root.resolve("log/1"));
+    for (String name : List.of(".old", "object")) {
+      Files.setLastModifiedTime(Files.createFile(stream.resolve(name)), FileTime.fromMillis(1000));
+    }
+    Files.createFile(stream.resolve(".new"));
+    new FolderStore(root).deleteUnfinished("log/", 2000);
+
+    assertThat(stream.toFile().list()).containsExactlyInAnyOrder(".new", "object");
   }
 }
