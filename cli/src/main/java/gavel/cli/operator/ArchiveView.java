@@ -48,7 +48,8 @@ record ArchiveView(boolean restorable, long lagMs, Map<String, List<Integer>> tr
 
   static void print(@Nullable ArchiveView archive, PrintWriter out) {
     if (archive == null) {
-      out.println("There is no archive, so losing every disk loses all since the last backup.");
+      out.println(
+          "There is no archive, so losing every disk loses all since the last backup. One begins once every ledger has --archive.");
       return;
     }
     archive.troubles.forEach(

@@ -362,7 +362,10 @@ public final class Agent {
       releases.describe(status);
     }
     return status
-        .setNode(self)
+        .setNode(
+            self.toBuilder()
+                .setLacksArchive(
+                    host.lacksArchive() && new DirectoryRules(agreedFormat()).knowsArchives()))
         .addAllReplicas(host.replicas())
         .setRevision(copy.revision())
         .setCopyIsStale(copier.isStale())
@@ -377,6 +380,10 @@ public final class Agent {
   }
 
   /** Says which is the newest shard format that this node knows. */
+  public boolean someNodeLacksArchive() {
+    return copy.nodes().stream().anyMatch(it -> it.getLacksArchive() && !it.getDraining());
+  }
+
   public void setFormat(int format) {
     this.format = format;
   }

@@ -27,6 +27,11 @@ record DirectoryRules(int format) {
     return format >= 4;
   }
 
+  /** A node's record says whether it has no archive. */
+  boolean knowsArchives() {
+    return format >= 5;
+  }
+
   /** A copy of a later epoch is recalled through a {@link StagedCopy}. */
   boolean stagesRecalls() {
     return format >= 5;

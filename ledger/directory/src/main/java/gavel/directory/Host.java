@@ -84,6 +84,10 @@ public interface Host {
   /** Gives this node's replica an operator's word about lost disks, if it is waiting for any. */
   void vouch(int shard, Waiver waiver);
 
+  default boolean lacksArchive() {
+    return false;
+  }
+
   /** Where this node posts settlements, or "". */
   default String accountsUrl() {
     return "";

@@ -63,8 +63,12 @@ final class Supervisor {
         records.policy() != null && !records.rules().hasCells()
             ? status.getNode().toBuilder().clearCell().build()
             : status.getNode();
+    if (records.policy() == null || !records.rules().knowsArchives()) {
+      node = node.toBuilder().clearLacksArchive().build();
+    }
     NodeRecord known = records.node(node.getName());
     if (known == null
+        || known.getLacksArchive() != node.getLacksArchive()
         || !known.getAddress().equals(node.getAddress())
         || !known.getZone().equals(node.getZone())
         || !known.getCell().equals(node.getCell())) {

@@ -36,6 +36,7 @@ final class DirectoryHost implements Host {
   private final Replicas replicas;
   private final Peers peers;
   private final String accountsUrl;
+  private final boolean lacksArchive;
   private final Supplier<Archiver> archiver;
   private final Function<Control, Message> envelope;
 
@@ -43,13 +44,20 @@ final class DirectoryHost implements Host {
       Replicas replicas,
       Peers peers,
       String accountsUrl,
+      boolean lacksArchive,
       Supplier<Archiver> archiver,
       Function<Control, Message> envelope) {
     this.envelope = envelope;
     this.replicas = replicas;
     this.peers = peers;
     this.accountsUrl = accountsUrl;
+    this.lacksArchive = lacksArchive;
     this.archiver = archiver;
+  }
+
+  @Override
+  public boolean lacksArchive() {
+    return lacksArchive;
   }
 
   @Override

@@ -165,7 +165,12 @@ public final class LedgerNode implements Link.Listener {
     relays = new Relays(loop, peers, this);
     var host =
         new DirectoryHost(
-            replicas, peers, accounts.url(), this::archiver, control -> agent().envelope(control));
+            replicas,
+            peers,
+            accounts.url(),
+            archive == null,
+            this::archiver,
+            control -> agent().envelope(control));
     agent = new Agent(loop, random, settings.place(), local, host, cluster);
     agent.setFormat(format);
     agent.setReleases(peerReleases);

@@ -68,6 +68,20 @@ class ArchiveTest {
     assertThat(ArchiveAudit.of(sale.store).requireEqualTo(sale.machines)).isPositive();
   }
 
+  @Test
+  void aFirstArchiveBeginsOnceEveryLedgerHasItAndHoldsNothingUpUntilThen() {
+    var sale = new ArchivedSale(19, 3, it -> it.machines.forEach(machine -> machine.store = null));
+    for (Machine machine : sale.machines) {
+      sale.settleOne();
+      assertThat(sale.replicas()).noneMatch(ReplicaStatus::hasArchive);
+      machine.stop(true);
+      machine.store = sale.store;
+      machine.start();
+      sale.world.run(A_WHILE_MILLIS);
+    }
+    sale.awaitArchived();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noOwnersOptionsGetRoundThePolicy(boolean hasAnotherStore) {

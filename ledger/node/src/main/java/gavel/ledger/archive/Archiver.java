@@ -105,7 +105,13 @@ public final class Archiver {
   }
 
   private boolean isRequired(Replica replica) {
-    return !policyOf(replica).getId().isEmpty() || (archive != null && takesNotes(replica));
+    return !policyOf(replica).getId().isEmpty()
+        || (archive != null && takesNotes(replica) && !awaitsOtherNodes(replica));
+  }
+
+  /** A cluster's first archive begins once every ledger has been restarted with it. */
+  private boolean awaitsOtherNodes(Replica replica) {
+    return policyOf(replica).getGeneration() == 0 && agent.someNodeLacksArchive();
   }
 
   /** The directory's or the shard's own, whichever is later. */
@@ -225,7 +231,7 @@ public final class Archiver {
         replica.drive(raft -> raft.note(first.toByteString()));
       }
     } else if (archive != null && policy.getId().isEmpty()) {
-      if (mayLog && replica.shard() == Shards.DIRECTORY) {
+      if (mayLog && replica.shard() == Shards.DIRECTORY && !awaitsOtherNodes(replica)) {
         adopt(archive, replica, owner);
       }
     } else if (archive != null && !shards.containsKey(replica.shard())) {
