@@ -246,7 +246,7 @@ final class Leader implements RoleState {
     return change(Members.withLearner(log.membership(), name));
   }
 
-  ChangeStatus promote(String name) {
+  ChangeStatus promote(String name, String replaced) {
     if (Members.isVoter(log.membership(), name)) {
       return ChangeStatus.ALREADY_SO;
     }
@@ -256,7 +256,11 @@ final class Leader implements RoleState {
     if (!isBusy() && !isKeepingUp(peer(name))) {
       return ChangeStatus.NOT_READY;
     }
-    return change(Members.withVoter(log.membership(), name));
+    Membership.Builder next = Members.withVoter(log.membership(), name).toBuilder();
+    if (Members.isVoter(log.membership(), replaced)) {
+      next.setJoining(name).setLeaving(replaced);
+    }
+    return change(next.build());
   }
 
   ChangeStatus remove(String name) {
@@ -276,6 +280,11 @@ final class Leader implements RoleState {
   private ChangeStatus change(Membership next) {
     if (isBusy()) {
       return ChangeStatus.BUSY;
+    }
+    if (Members.isJoint(log.membership()) && !Members.mayFollowJoint(log.membership(), next)) {
+      // Their quorums might not meet, so a plain majority of all the voters comes in between.
+      ChangeStatus first = change(Members.plain(log.membership()));
+      return first == ChangeStatus.STARTED ? ChangeStatus.BUSY : first;
     }
     if (!hasLiveQuorum(next)) {
       return ChangeStatus.NOT_READY;

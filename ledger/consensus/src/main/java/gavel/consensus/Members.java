@@ -41,14 +41,39 @@ final class Members {
     return reachedByQuorum(members, voter -> agrees.test(voter) ? 1 : 0) == 1;
   }
 
-  /** The highest value that a majority of the voters have reached. */
+  /** The highest value that a quorum of the voters have reached. */
   static long reachedByQuorum(Membership members, ToLongFunction<String> reached) {
-    long[] values = new long[members.getVotersCount()];
+    List<String> voters = members.getVotersList();
+    return isJoint(members)
+        ? Math.min(
+            reachedByMost(minus(voters, members.getJoining()), reached),
+            reachedByMost(minus(voters, members.getLeaving()), reached))
+        : reachedByMost(voters, reached);
+  }
+
+  private static long reachedByMost(List<String> voters, ToLongFunction<String> reached) {
+    long[] values = new long[voters.size()];
     for (int i = 0; i < values.length; i++) {
-      values[i] = reached.applyAsLong(members.getVoters(i));
+      values[i] = reached.applyAsLong(voters.get(i));
     }
     Arrays.sort(values);
     return values[(values.length - 1) / 2];
+  }
+
+  static boolean isJoint(Membership members) {
+    return !members.getJoining().isEmpty();
+  }
+
+  /** The same voters, of which a plain majority is a quorum. */
+  static Membership plain(Membership members) {
+    return members.toBuilder().clearJoining().clearLeaving().build();
+  }
+
+  /** Whether a joint membership has only become plain, or one of its halves, or kept its voters. */
+  static boolean mayFollowJoint(Membership joint, Membership next) {
+    List<String> voters = joint.getVotersList();
+    return List.of(voters, minus(voters, joint.getJoining()), minus(voters, joint.getLeaving()))
+        .contains(next.getVotersList());
   }
 
   static Membership withLearner(Membership members, String name) {
@@ -59,17 +84,20 @@ final class Members {
   }
 
   static Membership withVoter(Membership members, String name) {
-    return without(members, name).toBuilder()
+    return without(plain(members), name).toBuilder()
         .clearVoters()
         .addAllVoters(plus(members.getVotersList(), name))
         .build();
   }
 
   static Membership without(Membership members, String name) {
-    return Membership.newBuilder()
-        .addAllVoters(minus(members.getVotersList(), name))
-        .addAllLearners(minus(members.getLearnersList(), name))
-        .build();
+    return (isVoter(members, name) ? plain(members) : members)
+        .toBuilder()
+            .clearVoters()
+            .clearLearners()
+            .addAllVoters(minus(members.getVotersList(), name))
+            .addAllLearners(minus(members.getLearnersList(), name))
+            .build();
   }
 
   private static List<String> plus(List<String> names, String name) {

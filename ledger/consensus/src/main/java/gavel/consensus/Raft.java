@@ -175,7 +175,15 @@ public final class Raft {
 
   /** Makes a learner a voter, once it is proven and has caught up. */
   public ChangeStatus promote(String name) {
-    return asLeader(leader -> leader.promote(name));
+    return promote(name, "");
+  }
+
+  /**
+   * The same, in place of a voter that is to be removed next. Until then, whatever is a quorum both
+   * before and after the two steps is one, which a plain majority of all of them need not be.
+   */
+  public ChangeStatus promote(String name, String replaced) {
+    return asLeader(leader -> leader.promote(name, replaced));
   }
 
   /** Removes a voter or a learner. To remove the leader, transfer first. */

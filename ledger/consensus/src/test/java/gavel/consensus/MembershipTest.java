@@ -41,6 +41,51 @@ class MembershipTest {
   }
 
   @Test
+  void theNewcomerAndTheLeaverMayBeLostTogether() {
+    beginToReplaceCWithD();
+    group.machine("C").crash();
+    group.machine("D").crash();
+    group.machine("A").crash();
+    group.machine("A").start();
+
+    group.await(() -> !group.leaders().isEmpty());
+    Raft leader = group.raft(group.leaders());
+    long index = group.propose(group.leaders(), "bid");
+
+    assertThat(leader.commitIndex()).isEqualTo(index);
+    assertThat(leader.remove("C")).isEqualTo(ChangeStatus.STARTED);
+  }
+
+  @Test
+  void meanwhileAMajorityOfOnlyTheOldOrTheNewVotersCommitsNothing() {
+    beginToReplaceCWithD();
+    group.cut("AC", "BD");
+    long index = group.propose("A", "bid");
+    assertThat(group.raft("A").commitIndex()).isLessThan(index);
+
+    group.heal();
+    group.cut("AD", "BC");
+    index = group.propose("A", "bid");
+    assertThat(group.raft("A").commitIndex()).isLessThan(index);
+  }
+
+  @Test
+  void anyOtherChangeOfVotersFirstEndsTheReplacement() {
+    beginToReplaceCWithD();
+
+    assertThat(group.raft("A").remove("B")).isEqualTo(ChangeStatus.BUSY);
+
+    assertThat(group.raft("A").membership()).isEqualTo(Members.ofVoters(Group.names("ABCD")));
+  }
+
+  private void beginToReplaceCWithD() {
+    group.add("D");
+    group.await(() -> group.raft("A").addLearner("D") == ChangeStatus.STARTED);
+    group.await(() -> group.raft("A").promote("D", "C") == ChangeStatus.STARTED);
+    group.await(group::isLevel);
+  }
+
+  @Test
   void aRemovedReplicaKeepsOnlyATombstone() {
     group.replace("C", "D");
     group.machine("C").crash();

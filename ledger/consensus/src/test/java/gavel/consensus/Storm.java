@@ -286,7 +286,7 @@ final class Storm {
     if (!Members.includes(members, name)) {
       raft.addLearner(name);
     } else if (!Members.isVoter(members, name) && random.nextInt(8) != 0) {
-      raft.promote(name);
+      raft.promote(name, anyName());
     } else if (!Members.isVoter(members, name) || members.getVotersCount() > size) {
       raft.remove(name);
     }

@@ -66,8 +66,8 @@ public interface Host {
   /** On a shard that this node owns. */
   void addLearner(int shard, String node);
 
-  /** On a shard that this node owns. */
-  void promote(int shard, String node);
+  /** On a shard that this node owns. {@code replaced} is the voter that is to go next, or "". */
+  void promote(int shard, String node, String replaced);
 
   /** Removes a voter or a learner, never this node, from a shard that this node owns. */
   void remove(int shard, String node);

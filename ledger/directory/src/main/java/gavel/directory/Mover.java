@@ -79,20 +79,20 @@ final class Mover {
         return;
       }
     }
+    List<String> extras =
+        replica.getVotersList().stream().filter(voter -> !wanted.contains(voter)).toList();
     for (String node : wanted) {
       if (!replica.getVotersList().contains(node)) {
         if (!replica.getLearnersList().contains(node)) {
           host.addLearner(shard, node);
         } else if (Shards.current(replica, node)) {
-          host.promote(shard, node);
+          boolean swaps = extras.size() == 1 && replica.getVotersCount() == wanted.size();
+          host.promote(shard, node, swaps ? extras.getFirst() : "");
         }
         return;
       }
     }
-    Optional<String> extra =
-        replica.getVotersList().stream()
-            .filter(voter -> !wanted.contains(voter))
-            .min(Comparator.comparing(self::equals));
+    Optional<String> extra = extras.stream().min(Comparator.comparing(self::equals));
     long healthy = wanted.stream().filter(node -> Shards.current(replica, node)).count();
     if (extra.isEmpty() || healthy <= wanted.size() / 2) {
       return;

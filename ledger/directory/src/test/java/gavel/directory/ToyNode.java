@@ -269,7 +269,7 @@ final class ToyNode implements Host {
   }
 
   @Override
-  public void promote(int shard, String node) {
+  public void promote(int shard, String node, String replaced) {
     Group group = change(shard);
     assertThat(current(group, node)).as("a learner was promoted early").isTrue();
     group.learnersCurrentAt.remove(node);

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets the control plane see and steer this node's replicas. */
 final class DirectoryHost implements Host {
+  /** No older node is sent the log of a shard in this format. */
+  private static final int JOINT_CONSENSUS_FORMAT = 5;
+
   private final Replicas replicas;
   private final Peers peers;
   private final String accountsUrl;
@@ -215,8 +218,12 @@ final class DirectoryHost implements Host {
   }
 
   @Override
-  public void promote(int shard, String node) {
-    drive(shard, raft -> raft.promote(node));
+  public void promote(int shard, String node, String replaced) {
+    Replica replica = replicas.get(shard);
+    if (replica != null) {
+      boolean joint = replica.state().format() >= JOINT_CONSENSUS_FORMAT;
+      replica.drive(raft -> raft.promote(node, joint ? replaced : ""));
+    }
   }
 
   @Override

@@ -238,7 +238,9 @@ public final class Replica {
   }
 
   public void adjustClock(OptionalLong majority) {
-    List<String> voters = raft.membership().getVotersList();
+    List<String> voters = new ArrayList<>(raft.membership().getVotersList());
+    // Any quorum that can elect an owner must be able to tell it the time.
+    voters.remove(raft.membership().getJoining());
     clock.adjust(services.wallClocks().offsets(voters), voters.size(), majority);
   }
 
