@@ -14,9 +14,11 @@ import java.util.Objects;
 /** A clerk who enters clients' bids, one at a time or in a list. */
 final class Commissions {
   /**
+   * @param bids how many of the command's bids were put to the lot
    * @param accepted how many of the command's bids the clerk was told were accepted
+   * @param isList a list's bids go to the offering that has the lot's bids now
    */
-  private record Entered(Lot lot, String reason, int bids, int accepted) {}
+  private record Entered(Lot lot, String reason, int bids, int accepted, boolean isList) {}
 
   private final World world;
   private final Clients clients;
@@ -64,21 +66,37 @@ final class Commissions {
           }
           boolean decided = !answer.hasRefusal() || !answer.getRefusal().getKey().isEmpty();
           int accepted = answer.hasReceipt() ? 1 : answer.getPlaced().getAccepted();
-          entered.add(new Entered(lot, reason, decided ? bids : 0, accepted));
+          // A row that might undo a correction is turned away before the lot sees it.
+          long outdated =
+              answer.getPlaced().getRefusedList().stream()
+                  .filter(row -> row.getCode().equals("edited_meanwhile"))
+                  .count();
+          int put = decided ? bids - (int) outdated : 0;
+          entered.add(new Entered(lot, reason, put, accepted, bids > 1));
         });
   }
 
   /** Each bid must be in its lot's history once, as the clerk was told. */
   void check(Map<Lot, List<Event>> histories) {
     for (Entered told : entered) {
-      List<Event> events =
-          Objects.requireNonNull(histories.get(told.lot())).stream()
-              .filter(it -> it.getReason().equals(told.reason()))
-              .toList();
+      List<Event> events = find(told, told.lot(), histories);
       long accepted = events.stream().filter(it -> it.getType() == Event.Type.BID_ACCEPTED).count();
       Check.RECEIPT_KEPT.require(
           events.size() == told.bids() && accepted == told.accepted(),
           () -> told + ", but the history has " + events);
     }
+  }
+
+  /** A command's bids in a lot's history, and for a list in those of the lot's re-offers too. */
+  private static List<Event> find(Entered told, Lot lot, Map<Lot, List<Event>> histories) {
+    List<Event> events = new ArrayList<>();
+    Objects.requireNonNull(histories.get(lot)).stream()
+        .filter(it -> it.getReason().equals(told.reason()) && it.getCarriedFrom() == 0)
+        .forEach(events::add);
+    Lot next = new Lot(lot.sale(), lot.id() + "-R");
+    if (told.isList() && histories.containsKey(next)) {
+      events.addAll(find(told, next, histories));
+    }
+    return events;
   }
 }
