@@ -6,6 +6,7 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** A follower wakes to a few short entries that close many long lots. */
@@ -26,7 +27,7 @@ class HeavyBacklogTest extends ClosingLot {
     Machine follower =
         cluster.machines.stream().filter(it -> !it.equals(owner)).findFirst().orElseThrow();
     world.run(end - 100 - world.time());
-    SimProcess process = follower.running().process();
+    SimProcess process = Objects.requireNonNull(follower.running()).process();
     process.pause();
     world.run(2000);
     assertThat(openLots(owner)).isZero();

@@ -178,7 +178,7 @@ class SecondHistoryTest {
     var house = new House(seed, 3).founded().bid();
     house.c.stop(true);
     house.bid();
-    SimProcess sleeper = house.a.running().process();
+    SimProcess sleeper = Objects.requireNonNull(house.a.running()).process();
     sleeper.pause();
     house.world.run(A_WHILE_MILLIS + 1000);
 
