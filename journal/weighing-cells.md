@@ -48,3 +48,5 @@ The rules of formats 3 and 4 stay in `ReserveCells` and `BidderFiles`, for their
 ## What it cannot see
 
 Once a file has agreed with an edit, a later file with a value that none has had applies, even if it was written earlier.
+
+A JSON list that is long enough to go in steps leaves no mark of staff on its lots, so a first file changes those without asking.

@@ -8,6 +8,10 @@
 
 **Fix.** Dates with short years, points or dashes are refused, and so are grouped numbers of six digits or more, or any with points in a file whose amounts have those. One list of a bidder's other spellings serves lists of bidders, clients' bids and new consignors.
 
-**Left.** Bidders are not filed by consignor code, so a lot's `42` is not compared with a code `042`, nor with a bidder who comes later. `FilesAndEditsApiTest.aSellerWhoseCodeLostItsZerosCanStillBid` shows it.
+Bidders are not filed by consignor code, so no import could compare those. From format 5 a bid does: a code of digits is the same without its zeros
+(`FilesAndEditsApiTest.aSellersCodeIsTheSameWithoutItsZeros`). Only a bidder who has a code pays for that check.
+
+**Left.** Ids are not matched so, since bidders `7` and `007` are two people. A lot's `42` is therefore not compared with a bidder `042` who comes later.
+`FilesAndEditsApiTest.aLaterBidderWhoseIdALotHasRespeltIsStillImported` shows it.
 
 **Tests.** `NothingDroppedTest.anIdThatMayHaveBeenRespeltIsRefused`, `FilesAndEditsApiTest.aBidderOrSellerIsKnownWithoutTheirPlusOrZeros`.

@@ -203,12 +203,21 @@ class FilesAndEditsApiTest extends ApiFixture {
     lots("", "Lot,Title,Opening,Consignor\n3,Rug,5,42").is(422, "errors/0/cell=D2");
   }
 
-  /** Pins a limit: bidders are not filed by their consignor's code. */
+  @Test
+  void aSellersCodeIsTheSameWithoutItsZeros() {
+    bidders("", "Bidder,Consignor\nben,042\nada,7").is(200);
+    lots("", "Lot,Title,Opening,Consignor\n3,Rug,5,42\n4,Mat,5,007").is(200);
+    publish();
+    bids("", BIDS + "3,ben,200\n4,ada,200\n3,ada,200")
+        .is(200, "accepted=1", "refused/0/code=own_lot", "refused/1/code=own_lot");
+  }
+
+  /** Pins a limit: lots are not filed by their consignor. */
   @Test
   @Tag("known-limit")
-  void aSellerWhoseCodeLostItsZerosCanStillBid() {
-    bidders("", "Bidder,Consignor\nben,042").is(200);
-    Reply reply = lots("", "Lot,Title,Opening,Consignor\n3,Rug,5,42");
+  void aLaterBidderWhoseIdALotHasRespeltIsStillImported() {
+    lots("", "Lot,Title,Opening,Consignor\n3,Rug,5,42").is(200);
+    Reply reply = bidders("", "Bidder\n042");
     assertThatThrownBy(() -> reply.is(422)).isInstanceOf(AssertionError.class);
   }
 

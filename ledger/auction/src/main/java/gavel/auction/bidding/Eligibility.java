@@ -1,6 +1,7 @@
 package gavel.auction.bidding;
 
 import gavel.auction.catalogue.Registry;
+import gavel.auction.catalogue.Respellings;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
@@ -87,7 +88,16 @@ public final class Eligibility {
     // An id may begin or end with a space.
     boolean byExactId = bidder.state.getConsignor().isEmpty() && bidder.id.equals(consignor);
     return bidder.isConsignor(consignor)
+        || isSameNumber(bidder.state.getConsignor(), consignor)
         || (byExactId && workingSet.shard.rules().matchesSellersExactly());
+  }
+
+  /** A spreadsheet drops the zeros of a consignor's code, in the catalogue or in the other list. */
+  private boolean isSameNumber(String code, String consignor) {
+    return !code.isEmpty()
+        && workingSet.shard.rules().weighsCells()
+        && code.chars().allMatch(Character::isDigit)
+        && Respellings.unpadded(code).equals(Respellings.unpadded(consignor.strip()));
   }
 
   /** It happens only if staff name the seller after the bid. */
