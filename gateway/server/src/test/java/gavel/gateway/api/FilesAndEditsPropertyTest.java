@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -99,7 +100,7 @@ class FilesAndEditsPropertyTest extends ApiFixture {
     for (String key : file.keySet()) {
       String cell = file.get(key);
       boolean listed = columns.contains(key.split(" ", 0)[1]);
-      boolean changed = !after.get(key).equals(before.get(key));
+      boolean changed = !Objects.equals(after.get(key), before.get(key));
       assertThat(named.contains(key)).as(key).isEqualTo(changed);
       if (changed) {
         assertThat(listed).isTrue();
@@ -124,7 +125,7 @@ class FilesAndEditsPropertyTest extends ApiFixture {
   private void edit(String id, String field) {
     String key = id + " " + field;
     Map<String, String> now = state();
-    if (now.get(key).equals(lastCells.get(key))) {
+    if (Objects.equals(now.get(key), lastCells.get(key))) {
       outdated.computeIfAbsent(key, _ -> new HashSet<>()).add(now.get(key));
     }
     now.put(key, value(field));
