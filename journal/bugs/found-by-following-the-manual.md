@@ -7,7 +7,7 @@
 **Cause.** Such a stream also follows the lot's own feed, unseen, so that it hears the outcome after the sale moves on. That watch ends with its notice.
 If the current lot's feed brought the close afterwards, it began a new one, which knew nothing of the first.
 
-**Fix.** A stream remembers the last close that it announced. Another lot's close between the two feeds can still let the repeat through.
+**Fix.** A stream remembered the last close that it announced. Another lot's close between the two feeds still let the repeat through, so [the watch is now kept](current-lots-win-was-forgotten.md).
 
 **Test.** `StreamNoticeTest.theCurrentLotsWinnerIsToldOnceOfTheCloseAndOnceOfEachAdjustment`.
 

@@ -84,6 +84,7 @@ final class BidShortcut extends ChannelInboundHandlerAdapter {
 
   /** The last byte goes alone. If a request ends with it, the codec is between requests. */
   private void pass(ChannelHandlerContext context, ByteBuf input) {
+    int bytes = input.readableBytes();
     if (input.readableBytes() > 1) {
       context.fireChannelRead(input.readRetainedSlice(input.readableBytes() - 1));
     }
@@ -91,6 +92,7 @@ final class BidShortcut extends ChannelInboundHandlerAdapter {
       long before = connection.requestsRead();
       context.fireChannelRead(input);
       betweenRequests = connection.requestsRead() > before;
+      connection.memory.passed(bytes, betweenRequests);
     } else {
       input.release();
     }

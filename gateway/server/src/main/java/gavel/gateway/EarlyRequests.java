@@ -41,6 +41,9 @@ final class EarlyRequests {
   /** What the heap holds for a header, however short it is. */
   private static final int LINE_BYTES = 100;
 
+  /** The same for an entry, beyond its headers and its content. */
+  private static final int ENTRY_BYTES = 300;
+
   private final ArrayDeque<Entry> entries = new ArrayDeque<>(1);
 
   /** Whether a bid cannot depend on this request, and the connection outlives it. */
@@ -55,8 +58,16 @@ final class EarlyRequests {
 
   /** Whether so little waits that the socket may be read on, in case a bid is next. */
   boolean hasRoom() {
-    return entries.size() < FEW_ENTRIES
-        && entries.stream().mapToInt(EarlyRequests::bytes).sum() < HttpConnection.SMALL_BYTES;
+    return entries.size() < FEW_ENTRIES && bytes() < HttpConnection.SMALL_BYTES;
+  }
+
+  /** About how much heap they take. */
+  int heapBytes() {
+    return entries.size() * ENTRY_BYTES + bytes();
+  }
+
+  private int bytes() {
+    return entries.isEmpty() ? 0 : entries.stream().mapToInt(EarlyRequests::bytes).sum();
   }
 
   private static int bytes(Entry entry) {
@@ -70,7 +81,7 @@ final class EarlyRequests {
     };
   }
 
-  private static int bytes(HttpRequest head) {
+  static int bytes(HttpRequest head) {
     return head.uri().length() + bytes(head.headers());
   }
 

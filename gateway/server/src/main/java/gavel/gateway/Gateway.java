@@ -71,6 +71,7 @@ public final class Gateway implements AutoCloseable {
   private final AtomicInteger connections = new AtomicInteger();
   private final WayIn wayIn = new WayIn();
   private final Places places;
+  private final ClientMemory memory;
   private final Channel listener;
   private final InetSocketAddress address;
 
@@ -89,6 +90,7 @@ public final class Gateway implements AutoCloseable {
             "",
             config.clusterSecrets(),
             new OwnCluster(config.pinnedCluster()));
+    memory = new ClientMemory(limits.clientBytes());
     var metrics =
         new Metrics(
             connections::get,
@@ -128,10 +130,12 @@ public final class Gateway implements AutoCloseable {
                         tokens,
                         bidRates,
                         limits,
+                        memory,
                         runner,
                         metrics.stream);
                 return new Lane(
                     limits,
+                    memory,
                     bodyRoom,
                     turnstile,
                     api.lane(router, requests),
@@ -269,6 +273,10 @@ public final class Gateway implements AutoCloseable {
 
   private int offer() {
     return lanes.values().stream().mapToInt(Lane::offer).sum();
+  }
+
+  long clientBytes() {
+    return memory.used();
   }
 
   public InetSocketAddress address() {

@@ -39,6 +39,7 @@ final class HeldBody {
       }
     }
     heldBytes += more;
+    lane.memory.charge(more);
     lane.sending(this, forPublic);
     return true;
   }
@@ -46,6 +47,7 @@ final class HeldBody {
   void giveBack() {
     if (heldIn != null) {
       heldIn.release(heldBytes);
+      lane.memory.charge(-heldBytes);
       lane.sending(this, false);
       heldIn = null;
       heldBytes = 0;

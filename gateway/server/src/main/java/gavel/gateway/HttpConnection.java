@@ -67,6 +67,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   final Inlet inlet;
   final BidShortcut shortcut;
+  final RequestMemory memory;
   final ServerHello hello = new ServerHello();
 
   private final Lane lane;
@@ -103,6 +104,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private boolean failing;
 
   private boolean closing;
+  private boolean removed;
   private boolean lastRequest;
 
   /** How many of the early bids had been read when the connection was told to finish. */
@@ -119,6 +121,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     this.channel = channel;
     unsent = new UnsentBytes(channel);
     held = new HeldBody(lane, channel);
+    memory = new RequestMemory(lane.memory);
     inlet = new Inlet(lane.turnstile(), this);
     shortcut = new BidShortcut(this, lane.plainPosts);
   }
@@ -158,7 +161,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   public void handlerRemoved(ChannelHandlerContext context) {
     lane.closed(this);
     closing = true;
+    removed = true;
     held.giveBack();
+    memory.release();
     cancelDeadline();
     early.clear();
     if (channel.isActive()) {
@@ -168,6 +173,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    memory.decoded(message);
     if (closing || !(message instanceof HttpObject part)) {
       ReferenceCountUtil.release(message);
       return;
@@ -183,6 +189,35 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     } else {
       take(part);
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    weigh();
+  }
+
+  @Override
+  public void inputHeld() {
+    weigh();
+  }
+
+  /** Refuses a client that would make the gateway hold more than it has room for. */
+  private void weigh() {
+    int bytes = inlet.heldBytes() + early.heapBytes() + Math.min(body.capacity(), SMALL_BYTES);
+    if (removed || memory.weigh(current, bytes, place.isPersonal())) {
+      return;
+    }
+    if (answering || closing) {
+      channel.close();
+    } else {
+      refuse(ClientMemory.noRoom());
+    }
+  }
+
+  private void refuse(Problem problem) {
+    answering = true;
+    body = Unpooled.EMPTY_BUFFER;
+    respond(Api.response(problem), false);
   }
 
   /** How many requests the codec has read to their end. */
@@ -286,9 +321,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
         gather(head, content);
       }
     } catch (Problem problem) {
-      answering = true;
-      body = Unpooled.EMPTY_BUFFER;
-      respond(Api.response(problem), false);
+      refuse(problem);
     } catch (RuntimeException bug) {
       ConnectionErrors.drop(channel, bug);
     } finally {
@@ -413,6 +446,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
             linger();
           } else if (early.isEmpty()) {
             answering = false;
+            weigh();
             if (lastRequest || brief) {
               closeWhenQuiet();
             }

@@ -38,6 +38,7 @@ final class Lane {
   }
 
   final PlainPosts plainPosts = new PlainPosts();
+  final ClientMemory memory;
 
   private final Limits limits;
   private final BodyRoom bodyRoom;
@@ -53,6 +54,7 @@ final class Lane {
 
   Lane(
       Limits limits,
+      ClientMemory memory,
       BodyRoom bodyRoom,
       Turnstile turnstile,
       Api.Lane api,
@@ -60,6 +62,7 @@ final class Lane {
       Metrics metrics,
       WayIn wayIn) {
     this.limits = limits;
+    this.memory = memory;
     this.bodyRoom = bodyRoom;
     this.api = api;
     this.streams = streams;

@@ -6,6 +6,7 @@ import java.time.Duration;
  * What a gateway allows its clients.
  *
  * @param connections open client sockets in the whole gateway
+ * @param clientBytes the whole gateway's {@link ClientMemory}
  * @param bufferedBodyBytes large HTTP bodies, on their way in or out, in the whole gateway
  * @param messageBytes one stream message
  * @param watches topics that one stream watches at once
@@ -17,6 +18,7 @@ import java.time.Duration;
  */
 public record Limits(
     int connections,
+    long clientBytes,
     int bufferedBodyBytes,
     int messageBytes,
     int watches,
@@ -30,6 +32,7 @@ public record Limits(
   public static final Limits DEFAULT =
       new Limits(
           Capacity.MACHINE.places(),
+          Runtime.getRuntime().maxMemory() / 2,
           256 << 20,
           16 << 10,
           2_000,
@@ -52,6 +55,7 @@ public record Limits(
       int connections, int requestsPerSecond, int bidsPerSecond, Duration requestTimeout) {
     return new Limits(
         connections,
+        clientBytes,
         bufferedBodyBytes,
         messageBytes,
         watches,

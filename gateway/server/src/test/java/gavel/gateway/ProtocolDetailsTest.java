@@ -90,7 +90,7 @@ class ProtocolDetailsTest extends GatewayFixture {
     restart(
         1,
         new Limits(
-            usual.connections(),
+            usual.connections(), 1 << 30,
             usual.bufferedBodyBytes(),
             usual.messageBytes(),
             usual.watches(),

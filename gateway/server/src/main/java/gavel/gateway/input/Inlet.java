@@ -70,6 +70,9 @@ public final class Inlet extends ChannelDuplexHandler {
 
     /** Hears that {@link #isBehind} may have become false. */
     default void caughtUp() {}
+
+    /** Hears that {@link #heldBytes} has grown. */
+    default void inputHeld() {}
   }
 
   /** One read of the socket. */
@@ -151,6 +154,11 @@ public final class Inlet extends ChannelDuplexHandler {
     return !chunks.isEmpty() || unread != null;
   }
 
+  /** How much input waits here for its turn. */
+  public int heldBytes() {
+    return heldBytes;
+  }
+
   /** False if the input in hand is late, and its sender has had its share. */
   public boolean admitsBid() {
     return bids < mostBids;
@@ -211,6 +219,7 @@ public final class Inlet extends ChannelDuplexHandler {
       context.close();
     }
     bytes.release();
+    reader.inputHeld();
   }
 
   private void takeChatter(ByteBuf bytes) {

@@ -29,6 +29,14 @@ final class Feed implements Watcher {
   /** A crowd that is arriving shares each confirmation, and does not keep one always in flight. */
   private static final long NANOS_BETWEEN_CONFIRMATIONS = 20_000_000;
 
+  /** The heap that a feed and its subscription take, beside their names and any state. */
+  private static final int FEED_BYTES = 1_000;
+
+  /** A state is held decoded and rendered, and so takes this much more than a few of its size. */
+  private static final int STATE_BYTES = 800;
+
+  private static final int STATE_COPIES = 4;
+
   final Topic topic;
   final Renderings renderings;
   private final Streams lane;
@@ -42,9 +50,11 @@ final class Feed implements Watcher {
   private int leaderHash;
   private Watch.Standing onlookersStanding = new Watch.Standing(false, "", 0, 0);
   private long states;
+  private int chargedBytes;
   private long statesAtRest;
   private boolean stale;
   private boolean resting;
+  private boolean ended;
 
   /** Whether a view that was stale stays so, because its new owner may not have the lot. */
   private boolean doubted;
@@ -67,6 +77,22 @@ final class Feed implements Watcher {
     this.topic = topic;
     renderings = new Renderings(lane, this);
     askedAt = lane.loop.nanos() - NANOS_BETWEEN_CONFIRMATIONS;
+    charge(0);
+  }
+
+  /** Sizes are rounded, so that a storm of updates leaves the shared budget alone. */
+  private void charge(int viewBytes) {
+    int state = viewBytes == 0 ? 0 : STATE_BYTES + STATE_COPIES * (viewBytes | 63);
+    int bytes = FEED_BYTES + 2 * topic.getSerializedSize() + state;
+    lane.memory.charge(bytes - chargedBytes);
+    chargedBytes = bytes;
+  }
+
+  /** Call when the lane lets go of it. A confirmation that is out may still be answered. */
+  void end() {
+    setStale(false);
+    ended = true;
+    lane.memory.charge(-chargedBytes);
   }
 
   boolean followsSale() {
@@ -157,10 +183,11 @@ final class Feed implements Watcher {
   @Override
   public void updated(ByteString bytes) {
     LotView next = LotJson.view(bytes);
-    if (view != null && !isNewer(next, view)) {
+    if (ended || (view != null && !isNewer(next, view))) {
       return;
     }
     view = next;
+    charge(bytes.size());
     renderings.forget();
     var standing = new Watch.Standing(false, "", next.getTurn(), next.getAdjustments());
     onlookersStanding = standing.equals(onlookersStanding) ? onlookersStanding : standing;

@@ -11,25 +11,17 @@ final class Feeds {
   private static final long LINGER_MILLIS = 2_000;
   private static final int MAX_LINGERING = 4_096;
 
-  /** Each stream's limit, times all the streams, would be more than the heap. */
-  private static final int MAX_WATCHES = 1_000_000;
-
-  /** A feed costs far more than a watch, here and at its owner. */
-  private static final int MAX_FEEDS = 250_000;
+  /** The heap that a watch takes, with its places in its screen and its feed. */
+  private static final int WATCH_BYTES = 160;
 
   private final Streams lane;
   private final Map<Topic, Feed> byTopic = new HashMap<>();
   private final SequencedSet<Feed> unused = new LinkedHashSet<>();
 
-  private int watches;
   private long refs;
 
   Feeds(Streams lane) {
     this.lane = lane;
-  }
-
-  boolean isFull() {
-    return watches >= MAX_WATCHES || byTopic.size() >= MAX_FEEDS;
   }
 
   /** A number by which updates name a new feed. */
@@ -38,7 +30,7 @@ final class Feeds {
   }
 
   Feed acquire(Topic topic) {
-    watches++;
+    lane.memory.charge(WATCH_BYTES);
     Feed feed = byTopic.get(topic);
     if (feed == null) {
       feed = new Feed(lane, topic);
@@ -53,7 +45,7 @@ final class Feeds {
   }
 
   void release(Feed feed) {
-    watches--;
+    lane.memory.charge(-WATCH_BYTES);
     if (--feed.watches == 0) {
       feed.unusedSince = lane.loop.millis();
       unused.add(feed);
@@ -72,7 +64,7 @@ final class Feeds {
 
   private void dropOldest() {
     Feed feed = unused.removeFirst();
-    feed.fresh();
+    feed.end();
     byTopic.remove(feed.topic);
     lane.metrics.feeds.dec();
     lane.router.unwatch(feed.topic);

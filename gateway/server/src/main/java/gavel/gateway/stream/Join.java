@@ -2,7 +2,6 @@ package gavel.gateway.stream;
 
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
-import gavel.gateway.stream.Sweeper.Turn;
 import gavel.protocol.wire.Topic;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -48,17 +47,23 @@ record Join(String sale, Map<Topic, Long> watched, Set<Topic> followed, @Nullabl
 
   void applyTo(Screen screen) {
     screen.keepOnly(watched.keySet(), followed);
+    var refusals = new Refusals();
     boolean started = false;
     for (Map.Entry<Topic, Long> topic : watched.entrySet()) {
       try {
         started |= screen.watchOnce(topic.getKey(), topic.getValue());
       } catch (Problem noRoom) {
-        screen.send(Messages.error(noRoom, topic.getKey()), Turn.FIRST);
+        refusals.add(topic.getKey(), noRoom);
       }
     }
-    followed.forEach(screen::followOnce);
+    for (Topic lot : followed) {
+      if (!screen.followOnce(lot)) {
+        refusals.add(lot, Screen.NO_ROOM);
+      }
+    }
+    screen.refuse(refusals);
     if (id != null) {
-      screen.pongJoin(id, started);
+      screen.pongJoin(id, started || !refusals.isEmpty());
     }
   }
 }

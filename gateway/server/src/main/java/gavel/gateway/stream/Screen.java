@@ -24,8 +24,11 @@ final class Screen extends Swept {
   /** Past this, the rest of a screen's lots wait for the next lap. */
   private static final int BYTES_A_WRITE = 32 << 10;
 
-  /** What a screen may watch even when others have filled the lane. */
-  private static final int ASSURED_WATCHES = 16;
+  /** What a screen may still watch when those who watch more have no room. */
+  private static final int FEW_WATCHES = 16;
+
+  static final Problem NO_ROOM =
+      new Problem(503, "overloaded", "this gateway has no room for more watches");
 
   /** In place of a count of states, for a watch that has been told that there is no current lot. */
   private static final long SHOWN_NO_LOT = -1;
@@ -37,7 +40,9 @@ final class Screen extends Swept {
   private final Map<Topic, Watch> watches = new HashMap<>(2);
 
   private @Nullable SaleFloors saleFloors;
+  private @Nullable Refusals refusals;
   private int visible;
+  private boolean signedIn;
   private Bidders.@Nullable Id bidder;
   private int bidderHash;
   private boolean explicit;
@@ -81,6 +86,7 @@ final class Screen extends Swept {
   void signIn(Bidders.@Nullable Id id, @Nullable Pass token) {
     boolean same = id != null && id.equals(bidder);
     bidder = id;
+    signedIn = token != null;
     bidderHash = Objects.hashCode(id);
     notices.signIn(id, token);
     if (joined != null) {
@@ -148,13 +154,27 @@ final class Screen extends Swept {
     return true;
   }
 
-  /** Has the bidder told of a lot that is not shown. */
-  void followOnce(Topic lot) {
-    Watch watch = follow(lot, 0);
+  /** Has the bidder told of a lot that is not shown, and returns false if there is no room. */
+  boolean followOnce(Topic lot) {
+    Watch watch = followIfRoom(lot, 0);
     if (watch != null && !watch.visible && !watch.followed) {
       watch.followed = true;
       confirm(watch);
     }
+    return watch != null;
+  }
+
+  /** Takes a join's refusals in place of the last one's, which no longer hold. */
+  void refuse(Refusals lots) {
+    refusals = lots.isEmpty() ? null : lots;
+    if (refusals != null) {
+      lane.sweeper.add(this, Turn.FIRST);
+    }
+  }
+
+  /** What waits for a client that does not read. */
+  int backlogBytes() {
+    return sendQueue.heldBytes() + (refusals == null ? 0 : refusals.heapBytes());
   }
 
   /** Answers a join's id, at once or else with the next news of a watch. */
@@ -209,7 +229,7 @@ final class Screen extends Swept {
             429, "too_many_watches", "a stream may watch " + visible + " lots at once");
       }
       if (!hasRoom()) {
-        throw noRoom();
+        throw NO_ROOM;
       }
       visible++;
     }
@@ -299,13 +319,16 @@ final class Screen extends Swept {
     }
     sendQueue.begin(lane.batch);
     int queued = lane.batch.size();
+    if (refusals != null && refusals.tell(lane.batch, queued + BYTES_A_WRITE)) {
+      refusals = null;
+    }
     while (dueCount() > 0 && lane.batch.size() < queued + BYTES_A_WRITE) {
       Watch watch = nextDue();
       if (!watch.ended) {
         catchUp(watch);
       }
     }
-    if (dueCount() > 0) {
+    if (dueCount() > 0 || refusals != null) {
       lane.sweeper.add(this, Turn.IN_ORDER);
     }
     if (joined != null) {
@@ -348,8 +371,8 @@ final class Screen extends Swept {
     return sales;
   }
 
-  boolean isWatching() {
-    return !watches.isEmpty();
+  int watches() {
+    return watches.size();
   }
 
   void forEachSale(Consumer<String> action) {
@@ -363,6 +386,7 @@ final class Screen extends Swept {
   void clear() {
     List.copyOf(watches.values()).forEach(this::end);
     visible = 0;
+    refusals = null;
     probe = null;
     ended = true;
   }
@@ -475,23 +499,25 @@ final class Screen extends Swept {
    * The lot's watch, started unseen if need be; null if there is no room, as the client is told.
    */
   @Nullable Watch follow(Topic lot, long version) {
+    Watch watch = followIfRoom(lot, version);
+    if (watch == null) {
+      send(Messages.error(NO_ROOM, lot), Turn.FIRST);
+    }
+    return watch;
+  }
+
+  private @Nullable Watch followIfRoom(Topic lot, long version) {
     Watch watch = watches.get(lot);
     if (watch == null && hasRoom()) {
       watch = start(lot);
       watch.floor = version;
       watch.feed.askAgainIfMissing();
-    } else if (watch == null) {
-      send(Messages.error(noRoom(), lot), Turn.FIRST);
     }
     return watch;
   }
 
-  private static Problem noRoom() {
-    return new Problem(503, "overloaded", "this gateway has no room for more watches");
-  }
-
   private boolean hasRoom() {
-    return watches.size() < ASSURED_WATCHES || !lane.feeds.isFull();
+    return lane.memory.hasRoom(signedIn, watches.size() < FEW_WATCHES);
   }
 
   private Watch start(Topic topic) {

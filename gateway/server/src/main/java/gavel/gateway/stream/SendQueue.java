@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The frames on their way to one socket. At most one write is ever left waiting in Netty. */
 final class SendQueue {
+  /** The heap that a frame takes beside its bytes. */
+  private static final int FRAME_BYTES = 24;
+
   private final Channel channel;
-  private final Runnable unblocked;
+  private final Runnable blockedOrNot;
 
   /** Null without epoll. */
   private final @Nullable Socket socket;
@@ -28,13 +31,17 @@ final class SendQueue {
 
   private @Nullable List<byte[]> queued;
   private int queuedBytes;
+  private int unsentBytes;
   private boolean blocked;
   private boolean inBatch;
   private int writes;
 
-  SendQueue(Channel channel, Runnable unblocked) {
+  /**
+   * @param blockedOrNot is run when the socket fills, and when it has taken all again
+   */
+  SendQueue(Channel channel, Runnable blockedOrNot) {
     this.channel = channel;
-    this.unblocked = unblocked;
+    this.blockedOrNot = blockedOrNot;
     socket = channel instanceof UnixChannel unix && unix.fd() instanceof Socket fd ? fd : null;
     SslHandler secure = channel.pipeline().get(SslHandler.class);
     tls = secure == null ? null : secure.engine();
@@ -56,6 +63,11 @@ final class SendQueue {
 
   int queuedBytes() {
     return queuedBytes;
+  }
+
+  /** The memory that its frames take, with the part of a write that the socket left. */
+  int heldBytes() {
+    return unsentBytes + queuedBytes + (queued == null ? 0 : queued.size() * FRAME_BYTES);
   }
 
   /** Changes with every write. */
@@ -83,7 +95,8 @@ final class SendQueue {
         done -> {
           if (done.isSuccess()) {
             blocked = false;
-            unblocked.run();
+            unsentBytes = 0;
+            blockedOrNot.run();
           } else {
             channel.close();
           }
@@ -125,7 +138,13 @@ final class SendQueue {
         bytes.position(bytes.position() + socket.send(bytes, bytes.position(), bytes.limit()));
       }
       if (bytes.hasRemaining()) {
-        await(wire.writeAndFlush(channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes)));
+        int left = bytes.remaining();
+        await(wire.writeAndFlush(channel.alloc().ioBuffer(left).writeBytes(bytes)));
+        if (blocked) {
+          unsentBytes = left;
+          // Later, since the lane's batch is still in use.
+          channel.eventLoop().execute(blockedOrNot);
+        }
       }
     } catch (IOException gone) {
       fail();

@@ -29,6 +29,11 @@ final class SkippingDecoder extends WebSocket13FrameDecoder {
     }
   }
 
+  /** How much it holds of a frame that is not yet whole. */
+  int heldBytes() {
+    return actualReadableBytes();
+  }
+
   /** Whether the next byte begins a frame. */
   boolean isBetweenFrames() {
     return betweenFrames && actualReadableBytes() == 0;

@@ -1,6 +1,7 @@
 package gavel.gateway.stream;
 
 import gavel.auction.bidding.BidRequest;
+import gavel.gateway.ClientMemory;
 import gavel.gateway.Places;
 import gavel.gateway.input.Inlet;
 import gavel.gateway.input.Turnstile.Rank;
@@ -77,6 +78,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private final Screen screen;
   private final Session session;
   private final TokenBucket quiet;
+  private final ClientMemory.Buffers buffers;
 
   private State state = State.OPEN;
   private @Nullable ByteArrayOutputStream fragments;
@@ -96,7 +98,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     this.lane = lane;
     this.channel = channel;
     inlet = Objects.requireNonNull(channel.pipeline().get(Inlet.class));
-    sendQueue = new SendQueue(channel, this::unblocked);
+    sendQueue = new SendQueue(channel, this::blockedOrNot);
+    buffers = lane.memory.new Buffers();
     screen = new Screen(lane, sendQueue);
     session = new Session(lane, this, screen, new Reads(http, this));
     decoder = new SkippingDecoder(lane.decoding, this::takeBids);
@@ -168,6 +171,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   public void handlerRemoved(ChannelHandlerContext context) {
     state = State.CLOSING;
     session.end();
+    buffers.release();
     lane.closed(this);
   }
 
@@ -260,6 +264,40 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     pace();
   }
 
+  @Override
+  public void inputHeld() {
+    weigh();
+  }
+
+  /** Output counts only once the socket is full, since until then it is about to go. */
+  private void weigh() {
+    if (!channel.isActive()) {
+      return;
+    }
+    int input = inlet.heldBytes() + decoder.heldBytes() + (fragments == null ? 0 : fragments.size());
+    int output = sendQueue.isBlocked() ? screen.backlogBytes() : 0;
+    if (!buffers.resize(input + output, isSignedIn())) {
+      refuseMemory();
+    }
+  }
+
+  /** A client that does not read cannot be told. */
+  void refuseMemory() {
+    if (sendQueue.isBlocked() || state == State.CLOSING) {
+      channel.close();
+    } else {
+      refuse(ClientMemory.noRoom(), WebSocketCloseStatus.TRY_AGAIN_LATER);
+    }
+  }
+
+  boolean isSignedIn() {
+    return session.isSignedIn();
+  }
+
+  int watches() {
+    return screen.watches();
+  }
+
   /** Stops reading for at least this long, from the end of the present read. */
   void throttle(long nanos) {
     if (nanos <= 0) {
@@ -278,6 +316,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   /** Starts or stops reading, and closes a draining stream that has had all its answers. */
   void pace() {
+    weigh();
     if (state == State.DRAINING && session.bidsInFlight() == 0 && !inlet.isBehind()) {
       close(WebSocketCloseStatus.SERVICE_RESTART);
     }
@@ -329,7 +368,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     blockedChecks = sendQueue.isBlocked() ? blockedChecks + 1 : 0;
     if (blockedChecks > Streams.CHECKS_A_TIMEOUT) {
       channel.close();
-    } else if (++silentChecks > Streams.CHECKS_A_TIMEOUT && !screen.isWatching()) {
+    } else if (++silentChecks > Streams.CHECKS_A_TIMEOUT && watches() == 0) {
       close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
     } else if (sendQueue.writes() == writesAtCheck && state == State.OPEN) {
       // Keeps proxies from dropping a quiet stream, and lets TCP find a peer that has gone.
@@ -397,7 +436,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     pace();
   }
 
-  private void unblocked() {
+  private void blockedOrNot() {
+    if (sendQueue.isBlocked()) {
+      weigh();
+      return;
+    }
     blockedChecks = 0;
     awaitOtherWrites();
     lane.sweeper.add(screen, sendQueue.queuedBytes() > 0 ? Turn.FIRST : Turn.IN_ORDER);

@@ -1,5 +1,6 @@
 package gavel.gateway.stream;
 
+import gavel.gateway.ClientMemory;
 import gavel.gateway.Limits;
 import gavel.gateway.Places;
 import gavel.gateway.RollCall;
@@ -23,6 +24,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -47,6 +49,7 @@ public final class Streams {
   final Tokens tokens;
   final BidRates bidRates;
   final Limits limits;
+  final ClientMemory memory;
   final StreamMetrics metrics;
   final Sweeper sweeper;
   final OwedRetries owedRetries;
@@ -82,6 +85,7 @@ public final class Streams {
       Tokens tokens,
       BidRates bidRates,
       Limits limits,
+      ClientMemory memory,
       Abreast.Runner runner,
       StreamMetrics metrics) {
     this.loop = loop;
@@ -90,6 +94,7 @@ public final class Streams {
     this.tokens = tokens;
     this.bidRates = bidRates;
     this.limits = limits;
+    this.memory = memory;
     this.metrics = metrics;
     sweeper = new Sweeper(loop, input, runner, batch, metrics);
     suspends = new Suspends(loop, router::serverTimeHeardAt);
@@ -184,10 +189,21 @@ public final class Streams {
     metrics.streams.dec();
   }
 
+  /** A watch is let in before its lot's state comes, and that can be many times its size. */
+  private void dropLargestWatcher() {
+    sockets.stream()
+        .filter(socket -> socket.watches() > 0 && memory.isOverdrawn(socket.isSignedIn()))
+        .max(Comparator.comparingInt(Socket::watches))
+        .ifPresent(Socket::refuseMemory);
+  }
+
   /** Checks a few sockets each time, so that there is no timer for each and no burst. */
   private void tick() {
     suspends.look();
     feeds.dropUnused();
+    if (memory.isOverdrawn(false)) {
+      dropLargestWatcher();
+    }
     long revocations = tokens.revocations().version();
     if (revocations != revocationsTold) {
       revocationsTold = revocations;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.gateway.ClientMemory;
 import gavel.gateway.Limits;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.input.Pressure;
@@ -73,6 +74,7 @@ class ScreenTest implements Pressure {
           new Tokens(List.of("a secret of more than thirty-two bytes")),
           new BidRates(1, loop::nanos),
           Limits.DEFAULT,
+          new ClientMemory(1 << 30),
           new Abreast(1).of(0),
           new StreamMetrics(new PrometheusRegistry()));
 
@@ -97,10 +99,30 @@ class ScreenTest implements Pressure {
   @Test
   void aLaneHasRoomForAsManyPagesAsAGatewayHasConnections() {
     List<Topic> page = IntStream.range(0, 50).mapToObj(n -> Messages.topic("s", "" + n)).toList();
-    for (int n = 0; n < Limits.DEFAULT.connections(); n++) {
+    for (int n = 0; n < 65_536; n++) {
       page.forEach(lane.feeds::acquire);
     }
-    assertThat(lane.feeds.isFull()).isFalse();
+    assertThat(lane.memory.hasRoom(false, false)).isTrue();
+  }
+
+  @Test
+  void aJoinsRefusalsWaitUnrenderedAndReplaceThoseOfTheJoinBefore() {
+    lane.memory.charge(1 << 30);
+    var queue = new SendQueue(new EmbeddedChannel(), () -> {});
+    var screen = new Screen(lane, queue);
+    String lots = IntStream.range(0, 1_000).mapToObj(n -> "\"" + n + "\"").toList().toString();
+    String text = "{\"sale\":\"" + "€".repeat(128) + "\",\"lots\":" + lots + "}";
+    Join join = Join.of(Fields.parse(text.getBytes(UTF_8)), 1_000);
+    join.applyTo(screen);
+    int once = screen.backlogBytes();
+    join.applyTo(screen);
+    assertThat(queue.queuedBytes()).isZero();
+    assertThat(screen.backlogBytes()).isEqualTo(once).isPositive();
+    while (screen.write()) {
+      lane.batch.flush();
+    }
+    assertThat(queue.writes()).isGreaterThan(10);
+    assertThat(screen.backlogBytes()).isZero();
   }
 
   @Test
