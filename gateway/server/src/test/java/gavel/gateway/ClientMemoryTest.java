@@ -103,7 +103,9 @@ class ClientMemoryTest extends GatewayFixture {
     Socket socket = socket();
     socket.getOutputStream().write((read + "\r\n").getBytes(UTF_8));
     owner.heldRequests.acquire();
-    socket.getOutputStream().write((read + "a:b\r\n".repeat(99) + "\r\n").repeat(3).getBytes(UTF_8));
+    socket
+        .getOutputStream()
+        .write((read + "a:b\r\n".repeat(99) + "\r\n").repeat(3).getBytes(UTF_8));
     awaitUsed(used -> used > 15_000);
     socket.close();
     owner.resume();

@@ -31,7 +31,16 @@ class GatewayLimitsTest extends GatewayFixture {
     restart(
         1,
         new Limits(
-            9, 1 << 30, 30_000, 1024, 9, 9, 99, 25_000, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+            9,
+            1 << 30,
+            30_000,
+            1024,
+            9,
+            9,
+            99,
+            25_000,
+            Duration.ofMinutes(1),
+            Duration.ofMinutes(5)));
     String staff =
         "Authorization: Bearer " + TOKENS.issue("h", "a", Role.CLERK, Duration.ofHours(1));
     String post =
@@ -54,7 +63,16 @@ class GatewayLimitsTest extends GatewayFixture {
     restart(
         1,
         new Limits(
-            9, 1 << 30, 3 * size, 1024, 9, 9, 99, 25_000, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+            9,
+            1 << 30,
+            3 * size,
+            1024,
+            9,
+            9,
+            99,
+            25_000,
+            Duration.ofMinutes(1),
+            Duration.ofMinutes(5)));
     var entry = LotEntry.newBuilder().setView(ScriptedOwner.lot("1", 1).setTitle("x".repeat(size)));
     owner.result = Result.newBuilder().setLot(entry).build();
     Socket slow = socket();
@@ -77,7 +95,9 @@ class GatewayLimitsTest extends GatewayFixture {
   @Test
   void aConnectionThatNeverFinishesItsRequestIsClosed() throws IOException {
     restart(
-        1, new Limits(9, 1 << 30, 0, 1024, 9, 9, 99, 25_000, Duration.ofMillis(200), Duration.ofMinutes(5)));
+        1,
+        new Limits(
+            9, 1 << 30, 0, 1024, 9, 9, 99, 25_000, Duration.ofMillis(200), Duration.ofMinutes(5)));
     Socket unfinished = socket();
     unfinished.getOutputStream().write("GET /healthz HTT".getBytes(UTF_8));
     // The lane takes connections in order, so the first is being timed once this is answered.

@@ -14,7 +14,9 @@ class LargeAnswerTest extends GatewayFixture {
   @Test
   void aCommandThatWasCarriedOutIsAnsweredThoughThereIsNoRoom() throws IOException {
     restart(
-        1, new Limits(9, 1 << 30, 0, 1024, 9, 9, 99, 25_000, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+        1,
+        new Limits(
+            9, 1 << 30, 0, 1024, 9, 9, 99, 25_000, Duration.ofMinutes(1), Duration.ofMinutes(5)));
     var sale = Result.newBuilder();
     sale.getSaleBuilder().getTermsBuilder().setDescription("x".repeat(20_000));
     owner.result = sale.build();

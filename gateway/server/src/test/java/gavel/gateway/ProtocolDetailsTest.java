@@ -90,7 +90,8 @@ class ProtocolDetailsTest extends GatewayFixture {
     restart(
         1,
         new Limits(
-            usual.connections(), 1 << 30,
+            usual.connections(),
+            1 << 30,
             usual.bufferedBodyBytes(),
             usual.messageBytes(),
             usual.watches(),

@@ -136,7 +136,17 @@ class StreamInputTest extends GatewayFixture {
   void aStreamWithTooManyBidsInFlightIsNotReadWhileOthersAre() throws Exception {
     restart(
         1,
-        new Limits(100, 1 << 30, 0, 1024, 10, 50, 99, 25_000, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+        new Limits(
+            100,
+            1 << 30,
+            0,
+            1024,
+            10,
+            50,
+            99,
+            25_000,
+            Duration.ofMinutes(1),
+            Duration.ofMinutes(5)));
     BlockingStream flood = watching(bidder("a"), "2");
     owner.hold();
     sendInBackground(flood, Collections.nCopies(5_000, bid("1", 1)));
@@ -154,7 +164,17 @@ class StreamInputTest extends GatewayFixture {
   void aFloodThatNeverReadsIsHeldBackAndThenDropped() throws Exception {
     restart(
         1,
-        new Limits(100, 1 << 30, 0, 1024, 10, 50, 99, 25_000, Duration.ofMinutes(1), Duration.ofSeconds(2)));
+        new Limits(
+            100,
+            1 << 30,
+            0,
+            1024,
+            10,
+            50,
+            99,
+            25_000,
+            Duration.ofMinutes(1),
+            Duration.ofSeconds(2)));
     BlockingStream honest = watching(bidder("a"), "2");
     // It watches, so that it cannot be dropped for its silence instead.
     BlockingStream flood = watching(stream(), "2");
@@ -181,7 +201,17 @@ class StreamInputTest extends GatewayFixture {
   void aSilentStreamIsClosedUnlessItWatches() throws IOException {
     restart(
         1,
-        new Limits(100, 1 << 30, 0, 1024, 10, 50, 99, 25_000, Duration.ofMinutes(1), Duration.ofSeconds(2)));
+        new Limits(
+            100,
+            1 << 30,
+            0,
+            1024,
+            10,
+            50,
+            99,
+            25_000,
+            Duration.ofMinutes(1),
+            Duration.ofSeconds(2)));
     BlockingStream watcher = watching(stream(), "1");
     BlockingStream silent = stream();
     time.passForStreams(Duration.ofMillis(2_500));

@@ -4,6 +4,8 @@ import static gavel.gateway.ScriptedOwner.lot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.Result;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -215,6 +217,18 @@ class StreamOrderTest extends GatewayFixture {
     expect(a, "no_such_lot 1");
     watcher.send(watch("1"));
     expect(watcher, "no_such_lot 1");
+  }
+
+  @Test
+  void errorsUnderOneKeyNameTheirBidsAmounts() throws IOException {
+    BlockingStream a = bidder("a");
+    var reused = Refusal.newBuilder().setCode("key_reused").setStatus(422);
+    owner.result = Result.newBuilder().setRefusal(reused).build();
+    a.send(bid("1", 20).replace("k20", "k"));
+    assertThat(a.receive()).contains(json("'key':'k','amount':20"));
+    a.send(auth("forged"), bid("1", 30).replace("k30", "k"));
+    expect(a, "unauthorized");
+    assertThat(a.receive()).contains(json("'key':'k','amount':30"));
   }
 
   @Test

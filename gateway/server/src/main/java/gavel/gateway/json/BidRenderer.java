@@ -90,7 +90,7 @@ public final class BidRenderer {
         general.status(),
         result.hasReceipt() ? result.getReceipt().getVersion() : result.getRefusal().getVersion(),
         result.getReceipt().getLeading(),
-        onStream ? general.message(bid.sale, bid.lot, bid.key) : general.body());
+        onStream ? general.message(bid.sale, bid.lot, bid.key, bid.amount) : general.body());
   }
 
   @Nullable Rendered direct(BidRequest bid, Outcome outcome, boolean onStream) {

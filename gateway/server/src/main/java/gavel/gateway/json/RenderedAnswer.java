@@ -62,16 +62,19 @@ public final class RenderedAnswer {
 
   /** The stream's message. */
   public byte[] message() {
-    return message("", "", "");
+    return message("", "", "", 0);
   }
 
-  /** The stream's message, naming what it answers. Any of the three may be empty. */
-  public byte[] message(String sale, String lot, String key) {
+  /** The stream's message, naming what it answers. Any may be empty, or 0. */
+  public byte[] message(String sale, String lot, String key, long amount) {
     return JsonWriter.object(
         out -> {
           members.accept(out.text("type", status == 201 ? "receipt" : "error"));
           if (!namesBid) {
-            out.textIfAny("sale", sale).textIfAny("lot", lot).textIfAny("key", key);
+            out.textIfAny("sale", sale)
+                .textIfAny("lot", lot)
+                .textIfAny("key", key)
+                .numberIfAny("amount", amount);
           }
         });
   }

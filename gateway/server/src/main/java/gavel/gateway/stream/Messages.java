@@ -183,18 +183,31 @@ final class Messages {
 
   static byte[] error(Problem problem, Topic topic) {
     String lot = topic.getLot().equals(Editions.TOPIC) ? "" : topic.getLot();
-    return Frames.text(RenderedAnswer.of(problem).message(topic.getSale(), lot, ""));
+    return Frames.text(RenderedAnswer.of(problem).message(topic.getSale(), lot, "", 0));
   }
 
   static byte[] error(Problem problem, BidRequest refused) {
-    return Frames.text(RenderedAnswer.of(problem).message(refused.sale, refused.lot, refused.key));
+    return Frames.text(
+        RenderedAnswer.of(problem).message(refused.sale, refused.lot, refused.key, refused.amount));
   }
 
   /** Names as much of the refused message as can be read, so that the client can match it. */
   static byte[] error(Problem problem, Fields refused) {
     return Frames.text(
         RenderedAnswer.of(problem)
-            .message(echo(refused, "sale"), echo(refused, "lot"), echo(refused, "key")));
+            .message(
+                echo(refused, "sale"),
+                echo(refused, "lot"),
+                echo(refused, "key"),
+                amount(refused)));
+  }
+
+  private static long amount(Fields message) {
+    try {
+      return message.optionalMoney("amount");
+    } catch (Problem unreadable) {
+      return 0;
+    }
   }
 
   private static String echo(Fields message, String name) {

@@ -18,11 +18,15 @@ import java.util.function.Consumer;
  * usually write, one frame with a flat object and no escapes, and leaves any other alone.
  */
 final class QuickRefusal {
-  private static final String[] NAMES = {"sale", "lot", "key", "type"};
+  private static final String[] NAMES = {"sale", "lot", "key", "amount", "type"};
   private static final int SALE = 0;
   private static final int LOT = 1;
   private static final int KEY = 2;
-  private static final int TYPE = 3;
+  private static final int AMOUNT = 3;
+  private static final int TYPE = 4;
+
+  /** No number this short is too large for an amount. */
+  private static final int MAX_DIGITS = 15;
 
   /** What goes before each member that the refusal repeats. */
   private static final byte[][] LEADS =
@@ -41,7 +45,7 @@ final class QuickRefusal {
   private int length;
   private int written;
 
-  // Where each named value lies in the message, with its quotes.
+  // Where each named value lies in the message, with any quotes.
   private final int[] starts = new int[NAMES.length];
   private final int[] ends = new int[NAMES.length];
 
@@ -75,11 +79,19 @@ final class QuickRefusal {
         findMembers()
             && says(starts[TYPE], ends[TYPE], "bid")
             && says(starts[SALE], ends[SALE], sale);
-    for (int i = 0; i < LEADS.length; i++) {
+    for (int i = 0; i < AMOUNT; i++) {
       int chars = ends[i] - starts[i] - 2;
-      isBid &= chars > 0 && chars <= Bids.MAX_KEY_CHARS;
+      isBid &= chars > 0 && chars <= Bids.MAX_KEY_CHARS && json[starts[i]] == '"';
     }
-    return isBid;
+    return isBid && isAmount(starts[AMOUNT], ends[AMOUNT]);
+  }
+
+  private boolean isAmount(int start, int end) {
+    boolean is = end > start && end - start <= MAX_DIGITS && json[start] != '0';
+    for (int at = start; is && at < end; at++) {
+      is = json[at] >= '0' && json[at] <= '9';
+    }
+    return is;
   }
 
   /** Its length always needs two bytes. */
@@ -116,7 +128,8 @@ final class QuickRefusal {
       at = endOfText(value);
       if (at < 0) {
         at = endOfWord(value);
-      } else if (!note(name, nameEnd, value, at)) {
+      }
+      if (!note(name, nameEnd, value, at)) {
         return false;
       }
     }
@@ -130,6 +143,7 @@ final class QuickRefusal {
           case 's' -> SALE;
           case 'l' -> LOT;
           case 'k' -> KEY;
+          case 'a' -> AMOUNT;
           default -> TYPE;
         };
     if (!says(name, nameEnd, NAMES[i])) {

@@ -274,7 +274,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     if (!channel.isActive()) {
       return;
     }
-    int input = inlet.heldBytes() + decoder.heldBytes() + (fragments == null ? 0 : fragments.size());
+    int input =
+        inlet.heldBytes() + decoder.heldBytes() + (fragments == null ? 0 : fragments.size());
     int output = sendQueue.isBlocked() ? screen.backlogBytes() : 0;
     if (!buffers.resize(input + output, isSignedIn())) {
       refuseMemory();

@@ -31,7 +31,9 @@ class QuickRefusalTest {
       })
   void itSaysWhatTheParserWouldOrLeavesTheMessageAlone(String usual) {
     byte[] bid = usual.replace('\'', '"').getBytes(UTF_8);
-    assertThat(quick.refuse(frame(bid), "s", Failure.OVERLOADED, _ -> {})).isOne();
+    var said = new ByteArrayOutputStream();
+    assertThat(quick.refuse(frame(bid), "s", Failure.OVERLOADED, said::writeBytes)).isOne();
+    assertThat(said.toString(UTF_8)).endsWith(":" + Fields.parse(bid).money("amount") + "}");
     assertThat(quick.refuse(frame(bid), "t", Failure.OVERLOADED, _ -> {})).isZero();
     var random = new Random(1);
     for (int i = 0; i < 20_000; i++) {
@@ -47,7 +49,8 @@ class QuickRefusalTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 100})
   void itTakesARunOfBidsAndLeavesAFrameThatIsNotWhole(int keyChars) {
-    String text = "{'type':'bid','sale':'s','lot':'1','key':'" + "k".repeat(keyChars) + "'}";
+    String text =
+        "{'type':'bid','sale':'s','lot':'1','key':'" + "k".repeat(keyChars) + "','amount':7}";
     byte[] bid = text.replace('\'', '"').getBytes(UTF_8);
     ByteBuf input = Unpooled.buffer();
     var expected = new ByteArrayOutputStream();
