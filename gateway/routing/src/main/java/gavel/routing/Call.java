@@ -108,10 +108,10 @@ final class Call {
     return isBid && FlatBid.is(bytes);
   }
 
-  /** Whether a release of this format would skip a part. A bid's new fields may be skipped. */
+  /** Whether a release of this format would skip a part. A flat bid's may be skipped. */
   boolean isNewerThan(int format) {
     Descriptor type = kind == Kind.COMMAND ? Command.getDescriptor() : Query.getDescriptor();
-    return format < Release.FORMAT && !isBid && Release.formatOf(bytes, type) > format;
+    return format < Release.FORMAT && !isFlat() && Release.formatOf(bytes, type) > format;
   }
 
   /** The id of its latest forwarding. */

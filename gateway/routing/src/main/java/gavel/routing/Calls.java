@@ -286,7 +286,8 @@ final class Calls implements Locator.Listener {
       if (shard.lease.isLost()) {
         sendElsewhere(call);
       }
-    } else if (call.isBulk()) {
+    }
+    if (call.isBulk()) {
       bulk.entered(call);
     }
     shards.use(shard, call.sale, now);

@@ -3,6 +3,7 @@ package gavel.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Release;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Relayed;
 import java.util.List;
@@ -39,6 +40,7 @@ class StaleAddressTest extends RouterFixture {
     long link = relayedBy(a).getLast().getLink();
     for (int sequence = 0; sequence < 20; sequence++) {
       var relayed = Relayed.newBuilder().setLink(link).setSequence(sequence).setToLane(true);
+      relayed.setFormat(Release.FORMAT);
       var heartbeat = relayed.getMessageBuilder().getHeartbeatBuilder();
       heartbeat.addOwnedBuilder().setShard(FakeCluster.SHARD).setFencingToken(2);
       a.say(Message.newBuilder().setRelayed(relayed));

@@ -219,6 +219,23 @@ class BidDatesTest extends GatewayFixture {
   }
 
   @Test
+  void aFileOfBidsHoldsItsSalesEndsWhileItWaitsAndThenMovesThem() throws Exception {
+    watching(stream(), "1");
+    owner.hold();
+    socket()
+        .getOutputStream()
+        .write(clerksBid().replace("lots/1/bids", "bids/import").getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    assertThat(owner.watermark())
+        .matches(mark -> mark.hasLocating() || mark.getUnroutedCount() > 0);
+    while (owner.watermark().getSalesCount() == 0) {
+      Thread.sleep(20);
+    }
+    assertThat(owner.watermark().getSalesList()).extracting(it -> it.getSale()).contains("s");
+    owner.resume();
+  }
+
+  @Test
   void aClerksBidIsToldToReconnectWhenTheLeaseIsLost() throws Exception {
     watching(stream(), "1");
     owner.hold();

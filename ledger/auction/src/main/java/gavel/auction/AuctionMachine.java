@@ -57,6 +57,10 @@ public final class AuctionMachine implements StateMachine {
   /** The answer to staff while {@link #awaitsBooks}. */
   public static final ByteString AWAITING_BOOKS = Reconciliation.AWAITING_BOOKS.toByteString();
 
+  /** The answer to staff whose entry's answers are too long already. */
+  public static final ByteString BUSY =
+      Code.OUTCOME_UNKNOWN.result("the shard is busy; retry with the same key").toByteString();
+
   /** Told what an entry changed, at the end of {@link #apply}. It may read from the machine. */
   public interface Listener {
     Listener NONE = new Listener() {};
@@ -450,9 +454,7 @@ public final class AuctionMachine implements StateMachine {
     }
     if (entryFull && !command.hasOwner() && !command.hasBid()) {
       // Its key is not looked up, so an earlier copy may have been applied.
-      return Code.OUTCOME_UNKNOWN
-          .result("the shard is busy; retry with the same key")
-          .toByteString();
+      return BUSY;
     }
     if (!command.hasOwner()) {
       Result refusal = reconciliation.check(command);

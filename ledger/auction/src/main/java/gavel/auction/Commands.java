@@ -96,11 +96,11 @@ public final class Commands {
     sales = new Sales(workingSet);
     revisions = new Revisions(workingSet);
     answers = new Answers(workingSet);
-    openEnds = new OpenEnds(workingSet);
     this.catalogue = catalogue;
     this.installer = installer;
     staging = new Staging(workingSet, catalogue, registry);
     onCommission = new OnCommission(workingSet, bidding, registry);
+    openEnds = new OpenEnds(workingSet, onCommission);
     drafts = new Drafts(workingSet, timers, catalogue, views);
     watchLists = new WatchLists(workingSet);
     endOfSale = new EndOfSale(workingSet, settlements);
@@ -274,8 +274,14 @@ public final class Commands {
     if (sale.isStriking()) {
       return Strikes.WAIT;
     }
+    boolean passesImport = command.hasClientBid() && workingSet.shard.rules().datesClientBids();
+    if (passesImport && sale.isInstalling()) {
+      installer.prepareForClient(sale, command.getClientBid());
+      prepareOthers(sale, command.getClientBid().getLot());
+    }
     boolean urgent =
-        (command.hasPause() && workingSet.shard.rules().runsDuringImports())
+        passesImport
+            || (command.hasPause() && workingSet.shard.rules().runsDuringImports())
             || (command.hasResume() && workingSet.shard.rules().resumesDuringImports());
     if ((sale.isInstalling() && !urgent)
         || sale.isBeingEnded()
@@ -357,7 +363,7 @@ public final class Commands {
               sale,
               command.getClientBid().getLot(),
               lot -> onCommission.one(sale, lot, command, readAt));
-      case CLIENT_BIDS -> onCommission.list(sale, command);
+      case CLIENT_BIDS -> onCommission.list(sale, command, readAt);
       case END_SALE -> endOfSale.begin(sale, command);
       case DELETE_LOT ->
           onLot(sale, command.getDeleteLot().getLot(), lot -> drafts.delete(sale, lot, command));

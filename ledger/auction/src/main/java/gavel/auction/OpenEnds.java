@@ -1,5 +1,7 @@
 package gavel.auction;
 
+import gavel.auction.bidding.OnCommission;
+import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.auction.state.WorkingSet;
@@ -11,15 +13,17 @@ import java.util.List;
 /** Finds the staff commands whose answer depends on an end that has passed but may yet move. */
 final class OpenEnds {
   private final WorkingSet workingSet;
+  private final OnCommission onCommission;
 
-  OpenEnds(WorkingSet workingSet) {
+  OpenEnds(WorkingSet workingSet, OnCommission onCommission) {
+    this.onCommission = onCommission;
     this.workingSet = workingSet;
   }
 
   /**
    * Whether the command must wait until such an end is final or has moved.
    *
-   * @param readAt when the owner first had the command
+   * @param readAt when a gateway read it, if it bids, or else when the owner first had it
    */
   boolean holdUp(Sale sale, Command command, long readAt) {
     Shard shard = workingSet.shard;
@@ -31,9 +35,36 @@ final class OpenEnds {
       // Ends after its arrival do not count, or a run of them could put it off for ever.
       return !sale.isPaused() && workingSet.clocks.hasEndBetween(sale, shard.heard(), readAt);
     }
+    if (shard.rules().datesClientBids() && command.hasClientBid()) {
+      ClientBid bid = command.getClientBid();
+      Lot lot = workingSet.findLot(sale, bid.getLot());
+      return lot != null && mayBeLate(sale, lot, bid, readAt);
+    }
+    if (shard.rules().datesClientBids()
+        && command.hasClientBids()
+        && !command.getClientBids().getDryRun()) {
+      return command.getClientBids().getBidsList().stream()
+          .anyMatch(
+              bid -> {
+                Lot lot = workingSet.findLot(sale, bid.getLot());
+                return lot != null
+                    && mayBeLate(sale, onCommission.lotOfRow(sale, lot), bid, readAt);
+              });
+    }
     return lotsOf(command).stream()
         .map(id -> workingSet.findLot(sale, id))
-        .anyMatch(lot -> lot != null && lot.isEnding(sale, shard));
+        .anyMatch(
+            lot ->
+                lot != null
+                    && (lot.isEnding(sale, shard)
+                        || (command.hasReoffer()
+                            && workingSet.groups.hasOpenEnd(sale, lot, Long.MAX_VALUE))));
+  }
+
+  /** Whether a bid came after such an end, of its lot or of one that it may extend. */
+  private boolean mayBeLate(Sale sale, Lot lot, ClientBid bid, long readAt) {
+    return (lot.isEnding(sale, workingSet.shard) && readAt >= lot.state.getEndsAt())
+        || workingSet.groups.awaitsAnEnd(sale, lot, bid.getAmount(), readAt);
   }
 
   private static List<String> lotsOf(Command command) {

@@ -3,6 +3,7 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Result;
@@ -30,7 +31,7 @@ class ClientBidInTimeTest extends ClosingLot {
     LotView lot = closed().getView();
     assertThat(inTime).singleElement().matches(Result::hasReceipt);
     assertThat(lot.getBids()).isOne();
-    assertThat(lot.getEndsAt()).isBetween(end, end + 2500);
+    assertThat(lot.getEndsAt()).isEqualTo(end - 1 + Math.max(1, softClose));
   }
 
   @Test
@@ -50,6 +51,53 @@ class ClientBidInTimeTest extends ClosingLot {
 
     assertThat(closed().getView().getEndsAt()).isEqualTo(end);
     assertThat(late.getFirst().getRefusal().getCode()).isEqualTo("closed");
+  }
+
+  @Test
+  void aFileThatMustWaitForAnImportKeepsItsLotOpen() {
+    open(0);
+    var client = Command.newBuilder();
+    client.getPutBidderBuilder().setBidder("ada");
+    clients.staff(LOT.sale(), client, Staff::requireAccepted);
+    var list = Command.newBuilder().setActor(Messages.STAFF).setSale(LOT.sale()).setKey("list");
+    for (int i = 0; i < 600; i++) {
+      list.getPutBiddersBuilder().addBiddersBuilder().setBidder("b" + i);
+    }
+    List<ByteString> steps = ImportSteps.of(list.build(), 2);
+    at(-9000, () -> sendInTurn(steps.subList(0, steps.size() - 1)));
+    at(-160, () -> sendInTurn(List.of(steps.getLast())));
+    var file = Command.newBuilder().setActor(Messages.STAFF).setSale(LOT.sale()).setKey("file");
+    file.getClientBidsBuilder().addBidsBuilder().setLot(LOT.id()).setBidder("ada").setAmount(100);
+    List<ByteString> answers = new ArrayList<>();
+    at(-150, () -> sendUntilJudged(file.build().toByteString(), answers));
+
+    assertThat(closed().getView().getLeader()).isEqualTo("ada");
+    assertThat(answers).startsWith(ImportSteps.WAIT);
+  }
+
+  private void sendInTurn(List<ByteString> steps) {
+    if (!steps.isEmpty()) {
+      cluster
+          .gateways
+          .getFirst()
+          .<ByteString>request(
+              (router, done) -> router.command(LOT.sale(), steps.getFirst(), done),
+              _ -> sendInTurn(steps.subList(1, steps.size())));
+    }
+  }
+
+  private void sendUntilJudged(ByteString file, List<ByteString> answers) {
+    cluster
+        .gateways
+        .getFirst()
+        .<ByteString>request(
+            (router, done) -> router.bid(LOT.sale(), file, done),
+            outcome -> {
+              answers.add(((Outcome.Done<ByteString>) outcome).value());
+              if (answers.getLast().equals(ImportSteps.WAIT)) {
+                world.after(200, () -> sendUntilJudged(file, answers));
+              }
+            });
   }
 
   private List<Result> enterAt(long fromEnd) {

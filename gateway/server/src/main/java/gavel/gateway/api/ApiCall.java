@@ -30,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,7 @@ final class ApiCall {
   private final Request request;
   private final Client client;
   private long gathered;
+  private @Nullable HeldBidFile bidFile;
 
   /** The time from which its deadline is counted, on the loop's clock. */
   private long cameAt;
@@ -132,13 +134,20 @@ final class ApiCall {
     Consumer<FullHttpResponse> leave = _ -> lane.uploads().leave(request.body());
     var call =
         new ApiCall(lane, request, new Client(client.awaited(), leave.andThen(client.reply())));
+    if (ClientBidRoutes.placesFile(request)) {
+      call.bidFile = new HeldBidFile(lane.router(), lane.loop(), request.sale());
+    }
     Runnable handle =
         () -> {
           call.renewDeadline();
           call.step(() -> request.route().handler().accept(call));
         };
     if (!lane.uploads().enter(request.body(), () -> lane.loop().execute(handle))) {
-      throw Problem.of(Failure.OVERLOADED);
+      FullHttpResponse refusal = Api.response(Problem.of(Failure.OVERLOADED));
+      if (call.bidFile != null) {
+        call.bidFile.answered(refusal);
+      }
+      client.reply().accept(refusal);
     }
   }
 
@@ -151,6 +160,9 @@ final class ApiCall {
   }
 
   void reply(FullHttpResponse response) {
+    if (bidFile != null) {
+      bidFile.answered(response);
+    }
     if (gathered > 0) {
       lane.gatherings().giveBack(gathered, isStaff());
       gathered = 0;
@@ -213,12 +225,25 @@ final class ApiCall {
 
   /** As {@link #command}, for a clerk's bid, which no lot closes without. */
   void bidForClient(Command bid, Function<Result, FullHttpResponse> render) {
-    ByteString command = bid.toByteString();
+    commitBid(bid.toByteString(), rendering(render));
+  }
+
+  /** As {@link #send}, for a file of clients' bids. */
+  void sendBidFile(ByteString command, Consumer<Outcome<ByteString>> next) {
+    if (bidFile == null) {
+      send(command, next);
+    } else {
+      renewDeadline();
+      bidFile.route(() -> commitBid(command, next));
+    }
+  }
+
+  private void commitBid(ByteString command, Consumer<Outcome<ByteString>> next) {
     ImportWait.outlast(
         lane.loop(),
         done -> route(router -> router.bid(request.sale(), request.callerName(), command, done)),
         this::renewDeadline,
-        rendering(render));
+        next);
   }
 
   /** As {@link #command}, for one that may be the sale's first. */

@@ -68,6 +68,11 @@ final class ClientBidRoutes {
         .build();
   }
 
+  /** Whether a request is a file of bids, and no dry run. */
+  static boolean placesFile(Request request) {
+    return request.route().path().endsWith("/bids/import") && !request.flag("dry_run");
+  }
+
   static void file(ApiCall call) {
     Request request = call.request();
     Hints hints = ImportFile.hints(request);
@@ -88,7 +93,7 @@ final class ClientBidRoutes {
           .setReading(listing.readingFor(sale));
       ByteString whole = request.readBy(sale, command).toByteString();
       return () ->
-          call.send(
+          call.sendBidFile(
               whole,
               call.then(answer -> call.reply(ImportAnswers.ofBids(listing, Bids.result(answer)))));
     } catch (BadFile bad) {

@@ -7,6 +7,7 @@ import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Shard;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
@@ -18,6 +19,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,15 +50,29 @@ public final class Bidding {
    *
    * @param bidder null for a hand in the room whose paddle the clerk does not know
    * @param event the history's event, with the bid's amount, kind and key
+   * @param readAt when a gateway read it. It is in time if that was before an end that may yet
+   *     move.
    * @return the refusal, or null if the bid is accepted
    */
   Refusal.@Nullable Builder place(
-      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event, Consent consent) {
+      Sale sale,
+      Lot lot,
+      @Nullable Bidder bidder,
+      Event.Builder event,
+      Consent consent,
+      long readAt) {
+    Shard shard = workingSet.shard;
     long end = lot.state.getEndsAt();
-    var refusal = decide(sale, lot, bidder, event, consent);
-    workingSet.history.add(sale, lot, event);
+    Supplier<Refusal.@Nullable Builder> record =
+        () -> {
+          var decided = decide(sale, lot, bidder, event, consent);
+          workingSet.history.add(sale, lot, event);
+          return decided;
+        };
+    var refusal =
+        readAt < end && lot.isEnding(sale, shard) ? shard.asOf(end - 1, record) : record.get();
     if (lot.state.getEndsAt() != end) {
-      workingSet.groups.extendWith(sale, lot, consent.readAt());
+      workingSet.groups.extendWith(sale, lot, readAt);
     }
     return worded(sale, lot, refusal);
   }

@@ -159,7 +159,7 @@ public final class Clerk {
     if (isAtThePrice(command.getRostrum())) {
       event.setAmount(lot.state.getPrice());
     }
-    return bidding.place(sale, lot, bidder, event, Consent.PRESENT);
+    return bidding.place(sale, lot, bidder, event, Consent.PRESENT, Long.MAX_VALUE);
   }
 
   private static boolean isAtThePrice(Rostrum bid) {

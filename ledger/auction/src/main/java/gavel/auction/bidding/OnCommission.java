@@ -55,7 +55,8 @@ public final class OnCommission {
     }
     Event.Builder event = event(bid, command);
     var refusal =
-        place(sale, lot, client, event, Consent.ofClient(command, readAt, workingSet.shard));
+        place(
+            sale, lot, client, event, Consent.ofClient(command, readAt, workingSet.shard), readAt);
     if (refusal != null) {
       return Code.result(
           refusal
@@ -87,7 +88,7 @@ public final class OnCommission {
     return Result.newBuilder().setReceipt(receipt).build();
   }
 
-  public Result list(Sale sale, Command command) {
+  public Result list(Sale sale, Command command, long readAt) {
     ClientBids list = command.getClientBids();
     if (list.getBidsCount() > SizeLimits.MAX_CLIENT_BIDS) {
       return Code.TOO_LARGE.result("a list may have " + SizeLimits.MAX_CLIENT_BIDS + " bids");
@@ -106,7 +107,7 @@ public final class OnCommission {
     for (ClientBid bid : list.getBidsList()) {
       Lot lot = lotOfRow(sale, workingSet.lot(sale, bid.getLot()));
       Bidder client = Objects.requireNonNull(client(sale, bid));
-      var refusal = row(sale, lot, client, event(bid, command), list);
+      var refusal = row(sale, lot, client, event(bid, command), list, readAt);
       if (refusal == null) {
         placed.setAccepted(placed.getAccepted() + 1);
       } else {
@@ -123,7 +124,8 @@ public final class OnCommission {
     return Result.newBuilder().setPlaced(placed).build();
   }
 
-  private Lot lotOfRow(Sale sale, Lot named) {
+  /** The lot that a list's row bids on. */
+  public Lot lotOfRow(Sale sale, Lot named) {
     return workingSet.shard.rules().weighsCells()
         ? BidCells.current(workingSet, sale, named)
         : named;
@@ -131,7 +133,7 @@ public final class OnCommission {
 
   /** Places a list's bid, or in a dry run foresees it. Returns its refusal, if it has one. */
   private Refusal.@Nullable Builder row(
-      Sale sale, Lot lot, Bidder client, Event.Builder bid, ClientBids list) {
+      Sale sale, Lot lot, Bidder client, Event.Builder bid, ClientBids list, long readAt) {
     BidCells cells =
         workingSet.shard.rules().weighsCells()
             ? new BidCells(workingSet, sale, lot, client, list.getOnEdits())
@@ -144,7 +146,7 @@ public final class OnCommission {
     refusal =
         list.getDryRun()
             ? foresee(sale, lot, client, bid)
-            : place(sale, lot, client, bid, Consent.PRESENT);
+            : place(sale, lot, client, bid, Consent.PRESENT, readAt);
     if (cells == null) {
       return refusal;
     }
@@ -209,9 +211,10 @@ public final class OnCommission {
   }
 
   private Refusal.@Nullable Builder place(
-      Sale sale, Lot lot, Bidder client, Event.Builder bid, Consent consent) {
+      Sale sale, Lot lot, Bidder client, Event.Builder bid, Consent consent, long readAt) {
     registry.admitIfOpen(sale, client);
-    return bidding.place(sale, lot, client, bid, consent);
+    long dated = workingSet.shard.rules().datesClientBids() ? readAt : Long.MAX_VALUE;
+    return bidding.place(sale, lot, client, bid, consent, dated);
   }
 
   /** Before format 5, a client who has yet to be admitted is checked as an unknown hand is. */

@@ -70,6 +70,9 @@ public final class OnlineBids {
     if (lot == null) {
       return outcome.whole(Code.noSuchLot(bid.lot));
     }
+    if (workingSet.groups.awaitsAnEnd(sale, lot, bid.amount, bid.readAt)) {
+      return outcome.whole(UNDECIDED);
+    }
     long end = lot.state.getEndsAt();
     if (!lot.isEnding(sale, workingSet.shard)) {
       record(sale, lot, bidder, bid);

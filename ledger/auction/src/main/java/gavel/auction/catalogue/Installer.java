@@ -6,6 +6,7 @@ import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.store.Import;
 import gavel.protocol.auction.store.ImportPart;
@@ -74,6 +75,15 @@ public final class Installer {
   public void prepareForBid(Sale sale, String lot, String bidder) {
     if (sale.isInstalling()) {
       clear(sale, sale.state.getImport().getOfLots() ? lot : bidder, origin(sale));
+    }
+  }
+
+  /** Likewise for a clerk's bid, whose paddle the import may give or take away. */
+  public void prepareForClient(Sale sale, ClientBid bid) {
+    prepareForBid(sale, bid.getLot(), bid.getBidder());
+    if (bid.getPaddle() != 0) {
+      prepareForBid(sale, bid.getLot(), registry.holder(sale, bid.getPaddle()));
+      prepareForBid(sale, bid.getLot(), registry.namedFor(sale, bid.getPaddle()));
     }
   }
 

@@ -324,7 +324,7 @@ public final class Registry {
     workingSet.records.putId(Keys.paddles(sale.id).number(paddle), bidder.id);
   }
 
-  private String holder(Sale sale, int paddle) {
+  String holder(Sale sale, int paddle) {
     String holder = workingSet.records.findId(Keys.paddles(sale.id).number(paddle));
     return holder.isEmpty() && sale.isInstalling() ? namedFor(sale, paddle) : holder;
   }

@@ -76,6 +76,33 @@ public final class ClosingGroups {
     }
   }
 
+  /**
+   * Whether a bid that may extend this lot came after another's end, which may yet move. Only once
+   * that is known can the extension take the other lot along, or leave it behind.
+   */
+  public boolean awaitsAnEnd(Sale sale, Lot lot, long amount, long readAt) {
+    Shard shard = workingSet.shard;
+    return shard.heard() < shard.now()
+        && lot.state.getEndsAt() < shard.now() + sale.terms().getSoftCloseMs()
+        && lot.state.getEndsAt() > shard.heard()
+        && amount >= lot.ask(sale)
+        && hasOpenEnd(sale, lot, readAt);
+  }
+
+  /** Whether a lot of this one's group ended by this time, and its end may yet move. */
+  public boolean hasOpenEnd(Sale sale, Lot lot, long by) {
+    String group = lot.state.getClosingGroup();
+    return workingSet.shard.rules().extendsGroupsWhole()
+        && places(sale, group).stream()
+            .map(id -> workingSet.findLot(sale, id))
+            .anyMatch(
+                other ->
+                    other != null
+                        && isMember(other, group)
+                        && other.state.getEndsAt() <= by
+                        && other.isEnding(sale, workingSet.shard));
+  }
+
   /** Whether bids on these lots could extend more of their groups than one entry may change. */
   public boolean extendTooMuch(Sale sale, List<String> lots) {
     long softClose = workingSet.shard.now() + sale.terms().getSoftCloseMs();

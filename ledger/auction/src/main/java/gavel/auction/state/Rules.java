@@ -387,6 +387,16 @@ public record Rules(
     return format >= 5;
   }
 
+  /** A bid that staff enter counts from when it was read, and a single one passes an import. */
+  public boolean datesClientBids() {
+    return format >= 5;
+  }
+
+  /** A lot's extension waits for each end in its closing group that has passed and may yet move. */
+  public boolean extendsGroupsWhole() {
+    return format >= 5;
+  }
+
   /** A passed lot can be sold by an adjustment. */
   public boolean hasAfterSales() {
     return level >= 1;

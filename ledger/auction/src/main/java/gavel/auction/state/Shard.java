@@ -105,7 +105,7 @@ public final class Shard {
   }
 
   /** Applies a rule as if the entry had an earlier stamp. */
-  public <T> T asOf(long time, Supplier<T> rule) {
+  public <T extends @Nullable Object> T asOf(long time, Supplier<T> rule) {
     backdated = state.getStamp() - time;
     T result = rule.get();
     backdated = 0;

@@ -17,10 +17,14 @@ import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.ClientBid;
+import gavel.protocol.auction.ClientBids;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Pause;
+import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.Result;
 import gavel.protocol.disk.Batch;
 import org.junit.jupiter.api.Test;
@@ -40,6 +44,47 @@ class DelayedBidsTest {
     assertThat(answer.getReceipt().getAt()).isEqualTo(END - 1);
     assertThat(room.end("1")).isEqualTo(END - 1 + 5 * SECOND);
     assertThat(room.machine.lastStamp()).isEqualTo(END + 300);
+  }
+
+  @Test
+  void aClerksBidAndAFileOfThemCountFromWhenTheyWereRead() {
+    accepted(room.send(room.staff().setPutBidder(client("A", 1))));
+    accepted(room.send(room.staff().setPutBidder(client("B", 2))));
+    ByteString one = room.staff().setClientBid(forPaddle(1, 200)).build().toByteString();
+    var rows = ClientBids.newBuilder().addBids(forPaddle(2, 300));
+    ByteString file = room.staff().setClientBids(rows).build().toByteString();
+
+    assertThat(AuctionMachine.isUndecided(apply(END + 100, HEARD, one, END))).isTrue();
+    assertThat(AuctionMachine.isUndecided(apply(END + 100, HEARD, file, END))).isTrue();
+    Result answer = accepted(parse(apply(END + 300, HEARD, one, END - 150)));
+    assertThat(answer.getReceipt().getAt()).isEqualTo(END - 1);
+    assertThat(parse(apply(END + 300, HEARD, file, END - 150)).getPlaced().getAccepted()).isOne();
+    assertThat(room.end("1")).isEqualTo(END);
+  }
+
+  @Test
+  void aClerksBidPassesAnImportAndMeetsThePaddlesThatItGives() {
+    accepted(room.send(room.staff().setPutBidder(client("A", 1))));
+    var list = PutBidders.newBuilder().addBidders(client("C", 3)).addBidders(client("A", 4));
+    ImportSteps.of(room.staff().setPutBidders(list.addBidders(client("B", 2))).build(), 1)
+        .forEach(room::entry);
+
+    assertThat(code(enter(forPaddle(1, 200)))).isEqualTo("no_such_bidder");
+    accepted(enter(forPaddle(2, 200)));
+    room.closeDue();
+    assertThat(room.history("1")).anyMatch(event -> event.getBidder().equals("B"));
+  }
+
+  private Result enter(ClientBid.Builder bid) {
+    return parse(room.entry(room.staff().setClientBid(bid).build().toByteString()).getFirst());
+  }
+
+  private static BidderSpec.Builder client(String id, int paddle) {
+    return BidderSpec.newBuilder().setBidder(id).setPaddle(paddle);
+  }
+
+  private static ClientBid.Builder forPaddle(int paddle, long amount) {
+    return ClientBid.newBuilder().setLot("1").setPaddle(paddle).setAmount(pounds(amount));
   }
 
   @Test

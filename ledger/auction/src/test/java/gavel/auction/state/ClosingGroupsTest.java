@@ -16,6 +16,9 @@ import gavel.auction.Saleroom;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.ClientBid;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.PutLots;
@@ -56,12 +59,37 @@ class ClosingGroupsTest {
     room.now = END + 50;
     assertThat(code(bidWhileEndsAreOpen("after", 1, END + 50))).isEqualTo("too_low");
     room.now = END + 200;
-    accepted(bidWhileEndsAreOpen("1", 100, END - 200));
+    accepted(bidAt("1", 100, END - 200, END - 300));
 
     assertThat(List.of("1", "2", "between", "after"))
         .allMatch(lot -> room.end(lot) == END - 1 + 2 * MINUTE);
     assertThat(room.end("before")).isEqualTo(END - 300);
     assertThat(room.history("after").stream().map(Event::getAt)).isSorted();
+  }
+
+  @Test
+  void anExtensionWaitsForAnEndThatADelayedBidThenMoves() {
+    accepted(put(linked("later").setEndsAt(END + 20_000)));
+    room.tickUntil(END - 500);
+    room.now = END + 400;
+    assertThat(code(bidWhileEndsAreOpen("later", 100, END + 400))).isEqualTo("outcome_unknown");
+    room.now = END + 700;
+    accepted(bidWhileEndsAreOpen("1", 100, END - 300));
+    accepted(bidWhileEndsAreOpen("later", 100, END + 400));
+
+    assertThat(List.of("1", "2", "later")).allMatch(lot -> room.end(lot) == room.now + 2 * MINUTE);
+  }
+
+  @Test
+  void aClerksDelayedBidExtendsTheLotsThatWereOpenWhenItWasRead() {
+    accepted(put(linked("later").setEndsAt(END + 20_000)));
+    accepted(room.send(room.staff().setPutBidder(BidderSpec.newBuilder().setBidder("ann"))));
+    room.tickUntil(END - 500);
+    room.now = END + 400;
+    var bid = ClientBid.newBuilder().setLot("later").setBidder("ann").setAmount(pounds(100));
+    accepted(apply(room.staff().setClientBid(bid), END - 400, END - 500));
+
+    assertThat(List.of("1", "2", "later")).allMatch(lot -> room.end(lot) == room.now + 2 * MINUTE);
   }
 
   @Test
@@ -141,13 +169,20 @@ class ClosingGroupsTest {
 
   /** No gateway has been heard since half a second before the end. */
   private Result bidWhileEndsAreOpen(String lot, long amount, long readAt) {
+    return bidAt(lot, amount, readAt, END - 500);
+  }
+
+  private Result bidAt(String lot, long amount, long readAt, long heard) {
+    return apply(room.bid("ann", lot, pounds(amount), BidKind.EXACT), readAt, heard);
+  }
+
+  private Result apply(Command.Builder command, long readAt, long heard) {
     var entry =
         Batch.newBuilder()
             .setStamp(room.now)
-            .setWatermarkLagMs(room.now - END + 500)
+            .setWatermarkLagMs(room.now - heard)
             .addWaitedMs((int) (room.now - readAt))
-            .addCommands(
-                room.bid("ann", lot, pounds(amount), BidKind.EXACT).build().toByteString());
+            .addCommands(command.build().toByteString());
     return parse(room.machine.apply(1, entry.build()).getFirst());
   }
 }

@@ -452,6 +452,9 @@ public final class Owner {
       } else if (undecided != null && Strikes.WAIT.equals(results.get(i))) {
         undecided.addBehindStrike(command);
       } else {
+        if (undecided != null) {
+          undecided.sentBack(command, results.get(i));
+        }
         command.answer().give(Status.OK, results.get(i));
       }
     }

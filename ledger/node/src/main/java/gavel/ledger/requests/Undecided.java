@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.auction.bidding.Strikes;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.ledger.closing.Finality;
 import gavel.ledger.closing.ShardClock;
 import gavel.ledger.replication.Replicas;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.bids.FlatBid;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Commands that came after an end which may yet move. They are logged again once that is known, or
@@ -90,16 +93,31 @@ public final class Undecided {
       // Nobody can know whether it was in time, so it is neither refused nor let win unanswered.
       finality.oweShortGap(commandOf(command).getSale());
       finality.movedAnEnd(vague.lane());
-    } else if (isForAClient(command)
+    } else if (auction.format() < 5
+        && isForAClient(command)
         && !command.sender().barred()
         && endsAfter(command, command.readAt())) {
-      // The rules do not date a clerk's bid back, so the end must move for it.
+      // Before format 5 the rules do not date a clerk's bid back, so the end must move for it.
       finality.oweShortGap(commandOf(command).getSale());
     }
     if (held.size() < MAX_HELD) {
       held.add(new Held(command, result));
     } else {
       giveUp(new Held(command, result));
+    }
+  }
+
+  /**
+   * Keeps a lot open for the retry of a clerk's bid, or a file of them, that was not judged. Its
+   * gateway soon repeats one that waits for an import, and a client takes longer.
+   */
+  void sentBack(CommandQueue.Waiting waiting, ByteString result) {
+    boolean waits = ImportSteps.WAIT.equals(result);
+    if ((waits || AuctionMachine.BUSY.equals(result)) && !waiting.sender().barred()) {
+      long retryBy = loop.millis() + (waits ? Deadlines.GAP / 2 : Deadlines.GAP);
+      if (endsBetween(waiting, waiting.readAt(), retryBy)) {
+        finality.oweShortGap(commandOf(waiting).getSale());
+      }
     }
   }
 
@@ -168,10 +186,7 @@ public final class Undecided {
 
   private void requeue(Held each) {
     Completion answer = each.waiting.answer();
-    commandQueue.offer(
-        each.waiting.command(),
-        each.waiting.readAt(),
-        new CommandQueue.Sender(null, Deadlines.QUEUE, each.waiting.sender().barred()),
+    Completion again =
         (status, result) -> {
           if (status == Status.OVERLOADED) {
             turnAway(each, result);
@@ -181,7 +196,15 @@ public final class Undecided {
           } else {
             answer.give(status, result);
           }
-        });
+        };
+    // A bid that waited for a strike has yet to be given the gap that a vague date earns.
+    commandQueue.offer(
+        each.waiting.command(),
+        each.waiting.readAt(),
+        new CommandQueue.Sender(null, Deadlines.QUEUE, each.waiting.sender().barred()),
+        answer instanceof Vague vague && each.tryAgain.equals(Strikes.WAIT)
+            ? new Vague(again, vague.from(), vague.lane())
+            : again);
   }
 
   /** Only a bid that is in time may be called overloaded, since that moves the end. */
@@ -197,17 +220,36 @@ public final class Undecided {
     return endsAfter(each.waiting, each.waiting.readAt());
   }
 
-  /** Whether it is a bid whose lot ends after this time on the loop's clock. */
   private boolean endsAfter(CommandQueue.Waiting waiting, long time) {
+    return endsBetween(waiting, time, Long.MAX_VALUE);
+  }
+
+  /** Whether it bids on a lot that ends between these times on the loop's clock. */
+  private boolean endsBetween(CommandQueue.Waiting waiting, long after, long before) {
     Command command = commandOf(waiting);
-    if (!command.hasBid() && !command.hasClientBid()) {
-      return false;
-    }
-    String lot = command.hasBid() ? command.getBid().getLot() : command.getClientBid().getLot();
+    long offset = clock.now() - loop.millis();
+    return lotsBidOn(command)
+        .mapToLong(lot -> endOf(command.getSale(), lot) - offset)
+        .anyMatch(end -> end > after && end < before);
+  }
+
+  private static Stream<String> lotsBidOn(Command command) {
+    return switch (command.getBodyCase()) {
+      case BID -> Stream.of(command.getBid().getLot());
+      case CLIENT_BID -> Stream.of(command.getClientBid().getLot());
+      case CLIENT_BIDS ->
+          command.getClientBids().getDryRun()
+              ? Stream.empty()
+              : command.getClientBids().getBidsList().stream().map(ClientBid::getLot).distinct();
+      default -> Stream.empty();
+    };
+  }
+
+  /** It is 0 for a lot that is missing or not timed. */
+  private long endOf(String sale, String lot) {
     try {
-      ByteString view = auction.view(command.getSale(), lot);
-      return view != null
-          && LotView.parseFrom(view).getEndsAt() > time + clock.now() - loop.millis();
+      ByteString view = auction.view(sale, lot);
+      return view == null ? 0 : LotView.parseFrom(view).getEndsAt();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a lot cannot be decoded", e);
     }
