@@ -14,7 +14,8 @@ After a change the first try says so. A later one reads the lot, and names that 
 **Options.** Refusing the key outright, as H does, would keep Z from ever opening on a lot that gets a bid every 400 ms. Naming the version that the refusal showed would do the same to its Enter.
 On a timed lot the fifth attempt still names no version, since in a storm none lasts a round trip. It has no hammer, and a maximum is lowered only for the bidder who is named.
 
-**Wrong guess.** The list of bids was thought to take `names=true`, as the history does. It does not, so the paddles are read afterwards, and do not hold up Enter.
+**Wrong turns.** The first version judged the change at the key, so the clerk's own command, shown but not yet answered, counted as a colleague's. That is now judged when the answer has come.
+The list of bids was thought to take `names=true`, as the history does. It does not, so the paddles are read afterwards, and do not hold up Enter.
 
 **Cost.** A second try takes two more round trips. A correction within 400 ms of a re-offer's appearing is refused, unless the clerk made that re-offer.
 

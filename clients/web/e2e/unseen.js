@@ -99,9 +99,10 @@ export const UNSEEN = {
   },
 
   async "Z does not strike a colleague's bid that came just before it"(world) {
-    const { clerk, type, look, entry, api } = await atTheRostrum(world, "two-clerks");
+    const { clerk, type, look, entry, api, answered } = await atTheRostrum(world, "two-clerks");
     await type("150\t13b");
     await sees(clerk, ".leader", "Paddle 13");
+    await answered();
     await look();
     await colleagueBids(world, api, 12);
     await sees(clerk, ".leader", "Paddle 12");
@@ -115,10 +116,24 @@ export const UNSEEN = {
     assert.equal((await entry("1-R")).leader, "bob");
   },
 
+  async "W follows the clerk's own bid that is shown but not yet answered"(world) {
+    const { clerk, type, entry } = await atTheRostrum(world, "own-unanswered");
+    const answer = await holdUp(clerk, "rostrum", "answer");
+    await type("b");
+    await sees(clerk, ".leader", "In the room");
+    await type("wWoodworm\n");
+    await answer.release();
+    await dialogGone(clerk);
+    assert.equal((await entry(1)).status, "withdrawn");
+  },
+
   async "Z undoes an ask, alone or with the bid that took it"(world) {
-    const { clerk, type, look, entry } = await atTheRostrum(world, "undone-ask");
-    await type("320\t11b1500a");
+    const { clerk, type, look, entry, answered } = await atTheRostrum(world, "undone-ask");
+    await type("320\t11b");
+    await sees(clerk, ".leader", "Paddle 11");
+    await type("1500a");
     await sees(clerk, ".ask", "£1,500");
+    await answered();
     await type("z");
     await chosen(clerk, "The ask of £1,500");
     await type("\n");
@@ -127,6 +142,7 @@ export const UNSEEN = {
     await look();
     await type("450a\t12b");
     await sees(clerk, ".leader", "Paddle 12");
+    await answered();
     await type("z");
     await chosen(clerk, "£450, floor, bob, paddle 12, and its ask");
     await type("\n");
@@ -137,9 +153,10 @@ export const UNSEEN = {
   },
 
   async "a second Enter lowers no newcomer's maximum"(world) {
-    const { clerk, type, look, bidUpTo, api } = await atTheRostrum(world, "newcomer");
+    const { clerk, type, look, bidUpTo, api, answered } = await atTheRostrum(world, "newcomer");
     await type("b");
     await sees(clerk, ".leader", "In the room");
+    await answered();
     await type("150m\twhy");
     await bidUpTo("bob", 1, 500);
     for (let presses = 1; presses <= 2; presses++) {
@@ -153,9 +170,13 @@ export const UNSEEN = {
   },
 
   async "a second Enter undoes no colleague's hammer"(world) {
-    const { clerk, type, look, entry, rostrum } = await atTheRostrum(world, "hammer-meanwhile");
+    const { clerk, type, look, entry, rostrum, answered } = await atTheRostrum(
+      world,
+      "hammer-meanwhile",
+    );
     await type("\t11b");
     await sees(clerk, ".leader", "Paddle 11");
+    await answered();
     await type("z");
     await chosen(clerk, "£100, floor, alice, paddle 11");
     await rostrum(1, "hammer");
@@ -169,10 +190,11 @@ export const UNSEEN = {
   },
 
   async "keys typed on into a dialog that has stayed open are reported"(world) {
-    const { clerk, type } = await atTheRostrum(world, "into-dialog");
+    const { clerk, type, answered } = await atTheRostrum(world, "into-dialog");
     await type("\t11b");
     await sees(clerk, ".leader", "Paddle 11");
     const list = await holdUp(clerk, "bids", "request");
+    await answered();
     await type("z\n320\t11b");
     await list.release();
     await sees(clerk, "dialog [role=alert]", "Your last keys were not used");

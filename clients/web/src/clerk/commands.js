@@ -213,7 +213,15 @@ export class Commands {
    */
   turnFor(seen) {
     const turn = this.turns.reserve(seen);
-    return (what, send) => this.#logged(`Lot ${lotNumber(seen)}: ${what}`, turn.then(send));
+    return (what, send) => {
+      const sent = turn.then(({ justChanged }) => {
+        // A dialog that was opened on the lot as it was before can say what has changed.
+        if (justChanged && !seen.justChanged)
+          throw new Error("The lot changed just before. Cancel, and look again");
+        return send();
+      });
+      return this.#logged(`Lot ${lotNumber(seen)}: ${what}`, sent);
+    };
   }
 
   /**

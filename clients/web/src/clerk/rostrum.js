@@ -165,7 +165,9 @@ export class Rostrum {
      */
     const correction = (run) => (lot, figures) => {
       const expected = lot.lot === this.#corrected && lot.earlier?.lot !== lot.lot;
-      run(expected ? { ...lot, earlier: undefined } : commands.turns.inSight(lot), figures);
+      if (expected) return run({ ...lot, earlier: undefined }, figures);
+      // Until its answer comes, the clerk's own command looks like someone else's.
+      run(commands.turns.isAhead(lot) ? lot : commands.turns.inSight(lot), figures);
     };
     return {
       B: bid("Floor bid", "floor"),

@@ -38,7 +38,9 @@ export function revoke(http, bidder) {
     async () => {
       const who = bidder ?? name.value.trim();
       if (!bidder) await check(who);
-      await resender.write("POST", "/v1/revocations", { [kind.value]: who });
+      // An id from the list is right as it is, even with spaces or marks around it.
+      const exact_id = (bidder && /[^!-~]/.test(bidder)) || undefined;
+      await resender.write("POST", "/v1/revocations", { [kind.value]: who, exact_id });
       const role = kind.value === "staff" ? "member of staff" : "bidder";
       const found = doubted !== kind.value + who;
       const words = `${found ? "The" : "Any"} ${role} “${who}” is signed out everywhere within 5 seconds.`;
