@@ -20,7 +20,7 @@ The cookie names the address that wrote it, so that another cluster in the domai
 An earlier entry rejected a cookie because it needs a configured domain. It does not: the browser refuses public suffixes, so the page tries each suffix from the shortest.
 The first draft wrote the cookie after checking the new token. Another tab could reload in between, and throw that token away, although its link worked only once.
 
-**What remains.** Gateways on different domains share neither cookies nor frames' stores. Only taking the whole tab through each of them would reach those, and a dead one would strand it. That was not built.
+**What remains.** Gateways on different domains share neither cookies nor frames' stores. Only taking the whole tab through each of them would reach those, and a dead one would strand it. That was not built. A sign-out used to claim success there, and now links to each such address.
 
 **Tests.** `e2e/identities.js`, where the case of two domains is expected to fail. They use two ports of one host, in Chromium.
 

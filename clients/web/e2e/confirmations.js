@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { Http } from "../src/client/http.js";
+import { expectedToFail } from "../test/expected-failure.js";
 import { fits, press, sees } from "./browser.js";
 import { desk, soldLot } from "./desk.js";
 import { liveSale } from "./live-sale.js";
@@ -130,6 +131,22 @@ export const CONFIRMATIONS = {
     await confirm(page, "Renumber");
     await sees(page, "h3", "Lot 2: Jug");
   },
+
+  async "a sale's heading counts void lots apart"(world) {
+    const { api } = await liveSale(world, "one-void");
+    await world.cluster.staff.write("POST", `${api}/lots/1/reoffer`);
+    await sees(await desk(world, "sales/one-void/lots"), ".eyebrow", "3 lots, and 1 void");
+  },
+
+  "so does the list of sales": expectedToFail(
+    "a sale's own count includes void lots",
+    async (world) => {
+      const { api } = await liveSale(world, "void-listed");
+      await world.cluster.staff.write("POST", `${api}/lots/1/reoffer`);
+      const row = (await desk(world, "")).locator("tr", { hasText: "void-listed" });
+      assert.equal(await row.locator("[data-label=Lots]").innerText(), "3");
+    },
+  ),
 
   async "a draft is published only by Publish, which warns"(world) {
     const terms = { title: "Draft", currency: "GBP", visibility: "draft" };

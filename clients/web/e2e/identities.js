@@ -122,6 +122,16 @@ export const IDENTITIES = {
     },
   ),
 
+  async "a sign-out says that it cannot reach another domain"(world) {
+    const { gateways, token } = world.cluster;
+    const { home } = await liveSale(world, "foreign");
+    const page = await world.browser.device();
+    await page.route(/sign-out/, (route) => route.abort());
+    await page.goto(`${home.replace("127.0.0.1", "localhost")}#token=${await token("alice")}`);
+    await signOut(page);
+    await sees(page, "main li a", new URL(gateways[1]).host);
+  },
+
   async "a sign-in clears the tab of someone whose own has ended"(world) {
     const [first, second] = [await liveSale(world, "lapsed"), await liveSale(world, "lapsed-too")];
     const page = await first.open("lapsed-lucy");

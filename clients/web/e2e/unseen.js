@@ -217,6 +217,20 @@ export const UNSEEN = {
     }
   },
 
+  async "a console whose stream has yet to follow its own strike says so"(world) {
+    const { clerk, type, answered } = await atTheRostrum(world, "frozen-strike");
+    await type("\t11b");
+    await sees(clerk, ".leader", "Paddle 11");
+    await answered();
+    await type("z");
+    await chosen(clerk, "£100, floor, alice, paddle 11");
+    await clerk.evaluate(() =>
+      Object.defineProperty(MessageEvent.prototype, "data", { get: () => "{}" }),
+    );
+    await type("\n");
+    await sees(clerk, ".banner", "The lot has been offered again");
+  },
+
   async "G finds a lot whatever its letter case"(world) {
     const { clerk, type, add } = await atTheRostrum(world, "letter-case");
     await add(["3B"]);

@@ -20,7 +20,8 @@ export function lastSignIn(house, origins) {
 }
 
 /**
- * Saves it for the widest domain that the browser allows, which is never a public suffix.
+ * Saves it for the widest domain that the browser allows, which is never a public suffix, and
+ * returns that domain.
  * @param {Person} person whose name is "" for a sign-out
  */
 export function noteSignIn({ house, name }) {
@@ -30,6 +31,7 @@ export function noteSignIn({ house, name }) {
   for (let count = 1; count <= labels.length; count++) {
     const domain = labels.slice(-count).join(".");
     document.cookie = `${cookie}; domain=${domain}; path=/sales/; max-age=${YEAR_S}; samesite=lax${secure}`;
-    if (document.cookie.split("; ").includes(cookie)) return;
+    if (document.cookie.split("; ").includes(cookie)) return domain;
   }
+  return location.hostname;
 }

@@ -115,20 +115,37 @@ async function takeOver({ gateways, token }, { house, name }, saved, wasAnothers
 /**
  * Signs out at the other gateways' addresses, and names those that remain meanwhile.
  * @param {Http} http
+ * @param {string} domain outside which a frame gets a store of its own, and so clears nothing
  */
-async function signOutElsewhere(http) {
+async function signOutElsewhere(http, domain) {
   const remaining = otherOrigins(peers);
+  const foreign = [...remaining].filter(
+    (origin) => !`.${new URL(origin).hostname}`.endsWith(`.${domain}`),
+  );
   const status = h("p", { role: "status" });
   const draw = () => {
     const hosts = [...remaining].map((origin) => new URL(origin).host).join(", ");
-    setText(status, `This device may still be signed in at ${hosts}. Signing out there too…`);
+    setText(
+      status,
+      hosts && `This device may still be signed in at ${hosts}. Signing out there too…`,
+    );
   };
   const finish = () => leave(http, "You are signed out");
+  const links = foreign.map((origin) =>
+    h("li", {}, h("a", { href: origin + location.pathname }, new URL(origin).host)),
+  );
   draw();
   alone(
     h("h1", {}, "You are signed out here"),
     status,
-    h("button", { onclick: finish }, "Stop waiting"),
+    links.length > 0 &&
+      h(
+        "div",
+        {},
+        "If you signed in at one of these too, open it and sign out:",
+        h("ul", {}, links),
+      ),
+    h("button", { onclick: finish }, links.length ? "Done" : "Stop waiting"),
   );
   const tries = [...remaining].map(async (origin) => {
     await signOutAt(origin, null);
@@ -136,7 +153,7 @@ async function signOutElsewhere(http) {
     draw();
   });
   await Promise.all(tries);
-  finish();
+  if (!links.length) finish();
 }
 
 /**
@@ -187,10 +204,10 @@ export async function signInBidder(http, sale, demo) {
   const signOut = () => {
     storage.removeItem(name);
     signOutHere();
-    if (person) noteSignIn({ house: person.house, name: "" });
+    const domain = person ? noteSignIn({ house: person.house, name: "" }) : location.hostname;
     token = http.token = null;
     left = true;
-    signOutElsewhere(http);
+    signOutElsewhere(http, domain);
   };
   return { me, storage, fault, signOut, hasLeft: () => left };
 }

@@ -107,6 +107,8 @@ boot(async (http) => {
   };
   const doubt = () => {
     if (pauses.signedOut) return `${explain(pauses.signedOut)} Reload this page.`;
+    const reoffer = board.state(board.state(board.current ?? "")?.reoffered_as ?? "");
+    if (reoffer?.status === "open") return "The lot has been offered again. Waiting to show it…";
     if (performance.now() - confirmedAt < DOUBT_MS) return "";
     return "The reserve, the leader and any pause may be out of date. Still asking…";
   };

@@ -104,7 +104,11 @@ async function view(http, may, redraw) {
   const title = h("span");
   /** @param {{title: string, lots: number}} latest */
   const describe = (latest) => {
-    fill(eyebrow, `${sale.kind} sale · ${count(latest.lots, "lot")}`);
+    fill(
+      eyebrow,
+      `${sale.kind} sale · ${count(latest.lots - summary.void, "lot")}`,
+      summary.void > 0 && `, and ${summary.void} void`,
+    );
     fill(title, latest.title);
   };
   describe(sale);

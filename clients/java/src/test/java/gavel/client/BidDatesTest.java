@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.http.HttpClient;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class BidDatesTest {
@@ -46,6 +47,14 @@ class BidDatesTest {
   @Test
   void aBidHasNoDateUntilTheTimeIsHeard() {
     assertHasOnlyAnAgeOfAnHour(shifted(-HOUR, -HOUR));
+  }
+
+  /** Pins a limit: a bid with no edition that is made so soon after a change is refused. */
+  @Test
+  @Tag("known-limit")
+  void aBidIsStillDatedEarlyByTheTimesWayBack() {
+    hearOverLink(0, 0, 200);
+    assertThat(lateness()).isEqualTo(-200);
   }
 
   @Test
