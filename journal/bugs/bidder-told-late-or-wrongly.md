@@ -13,8 +13,10 @@
 | The front page judged "Bidding opens" by the device's clock | | It uses the gateway's |
 | The room display showed no pause between lots | The stream tells of one only on an open lot | It asks every 2 s meanwhile |
 
+The first fix for the second offering looked at the old lot when the lead appeared. Its test failed one run in two, since the stream can tell of the lead before the old lot is read again.
+
 Comparing the board's amounts would have reported falls that never were: a raise changes no version, so an older list can overwrite a newer receipt. Only a list that was asked for after the receipt counts.
 
 **Cost.** A page with stars in a timed sale makes one more read, if it has not listed those lots. A device that never saw the higher maximum is not told that it was lowered.
 
-**Tests.** `e2e/notices.js`. The front page's clock has none.
+**Tests.** `e2e/notices.js` and `test/standings.test.js`. The front page's clock has none.

@@ -148,6 +148,28 @@ export const CONFIRMATIONS = {
     },
   ),
 
+  async "a renumbered lot is not called deleted, and its trail is its own"(world) {
+    const { staff } = world.cluster;
+    const api = "/v1/sales/shuffled";
+    await staff.write("PUT", api, {
+      title: "Shuffled",
+      currency: "GBP",
+      kind: "live",
+      visibility: "draft",
+    });
+    await staff.write(
+      "POST",
+      `${api}/lots`,
+      ["3", "8"].map((lot) => ({ lot, title: "Jug", opening: 100 })),
+    );
+    await staff.write("DELETE", `${api}/lots/3`);
+    await staff.write("POST", `${api}/lots/8/renumber`, { new_lot: "3" });
+    await sees(await desk(world, "sales/shuffled/history"), "tr", "lot renumbered 8, now lot 3");
+    const page = await desk(world, "sales/shuffled/lots/3");
+    await sees(page, "[aria-label^=Earlier]", "lot deleted");
+    assert.equal(await page.locator("[aria-label='Audit trail'] tbody tr").count(), 1);
+  },
+
   async "a draft is published only by Publish, which warns"(world) {
     const terms = { title: "Draft", currency: "GBP", visibility: "draft" };
     await world.cluster.staff.write("PUT", "/v1/sales/still-draft", terms);

@@ -15,6 +15,8 @@ function device() {
     const board = new Board();
     const standings = new Standings(board, new Memory(storage, "sale", bidder));
     return {
+      board,
+      standings,
       read: () => standings.markRead("1"),
       /** The news that comes of learning this. @param {string} standing */
       learn(standing, amount = 100) {
@@ -56,3 +58,29 @@ test("an outbid that is unread at the close is told as a loss at the next visit"
   for (const standing of ["leading", "outbid", "lost"]) first.learn(standing);
   assert.deepEqual(visit().learn("lost"), ["lost"]);
 });
+
+for (const order of ["old lot", "re-offer"]) {
+  test(`a lead that a re-offer brings is news until it is read, if the ${order} is heard of first`, () => {
+    const bids = [
+      {
+        standing: "lost",
+        lot: { lot: "1", version: 9, status: "sold", bids_carried: true, reoffered_as: "1-R" },
+      },
+      { standing: "leading", lot: { lot: "1-R", version: 1, status: "open", reoffer_of: "1" } },
+    ];
+    if (order === "re-offer") bids.reverse();
+    const visit = device();
+    /** @param {ReturnType<typeof visit>} page */
+    const news = ({ board, standings }) =>
+      bids.flatMap((bid) => {
+        board.takeMyBid(/** @type {any} */ (bid));
+        return standings.changes().flatMap(({ lot, isNews }) => (isNews ? lot : []));
+      });
+    visit().learn("lost");
+    assert.deepEqual(news(visit()), ["1-R"]);
+    const third = visit();
+    assert.deepEqual(news(third), ["1-R"]);
+    third.standings.markRead("1-R");
+    assert.deepEqual(news(visit()), []);
+  });
+}

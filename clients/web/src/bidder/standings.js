@@ -4,6 +4,9 @@
 
 /** @typedef {{lot: string, standing: Standing, isNews: boolean, endsLead: boolean}} Change */
 
+/** Of a lot whose bids were carried, once a lead on its re-offer would be no surprise. */
+const NOTHING_TO_ADD = "carried leading";
+
 /** Finds where the bidder stands otherwise than they know, from this visit or an earlier one. */
 export class Standings {
   /** What the bidder knows of each lot, or has a notice of on the screen. */
@@ -26,30 +29,35 @@ export class Standings {
    * @returns {Change[]}
    */
   changes() {
-    return this.#board.bidOn.flatMap(
-      /** @returns {Change[]} */ (lot) => {
-        const [before, standing] = [this.#told.get(lot), this.#standing(lot)];
-        if (!standing || standing === "unknown") return [];
-        if (standing === "carried") {
-          if (before?.startsWith(standing)) return [];
-          this.#told.set(lot, `carried ${before ?? ""}`);
-          this.markRead(lot);
-          return [{ lot, standing, isNews: false, endsLead: true }];
-        }
-        // Being outbid on a further bid is news again.
-        const now = standing === "outbid" ? `outbid ${this.#board.highest(lot)}` : standing;
-        if (now === before) return [];
-        this.#told.set(lot, now);
-        const endsLead = before === "leading";
-        const isNews =
-          standing === "leading"
-            ? !before && this.#regainsLead(lot)
-            : standing !== "lost" || endsLead || before === "won";
-        // Any other loss is left unmarked, since the outbid before it may be unread.
-        if (standing === "leading" && !isNews) this.markRead(lot);
-        return [{ lot, standing, isNews, endsLead }];
-      },
-    );
+    const { bidOn } = this.#board;
+    return [
+      ...bidOn.flatMap((lot) => this.#change(lot)),
+      ...bidOn.flatMap((lot) => this.#regainedLead(lot)),
+    ];
+  }
+
+  /**
+   * @param {string} lot
+   * @returns {Change[]}
+   */
+  #change(lot) {
+    const [before, standing] = [this.#told.get(lot), this.#standing(lot)];
+    if (!standing || standing === "unknown") return [];
+    if (standing === "carried") {
+      if (before?.startsWith(standing)) return [];
+      this.#told.set(lot, `carried ${before ?? ""}`);
+      this.markRead(lot);
+      return [{ lot, standing, isNews: false, endsLead: true }];
+    }
+    // Being outbid on a further bid is news again.
+    const now = standing === "outbid" ? `outbid ${this.#board.highest(lot)}` : standing;
+    if (now === before) return [];
+    this.#told.set(lot, now);
+    const endsLead = before === "leading";
+    const isNews = standing === "lost" ? endsLead || before === "won" : standing !== "leading";
+    // Any other loss is left unmarked, since the outbid before it may be unread.
+    if (standing === "leading") this.markRead(lot);
+    return [{ lot, standing, isNews, endsLead }];
   }
 
   /**
@@ -64,17 +72,27 @@ export class Standings {
   }
 
   /**
-   * Whether a re-offer has given the lead to a bid that was not known to have it.
+   * A re-offer may give the lead to a bid that did not have it. Either lot may be heard of first.
    * @param {string} lot
+   * @returns {Change[]}
    */
-  #regainsLead(lot) {
-    const earlier = this.#board.state(lot)?.reoffer_of;
-    if (!earlier || this.#board.standing(earlier) !== "carried") return false;
-    return !this.#told.get(earlier)?.endsWith("leading");
+  #regainedLead(lot) {
+    const earlier = this.#board.state(lot)?.reoffer_of ?? "";
+    const standing = this.#board.standing(lot);
+    if (!standing || standing === "unknown" || this.#board.standing(earlier) !== "carried")
+      return [];
+    if (this.#told.get(earlier) === NOTHING_TO_ADD) return [];
+    this.#told.set(earlier, NOTHING_TO_ADD);
+    if (standing === "leading") return [{ lot, standing, isNews: true, endsLead: false }];
+    this.markRead(earlier);
+    return [];
   }
 
   /** @param {string} lot */
   markRead(lot) {
     this.#memory.keep("standing", lot, this.#told.get(lot) ?? "");
+    const earlier = this.#board.state(lot)?.reoffer_of ?? "";
+    if (this.#told.get(earlier) === NOTHING_TO_ADD)
+      this.#memory.keep("standing", earlier, NOTHING_TO_ADD);
   }
 }

@@ -46,10 +46,17 @@ export async function auditView(desk, id) {
         lot.adjusted_hammer === undefined ? "." : ", as adjusted.",
       ),
     adjustments(desk, lot),
-    await history(desk, target, (events, complete) => [
-      priceChart(events, complete, money, sale.time_zone),
-      trail(desk, events),
-    ]),
+    await history(desk, target, (events, complete) => {
+      // In a draft, a deleted lot's number can be used again.
+      const start = events.findLastIndex(({ type }) => type === "lot_deleted") + 1;
+      const earlier = "Earlier lots with this number";
+      return [
+        priceChart(events.slice(start), complete, money, sale.time_zone),
+        trail(desk, events.slice(start)),
+        start > 0 && h("h4", {}, earlier),
+        start > 0 && trail(desk, events.slice(0, start), earlier),
+      ];
+    }),
   ];
 }
 
@@ -106,7 +113,7 @@ function corrections({ http, money, redraw, summary, may }, lot) {
  * @param {Desk} desk
  * @param {LotEntry} entry
  */
-function draftButtons({ http, api, home, summary, may, redraw }, { lot, title }) {
+function draftButtons({ http, api, home, summary, may, redraw }, { lot, title, ends_at }) {
   if (!may("admin")) return [];
   const target = api + path`/lots/${lot}`;
   const resender = new Resender(http);
@@ -125,7 +132,8 @@ function draftButtons({ http, api, home, summary, may, redraw }, { lot, title })
   };
   const renumber = () => {
     const number = h("input", { required: true, autocomplete: "off" });
-    ask(`Renumber lot ${lot}`, [field("New number", number)], "Renumber", async () => {
+    const hint = ends_at ? "The lot keeps its end, so it may close out of turn." : undefined;
+    ask(`Renumber lot ${lot}`, [field("New number", number, hint)], "Renumber", async () => {
       const new_lot = number.value.trim();
       await write("POST", `${target}/renumber`, { new_lot });
       location.hash = home + path`/lots/${new_lot}`;

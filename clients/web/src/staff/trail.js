@@ -8,12 +8,15 @@ const AMOUNTS = ["opening", "reserve", "low_estimate", "high_estimate", "default
 /** @type {Record<string, string>} */
 const FIELDS = { ends_at: "end", bidding_opens_at: "bidding opens", tax_bps: "tax on the premium" };
 
+/** @param {{type: string, with_lot?: string}} event */
+const isRenumbering = ({ type, with_lot }) => type === "lot_deleted" && Boolean(with_lot);
+
 /**
  * A history as a table.
  * @param {Desk} desk
  * @param {any[]} events
  */
-export function trail(desk, events) {
+export function trail(desk, events, label = "Audit trail") {
   const { sale, money } = desk;
   const day = new Intl.DateTimeFormat(undefined, {
     day: "numeric",
@@ -21,7 +24,8 @@ export function trail(desk, events) {
     timeZone: sale.time_zone,
   });
   const rows = events.map((event) => {
-    const { at, type } = event;
+    const { at } = event;
+    const type = isRenumbering(event) ? "lot_renumbered" : event.type;
     const failed = ["bid_refused", "bid_dropped"].includes(type);
     return [
       h("time", { datetime: at }, `${day.format(new Date(at))} ${instant(at, sale.time_zone)}`),
@@ -39,7 +43,7 @@ export function trail(desk, events) {
       [event.by, event.reason].filter(Boolean).join(": "),
     ];
   });
-  return table("Audit trail", ["Time", "Event", "Bidder", ">Amount", ">Price", "By"], rows);
+  return table(label, ["Time", "Event", "Bidder", ">Amount", ">Price", "By"], rows);
 }
 
 /**
@@ -69,9 +73,9 @@ function particulars({ sale }, event) {
     event.source,
     event.carried_from && !event.code && "carried over",
     event.override && "override",
-    event.with_lot && `with lot ${event.with_lot}`,
     moved && `open lots end ${duration(moved)} later`,
     result.replaceAll("_", " "),
+    event.with_lot && `${isRenumbering(event) ? "now" : "with"} lot ${event.with_lot}`,
   ];
   return notes.filter(Boolean).join(", ");
 }

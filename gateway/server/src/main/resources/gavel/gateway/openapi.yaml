@@ -1795,7 +1795,7 @@ components:
         override: {type: boolean}
         carried_from: {type: integer, format: int64, description: This event's sequence on the lot that was re-offered.}
         shift_ms: {type: integer, format: int64}
-        with_lot: {type: string, description: The lot of its closing group whose extension this follows.}
+        with_lot: {type: string, description: "The lot of its closing group whose extension this follows, or the new id of a deleted lot that was renumbered."}
         name: {type: string, description: "The bidder's, with ?names=true."}
         paddle: {type: integer, format: int64, description: Likewise.}
         changes:

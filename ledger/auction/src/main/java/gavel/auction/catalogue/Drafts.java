@@ -52,7 +52,7 @@ public final class Drafts {
     if (lot.isClosed()) {
       return booked();
     }
-    remove(sale, lot, command);
+    remove(sale, lot, command, "");
     return Result.newBuilder().setSale(Views.sale(workingSet.shard, sale)).build();
   }
 
@@ -68,14 +68,14 @@ public final class Drafts {
       return booked();
     }
     LotSpec spec = views.spec(sale, lot).setLot(id).build();
-    remove(sale, lot, command);
+    remove(sale, lot, command, workingSet.shard.rules().remembersRemovedLots() ? id : "");
     return views.forStaff(sale, catalogue.create(sale, spec, command, Lot.blank(sale)));
   }
 
-  private void remove(Sale sale, Lot lot, Command command) {
-    workingSet.history.add(sale, lot, History.byStaff(Event.Type.LOT_DELETED, command));
-    workingSet.history.add(
-        sale, History.byStaff(Event.Type.LOT_DELETED, command).setCode(lot.id()));
+  private void remove(Sale sale, Lot lot, Command command, String renumberedAs) {
+    var event = History.byStaff(Event.Type.LOT_DELETED, command).setWithLot(renumberedAs);
+    workingSet.history.add(sale, lot, event.clone());
+    workingSet.history.add(sale, event.setCode(lot.id()));
     if (sale.isTimed()) {
       timers.unfile(sale, lot);
     }
