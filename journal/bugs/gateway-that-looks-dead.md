@@ -25,3 +25,7 @@ after the end. The lane believed its lease held while the owner said that it was
 
 **Wrong turn.** At first `IN_TIME` was widened to excuse both kinds, so that the gate would pass. That weakened a check after it had failed, and could have hidden
 other losses, so it was undone. The price is that a change which shifts the random draws can move the failure to another seed.
+
+**Excused by its circumstances.** The gate used to list the one seed that showed this. That hid any other loss in that seed, and each change to the random draws could fail the gate on a new one.
+`CutOffs` now judges from the faults alone, and takes no node's word: the gateway had no way to most of the shard's replicas, even by a relay, for 2 s in which another gateway had one, and this had not been over for 1 s when the bid was read.
+`CutOffsTest` has a case on the wrong side of each condition. A seed that uses the excuse is printed.

@@ -158,6 +158,11 @@ final class Bidders {
     }
   }
 
+  /** Whether some bidder has yet to retry, and so to add to a lot's history. */
+  boolean areRetrying() {
+    return bids.stream().anyMatch(bid -> bid.insistent && bid.answer == null);
+  }
+
   private void attempt(Bid bid) {
     bid.possiblyPlaced++;
     send(bid, bid.command);
@@ -209,7 +214,13 @@ final class Bidders {
       if (bid.insistent
           && bid.firstContacts.stream().noneMatch(g -> g.isGuestIn.test(bid.lot.sale()))
           && bid.gateways.stream().allMatch(g -> g.hasWorkedSince(bid.madeAt))) {
-        evidence.answeredInTurn(result, bid.madeAt);
+        long end = result.getRefusal().getEndsAt();
+        evidence.answeredInTurn(
+            result,
+            bid.madeAt,
+            () ->
+                bid.gateways.stream()
+                    .anyMatch(g -> g.wasLongCutOff(bid.lot.sale(), bid.madeAt, end)));
       }
       Runnable once = afterNextAnswer;
       afterNextAnswer = () -> {};

@@ -66,17 +66,22 @@ final class Cluster {
         new Gateway(
             network, evidence, name, scenario.ledgers().subList(0, seeds), "", tier.lanes(), cell);
     gateway.isGuestIn = sale -> hasReplicaOutside(sale, cell.name());
+    gateway.replicasOf = this::replicasOf;
     return gateway;
   }
 
+  private List<String> replicasOf(String sale) {
+    return machines.stream()
+        .map(Machine::running)
+        .filter(Objects::nonNull)
+        .flatMap(running -> running.node().agent().replicasOf(sale).stream())
+        .map(Node::getName)
+        .distinct()
+        .toList();
+  }
+
   private boolean hasReplicaOutside(String sale, String cell) {
-    List<String> replicas =
-        machines.stream()
-            .map(Machine::running)
-            .filter(Objects::nonNull)
-            .flatMap(running -> running.node().agent().replicasOf(sale).stream())
-            .map(Node::getName)
-            .toList();
+    List<String> replicas = replicasOf(sale);
     return machines.stream()
         .anyMatch(each -> replicas.contains(each.name) && !CellNames.meet(cell, each.startedIn()));
   }

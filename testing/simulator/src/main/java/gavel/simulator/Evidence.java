@@ -48,6 +48,7 @@ final class Evidence {
   BooleanSupplier afterAVouch = () -> true;
 
   private final World world;
+  private int lostWhileCutOff;
   private final boolean clocksAgree;
   private final Map<Lot, Sightings> lots = new HashMap<>();
   private final List<Outage> outages = new ArrayList<>();
@@ -152,14 +153,26 @@ final class Evidence {
     sighted(lot, receipt.getVersion(), receipt.getEndsAt());
   }
 
-  /** Takes the answer to a bid that working gateways read, and that was retried promptly. */
-  void answeredInTurn(Result answer, long readAt) {
+  /**
+   * Takes the answer to a bid that working gateways read, and that was retried promptly.
+   *
+   * @param cutOff whether one of them was in a plight that {@link CutOffs} knows
+   */
+  void answeredInTurn(Result answer, long readAt, BooleanSupplier cutOff) {
     Refusal refusal = answer.getRefusal();
+    if (!refusal.getCode().equals("closed")
+        || of(new Lot(refusal.getSale(), refusal.getLot())).voids > 0
+        || readAt + SKEW_MILLIS > refusal.getEndsAt() - PROMISED_MILLIS) {
+      return;
+    }
     Check.IN_TIME.require(
-        !refusal.getCode().equals("closed")
-            || of(new Lot(refusal.getSale(), refusal.getLot())).voids > 0
-            || readAt + SKEW_MILLIS > refusal.getEndsAt() - PROMISED_MILLIS,
-        () -> "a gateway read the bid at " + readAt + ", but " + refusal);
+        cutOff.getAsBoolean(), () -> "a gateway read the bid at " + readAt + ", but " + refusal);
+    lostWhileCutOff++;
+  }
+
+  /** How many bids were lost to the open bug that {@link CutOffs} excuses. */
+  int lostWhileCutOff() {
+    return lostWhileCutOff;
   }
 
   /** Takes a bid's refusal. One that says that the lot has ended makes that end final. */

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ final class Gateway {
 
   /** Whether a sale has a replica in another cell. Its lanes have no say in this. */
   Predicate<String> isGuestIn = _ -> false;
+
+  /** The ledger nodes that hold a sale. */
+  Function<String, List<String>> replicasOf = _ -> List.of();
 
   /** How far its wall clock is ahead. */
   long clockError;
@@ -226,6 +230,11 @@ final class Gateway {
         && process.isRunning()
         && (!sickened || unleasedAt < time)
         && Math.max(stalledAt, network.strandedAt(process.name)) < time;
+  }
+
+  /** Whether it was long cut off from a sale's shard, or only just back, between two times. */
+  boolean wasLongCutOff(String sale, long from, long until) {
+    return network.cutOffs().wasLongCutOff(process, replicasOf.apply(sale), from, until);
   }
 
   void watch(Lot lot) {

@@ -14,11 +14,6 @@ public final class Seeds {
       usage: simulate FIRST COUNT   run COUNT seeds from FIRST, on every core, until one fails
              simulate SEED          replay one seed, printing every message and fault""";
 
-  /** The gate's seeds that show an open bug, and are expected to fail. Each is still reported. */
-  private static final Map<Long, Check> OPEN_BUGS =
-      // A bid at a gateway that reached only a minority for 4.5 s: see docs/promises.md.
-      Map.of(1258L, Check.IN_TIME);
-
   private Seeds() {}
 
   public static void main(String[] args) {
@@ -37,9 +32,10 @@ public final class Seeds {
       System.out.printf("seed %d broke %s: %s%n", report.seed(), report.broken(), report.detail());
     }
     for (Report report : reports) {
-      if (OPEN_BUGS.containsKey(report.seed()) && !fails(report)) {
-        String verdict = report.broken() == null ? "PASSED UNEXPECTEDLY" : "fails as expected";
-        System.out.printf("seed %d %s%n", report.seed(), verdict);
+      if (report.lostWhileCutOff() > 0) {
+        System.out.printf(
+            "seed %d lost %d bids at a gateway that was long cut off, which is a known issue%n",
+            report.seed(), report.lostWhileCutOff());
       }
     }
     System.out.printf(
@@ -53,9 +49,8 @@ public final class Seeds {
     System.exit(failures.isEmpty() ? 0 : 1);
   }
 
-  /** Whether it broke a check that it is not expected to. */
   static boolean fails(Report report) {
-    return report.broken() != null && report.broken() != OPEN_BUGS.get(report.seed());
+    return report.broken() != null;
   }
 
   /** Runs seeds in order on every core, and starts no more once one has failed. */

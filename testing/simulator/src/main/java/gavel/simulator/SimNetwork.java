@@ -23,7 +23,11 @@ final class SimNetwork {
   record Weather(int delayMicros, double loss, double disorder) {}
 
   /** Nothing passes from any of one list to any of the other. */
-  record Cut(List<String> from, List<String> to) {}
+  record Cut(List<String> from, List<String> to) {
+    boolean stops(String sender, String receiver) {
+      return from.contains(sender) && to.contains(receiver);
+    }
+  }
 
   /** How many milliseconds each packet from a node, and each packet to it, is held up. */
   record Impairment(LongSupplier outbound, LongSupplier inbound) {}
@@ -48,6 +52,7 @@ final class SimNetwork {
   private final Map<List<String>, Long> slowed = new HashMap<>();
   private final Map<String, Impairment> impaired = new HashMap<>();
   private final Map<String, Long> strandedUntil = new HashMap<>();
+  private final CutOffs cutOffs = new CutOffs();
 
   SimNetwork(World world, Weather weather) {
     this.world = world;
@@ -72,6 +77,18 @@ final class SimNetwork {
 
   /** Call before anything changes who can reach whom. */
   void beforeChange() {
+    noteStranded();
+    var running = processes.values().stream().filter(SimProcess::isRunning).toList();
+    cutOffs.add(new CutOffs.Stretch(world.time(), running, List.copyOf(cuts)));
+  }
+
+  /** Who could reach whom, up to now. */
+  CutOffs cutOffs() {
+    beforeChange();
+    return cutOffs;
+  }
+
+  private void noteStranded() {
     List<SimProcess> gateways =
         processes.values().stream().filter(p -> p.role == Link.Role.GATEWAY).toList();
     if (gateways.stream().anyMatch(this::reachesALedger)) {
@@ -83,7 +100,7 @@ final class SimNetwork {
 
   /** When a gateway last reached no ledger node while some other gateway did. */
   long strandedAt(String gateway) {
-    beforeChange();
+    noteStranded();
     return strandedUntil.getOrDefault(gateway, 0L);
   }
 
@@ -97,7 +114,7 @@ final class SimNetwork {
 
   boolean passes(String from, String to) {
     for (Cut cut : cuts) {
-      if (cut.from().contains(from) && cut.to().contains(to)) {
+      if (cut.stops(from, to)) {
         return false;
       }
     }

@@ -38,7 +38,8 @@ final class Simulation {
       int bids,
       int receipts,
       int bookings,
-      int reoffers) {}
+      int reoffers,
+      int lostWhileCutOff) {}
 
   private final World world;
   private final Scenario scenario;
@@ -231,7 +232,8 @@ final class Simulation {
         () -> !staff.isBusy() && !saleLives.isBusy() && clients.isIdle(),
         () -> "staff could not finish");
     bidders.repeatAll();
-    await(clients::isIdle, () -> "a repeated bid was not answered");
+    await(
+        () -> clients.isIdle() && !bidders.areRetrying(), () -> "a repeated bid was not answered");
 
     Audit audit =
         new Audit(world, clients, evidence, cluster.receiver, bidders.bids(), restrictions);
@@ -283,6 +285,7 @@ final class Simulation {
         bidders.bids().size(),
         (int) receipts,
         cluster.receiver.bookings(),
-        slips.reoffers());
+        slips.reoffers(),
+        evidence.lostWhileCutOff());
   }
 }

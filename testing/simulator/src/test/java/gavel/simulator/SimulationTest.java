@@ -13,7 +13,7 @@ class SimulationTest {
   void everySeedKeepsThePromises() {
     List<Report> reports = Seeds.run(0, SEEDS, List.of());
     assertThat(reports).filteredOn(Seeds::fails).isEmpty();
-    assertThat(reports).allMatch(report -> report.broken() != null || report.bookings() > 0);
+    assertThat(reports).allMatch(report -> report.bookings() > 0);
     assertThat(reports.stream().mapToLong(Report::receipts).sum()).isGreaterThan(10L * SEEDS);
     assertThat(reports.stream().mapToLong(Report::faults).sum()).isGreaterThan(5L * SEEDS);
   }
