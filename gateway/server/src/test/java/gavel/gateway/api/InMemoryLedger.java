@@ -34,6 +34,7 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
+import gavel.protocol.wire.Watermark;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -73,6 +74,11 @@ final class InMemoryLedger implements Loop, Network {
 
   /** Runs after each command is applied, and before it is answered. */
   Runnable afterCommand = () -> {};
+
+  boolean wantsWatermarks;
+
+  /** The last that a lane sent. */
+  Watermark watermark = Watermark.getDefaultInstance();
 
   private record Task(long due, long order, Runnable work) {}
 
@@ -324,13 +330,12 @@ final class InMemoryLedger implements Loop, Network {
               .setFencingToken(1)
               .setTime(wallMillis())
               .addReplicas(NODE);
-      deliver(
-          Message.newBuilder()
-              .setHeartbeat(
-                  GatewayHeartbeat.newBuilder()
-                      .setNode(NODE.getName())
-                      .setTime(wallMillis())
-                      .addOwned(owned)));
+      var beat =
+          GatewayHeartbeat.newBuilder()
+              .setNode(NODE.getName())
+              .setTime(wallMillis())
+              .addOwned(owned);
+      deliver(Message.newBuilder().setHeartbeat(wantsWatermarks ? beat.setClock(millis()) : beat));
     }
 
     private void deliver(Message.Builder message) {
@@ -341,6 +346,7 @@ final class InMemoryLedger implements Loop, Network {
 
     @Override
     public void send(Message message) {
+      watermark = message.hasWatermark() ? message.getWatermark() : watermark;
       if (!gone) {
         Message.Builder answer = answer(message);
         if (!mute && (!shardMute || message.hasControl())) {

@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** HTTP bids under a provider that never gives its keys. */
@@ -70,6 +72,40 @@ class KeyWaitApiTest extends ApiFixture {
   void aBrowsersBidFromEachOfAFullGatewaysConnectionsMayWait() {
     offer(Limits.DEFAULT.connections(), 100);
     assertThat(answers).isEmpty();
+  }
+
+  /** An open bug. No lot in the shard closes while a watermark names a bid that is not routed. */
+  @Test
+  @Tag("known-limit")
+  void aTokenThatMayBeForgedStillHoldsUpCloses() {
+    ledger.wantsWatermarks = true;
+    timedSale("");
+    ledger.pass(1000);
+    assertThat(holdsUpCloses()).isFalse();
+    offer(1, 100);
+    ledger.pass(2000);
+
+    assertThatThrownBy(() -> assertThat(holdsUpCloses()).isFalse())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** An open bug. The lane asks for no time back, so the lot closes before any retry. */
+  @Test
+  @Tag("known-limit")
+  void aBidWhoseProviderIsDownIsStillRefusedWithNoTimeBack() {
+    ledger.wantsWatermarks = true;
+    timedSale("");
+    offer(1, 100);
+    ledger.pass(3000);
+
+    assertThat(answers).singleElement().asString().contains("keys_unavailable");
+    assertThat(ledger.watermark.getLane()).isNotZero();
+    assertThatThrownBy(() -> assertThat(ledger.watermark.getSalesList()).isNotEmpty())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private boolean holdsUpCloses() {
+    return ledger.watermark.hasLocating() || ledger.watermark.getUnroutedCount() > 0;
   }
 
   private void offer(int bids, int bodyBytes) {
