@@ -12,4 +12,4 @@
 
 **Still open.** With no pin, a rehearsal that is given the real receiver's address and secret takes it from a cluster that is down. The option cannot gate that call: a rehearsal must call its spare receiver, and a ledger cannot tell the two apart. The word has to be given at the receiver, where the pin is, and making that compulsory stops the settlements of every restore that has not pinned.
 
-**Tests.** `RehearsalGuardTest.aBackupsCopyCallsOnlyOnItsOperatorsWordEvenWithTheSameSecret` and `ArchiveRestoreTest.aClusterThatIsNamedIsNotMistakenForACopyOfItsBackup`. `ServedClusterTest.aRehearsalStillDisplacesAClusterThatIsDown` pins what is open.
+**Tests.** `RehearsalGuardTest.aBackupsCopyCallsOnlyOnItsOperatorsWordEvenWithTheSameSecret` and `ArchiveRefusalTest.aClusterThatIsNamedIsNotMistakenForACopyOfItsBackup`. `ServedClusterTest.aRehearsalStillDisplacesAClusterThatIsDown` pins what is open.

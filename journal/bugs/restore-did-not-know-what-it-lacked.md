@@ -23,4 +23,4 @@ Loading every shard to look each booking up would be exact, but would move a who
 
 **Limits.** Another receiver cannot be asked, and the command says so. Lost objects that hold only receipts leave no trace anywhere. A lost close passes if its time is no later than the stamp of the last archived command, as when both fall in one millisecond.
 
-**Tests.** `ArchiveRestoreTest` has one for each of the first five rows, `LatestBookingsTest` the question, and `ArchiveIT` the command on a lagging copy.
+**Tests.** `ArchiveRefusalTest` has one for each of the first five rows, `LatestBookingsTest` the question, and `ArchiveIT` the command on a lagging copy.

@@ -8,4 +8,4 @@
 
 **Fix.** The command refuses a node of another release than its own, before the seal and again before it orders the loading. The plan has the format too, so a node that is upgraded in mid-restore, or is given a plan by an older command, refuses it.
 
-**Test.** `ArchiveRestoreTest.aNodeLoadsNoPlanOfAnotherRelease`.
+**Test.** `ArchiveRefusalTest.aNodeLoadsNoPlanOfAnotherRelease`.

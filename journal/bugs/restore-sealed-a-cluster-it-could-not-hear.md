@@ -12,4 +12,4 @@ Refusing whenever something listens on an old address would have made every prop
 
 **Cost.** Such a restore waits 6 s longer. Nodes of 0.5.0 do not answer.
 
-**Tests.** `ArchiveRestoreTest.aClusterAnswersThroughTheStoreWhileItRuns`, and `ArchiveIT`.
+**Tests.** `ArchiveRefusalTest.aClusterAnswersThroughTheStoreWhileItRuns`, and `ArchiveIT`.

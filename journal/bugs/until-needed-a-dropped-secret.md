@@ -8,4 +8,4 @@
 
 **Fix.** A run of the directory from before the time shows that the cluster had begun. The plan is read only if there is none.
 
-**Test.** `ArchiveRestoreTest.aTimeAfterARestoreDoesNotNeedThatRestoresPlan`.
+**Test.** `ArchiveRefusalTest.aTimeAfterARestoreDoesNotNeedThatRestoresPlan`.
