@@ -37,6 +37,7 @@ final class Dialling {
   }
 
   final EventLoop loop;
+  final ConnectionRoom room = new ConnectionRoom();
 
   private final Names names;
   private final Supplier<List<X509Certificate>> authorities;

@@ -23,13 +23,14 @@ final class EventPoster implements HouseCalls.EventSink {
   private final Supplier<String> clusterId;
 
   EventPoster(
+      String house,
       HouseCalls.Target target,
       Dialling dialling,
       Duration timeout,
       HouseSinks.Rendering rendering,
       Supplier<String> clusterId) {
     loop = dialling.loop;
-    poster = new Poster(URI.create(target.url()), dialling, timeout);
+    poster = new Poster(house, URI.create(target.url()), dialling, timeout);
     signatures = new Signatures(target.secrets());
     this.rendering = rendering;
     this.clusterId = clusterId;

@@ -95,7 +95,13 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
         new Name(house, "", target),
         () ->
             new WebhookSink(
-                URI.create(target.url()), target.secrets(), settlements, clusterId, "", timeout));
+                house,
+                URI.create(target.url()),
+                target.secrets(),
+                settlements,
+                clusterId,
+                "",
+                timeout));
   }
 
   @Override
@@ -103,7 +109,7 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
     return kept(
         webhooks,
         new Name(house, id, target),
-        () -> new EventPoster(target, events, timeout, rendering, clusterId));
+        () -> new EventPoster(house, target, events, timeout, rendering, clusterId));
   }
 
   private static <T> T kept(SequencedMap<Name, T> sinks, Name name, Supplier<T> make) {

@@ -77,7 +77,7 @@ public final class LatestBookings {
     }
     var dialling = new Dialling("books", InetAddress::getAllByName, authorities);
     try {
-      var poster = new Poster(url, dialling, TIMEOUT);
+      var poster = new Poster("", url, dialling, TIMEOUT);
       var latest = new TreeMap<Integer, Instant>();
       List<String> page;
       do {

@@ -25,6 +25,7 @@ import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -49,6 +50,9 @@ final class Poster {
 
   private record Call(FullHttpRequest request, Promise<HttpResponse> answer) {}
 
+  /** Whose share of the {@link ConnectionRoom} it takes. */
+  final String house;
+
   private final URI url;
   private final Dialling dialling;
   private final int port;
@@ -66,7 +70,11 @@ final class Poster {
 
   private boolean looking;
 
-  Poster(URI url, Dialling dialling, Duration timeout) {
+  /** Runs if calls wait a whole timeout, and no connection is open for them. */
+  private @Nullable Future<?> crowdedOut;
+
+  Poster(String house, URI url, Dialling dialling, Duration timeout) {
+    this.house = house;
     boolean secure = "https".equals(url.getScheme());
     this.url = url;
     this.dialling = dialling;
@@ -125,7 +133,11 @@ final class Poster {
     return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
   }
 
-  private void startWaiting() {
+  int connections() {
+    return connections;
+  }
+
+  void startWaiting() {
     while (!waiting.isEmpty()) {
       if (loop.isShuttingDown()) {
         waiting.remove().answer.tryFailure(new ClosedChannelException());
@@ -133,15 +145,34 @@ final class Poster {
         Channel kept = idle.removeLast();
         kept.attr(EXPIRY).get().cancel(false);
         send(kept, start(waiting.remove()));
-      } else if (connections < MAX_CONNECTIONS) {
+      } else if (connections < MAX_CONNECTIONS && dialling.room.take(this)) {
+        connections++;
         connect(start(waiting.remove()));
       } else {
+        if (connections == 0 && crowdedOut == null) {
+          crowdedOut = loop.schedule(this::failWaiting, timeout.toMillis(), TimeUnit.MILLISECONDS);
+        }
         return;
       }
     }
+    dialling.room.leave(this);
+  }
+
+  /** Otherwise the calls of posters that have been replaced would pile up. */
+  private void failWaiting() {
+    crowdedOut = null;
+    dialling.room.leave(this);
+    List<Call> failed = List.copyOf(waiting);
+    waiting.clear();
+    var why = new TimeoutException("the house's unanswered calls hold all its connections");
+    failed.forEach(call -> call.answer.tryFailure(why));
   }
 
   private Call start(Call call) {
+    if (crowdedOut != null) {
+      crowdedOut.cancel(false);
+      crowdedOut = null;
+    }
     Promise<HttpResponse> answer = call.answer;
     Future<?> deadline =
         loop.schedule(
@@ -163,7 +194,6 @@ final class Poster {
   }
 
   private void connect(Call call) {
-    connections++;
     Future<InetAddress[]> found = dialling.lookUp(url.getHost());
     found.addListener(
         _ -> {
@@ -173,8 +203,7 @@ final class Poster {
             if (!found.isSuccess()) {
               call.answer.tryFailure(found.cause());
             }
-            connections--;
-            startWaiting();
+            loop.execute(this::giveBack);
           }
         });
   }
@@ -198,8 +227,13 @@ final class Poster {
   }
 
   private void gone(Channel channel) {
-    connections--;
     idle.remove(channel);
+    giveBack();
+  }
+
+  private void giveBack() {
+    connections--;
+    dialling.room.giveBack(house);
     startWaiting();
   }
 
@@ -246,7 +280,9 @@ final class Poster {
   }
 
   private void free(Channel channel) {
-    if (channel.isActive()) {
+    if (dialling.room.isWantedFrom(this)) {
+      channel.close();
+    } else if (channel.isActive()) {
       idle.addLast(channel);
       startWaiting();
     }

@@ -69,6 +69,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
       String ledgerAddress,
       Duration timeout) {
     this(
+        "",
         url,
         secrets,
         new Dialling("webhooks", InetAddress::getAllByName, authorities),
@@ -78,6 +79,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   }
 
   WebhookSink(
+      String house,
       URI url,
       List<String> secrets,
       Dialling dialling,
@@ -91,7 +93,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     signatures = new Signatures(secrets);
     this.clusterId = clusterId;
     loop = dialling.loop;
-    poster = new Poster(url, dialling, timeout);
+    poster = new Poster(house, url, dialling, timeout);
     announcer = new Announcer(url, poster, signatures, ledgerAddress);
   }
 

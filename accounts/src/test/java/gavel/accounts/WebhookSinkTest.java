@@ -258,7 +258,7 @@ class WebhookSinkTest {
     var dialling = new Dialling("test", _ -> addresses, List::of);
     EventLoop loop = dialling.loop;
     try {
-      var poster = new Poster(url, dialling, Duration.ofMinutes(1));
+      var poster = new Poster("", url, dialling, Duration.ofMinutes(1));
       Callable<Future<HttpResponse>> post = () -> poster.post(poster.request(new byte[0]));
       assertThat(loop.submit(post).get().await().isSuccess()).isFalse();
       assertThat(loop.submit(post).get().get().status().code()).isEqualTo(204);
