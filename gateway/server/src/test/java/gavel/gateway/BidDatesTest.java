@@ -205,6 +205,7 @@ class BidDatesTest extends GatewayFixture {
                 .getBytes(UTF_8));
     assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
         .contains("reconnect: true", "connection: close")
+        .contains("access-control-expose-headers: retry-after, reconnect")
         .doesNotContain("HTTP/1.1 503");
   }
 

@@ -13,6 +13,9 @@ final class ControlAnswers {
           .setUpgrading(true)
           .build();
 
+  static final Answer OVERLOADED =
+      refused("too many lists are waiting; try again").toBuilder().setOverloaded(true).build();
+
   private ControlAnswers() {}
 
   static Answer of(Facts facts) {

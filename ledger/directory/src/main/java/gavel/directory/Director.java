@@ -61,8 +61,9 @@ final class Director {
     planner = new Planner(records, nodeReports, gateways, loop::millis);
     log = new DirectoryLog(host, records, copier);
     supervisor = new Supervisor(log, records, nodeReports, planner);
-    sales = new SaleRequests(log, records, nodeReports, planner);
-    houses = new HouseRequests(log, records, spread);
+    var lists = new ListTurns(loop, log);
+    sales = new SaleRequests(log, lists, records, nodeReports, planner);
+    houses = new HouseRequests(log, lists, records, spread);
     operator = new OperatorRequests(log, records, nodeReports);
   }
 

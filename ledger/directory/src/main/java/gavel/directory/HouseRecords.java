@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class HouseRecords {
   private static final int PAGE = 1000;
 
+  /** As stored. A page has the change that reaches this, and none after. */
+  private static final int PAGE_BYTES = 512 << 10;
+
   // The first byte of each key, after those of DirectoryRecords.
   private static final byte BY_KEY = 20;
   private static final byte BY_REVISION = 21;
@@ -98,8 +101,7 @@ public final class HouseRecords {
 
   /** Up to {@code max} of a house's changes after a revision, oldest first. */
   public List<HouseChange> since(String house, long revision, int max) {
-    long after = Math.clamp(revision, 0, Long.MAX_VALUE - 1);
-    return scan(revisionKey(house, after + 1), revisionKey(house, Long.MAX_VALUE), max);
+    return scan(after(house, revision), revisionKey(house, Long.MAX_VALUE), max);
   }
 
   /** By house, the accounts systems of those that have their own. */
@@ -124,19 +126,40 @@ public final class HouseRecords {
     String house = read.getHouse();
     ReadHouse.Page asked = read.hasBidders() ? read.getBidders() : read.getHistory();
     int limit = asked.getLimit() <= 0 ? PAGE : Math.min(asked.getLimit(), PAGE);
-    List<HouseChange> found =
+    var answer =
         switch (read.getWhatCase()) {
           case SUBJECT ->
-              Stream.ofNullable(last(read.getSubject().toBuilder().setHouse(house).build()))
-                  .toList();
-          case BIDDERS -> lastOfEach(house, BIDDER, asked.getAfter(), limit + 1);
-          case HISTORY -> since(house, asked.getSince(), limit + 1);
-          case WEBHOOKS -> webhooks(house);
-          case WHAT_NOT_SET -> List.of();
+              page(
+                  house,
+                  Stream.ofNullable(last(read.getSubject().toBuilder().setHouse(house).build()))
+                      .toList());
+          case BIDDERS ->
+              page(house, after(house, BIDDER, asked.getAfter()), end(house, BIDDER), limit);
+          case HISTORY ->
+              page(
+                  house, after(house, asked.getSince()), revisionKey(house, Long.MAX_VALUE), limit);
+          case WEBHOOKS -> page(house, webhooks(house));
+          case WHAT_NOT_SET -> page(house, List.of());
         };
-    return page(house, found.subList(0, Math.min(limit, found.size())))
-        .setMore(found.size() > limit)
-        .build();
+    return answer.build();
+  }
+
+  private HousePage.Builder page(String house, byte[] from, byte[] to, int limit) {
+    HousePage.Builder page = page(house, List.of());
+    int[] bytes = {0};
+    store.scan(
+        from,
+        to,
+        (_, value) -> {
+          if (page.getChangesCount() == limit || bytes[0] >= PAGE_BYTES) {
+            page.setMore(true);
+            return false;
+          }
+          bytes[0] += value.length;
+          page.addChanges(change(value));
+          return true;
+        });
+    return page;
   }
 
   HousePage.Builder page(String house, List<HouseChange> changes) {
@@ -164,13 +187,21 @@ public final class HouseRecords {
   }
 
   List<HouseChange> webhooks(String house) {
-    return lastOfEach(house, WEBHOOK, "", Integer.MAX_VALUE).stream()
+    return scan(after(house, WEBHOOK, ""), end(house, WEBHOOK), Integer.MAX_VALUE).stream()
         .filter(last -> !last.getWebhook().getDeleted())
         .toList();
   }
 
-  private List<HouseChange> lastOfEach(String house, String kind, String after, int max) {
-    return scan(subjectKey(house, kind, after + "\0"), subjectKey(house, kind + "\1", ""), max);
+  private static byte[] after(String house, long revision) {
+    return revisionKey(house, Math.clamp(revision, 0, Long.MAX_VALUE - 1) + 1);
+  }
+
+  private static byte[] after(String house, String kind, String id) {
+    return subjectKey(house, kind, id + "\0");
+  }
+
+  private static byte[] end(String house, String kind) {
+    return subjectKey(house, kind + "\1", "");
   }
 
   private SortedMap<Integer, Fact> shardsOf(String house) {

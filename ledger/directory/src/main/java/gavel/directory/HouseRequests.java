@@ -13,12 +13,15 @@ import java.util.function.Supplier;
 /** Records and reads houses' ids, revocations and changes, for the directory's owner. */
 final class HouseRequests {
   private final DirectoryLog log;
+  private final ListTurns lists;
   private final DirectoryRecords records;
   private final RevocationSpread spread;
 
-  HouseRequests(DirectoryLog log, DirectoryRecords records, RevocationSpread spread) {
+  HouseRequests(
+      DirectoryLog log, ListTurns lists, DirectoryRecords records, RevocationSpread spread) {
     this.spread = spread;
     this.log = log;
+    this.lists = lists;
     this.records = records;
   }
 
@@ -70,8 +73,11 @@ final class HouseRequests {
   }
 
   void read(ReadHouse read, Consumer<Answer> reply) {
-    log.confirm(
-        DirectoryLog.answer(
-            reply, () -> Answer.newBuilder().setHouse(records.houses().read(read)).build()));
+    Supplier<Answer> page = () -> Answer.newBuilder().setHouse(records.houses().read(read)).build();
+    if (read.hasBidders() || read.hasHistory() || read.hasWebhooks()) {
+      lists.read(read.getHouse(), reply, page);
+    } else {
+      log.confirm(DirectoryLog.answer(reply, page));
+    }
   }
 }

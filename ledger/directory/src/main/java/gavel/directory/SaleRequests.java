@@ -13,13 +13,19 @@ import java.util.function.Consumer;
 /** Finds, places and lists sales, for the directory's owner. */
 final class SaleRequests {
   private final DirectoryLog log;
+  private final ListTurns lists;
   private final DirectoryRecords records;
   private final NodeReports nodeReports;
   private final Planner planner;
 
   SaleRequests(
-      DirectoryLog log, DirectoryRecords records, NodeReports nodeReports, Planner planner) {
+      DirectoryLog log,
+      ListTurns lists,
+      DirectoryRecords records,
+      NodeReports nodeReports,
+      Planner planner) {
     this.log = log;
+    this.lists = lists;
     this.records = records;
     this.nodeReports = nodeReports;
     this.planner = planner;
@@ -63,7 +69,7 @@ final class SaleRequests {
   }
 
   void list(ListSales list, Consumer<Answer> reply) {
-    log.confirm(
-        DirectoryLog.answer(reply, () -> Answer.newBuilder().setSales(records.list(list)).build()));
+    lists.read(
+        list.getHouse(), reply, () -> Answer.newBuilder().setSales(records.list(list)).build());
   }
 }

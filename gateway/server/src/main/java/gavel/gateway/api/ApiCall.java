@@ -121,7 +121,7 @@ final class ApiCall {
     Consumer<FullHttpResponse> mark =
         response -> {
           if (router.isUnfitFor(request.sale())) {
-            response.headers().set(Api.RECONNECT, "true");
+            Responses.askToReconnect(response);
             // While the ledgers may all be down, a balancer may have nowhere to send a new
             // connection.
             HttpUtil.setKeepAlive(response, !router.hasLostLease(request.sale()));
@@ -347,7 +347,7 @@ final class ApiCall {
             then(
                 answer -> {
                   if (answer.getStatus() == Status.REFUSED) {
-                    throw notUpgraded();
+                    throw answer.getOverloaded() ? Problem.of(Failure.OVERLOADED) : notUpgraded();
                   }
                   if (answer.getStatus() != Status.OK) {
                     throw Problem.of(Failure.NO_QUORUM);

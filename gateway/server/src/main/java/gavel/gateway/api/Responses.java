@@ -18,6 +18,9 @@ import java.util.function.Consumer;
  * cookie, so a page can do through another gateway only what its token already allows.
  */
 final class Responses {
+  /** The headers that a page of another origin may read. */
+  private static final String EXPOSED = "retry-after, " + Api.RECONNECT;
+
   private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
   private static final AsciiString ANY_ORIGIN = AsciiString.cached("*");
 
@@ -57,9 +60,16 @@ final class Responses {
       response
           .headers()
           .setInt(HttpHeaderNames.RETRY_AFTER, 1)
-          .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "retry-after, " + Api.RECONNECT);
+          .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, EXPOSED);
     }
     return response;
+  }
+
+  static void askToReconnect(FullHttpResponse response) {
+    response
+        .headers()
+        .set(Api.RECONNECT, "true")
+        .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, EXPOSED);
   }
 
   static FullHttpResponse bytes(int status, CharSequence type, byte[]... body) {

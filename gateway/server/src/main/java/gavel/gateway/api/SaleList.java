@@ -26,6 +26,7 @@ final class SaleList {
   private static final int BATCH = 200;
 
   private static final int MAX_BATCHES = 10;
+  private static final int MAX_BYTES = 512 << 10;
 
   private final ApiCall call;
   private final Actor actor;
@@ -35,6 +36,7 @@ final class SaleList {
   private final List<Consumer<JsonWriter>> sales = new ArrayList<>();
   private boolean incomplete;
   private int batches;
+  private int bytes;
 
   private SaleList(
       ApiCall call, Actor actor, ListSales.Builder ask, int limit, @Nullable Boolean finished) {
@@ -118,16 +120,13 @@ final class SaleList {
 
   private void take(Answer.Sales listed, SaleViews views, LongConsumer done) {
     for (int i = 0; i < listed.getSalesCount(); i++) {
-      if (sales.size() == limit) {
+      if (isFull()) {
         done.accept(listed.getSales(i - 1).getPosition());
         return;
       }
       add(listed.getSales(i).getSale(), views);
     }
-    if (listed.getNext() == 0
-        || sales.size() == limit
-        || ++batches == MAX_BATCHES
-        || !listed.getNarrowed()) {
+    if (listed.getNext() == 0 || isFull() || ++batches == MAX_BATCHES || !listed.getNarrowed()) {
       done.accept(listed.getNext());
     } else {
       read(listed.getNext(), done);
@@ -141,6 +140,7 @@ final class SaleList {
     SaleView sale = views.found.get(id);
     if (sale != null && isWanted(sale)) {
       sales.add(out -> SaleJson.sale(out, sale));
+      bytes += sale.getSerializedSize();
     } else if (views.unavailable.contains(id)) {
       if (ask.getOnlyPublic()) {
         incomplete = true;
@@ -148,6 +148,10 @@ final class SaleList {
         sales.add(out -> out.text("sale", id).flag("unavailable", true));
       }
     }
+  }
+
+  private boolean isFull() {
+    return sales.size() == limit || bytes >= MAX_BYTES;
   }
 
   private boolean isWanted(SaleView sale) {

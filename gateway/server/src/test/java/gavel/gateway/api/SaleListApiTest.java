@@ -41,6 +41,17 @@ class SaleListApiTest extends ApiFixture {
   }
 
   @Test
+  void aPageOfLongDescriptionsEndsEarly() {
+    String terms = "{'title':'T','currency':'GBP','description':'" + "x".repeat(20_000) + "'}";
+    for (int n = 0; n < 40; n++) {
+      put("/v1/sales/s" + n, admin, terms).is(201);
+    }
+    String next = get("/v1/sales", admin).is(200).json().get("next").asString();
+    assertThat(ids("/v1/sales", admin)).hasSize(27).endsWith("s26");
+    assertThat(ids("/v1/sales?after=" + next, admin)).hasSize(13).startsWith("s27");
+  }
+
+  @Test
   void theFrontPageIsTheOnlyHousesOnceItListsASale() {
     create("a", "unlisted", admin);
     assertThat(get("/", NOBODY).headers().get("location")).isEqualTo("/staff");
