@@ -1,8 +1,10 @@
 package gavel.accounts;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.InetAddress;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ConnectionsTest {
@@ -20,6 +22,19 @@ class ConnectionsTest {
     for (int i = 2; i < 10; i++) {
       assertThat(connections.opened("" + i, STRANGER)).isEqualTo("" + (i - 2));
     }
+  }
+
+  /** An open bug. Behind a proxy, a ledger's address is also the strangers'. */
+  @Test
+  @Tag("known-limit")
+  void aFloodThroughTheSameProxyStillClosesALedgersNewConnection() {
+    connections.opened("still shaking hands", LEDGER);
+    connections.opened("0", LEDGER);
+    connections.opened("1", LEDGER);
+    String closed = connections.opened("2", LEDGER);
+
+    assertThatThrownBy(() -> assertThat(closed).isNotEqualTo("still shaking hands"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

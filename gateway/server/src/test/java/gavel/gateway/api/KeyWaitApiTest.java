@@ -104,6 +104,18 @@ class KeyWaitApiTest extends ApiFixture {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** An open bug. Nothing tells the tokens apart, so forged ones can leave a true bid no room. */
+  @Test
+  @Tag("known-limit")
+  void tokensThatMayBeForgedCanStillFillTheRoom() {
+    offer(Api.KEY_WAIT_BYTES / Route.SMALL_BODY, Route.SMALL_BODY);
+    offer(100, 100);
+    answers.clear();
+    offer(1, 100);
+
+    assertThatThrownBy(() -> assertThat(answers).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
   private boolean holdsUpCloses() {
     return ledger.watermark.hasLocating() || ledger.watermark.getUnroutedCount() > 0;
   }
