@@ -38,7 +38,7 @@ public final class RestartCommand implements Callable<Integer> {
     // A receiver must know a new release's settlements before they come. A gateway that is down
     // must be back before another goes.
     left.sort(
-        Comparator.comparing((ClusterFile.Node node) -> ORDER.indexOf(node.role()))
+        Comparator.comparingInt((ClusterFile.Node node) -> ORDER.indexOf(node.role()))
             .thenComparing(node -> LocalCluster.isRunning(folder, node)));
     try (Ledgers ledgers = Ledgers.of(folder)) {
       if (!ledgers.survey().serving()) {
