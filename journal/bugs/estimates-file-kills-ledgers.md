@@ -17,3 +17,4 @@ One trap: a part that is half staged must already count as a part, or an import 
 **Cost.** Over such lots a file needs more round trips. The test's took 64 s on three busy cores, and none of another house's 891 bids failed.
 
 **Tests.** `WorkTest`.
+A cluster of 0.5.0 that this file had stopped was then started on 0.6.0, in one run. All three ledgers applied the entry, and the cluster was healthy.
