@@ -79,8 +79,8 @@ class FilesAndEditsApiTest extends ApiFixture {
   void anEditDoesNotPassToOtherGoodsThatTakeTheNumber() {
     post(LOT + "/reserve", admin, "{'reserve':12000}").is(200);
     String swapped = "Lot,Title,Opening,Reserve\n1,Desk,100,500\n2,Vase,100,120\n";
-    lots("", swapped).is(422, "errors/0/cell=D2");
-    lots("?edits=replace", swapped).is(200, "updated=2");
+    lots("", swapped.replace("120", "500")).is(422, "errors/0/cell=D2");
+    lots("", swapped).is(200, "updated=2");
     get(LOT + "/entry", admin).is(200, "title=Desk", "reserve=50000");
   }
 

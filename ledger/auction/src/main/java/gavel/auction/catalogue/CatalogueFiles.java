@@ -9,6 +9,7 @@ import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.AmountBasis;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.Timetable;
@@ -29,18 +30,14 @@ final class CatalogueFiles {
 
   /** The whole entry that the import's next row gives the lot with this id. */
   LotSpec merge(
-      Sale sale,
-      CatalogueFile file,
-      String id,
-      LotSpec given,
-      ImportRow.Builder row,
-      Problems problems) {
+      Sale sale, PutLots part, String id, LotSpec given, ImportRow.Builder row, Problems problems) {
+    CatalogueFile file = part.getFile();
     LotSpec.Builder spec = given.toBuilder().setLot(id).clearDistinct();
     LotSpec entry = CatalogueEdits.lastGiven(workingSet, sale, id);
     LotSpec before = entry == null ? null : turns.withTurn(sale, entry);
     LotCells cells =
         workingSet.shard.rules().weighsCells() && SizeLimits.isId(id)
-            ? new LotCells(workingSet, sale, file, id, row, problems)
+            ? new LotCells(workingSet, sale, part, id, row, problems)
             : null;
     if (cells == null && !file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)) {
       spec.setReserve(new ReserveCells(workingSet).merge(sale, before, given.getReserve(), row));

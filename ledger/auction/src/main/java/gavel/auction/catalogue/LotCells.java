@@ -12,6 +12,7 @@ import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.OnEdits;
+import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.store.ImportRow;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ final class LotCells {
   private final WorkingSet workingSet;
   private final Sale sale;
   private final CatalogueFile file;
+
+  /** The rows that came in the same step. */
+  private final List<LotSpec> nearby;
+
   private final ImportRow.Builder row;
   private final Problems problems;
   private Cells cells;
@@ -40,13 +45,14 @@ final class LotCells {
   LotCells(
       WorkingSet workingSet,
       Sale sale,
-      CatalogueFile file,
+      PutLots part,
       String id,
       ImportRow.Builder row,
       Problems problems) {
     this.workingSet = workingSet;
     this.sale = sale;
-    this.file = file;
+    file = part.getFile();
+    nearby = part.getLotsList();
     this.row = row;
     this.problems = problems;
     cells = new Cells(workingSet.records, Keys.lotCells(sale.id, id), file.getOnEdits());
@@ -126,7 +132,12 @@ final class LotCells {
       long cell = Cells.mark(spec.getField(field));
       long has = Cells.mark(present.getField(field));
       Verdict verdict = cells.weigh(number, cell, has);
-      if (verdict == Verdict.OUTDATED
+      if (otherGoods
+          && verdict != Verdict.AGREES
+          && verdict != Verdict.APPLIES
+          && hasMoved(field, present)) {
+        verdict = Verdict.APPLIES;
+      } else if (verdict == Verdict.OUTDATED
           && (otherGoods || (number == RESERVE && isReserveLeftOut(lot)))) {
         verdict = cells.doubt();
       }
@@ -140,6 +151,15 @@ final class LotCells {
       }
       carryOut(verdict, field, before, present, spec);
     }
+  }
+
+  /** Whether the file gives the lot's goods another number, along with this value of theirs. */
+  private boolean hasMoved(FieldDescriptor field, LotSpec present) {
+    return nearby.stream()
+        .anyMatch(
+            other ->
+                other.getTitle().equals(present.getTitle())
+                    && other.getField(field).equals(present.getField(field)));
   }
 
   /** Gives a base to the fields of a lot from before format 5, or from no file. */

@@ -167,7 +167,7 @@ public final class Staging {
       if (step.hasLots()) {
         LotSpec spec = step.getLots().getLots(i);
         if (step.getLots().hasFile()) {
-          spec = catalogueFiles.merge(sale, step.getLots().getFile(), id, spec, row, ofCells);
+          spec = catalogueFiles.merge(sale, step.getLots(), id, spec, row, ofCells);
         } else {
           row.setRestoresReserve(catalogue.restoresReserve(sale, spec));
         }
