@@ -1,6 +1,6 @@
 """While a house is held after a restore, no other house may take the id of a sale that it lost."""
 
-from kit import Site, main, need, within
+from kit import Site, eventually, main, need
 from own_receiver import OwnReceiver
 
 
@@ -19,7 +19,7 @@ def check(site: Site) -> str | None:
     site.do("PUT", "/v1/sales/lost", {"title": "North's", "currency": "GBP", "kind": "live"})
     site.do("PUT", "/v1/sales/lost/lots/1", {"title": "A vase", "opening": 1})
     site.do("POST", "/v1/sales/lost/lots/1/withdraw", {"reason": "to have it booked"})
-    need(within(10, lambda: b'"lost"' in b"".join(books.bodies.values())), "it was not booked")
+    need(eventually(lambda: b'"lost"' in b"".join(books.bodies.values())), "it was not booked")
     site.lose("l1")
     site.kill("g1")
     into = ("--name", "l1", "--data", str(site.dir / "l1"), "--take-over")
@@ -31,7 +31,7 @@ def check(site: Site) -> str | None:
     site.admin = site.run("token", *south).stdout.strip()
     terms = {"title": "South's", "currency": "GBP"}
     site.do("PUT", "/v1/sales/another", terms)
-    taken = site.call("PUT", "/v1/sales/lost", terms).status // 100 == 2
+    taken = site.decided("PUT", "/v1/sales/lost", terms).status // 100 == 2
     return "South has the id of a sale that North has booked" if taken else None
 
 

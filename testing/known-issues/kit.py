@@ -23,6 +23,8 @@ GAVEL = ROOT / "cli/target/dist/gavel"
 RELEASES = {"0.2.0": "36cf306"}
 SHOWN = "BUG: "
 PORTS = 20
+# Only a hang lasts this long, however slow the machine.
+HANG_SECONDS = 120
 
 
 class CannotJudge(Exception):
@@ -41,6 +43,11 @@ def within(seconds: float, probe: Callable[[], object]) -> bool:
             return False
         time.sleep(0.3)
     return True
+
+
+def eventually(probe: Callable[[], object]) -> bool:
+    """For what is expected to happen. `within` is for what is expected not to."""
+    return within(HANG_SECONDS, probe)
 
 
 def rfc3339(moment: float) -> str:
@@ -106,7 +113,7 @@ class Site:
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
-            timeout=90,
+            timeout=HANG_SECONDS,
         )
         need(done.returncode == 0 or not check, f"gavel {words[0]}: {done.stderr or done.stdout}")
         return done
@@ -142,7 +149,7 @@ class Site:
     def kill(self, *names: str, by: signal.Signals = signal.SIGKILL) -> None:
         self.send(by, *names)
         for name in names:
-            self.processes[name].wait(30)
+            self.processes[name].wait(HANG_SECONDS)
 
     def reboot(self, *names: str) -> None:
         """The process and its witness are gone."""
@@ -156,10 +163,22 @@ class Site:
         for name in names:
             shutil.rmtree(self.dir / name)
 
-    def vouch(self, *lost: str) -> None:
-        self.start(*(name for name in self.ledgers if self.processes[name].poll() is not None))
-        time.sleep(6)
-        self.operate("vouch", "--lost", ",".join(lost), "--bookings", self.dir / "books")
+    def vouch(self, *words: str | Path, at: str = "") -> None:
+        """Tries until the nodes have started, and take it."""
+        cluster = ("--ledger", at or self.seeds, "--secrets", self.secrets)
+        vouched = eventually(
+            lambda: not self.run("vouch", *words, *cluster, check=False).returncode
+        )
+        need(vouched, "the vouch was refused")
+
+    def says(self, *words: str) -> bool:
+        """Whether the status comes to have all of these."""
+
+        def has_all() -> bool:
+            status = self.operate("status", check=False)
+            return all(word in status for word in words)
+
+        return eventually(has_all)
 
     def wait_healthy(self) -> None:
         def healthy() -> bool:
@@ -171,7 +190,7 @@ class Site:
         def ready() -> bool:
             return all(self.call("GET", "/readyz", via=n).status == 200 for n in ("g1", "books"))
 
-        need(within(90, healthy) and within(30, ready), "the cluster is not healthy")
+        need(eventually(healthy) and eventually(ready), "the cluster is not healthy")
 
     def call(
         self,
@@ -196,12 +215,17 @@ class Site:
             except (OSError, http.client.HTTPException) as error:
                 return Answer(0, repr(error).encode())
 
-    def do(self, method: str, path: str, body: Any = None, **how: str) -> Any:
-        """Retries until the request is decided, and needs it to succeed."""
-        deadline = time.monotonic() + 40
+    def decided(self, method: str, path: str, body: Any = None, **how: str) -> Answer:
+        """Retries until the request is decided."""
+        deadline = time.monotonic() + HANG_SECONDS
         while (answer := self.call(method, path, body, **how)).status in (0, 429, 503):
             need(time.monotonic() < deadline, f"{method} {path}: still {answer}")
             time.sleep(0.1)
+        return answer
+
+    def do(self, method: str, path: str, body: Any = None, **how: str) -> Any:
+        """Needs the request to succeed."""
+        answer = self.decided(method, path, body, **how)
         need(answer.status < 300, f"{method} {path}: {answer}")
         return json.loads(answer.body)
 
@@ -239,7 +263,7 @@ class Site:
         return self.do("GET", f"/v1/sales/s/lots/{lot}/settlement")
 
     def settles(self, lot: int) -> bool:
-        return within(10, lambda: self.settlement(lot)["status"] == "settled")
+        return eventually(lambda: self.settlement(lot)["status"] == "settled")
 
     def booked(self) -> list[tuple[str, int]]:
         found = self.do("GET", "/v1/settlements?sale=s", via="books")["settlements"]
@@ -249,8 +273,10 @@ class Site:
 @contextlib.contextmanager
 def free_ports() -> Iterator[int]:
     """A block of free ports. Its first stays bound, which keeps other scripts out of it."""
+    first, last = map(int, os.environ.get("PORTS", "2000-7999").split("-"))
+    blocks = range(first, last - PORTS + 2, PORTS)
     with socket.socket() as claim:
-        for base in random.sample(range(2000, 8000, 50), 100):
+        for base in random.sample(blocks, len(blocks)):
             try:
                 for port in range(base + 1, base + PORTS):
                     with socket.socket() as probe:

@@ -1,18 +1,26 @@
 """A restore must notice that the archive lacks a close which another receiver has booked."""
 
-from kit import Site, main, need, within
+from kit import Site, eventually, main, need
 from own_receiver import OwnReceiver
 
 
 def check(site: Site) -> str | None:
+    def status() -> str:
+        return site.operate("status", "--json", check=False)
+
+    def restored() -> bool:
+        return "Restored" in site.operate("restore", "--archive", archive, check=False)
+
     OwnReceiver.instead_of_the_bundled(site)
     archive = site.dir / "archive"
     site.kill("l1")
     site.start("l1", more=("--archive", str(archive)))
     site.sale(kind="live")
     site.lot(1)
-    current = '"restorable":true,"lag_ms":0'
-    need(within(40, lambda: current in site.operate("status", "--json", check=False)), "no archive")
+    need(eventually(lambda: '"restorable":true' in status()), "no archive")
+    site.lot(2)
+    site.do("POST", "/v1/sales/s/lots/2/withdraw", {"reason": "it settles once archived"})
+    need(site.settles(2), "the sale was not archived")
     older = set(archive.glob("*/log/*/*"))
     site.hammer(1, "ann", 500)
     site.rostrum(1, "confirm")
@@ -22,7 +30,7 @@ def check(site: Site) -> str | None:
     for newer in set(archive.glob("*/log/*/*")) - older:
         newer.unlink()
     site.start("l1", more=("--archive", str(archive)))
-    if "Restored" not in site.operate("restore", "--archive", archive, check=False):
+    if not eventually(restored):
         return None
     site.start("g1")
     return None if site.state(1)["status"] == "sold" else "a lot that ann paid for is on offer"

@@ -5,7 +5,7 @@ The receiver does not let shard 0's token count for every shard.
 
 import json
 
-from kit import Site, main, need, within
+from kit import Site, eventually, main, need
 from own_receiver import OwnReceiver
 
 
@@ -13,13 +13,15 @@ def check(site: Site) -> str | None:
     books = OwnReceiver.instead_of_the_bundled(site)
 
     def shards() -> int:
-        return len(json.loads(site.operate("status", "--json", check=False))["shards"])
+        return len(
+            json.loads(site.operate("status", "--json", check=False) or "{}").get("shards", [])
+        )
 
     site.do("PUT", "/v1/sales/older", {"title": "It fills the first shard", "currency": "GBP"})
     site.operate("backup", site.dir / "backup")
     backed_up = shards()
     site.join("l2")
-    need(within(30, lambda: shards() > backed_up), "no shard was added")
+    need(eventually(lambda: shards() > backed_up), "no shard was added")
     site.wait_healthy()
     site.sale(kind="live")
     need(site.do("GET", "/v1/sales/s/owner")["shard"] >= backed_up, "the sale is in an old shard")
@@ -27,7 +29,7 @@ def check(site: Site) -> str | None:
     books.stalled_sale = "s"
     site.hammer(1, "ann", 500)
     site.rostrum(1, "confirm")
-    need(books.stalling.wait(20), "no webhook came")
+    need(eventually(books.stalling.is_set), "no webhook came")
     site.lose("l1", "l2")
     site.kill("g1")
     export = site.dir / "export"
@@ -40,10 +42,10 @@ def check(site: Site) -> str | None:
         vouch = site.run("vouch", "--bookings", books.export(export), *cluster, check=False)
         return vouch.returncode == 0
 
-    need(within(30, lambda: len(books.bodies) >= backed_up), "no marks came")
-    need(within(30, confirmed), "the restore was not confirmed")
+    need(eventually(lambda: len(books.bodies) >= backed_up), "no marks came")
+    need(eventually(confirmed), "the restore was not confirmed")
     books.released.set()
-    return "ann is charged for a lot that no ledger knows" if within(5, books.buyers) else None
+    return "ann is charged for a lot that no ledger knows" if eventually(books.buyers) else None
 
 
 main(check, ledgers=1)

@@ -7,7 +7,7 @@ copies with their first options, so that nothing they hold names the others, whi
 import shutil
 import time
 
-from kit import Site, main, rfc3339, within
+from kit import Site, eventually, main, rfc3339
 
 
 def check(site: Site) -> str | None:
@@ -30,7 +30,7 @@ def check(site: Site) -> str | None:
         (site.dir / f"{name}.copy").rename(site.dir / name)
     site.start(*first, "g1")
     bid = ("POST", "/v1/sales/s/lots/1/bids", {"amount": 20, "kind": "exact"}, token, "low")
-    if within(20, lambda: site.call(*bid).status == 201):
+    if eventually(lambda: site.call(*bid).status == 201):
         return "a bid of 20 got a receipt on a lot that stood at 1000"
     return None
 

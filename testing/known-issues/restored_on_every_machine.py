@@ -7,9 +7,8 @@ with no pinned cluster id.
 
 import json
 import shutil
-import time
 
-from kit import Site, main, need, within
+from kit import Site, eventually, main, need
 
 
 def check(site: Site) -> str | None:
@@ -29,13 +28,12 @@ def check(site: Site) -> str | None:
     need(site.settles(1), "the sale to ann did not settle")
     site.kill("l1", "g1")
     site.start("l2", "g1")
-    time.sleep(10)
 
     def shown_unsold() -> bool:
         answer = site.call("GET", "/v1/sales/s/lots/1")
         return answer.status == 200 and json.loads(answer.body)["status"] != "sold"
 
-    return "a sold lot is shown unsold by another restore" if within(15, shown_unsold) else None
+    return "a sold lot is shown unsold by another restore" if eventually(shown_unsold) else None
 
 
 main(check)

@@ -8,7 +8,7 @@ The only other node that returns was down before the copy was made, so it knows 
 import shutil
 import time
 
-from kit import Site, main, rfc3339, within
+from kit import Site, eventually, main, rfc3339
 
 KEPT = ["l1", "l1.witness"]
 
@@ -30,7 +30,7 @@ def check(site: Site) -> str | None:
         shutil.copytree(site.dir / f"{folder}.copy", site.dir / folder, dirs_exist_ok=True)
     site.start("l1", "l3", "g1")
     bid = ("POST", "/v1/sales/s/lots/1/bids", {"amount": 20, "kind": "exact"}, token, "low")
-    if within(25, lambda: site.call(*bid).status == 201):
+    if eventually(lambda: site.call(*bid).status == 201):
         return "a bid of 20 got a receipt on a lot that stood at 1000"
     return None
 

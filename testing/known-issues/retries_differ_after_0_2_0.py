@@ -2,7 +2,7 @@
 
 import signal
 
-from kit import GAVEL, Answer, Site, main, need, within
+from kit import GAVEL, Answer, Site, eventually, main, need
 
 
 def check(site: Site) -> str | None:
@@ -10,13 +10,8 @@ def check(site: Site) -> str | None:
         def attempt() -> Answer:
             return site.call("POST", f"/v1/sales/s/{path}", body, token, key=path)
 
-        need(within(30, lambda: attempt().status not in (0, 503)), f"{path} was not decided")
+        need(eventually(lambda: attempt().status not in (0, 503)), f"{path} was not decided")
         return attempt()
-
-    def upgrade(name: str) -> None:
-        site.kill(name, by=signal.SIGTERM)
-        site.start(name)
-        site.wait_healthy()
 
     def catalogue() -> Answer:
         return decided("catalogue", b"Lot,Title,Opening\n1,Vase,10\n", site.admin)
@@ -31,8 +26,9 @@ def check(site: Site) -> str | None:
     site.do("POST", "/v1/sales/s/lots/1/withdraw", {})
     first[late_bid] = late_bid()
     site.gavel = GAVEL
-    upgrade("l1")
-    upgrade("g1")
+    site.kill("g1", "l1", "books", by=signal.SIGTERM)
+    site.start("books", "l1", "g1")
+    site.wait_healthy()
     differing = [send.__name__ for send, answer in first.items() if send() != answer]
     return f"a retry got another answer: {differing}" if differing else None
 

@@ -3,7 +3,7 @@
 import json
 from typing import Any
 
-from kit import Site, main, need, within
+from kit import Site, eventually, main, need, within
 
 
 def shards(site: Site) -> Any:
@@ -15,7 +15,7 @@ def check(site: Site) -> str | None:
         return len({node for shard in shards(site) for node in shard.get("replicas", [])}) == 5
 
     site.join("l4", "l5")
-    need(within(30, spread), "the new nodes were given no replicas")
+    need(eventually(spread), "the new nodes were given no replicas")
     site.wait_healthy()
     members = shards(site)[0]["replicas"]
     site.reboot(*site.ledgers)
@@ -23,10 +23,9 @@ def check(site: Site) -> str | None:
     if within(15, lambda: shards(site)[0].get("owner")):
         return None
     silent = set(site.ledgers) - set(members)
-    status = site.operate("status")
-    need(all(f"{name} at {site.address(name)}" in status for name in silent), status)
-    site.operate("vouch", "--no-old-disks")
-    need(within(15, lambda: shards(site)[0].get("owner")), "the operator's word did not help")
+    need(site.says(*(f"{name} at {site.address(name)}" for name in silent)), "they are not named")
+    site.vouch("--no-old-disks")
+    need(eventually(lambda: shards(site)[0].get("owner")), "the operator's word did not help")
     return "the directory has all its members back, and waits for an operator's word"
 
 

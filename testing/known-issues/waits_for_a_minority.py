@@ -16,11 +16,11 @@ def check(site: Site) -> str | None:
     site.reboot("l2")
     site.start("l2")
     path, body = "/v1/sales/s/lots/1/bids", {"amount": 10, "kind": "exact"}
-    if within(40, lambda: site.call("POST", path, body, site.token("ann"), "1-10").status == 201):
+    if within(20, lambda: site.call("POST", path, body, site.token("ann"), "1-10").status == 201):
         return None
-    site.operate("vouch", "--lost", "l3", "--bookings", site.dir / "books")
+    site.vouch("--lost", "l3", "--bookings", site.dir / "books")
     site.bid(1, "ann", 10)
-    return "with two of three replicas up, a retry got no receipt for 40 s, until a vouch"
+    return "with two of three replicas up, a retry got no receipt for 20 s, until a vouch"
 
 
 main(check)

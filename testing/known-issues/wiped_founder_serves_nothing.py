@@ -8,7 +8,7 @@ names no other node.
 import shutil
 import time
 
-from kit import Site, main, rfc3339, within
+from kit import Site, eventually, main, rfc3339
 
 
 def check(site: Site) -> str | None:
@@ -21,7 +21,7 @@ def check(site: Site) -> str | None:
     shutil.rmtree(f"{site.secrets}.peers")
     site.start("l1", more=("--found", f"l1={site.address('l1')}"))
     site.start("g1")
-    if within(25, lambda: site.call("GET", "/v1/sales/s/lots/1").status == 404):
+    if eventually(lambda: site.call("GET", "/v1/sales/s/lots/1").status == 404):
         return "a lot with a confirmed bid was said not to exist"
     return None
 
