@@ -203,6 +203,11 @@ public final class Intake {
     holds.removeIf(Hold::isOver);
   }
 
+  /** How long the machine stood still just now, unseen by the loop's clock. Usually 0. */
+  long suspendedFor() {
+    return unreadInput.suspendedFor();
+  }
+
   /** Whether no input has lately waited long to be read. */
   boolean isPrompt() {
     return unreadInput.isPrompt();

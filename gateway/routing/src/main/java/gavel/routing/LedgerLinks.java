@@ -66,6 +66,7 @@ final class LedgerLinks {
   private long lastRelayed;
   private long heardAt;
   private long ownerHeardAt;
+  private long homeOwnerHeardAt;
   private int turn;
 
   LedgerLinks(
@@ -81,6 +82,7 @@ final class LedgerLinks {
     startedAt = loop.millis();
     heardAt = startedAt;
     ownerHeardAt = startedAt;
+    homeOwnerHeardAt = startedAt;
     // Other lanes' numbers lie far off.
     lastRelayed = Long.reverse(lane) ^ lane;
     this.seeds = List.copyOf(seeds);
@@ -161,6 +163,12 @@ final class LedgerLinks {
     long since = loop.millis() - CUT_OFF_MILLIS;
     return heardAt <= since
         || (ownerHeardAt <= since && isCutOffFrom(lastLedgerList.getNodesList()));
+  }
+
+  /** Likewise for the nodes of its own cell, whatever it hears from others. */
+  boolean isCutOffFromHome() {
+    return homeOwnerHeardAt <= loop.millis() - CUT_OFF_MILLIS
+        && isCutOffFrom(lastLedgerList.getNodesList());
   }
 
   /**
@@ -350,7 +358,10 @@ final class LedgerLinks {
         relayRounds = 0;
         heartbeatAt = now;
         heartbeatsAt.put(from.peer(), now);
-        ownerHeardAt = message.getHeartbeat().getOwnedCount() > 0 ? now : ownerHeardAt;
+        if (heartbeat.getOwnedCount() > 0) {
+          ownerHeardAt = now;
+          homeOwnerHeardAt = cell.isHome(heartbeat.getCell()) ? now : homeOwnerHeardAt;
+        }
         everHeard = true;
         tried = true;
       }

@@ -55,7 +55,7 @@ public final class Router {
     long lane = newId(loop);
     ledgers = new LedgerLinks(loop, network, lane, seeds, cell, this::received, this::closed);
     shards = new ShardRoutes(loop, ledgers, new Ownership());
-    watermarks = new Watermarks(loop, lane, gateway, cell, shards::get);
+    watermarks = new Watermarks(loop, lane, gateway, cell, shards);
     calls = new Calls(loop, ledgers, shards, watermarks);
     leases = new HeldLeases(loop, cell, shards::get, this::leaseLost);
     visits = new Visits(loop, cell, shards, new Guest());
@@ -301,6 +301,11 @@ public final class Router {
   /** Whether a ledger node has been heard from lately, and an owner may be within reach. */
   public boolean isConnected() {
     return !ledgers.responsive().isEmpty() && !ledgers.isCutOff();
+  }
+
+  /** Whether it is connected, and to its own cell too, whose bidders a balancer sends here. */
+  public boolean reachesItsCell() {
+    return isConnected() && !ledgers.isCutOffFromHome();
   }
 
   /** Whether it is back from a cut, so lately that calls still wait for their permits. */

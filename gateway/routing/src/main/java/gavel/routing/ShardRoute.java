@@ -2,8 +2,10 @@ package gavel.routing;
 
 import gavel.ports.Link;
 import gavel.protocol.wire.Node;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,9 @@ final class ShardRoute {
 
   long visitedSince;
   long visitedAt;
+
+  /** The sales that bidders are using now, each with its last visit. */
+  final Map<String, Long> salesInUse = new LinkedHashMap<>();
 
   /** When the gateway's other lanes are next told of a visit. */
   long passOnAt = Long.MIN_VALUE;

@@ -7,6 +7,7 @@ import gavel.protocol.Epoch;
 import gavel.protocol.bids.FlatBid;
 import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Node;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -74,6 +75,10 @@ final class ShardRoutes {
 
   ShardRoute get(int id) {
     return byId.computeIfAbsent(id, ShardRoute::new);
+  }
+
+  Collection<ShardRoute> all() {
+    return byId.values();
   }
 
   ShardRoute located(String sale, int id, List<Node> replicas) {

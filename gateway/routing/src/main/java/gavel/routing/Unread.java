@@ -1,5 +1,6 @@
 package gavel.routing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -49,9 +50,16 @@ final class Unread {
 
   private long laggedAt = Long.MIN_VALUE;
 
+  /** How far the wall clock was ahead of the loop's at the last look. */
+  private long wallAhead;
+
+  /** How long the suspends among the {@link #stalls} took. */
+  private long suspendedFor;
+
   Unread(Loop loop) {
     this.loop = loop;
     readThrough = loop.millis();
+    wallAhead = loop.wallMillis() - readThrough;
     readThroughBefore.addAll(Collections.nCopies(CATCH_UP_TICKS, readThrough));
   }
 
@@ -76,6 +84,7 @@ final class Unread {
     }
     stalls.forEach(stall -> stall.ticks += readThrough >= stall.noticedAt ? 1 : 0);
     stalls.removeIf(stall -> stall.ticks >= CATCH_UP_TICKS);
+    suspendedFor = stalls.isEmpty() ? 0 : suspendedFor;
   }
 
   /** The earliest that a bid read now may have come, in a stall. Else {@code Long.MAX_VALUE}. */
@@ -97,8 +106,33 @@ final class Unread {
     return laggedAt < loop.millis() - STALL_MILLIS;
   }
 
+  long suspendedFor() {
+    return suspendedFor;
+  }
+
+  /**
+   * The loop's clock may stop while the machine is suspended, and the wall clock then jumps. A step
+   * of the wall clock looks the same, and is taken for a stall too. No lease outlasts a longer one.
+   */
+  private void noticeAnySuspend(long now) {
+    long before = wallAhead;
+    wallAhead = loop.wallMillis() - now;
+    long slept = Math.min(wallAhead - before, Deadlines.GAP);
+    if (slept > LAG_MILLIS) {
+      suspendedFor += slept;
+      readThrough -= slept;
+      for (int i = 0; i < CATCH_UP_TICKS; i++) {
+        readThroughBefore.addLast(readThroughBefore.removeFirst() - slept);
+      }
+      long from = stalls.isEmpty() ? readThrough : stalls.getFirst().from - slept;
+      stalls.clear();
+      stalls.add(new Stall(from, now));
+    }
+  }
+
   private void noticeAnyStall() {
     long now = loop.millis();
+    noticeAnySuspend(now);
     laggedAt = now - readThrough > LAG_MILLIS ? now : laggedAt;
     long from = stalls.isEmpty() ? readThrough : Math.max(readThrough, stalls.getLast().noticedAt);
     if (now - from >= STALL_MILLIS) {

@@ -2,6 +2,7 @@ package gavel.routing;
 
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +19,9 @@ final class Visits {
 
   /** How long a visit waits for its sale to be found. */
   private static final long LOCATING_MILLIS = 2 * Deadlines.ANSWER;
+
+  /** How long a bidder who watches nothing counts as using a sale after each request. */
+  private static final long IN_USE_MILLIS = 10_000;
 
   /** Hears that a shard's {@link ShardRoute#isVisited} has changed. */
   interface Listener {
@@ -73,6 +77,7 @@ final class Visits {
     }
     shards.use(shard, sale, now);
     shard.visitedAt = now;
+    shard.salesInUse.put(sale, now);
     if (!shard.isVisited) {
       shard.isVisited = true;
       shard.visitedSince = now;
@@ -106,11 +111,30 @@ final class Visits {
           }
         });
     for (ShardRoute shard : List.copyOf(visited)) {
+      forgetIdleSales(shard, now);
       if (now - shard.visitedAt >= cell.visitMillis() && shard.bids.isEmpty()) {
         shard.isVisited = false;
+        shard.salesInUse.clear();
         visited.remove(shard);
         listener.ended(shard);
       }
     }
+  }
+
+  /**
+   * A bidder who watches visits again now and then. Only where the lane is a guest does it matter.
+   */
+  private void forgetIdleSales(ShardRoute shard, long now) {
+    Set<String> watched = new HashSet<>();
+    if (!cell.isHome(shard.cell)) {
+      shard.subscriptions.forEach(each -> watched.add(each.topic.getSale()));
+    }
+    shard
+        .salesInUse
+        .entrySet()
+        .removeIf(
+            sale ->
+                now - sale.getValue()
+                    >= (watched.contains(sale.getKey()) ? 2 * Deadlines.REVISIT : IN_USE_MILLIS));
   }
 }

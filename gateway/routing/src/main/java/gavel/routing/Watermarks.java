@@ -11,7 +11,6 @@ import gavel.protocol.wire.Watermark;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -46,7 +45,7 @@ final class Watermarks {
   final Intake intake;
 
   private final Loop loop;
-  private final IntFunction<ShardRoute> shards;
+  private final ShardRoutes shards;
   private final Map<Link, Listener> nodes = new LinkedHashMap<>();
 
   private final long lane;
@@ -58,7 +57,7 @@ final class Watermarks {
   private boolean leaving;
   private boolean stopping;
 
-  Watermarks(Loop loop, long lane, long gateway, Cell cell, IntFunction<ShardRoute> shards) {
+  Watermarks(Loop loop, long lane, long gateway, Cell cell, ShardRoutes shards) {
     this.loop = loop;
     this.lane = lane;
     this.gateway = gateway;
@@ -131,12 +130,20 @@ final class Watermarks {
     unlocated.report(watermark, clock, now);
     watermark.setCell(cell.name()).setSuspect(suspect).setPrompt(intake.isPrompt());
     if (!cell.isHome(node.heartbeat.getCell())) {
-      watermark
-          .getVisitsBuilder()
-          .addAllShards(shardsOf(node).filter(id -> shards.apply(id).isVisited).toList());
+      Watermark.Visits.Builder visits = watermark.getVisitsBuilder();
+      shardsOf(node)
+          .map(shards::get)
+          .filter(shard -> shard.isVisited)
+          .forEach(shard -> visits.addShards(shard.id).addAllSales(shard.salesInUse.keySet()));
     }
-    for (GatewayHeartbeat.Owned owned : node.heartbeat.getOwnedList()) {
-      report(watermark, shards.apply(owned.getShard()), readsSales, clock, now);
+    if (stopping) {
+      // The node may be handed a shard when the lane is no longer there to be asked.
+      watermark.setCoversEveryShard(true);
+      shards.all().forEach(shard -> report(watermark, shard, readsSales, clock, now));
+    } else {
+      for (GatewayHeartbeat.Owned owned : node.heartbeat.getOwnedList()) {
+        report(watermark, shards.get(owned.getShard()), readsSales, clock, now);
+      }
     }
     watermark.setStarting(starting).setLeaving(starting || !wayIn || leaving).setStopping(stopping);
     link.send(Message.newBuilder().setWatermark(watermark).build());
@@ -173,7 +180,8 @@ final class Watermarks {
       return BidDate.UNKNOWN;
     }
     long earliest = node.clock.earliest(bid.reading.from());
-    long latest = node.clock.latest(bid.reading.at());
+    // The bounds on the node's clock may not show a suspend yet.
+    long latest = node.clock.latest(bid.reading.at()) + intake.suspendedFor();
     return node.clock.isEchoed() && latest - earliest <= DOUBT_MILLIS
         ? new BidDate(earliest, BidDate.NONE, false)
         : new BidDate(latest, earliest, !node.clock.isEchoed());

@@ -48,6 +48,9 @@ final class FakeCluster implements Loop, Network {
     return ledgers.computeIfAbsent(name, Ledger::new);
   }
 
+  /** Moves only the wall clock. */
+  long suspendedMillis;
+
   void pass(long millis) {
     long until = now + millis * 1_000_000;
     while (!tasks.isEmpty() && tasks.element().at() <= until) {
@@ -71,7 +74,7 @@ final class FakeCluster implements Loop, Network {
 
   @Override
   public long wallMillis() {
-    return 42;
+    return 42 + suspendedMillis;
   }
 
   @Override

@@ -178,6 +178,18 @@ class WatermarksTest extends RouterFixture {
   }
 
   @Test
+  void aSuspendThatStopsTheLanesClockIsAStall() {
+    cluster.suspendedMillis += 1200;
+    Request request = bid();
+    assertThat(request.getPerhapsFrom()).isBetween(4700L, 4800L);
+    assertThat(request.getReadAt()).isEqualTo(7200);
+    assertThat(watermark().getLocating()).isEqualTo(request.getPerhapsFrom());
+
+    cluster.pass(200);
+    assertThat(watermark().hasLocating()).isFalse();
+  }
+
+  @Test
   void aStallIsNotOverUntilItsCrowdHasBeenAccepted() {
     List<Runnable> markers = new ArrayList<>();
     router.intake().readsWith(markers::add);

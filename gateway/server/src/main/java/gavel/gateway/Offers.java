@@ -24,7 +24,8 @@ final class Offers {
   private static GatewayOffer offer(Api.Lane lane, WayIn wayIn, int clients, int swept) {
     GatewayConfig config = lane.config();
     Router router = lane.router();
-    boolean isReady = router.isConnected() && !router.leases().areMostLost() && !wayIn.isDraining();
+    boolean isReady =
+        router.reachesItsCell() && !router.leases().areMostLost() && !wayIn.isDraining();
     int capacity = Math.min(config.limits().connections(), Math.max(STEP, swept / STEP * STEP));
     return GatewayOffer.newBuilder()
         .setName(config.name())

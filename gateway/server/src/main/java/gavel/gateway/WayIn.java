@@ -58,7 +58,7 @@ final class WayIn {
 
   private void review(Api.Lane lane, long joiningMillis, long dueAt) {
     long now = lane.loop().millis();
-    long due = lane.router().isConnected() ? Math.min(dueAt, now + joiningMillis) : dueAt;
+    long due = lane.router().reachesItsCell() ? Math.min(dueAt, now + joiningMillis) : dueAt;
     if (now >= due) {
       open();
     } else if (stage.get() == Stage.JOINING) {

@@ -99,7 +99,7 @@ final class ScriptedTiming implements Timing {
 
       @Override
       public long wallMillis() {
-        return super.wallMillis() + suspendedMillis.get();
+        return start.toEpochMilli() + suspendedMillis.get();
       }
 
       @Override

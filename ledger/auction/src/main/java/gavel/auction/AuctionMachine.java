@@ -288,6 +288,11 @@ public final class AuctionMachine implements StateMachine {
     return timers.nextDeadline();
   }
 
+  /** The sales in which a lot may be due by this time. */
+  public List<String> salesDueBy(long time) {
+    return timers.salesDueBy(time, Integer.MAX_VALUE);
+  }
+
   /** Whether the owner must log an entry each second, so that a gap can be measured. */
   public boolean needsTicks() {
     return shard.state.getOpenTimedLots() > 0;

@@ -118,7 +118,7 @@ final class Gateway {
 
   private GatewayOffer offer() {
     Router router = Objects.requireNonNull(lanes.getFirst().router);
-    boolean isReady = listens && router.isConnected() && !router.leases().areMostLost();
+    boolean isReady = listens && router.reachesItsCell() && !router.leases().areMostLost();
     return GatewayOffer.newBuilder()
         .setName(process.name)
         .setUrl(process.name)

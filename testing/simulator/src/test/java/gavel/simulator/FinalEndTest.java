@@ -53,6 +53,18 @@ class FinalEndTest extends ClosingLot {
   }
 
   @Test
+  void aGatewayThatStopsInGoodOrderDuringAHandOverMovesNoEnd() {
+    open(0);
+    Machine owner = owner();
+    Gateway leaving = cluster.gateways.get(1);
+    at(-1000, () -> leaving.tell(Router::stopping));
+    at(-999, () -> Objects.requireNonNull(owner.running()).node().agent().handOver(() -> {}));
+    at(-998, () -> cluster.gateways.remove(1).process.kill(true));
+
+    assertThat(closed().getView().getEndsAt()).isEqualTo(end);
+  }
+
+  @Test
   void aHandOverDoesNotExcuseAGatewayThatHasJustDied() {
     open(0);
     Machine owner = owner();

@@ -208,6 +208,41 @@ class GuestTest extends ClosingLot {
   }
 
   @Test
+  void aGuestWithBiddersInAnotherSaleIsNoWayInToThisOne() {
+    String other = anotherSaleInTheShard();
+    for (long time = -6000; time < 20_000; time += 3000) {
+      at(time, () -> guest().visit(other));
+    }
+    at(-5000, () -> cluster.gateways.get(home).process.kill(true));
+    List<Result> answers = bidAt(15_000, guest);
+
+    world.run(end + 18_000 - world.time());
+    assertThat(answers).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void aGatewayThatHearsOnlyAnotherCellIsNotReady() {
+    Gateway own = cluster.gateways.get(home);
+    List<String> sales = IntStream.range(0, 12).mapToObj(i -> "other" + i).toList();
+    sales.forEach(sale -> clients.staff(sale, Command.newBuilder().setPutSale(terms()), _ -> {}));
+    at(-10_000, () -> sales.forEach(own::visit));
+    var cuts =
+        List.of(
+            new SimNetwork.Cut(ledgersOf(guest), ledgersOf(home)),
+            new SimNetwork.Cut(ledgersOf(home), ledgersOf(guest)));
+    at(-8000, () -> cuts.forEach(cluster.network::cut));
+    cut(List.of(own), ledgersOf(home), -8000, -2000);
+    List<List<Boolean>> seen = new ArrayList<>();
+    for (long time : List.of(-9000L, -4000L, 3000L)) {
+      at(time, () -> own.tell(it -> seen.add(List.of(it.isConnected(), it.reachesItsCell()))));
+    }
+
+    world.run(end + 4000 - world.time());
+    assertThat(seen)
+        .containsExactly(List.of(true, true), List.of(true, false), List.of(true, true));
+  }
+
+  @Test
   void eitherGatewaySteersToTheSalesOwn() {
     List<String> steered = new ArrayList<>();
     cluster.gateways.forEach(gateway -> gateway.steer(LOT.sale(), steered::addAll));

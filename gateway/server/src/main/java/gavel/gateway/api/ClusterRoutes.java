@@ -95,9 +95,11 @@ final class ClusterRoutes {
   }
 
   static void readiness(ApiCall call) {
-    if (!call.lane().router().isConnected()) {
+    if (!call.lane().router().reachesItsCell()) {
       throw new Problem(
-          503, "no_quorum", "this gateway hears from no ledger node, or only from a minority");
+          503,
+          "no_quorum",
+          "this gateway hears from no ledger node of its cell, or only from a minority");
     }
     call.lane().tokens().revocations().requireRead();
     if (call.lane().router().leases().areMostLost()) {

@@ -30,6 +30,18 @@ public final class Timers {
     return first.isEmpty() ? Long.MAX_VALUE : Keys.wakes().numberIn(first.toByteArray());
   }
 
+  /** Up to {@code max} of the sales whose first timer fires by this time. */
+  public List<String> salesDueBy(long time, int max) {
+    Keys wakes = Keys.wakes();
+    List<String> sales = new ArrayList<>();
+    records.scan(
+        wakes,
+        shard.state.getFirstWake(),
+        (key, sale) ->
+            sales.size() < max && wakes.numberIn(key) <= time && sales.add(Records.id(sale)));
+    return sales;
+  }
+
   /** Files a lot under its present end. {@link #reindex} must follow. */
   public void file(Sale sale, Lot lot) {
     lot.state.setTimer(saleTime(sale, lot));
@@ -64,12 +76,7 @@ public final class Timers {
       int max, BiConsumer<Sale, Lot> close, Installer installer, Predicate<Sale> longCommand) {
     long cutoff = shard.previousHeard();
     Keys wakes = Keys.wakes();
-    List<String> sales = new ArrayList<>();
-    records.scan(
-        wakes,
-        shard.state.getFirstWake(),
-        (key, sale) ->
-            sales.size() < max && wakes.numberIn(key) <= cutoff && sales.add(Records.id(sale)));
+    List<String> sales = salesDueBy(cutoff, max);
     int left = max;
     for (int i = 0; i < sales.size() && left > 0; i++) {
       Sale sale = workingSet.saleToChange(sales.get(i));

@@ -119,6 +119,11 @@ public final class Finality implements Leases.Host {
     return isGathering() ? NEVER : leases.watermark();
   }
 
+  /** Whether a hammer may fall in this sale at all. */
+  boolean isOpen(String sale) {
+    return leases.isOpen(sale);
+  }
+
   /** Until this time the sale's bidders may be retrying, or moving to another gateway. */
   long retriesUntil(String sale) {
     return Math.max(inheritedRetriesUntil, leases.retriesUntil(sale));
@@ -255,6 +260,11 @@ public final class Finality implements Leases.Host {
             leases.committed();
           }
         });
+  }
+
+  @Override
+  public List<String> salesDueWithin(long millis) {
+    return auction.salesDueBy(clock.now() + millis);
   }
 
   @Override

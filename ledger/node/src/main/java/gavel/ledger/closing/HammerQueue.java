@@ -110,7 +110,8 @@ public final class HammerQueue {
     List<Held> attempts = List.copyOf(held);
     held.clear();
     for (Held each : attempts) {
-      if (endOf(each) <= finality.watermark() || logged.contains(each.command)) {
+      boolean isFinal = endOf(each) <= finality.watermark() && finality.isOpen(each.sale);
+      if (isFinal || logged.contains(each.command)) {
         firstCameAt.remove(each.command);
         if (logged.add(each.command) || !each.isAnswered()) {
           commandQueue.offer(each.command, Long.MAX_VALUE, each.answer);

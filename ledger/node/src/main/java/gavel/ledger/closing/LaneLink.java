@@ -96,11 +96,12 @@ public final class LaneLink {
 
   /**
    * Reads the watermark. One that answers a heartbeat from before {@code ownedAt} vouches for
-   * nothing.
+   * nothing, unless it is the last word of a lane that has stopped.
    */
   LaneReport report(int shard, long ownedAt, Predicate<String> hasSale) {
     Watermark mark = Objects.requireNonNull(watermark);
-    long heartbeat = mark.getHeartbeat() > ownedAt ? mark.getHeartbeat() : NEVER;
+    boolean isLastWord = closed && mark.getStopping() && mark.getCoversEveryShard();
+    long heartbeat = mark.getHeartbeat() > ownedAt || isLastWord ? mark.getHeartbeat() : NEVER;
     long answered = mark.hasLocating() ? Math.min(heartbeat, mark.getLocating()) : heartbeat;
     for (Watermark.Unrouted bids : mark.getUnroutedList()) {
       if (hasSale.test(bids.getSale())) {
@@ -134,7 +135,8 @@ public final class LaneLink {
         answered,
         turnedAway,
         leaseLost,
-        mark.getSuspect());
+        mark.getSuspect(),
+        mark.hasVisits() ? mark.getVisits().getSalesList() : null);
   }
 
   private Stage stage(Watermark watermark, int shard) {

@@ -1,6 +1,8 @@
 package gavel.ledger.leases;
 
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node knows of one gateway lane, as it concerns one shard. Times are the node's.
@@ -14,6 +16,7 @@ import java.util.Map;
  * @param turnedAway by sale, or {@link Gap#EVERY_SALE}, when a bid was last turned away
  * @param leaseLost whether it tells the shard's bidders to go elsewhere
  * @param suspect whether it has lost the lease of any shard
+ * @param guestSales for a guest, the sales that its bidders are using. It is null at home.
  */
 public record LaneReport(
     long lane,
@@ -26,7 +29,8 @@ public record LaneReport(
     long answered,
     Map<String, Long> turnedAway,
     boolean leaseLost,
-    boolean suspect) {
+    boolean suspect,
+    @Nullable List<String> guestSales) {
   /** Far enough back to be added to. */
   public static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -47,6 +51,17 @@ public record LaneReport(
   /** For a lane that the log names, and that this node does not know. */
   static LaneReport unheard(long lane, String gateway) {
     return new LaneReport(
-        lane, gateway, Stage.ASIDE, NEVER, NEVER, NEVER, NEVER, NEVER, Map.of(), false, false);
+        lane,
+        gateway,
+        Stage.ASIDE,
+        NEVER,
+        NEVER,
+        NEVER,
+        NEVER,
+        NEVER,
+        Map.of(),
+        false,
+        false,
+        null);
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ public final class Leases {
   public interface Host {
     /** Logs the gaps, and after them the table, if it has changed. */
     void log(List<Gap> gaps, @Nullable LeaseTable table);
+
+    /** The sales in which a lot may end so soon. */
+    List<String> salesDueWithin(long millis);
 
     /** Asks a lane for its watermark ahead of the next heartbeat. */
     void ask(long lane);
@@ -80,6 +84,7 @@ public final class Leases {
   private final Map<Long, TrackedLane> lanes = new LinkedHashMap<>();
   private final Probations probations;
   private final OwedTime owed = new OwedTime();
+  private final WaysIn waysIn;
   private final long ownedAt;
   private long watermark;
   private long reviewedAt;
@@ -88,10 +93,6 @@ public final class Leases {
   /** Some lane has been heard without a break since then. Only in that time does silence count. */
   private long listeningSince;
 
-  /** Whether bidders have had no way in, and that time has yet to be given back. */
-  private boolean shut;
-
-  private long shutSince;
   private boolean tableChanged;
   private boolean committing;
   private boolean committingGaps;
@@ -104,8 +105,7 @@ public final class Leases {
    */
   public Leases(Host host, LeaseTable table, long now, long finalAt, boolean shut) {
     this.host = host;
-    this.shut = shut;
-    shutSince = finalAt;
+    waysIn = new WaysIn(host, owed, shut, finalAt);
     ownedAt = now;
     reviewedAt = now;
     listeningSince = now;
@@ -127,6 +127,11 @@ public final class Leases {
   /** Until this time the sale's bidders may be retrying, or moving to another gateway. */
   public long retriesUntil(String sale) {
     return owed.givenAt(sale) + Deadlines.GAP;
+  }
+
+  /** Whether the sale's bidders have a way in, as far as the {@link #watermark} does not show. */
+  public boolean isOpen(String sale) {
+    return waysIn.isOpen(sale);
   }
 
   /** Has a short gap logged for one sale, before any more ends become final. */
@@ -269,7 +274,7 @@ public final class Leases {
   /** With no way in, a sick lane is better than none. */
   private void grant(Situation at) {
     long now = at.now();
-    boolean hasWayIn = hasWayIn(now);
+    boolean hasWayIn = hasWayIn(now, _ -> true);
     for (TrackedLane lane : lanes.values()) {
       if (lane.isLeased() || !lane.wantsLease(now)) {
         continue;
@@ -293,13 +298,7 @@ public final class Leases {
   }
 
   private void collectDebts(Situation at) {
-    boolean wasShut = shut;
-    shut = at.hasOpenLots() && !hasWayIn(at.now());
-    if (!wasShut) {
-      shutSince = at.finalAt();
-    } else if (!shut) {
-      owed.oweEverySale(shutSince);
-    }
+    waysIn.review(at, lanes.values());
     for (TrackedLane lane : lanes.values()) {
       if (lane.isLeased()) {
         for (var refusal : lane.report.turnedAway().entrySet()) {
@@ -326,7 +325,7 @@ public final class Leases {
     }
     if (!at.hasOpenLots()) {
       watermark = Math.max(watermark, now);
-    } else if (!shut) {
+    } else if (!waysIn.isShut()) {
       watermark = Math.max(watermark, vouched + Deadlines.SLACK);
     }
     owed.forgetBefore(watermark);
@@ -350,7 +349,7 @@ public final class Leases {
       end(lane, revoked, at);
     } else if (isSilent(lane, now) || lane.hasOutstayed(now)) {
       host.note(Event.EXPIRED, lane.gateway(), lane.symptom(now));
-      owed.oweEverySale(shut ? shutSince : Gap.JUST_NOW);
+      owed.oweEverySale(waysIn.troubleSince());
       boolean fellAlone =
           lane.report.heardAt() >= listeningSince && lane.report.stage() != Stage.STOPPED;
       end(lane, revoked || (mayBlame && fellAlone), at);
@@ -417,22 +416,27 @@ public final class Leases {
     return table.build();
   }
 
-  private boolean hasWayIn(long now) {
-    return lanes.values().stream().anyMatch(lane -> lane.isWayIn(now));
+  /** Whether such a lane is a way in. A guest is no substitute for one that is at home. */
+  private boolean hasWayIn(long now, Predicate<TrackedLane> isFit) {
+    boolean anyAtHome =
+        lanes.values().stream()
+            .anyMatch(
+                lane ->
+                    !lane.isGuest() && lane.report.stage() == Stage.WAY_IN && lane.wantsLease(now));
+    return lanes.values().stream()
+        .anyMatch(lane -> lane.isWayIn(now) && !(anyAtHome && lane.isGuest()) && isFit.test(lane));
   }
 
   /** Whether half of the lanes could take the bidders of the rest. If not, the fault is shared. */
   private boolean mostAreSound(long now) {
     int all = 0;
     int sound = 0;
-    boolean hasWayIn = false;
     for (TrackedLane lane : lanes.values()) {
       all += lane.isLeased() || lane.wantsLease(now) ? 1 : 0;
       if (lane.takesBids() && lane.health.isSound(now)) {
         sound++;
-        hasWayIn |= lane.isWayIn(now);
       }
     }
-    return hasWayIn && 2 * sound >= all;
+    return hasWayIn(now, lane -> lane.health.isSound(now)) && 2 * sound >= all;
   }
 }

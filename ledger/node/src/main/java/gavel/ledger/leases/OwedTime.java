@@ -60,6 +60,11 @@ final class OwedTime {
     oweWholeGap(account(sale), Gap.JUST_NOW);
   }
 
+  /** For trouble that began at this time. */
+  void oweSale(String sale, long since) {
+    oweWholeGap(account(sale), since);
+  }
+
   /** For trouble in which any sale may have lost a bid. */
   void oweEverySale(long since) {
     oweWholeGap(everySale, since);

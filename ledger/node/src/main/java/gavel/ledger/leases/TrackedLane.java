@@ -156,6 +156,10 @@ final class TrackedLane {
     return takesBids() && report.stage() == Stage.WAY_IN && isHeardWithin(Deadlines.SILENCE, now);
   }
 
+  boolean isGuest() {
+    return report.guestSales() != null;
+  }
+
   long healthyFor(long now) {
     return Math.min(health.healthyFor(now), now - report.firstHeardAt());
   }

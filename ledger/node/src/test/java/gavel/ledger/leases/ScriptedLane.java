@@ -58,7 +58,8 @@ final class ScriptedLane {
             Math.min(now, oldestBid),
             Map.copyOf(turnedAway),
             lease == GatewayHeartbeat.Lease.LOST,
-            false));
+            false,
+            null));
     silent = stage == Stage.STOPPED;
   }
 

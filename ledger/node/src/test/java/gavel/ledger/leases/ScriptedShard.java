@@ -123,6 +123,11 @@ final class ScriptedShard implements Leases.Host {
   }
 
   @Override
+  public List<String> salesDueWithin(long millis) {
+    return List.of();
+  }
+
+  @Override
   public void ask(long lane) {
     lane(lane).heartbeat(now, leases.leaseOf(lane));
   }
