@@ -19,6 +19,9 @@ final class ListTurns {
   /** A page that came after its relay had given up would be made in vain, and asked for again. */
   private static final long LONGEST_WAIT_MILLIS = Deadlines.PEER_CALL * 3 / 4;
 
+  /** So few are late for a pause and not for a crowd, and their relays will ask again. */
+  private static final int FEW_WAITING = 8;
+
   /** So lists take at most a quarter of the thread. */
   private static final int RESTS_A_PAGE = 3;
 
@@ -69,7 +72,9 @@ final class ListTurns {
     while (restOwed < SHORTEST_REST_NANOS && !line.isEmpty()) {
       Due due = line.next();
       long start = loop.nanos();
-      boolean isLate = loop.millis() - due.since() >= LONGEST_WAIT_MILLIS;
+      boolean isLate =
+          loop.millis() - due.since() >= LONGEST_WAIT_MILLIS
+              && waitingByHouse.getOrDefault(due.house(), 0) > FEW_WAITING;
       Answer answer = isLate ? ControlAnswers.OVERLOADED : due.page().get();
       end(due, answer);
       restOwed +=

@@ -65,6 +65,7 @@ class HouseListsTest {
 
     cluster.run(2_000);
     assertThat(crowd).hasSize(ListTurns.MAX_WAITING);
-    assertThat(crowd.stream().filter(Answer::hasHouse).count()).isBetween(8L, 20L);
+    assertThat(crowd.stream().filter(Answer::hasHouse).count()).isBetween(8L, 30L);
+    assertThat(crowd.getLast().hasHouse()).as("the last few are no crowd").isTrue();
   }
 }
