@@ -58,7 +58,7 @@ record Join(String sale, Map<Topic, Long> watched, Set<Topic> followed, @Nullabl
     }
     for (Topic lot : followed) {
       if (!screen.followOnce(lot)) {
-        refusals.add(lot, Screen.NO_ROOM);
+        refusals.add(lot, Refusals.noRoom());
       }
     }
     screen.refuse(refusals);

@@ -17,6 +17,10 @@ final class Refusals {
 
   private final Queue<Refused> untold = new ArrayDeque<>(0);
 
+  static Problem noRoom() {
+    return new Problem(503, "overloaded", "this gateway has no room for more watches");
+  }
+
   void add(Topic topic, Problem why) {
     untold.add(new Refused(topic, why));
   }

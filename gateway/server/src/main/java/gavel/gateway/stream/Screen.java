@@ -27,9 +27,6 @@ final class Screen extends Swept {
   /** What a screen may still watch when those who watch more have no room. */
   private static final int FEW_WATCHES = 16;
 
-  static final Problem NO_ROOM =
-      new Problem(503, "overloaded", "this gateway has no room for more watches");
-
   /** In place of a count of states, for a watch that has been told that there is no current lot. */
   private static final long SHOWN_NO_LOT = -1;
 
@@ -229,7 +226,7 @@ final class Screen extends Swept {
             429, "too_many_watches", "a stream may watch " + visible + " lots at once");
       }
       if (!hasRoom()) {
-        throw NO_ROOM;
+        throw Refusals.noRoom();
       }
       visible++;
     }
@@ -501,7 +498,7 @@ final class Screen extends Swept {
   @Nullable Watch follow(Topic lot, long version) {
     Watch watch = followIfRoom(lot, version);
     if (watch == null) {
-      send(Messages.error(NO_ROOM, lot), Turn.FIRST);
+      send(Messages.error(Refusals.noRoom(), lot), Turn.FIRST);
     }
     return watch;
   }
