@@ -27,5 +27,8 @@ after the end. The lane believed its lease held while the owner said that it was
 other losses, so it was undone. The price is that a change which shifts the random draws can move the failure to another seed.
 
 **Excused by its circumstances.** The gate used to list the one seed that showed this. That hid any other loss in that seed, and each change to the random draws could fail the gate on a new one.
-`CutOffs` now judges from the faults alone, and takes no node's word: the gateway had no way to most of the shard's replicas, even by a relay, for 2 s in which another gateway had one, and this had not been over for 1 s when the bid was read.
+`CutOffs` now judges from the faults alone, and takes no node's word: the gateway had no way, even by a relay that it had dialled, to some replica that reached a majority and so could be the owner. That lasted for 2 s in which another gateway had a way, and this had not been over for 1 s when the bid was read.
 `CutOffsTest` has a case on the wrong side of each condition. A seed that uses the excuse is printed.
+
+Of 2,000 seeds with only pauses and partitions, seven lost a bid so. In one of them a way did exist, through a replica that had joined the shard during the cut. The gateway had never dialled that node,
+and reached only two replicas of five, which were cut off from the owner. They knew of the newcomer, so a lane that dialled whatever its followers name might have saved the bid. That was not built.

@@ -8,6 +8,8 @@ import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Node;
 import gavel.routing.Cell;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,18 +72,26 @@ final class Cluster {
     return gateway;
   }
 
+  /** As most nodes have them. One that lags behind a move may differ. */
   private List<String> replicasOf(String sale) {
+    List<List<String>> views = viewsOfReplicas(sale);
+    return views.stream()
+        .max(Comparator.comparingInt(view -> Collections.frequency(views, view)))
+        .orElse(List.of());
+  }
+
+  private List<List<String>> viewsOfReplicas(String sale) {
     return machines.stream()
         .map(Machine::running)
         .filter(Objects::nonNull)
-        .flatMap(running -> running.node().agent().replicasOf(sale).stream())
-        .map(Node::getName)
-        .distinct()
+        .map(running -> running.node().agent().replicasOf(sale))
+        .map(nodes -> nodes.stream().map(Node::getName).sorted().toList())
+        .filter(names -> !names.isEmpty())
         .toList();
   }
 
   private boolean hasReplicaOutside(String sale, String cell) {
-    List<String> replicas = replicasOf(sale);
+    List<String> replicas = viewsOfReplicas(sale).stream().flatMap(List::stream).toList();
     return machines.stream()
         .anyMatch(each -> replicas.contains(each.name) && !CellNames.meet(cell, each.startedIn()));
   }

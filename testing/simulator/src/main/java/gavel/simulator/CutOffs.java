@@ -12,16 +12,25 @@ import java.util.List;
 final class CutOffs {
   /** What ran, and what was cut, from the end of the last stretch until this time. */
   record Stretch(long until, List<SimProcess> running, List<SimNetwork.Cut> cuts) {
-    /** Whether it reaches, itself or by one relay, a replica that reaches most of the replicas. */
+    /**
+     * Whether it reaches, itself or by a relay that it knows, each replica that could be the owner.
+     */
     boolean hasWay(SimProcess gateway, List<String> replicas) {
       List<String> ledgers = withRole(Link.Role.LEDGER).stream().map(it -> it.name).toList();
       List<String> up = replicas.stream().filter(ledgers::contains).toList();
-      List<String> near = ledgers.stream().filter(it -> linked(gateway.name, it)).toList();
-      return running.contains(gateway)
-          && up.stream()
+      List<String> near =
+          ledgers.stream()
+              .filter(it -> gateway.dialled.getOrDefault(it, until) < until)
+              .filter(it -> linked(gateway.name, it))
+              .toList();
+      List<String> mayOwn =
+          up.stream()
               .filter(
                   one -> 2 * up.stream().filter(it -> linked(one, it)).count() > replicas.size())
-              .anyMatch(one -> near.stream().anyMatch(relay -> linked(relay, one)));
+              .toList();
+      return running.contains(gateway)
+          && !mayOwn.isEmpty()
+          && mayOwn.stream().allMatch(one -> near.stream().anyMatch(relay -> linked(relay, one)));
     }
 
     boolean anyHasWay(List<String> replicas) {
@@ -50,8 +59,8 @@ final class CutOffs {
   }
 
   /**
-   * Whether the gateway had no way to most of the replicas for 2 s in which another gateway had
-   * one, and was still so, or only just back, between the two times.
+   * Whether the gateway had no way to the shard for 2 s in which another gateway had one, and was
+   * still so, or only just back, between the two times.
    */
   boolean wasLongCutOff(SimProcess gateway, List<String> replicas, long from, long until) {
     long alone = 0;

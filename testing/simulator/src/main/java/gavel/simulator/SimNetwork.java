@@ -106,7 +106,7 @@ final class SimNetwork {
 
   private boolean reachesALedger(SimProcess gateway) {
     return gateway.isRunning()
-        && gateway.dialled.stream()
+        && gateway.dialled.keySet().stream()
             .map(processes::get)
             .filter(p -> p != null && p.role == Link.Role.LEDGER && p.isRunning())
             .anyMatch(l -> passes(gateway.name, l.name) && passes(l.name, gateway.name));

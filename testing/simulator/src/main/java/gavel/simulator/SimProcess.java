@@ -8,10 +8,10 @@ import gavel.ports.OwnCluster;
 import gavel.ports.Release;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +22,8 @@ final class SimProcess implements Loop, Network {
   final Link.Role role;
   final List<SimLink> links = new ArrayList<>();
 
-  /** The addresses that it has tried, and so knows of. */
-  final Set<String> dialled = new HashSet<>();
+  /** The addresses that it has tried, and so knows of, and when it first did. */
+  final Map<String, Long> dialled = new HashMap<>();
 
   /** What it calls itself on a link. Only a second process under a node's name changes it. */
   String claimedName;
@@ -82,7 +82,7 @@ final class SimProcess implements Loop, Network {
 
   @Override
   public Link dial(String address, Link.Listener listener) {
-    dialled.add(address);
+    dialled.putIfAbsent(address, world.time());
     return network.dial(this, address, listener);
   }
 

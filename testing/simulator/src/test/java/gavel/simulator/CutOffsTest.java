@@ -50,6 +50,13 @@ class CutOffsTest {
   }
 
   @Test
+  void aGatewayThatIsTwoRelaysFromAPossibleOwnerIsExcused() {
+    cut(ONE, REPLICAS.subList(1, 3));
+    cut(List.of("ledger-1"), List.of("ledger-3"));
+    assertThat(isExcusedAfter(2100)).isTrue();
+  }
+
+  @Test
   void noneIsExcusedWhileAllAreCutOff() {
     cut(List.of("gateway-1", "gateway-2"), REPLICAS);
     assertThat(isExcusedAfter(5000)).isFalse();

@@ -6,6 +6,7 @@ import static gavel.ledger.disk.ScriptedDisk.SHARD;
 import static gavel.ledger.disk.ScriptedDisk.entries;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.consensus.Raft;
 import gavel.consensus.RaftSettings;
@@ -14,6 +15,7 @@ import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RecoveredTest {
@@ -44,6 +46,17 @@ class RecoveredTest {
     assertThat(raft.checkpoint(230).getCheckpoint().getTerm()).isEqualTo(2);
     assertThat(raft.checkpoint(230).getEntriesList())
         .isEqualTo(entries(2, 231, 240).getSave().getEntriesList());
+  }
+
+  /** An open bug: so a log that is overgrown can exhaust the heap at each start. */
+  @Test
+  @Tag("known-limit")
+  void allThatTheDatabaseLacksIsStillHeldInMemory() {
+    log(entries(1, 1, 200));
+    disk.applied = 0;
+    long held = restart().logBytes();
+    assertThatThrownBy(() -> assertThat(held).isLessThan(100L * MEBIBYTE))
+        .isInstanceOf(AssertionError.class);
   }
 
   private void log(ShardSave save) {
