@@ -34,6 +34,7 @@ public final class Router {
   private final Subscriptions subscriptions;
   private final Questions questions;
   private final ClusterClock clock;
+  private final WallClockCheck wallClock;
   private long tickedAt;
   private @Nullable Permit permit;
   private Runnable onLeaseLost = () -> {};
@@ -62,6 +63,7 @@ public final class Router {
     subscriptions = new Subscriptions(loop, shards, calls);
     questions = new Questions(loop, ledgers);
     clock = new ClusterClock(loop);
+    wallClock = new WallClockCheck(loop);
     loop.execute(
         () -> {
           ledgers.start();
@@ -287,6 +289,11 @@ public final class Router {
     return clock.now();
   }
 
+  /** What to add to this machine's wall clock, if most clocks say that it is wrong. Else 0. */
+  public long clockCorrection() {
+    return wallClock.correction();
+  }
+
   /** When a ledger last told its time, on the loop's clock. */
   public long serverTimeHeardAt() {
     return clock.heardAt();
@@ -340,6 +347,9 @@ public final class Router {
       case CONTROL -> questions.answered(message.getControl());
       case HEARTBEAT -> {
         clock.heard(link.peer(), message.getHeartbeat().getTime());
+        if (message.getHeartbeat().hasWallClock()) {
+          wallClock.heard(link.peer(), message.getHeartbeat().getWallClock());
+        }
         link.pace(message.getHeartbeat().getWriteGapMicros());
         leases.heard(
             message.getHeartbeat(), watermarks.lastEchoed(link), watermarks.isUnheard(link));
@@ -380,6 +390,7 @@ public final class Router {
   private void actOnSilences() {
     ledgers.tick(shards.lackAnOwner());
     shards.tick();
+    wallClock.tick();
     calls.tick(isConnected());
     subscriptions.tick();
     questions.tick();

@@ -69,7 +69,7 @@ public final class Gateway implements AutoCloseable {
   private final EventLoopGroup loops;
   private final Map<EventExecutor, Lane> lanes = new HashMap<>();
   private final AtomicInteger connections = new AtomicInteger();
-  private final WayIn wayIn = new WayIn();
+  private final WayIn wayIn;
   private final Places places;
   private final ClientMemory memory;
   private final Channel listener;
@@ -78,6 +78,7 @@ public final class Gateway implements AutoCloseable {
   private Gateway(GatewayConfig config, Timing timing) throws IOException {
     limits = config.limits();
     balancer = config.balancer();
+    wayIn = new WayIn(balancer);
     places = new Places(limits.connections());
     awaitDrain = () -> timing.awaitDrain(config.balancer().draining());
     shedGrace = timing.shedGrace();
@@ -154,6 +155,7 @@ public final class Gateway implements AutoCloseable {
         new RollCall(timing.forStreams(new NettyLoop(loops.next())), places, ask)::request);
     shareVisits();
     awaitLanes(Router::isLinking, timing.longestLinking());
+    TokenClock.start(lanes.values().iterator().next().api());
     readAccess(tokens);
     // An owner waits only for lanes that hold its lease, so no bid is read before they do.
     tellLanes(router -> router.setStarting(false));
@@ -166,7 +168,7 @@ public final class Gateway implements AutoCloseable {
     address = (InetSocketAddress) listener.localAddress();
     lanes.forEach(
         (executor, lane) -> executor.submit(() -> open(lane, admissions)).awaitUninterruptibly());
-    wayIn.openAfter(config.balancer().joining());
+    wayIn.watch();
     Offers.start(lanes.values().iterator().next().api(), wayIn, connections::get, this::offer);
   }
 

@@ -243,7 +243,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     awaitAnswer(true);
     overtakable = true;
     String sale = bid.sale;
-    lane.place(caller, bid, (status, json) -> respondByShortcut(sale, status, json));
+    lane.place(channel, caller, bid, (status, json) -> respondByShortcut(sale, status, json));
     return true;
   }
 

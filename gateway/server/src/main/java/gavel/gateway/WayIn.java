@@ -1,6 +1,8 @@
 package gavel.gateway;
 
 import gavel.gateway.api.Api;
+import gavel.routing.Router;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -12,10 +14,14 @@ import java.util.concurrent.atomic.AtomicReference;
  * Any thread may call it.
  */
 final class WayIn {
-  private static final long REVIEW_NANOS = 100_000_000;
+  private static final long REVIEW_MILLIS = 100;
 
-  /** In order. A gateway serves in all of them, and never goes back. */
+  /** A balancer may have dropped a gateway that was not ready for so many reviews in a row. */
+  private static final int NOTICED_REVIEWS = 10;
+
+  /** A gateway serves in all of them. It joins again after it has been unready. */
   private enum Stage {
+    UNREADY,
     JOINING,
     OPEN,
     DRAINING
@@ -23,6 +29,16 @@ final class WayIn {
 
   private final AtomicReference<Stage> stage = new AtomicReference<>(Stage.JOINING);
   private final List<Api.Lane> lanes = new CopyOnWriteArrayList<>();
+  private final Balancer balancer;
+
+  // Only the first lane uses these.
+  private long opensAt = Long.MAX_VALUE;
+  private int failedReviews;
+  private boolean wasOpen;
+
+  WayIn(Balancer balancer) {
+    this.balancer = balancer;
+  }
 
   /** Call on the lane's loop, before its router has spoken. */
   void add(Api.Lane lane) {
@@ -30,20 +46,20 @@ final class WayIn {
     report(lane);
   }
 
-  /** Counts the gateway from now on, unless it is stopping. */
-  void open() {
-    if (stage.get() == Stage.JOINING && stage.compareAndSet(Stage.JOINING, Stage.OPEN)) {
-      reportOnEveryLane();
+  /** Call on a client's request. One that came round the balancer says nothing of that. */
+  void visitedFrom(InetSocketAddress peer) {
+    if (stage.get() == Stage.JOINING && (balancer.networks().isEmpty() || balancer.isAt(peer))) {
+      move(Stage.JOINING, Stage.OPEN);
     }
   }
 
-  /** Opens this long after the gateway is first ready, so that lots which nobody visits close. */
-  void openAfter(Duration joining) {
-    if (joining.isZero()) {
-      open();
+  /** Call once the gateway listens. */
+  void watch() {
+    if (balancer.joining().isZero()) {
+      move(Stage.JOINING, Stage.OPEN);
     } else {
       Api.Lane any = lanes.getFirst();
-      any.loop().execute(() -> review(any, joining.toMillis(), Long.MAX_VALUE));
+      any.loop().execute(() -> any.loop().every(REVIEW_MILLIS, () -> review(any)));
     }
   }
 
@@ -56,13 +72,29 @@ final class WayIn {
     return stage.get() == Stage.DRAINING;
   }
 
-  private void review(Api.Lane lane, long joiningMillis, long dueAt) {
+  /** With no client it opens once the balancer has had time, so that unvisited lots close. */
+  private void review(Api.Lane lane) {
     long now = lane.loop().millis();
-    long due = lane.router().reachesItsCell() ? Math.min(dueAt, now + joiningMillis) : dueAt;
-    if (now >= due) {
-      open();
-    } else if (stage.get() == Stage.JOINING) {
-      lane.loop().schedule(REVIEW_NANOS, () -> review(lane, joiningMillis, due));
+    Router router = lane.router();
+    if (router.reachesItsCell() && !router.leases().areMostLost()) {
+      failedReviews = 0;
+      move(Stage.UNREADY, Stage.JOINING);
+      Duration wait = wasOpen ? balancer.draining() : balancer.joining();
+      opensAt = Math.min(opensAt, now + wait.toMillis());
+    } else if (++failedReviews >= NOTICED_REVIEWS) {
+      opensAt = Long.MAX_VALUE;
+      move(Stage.JOINING, Stage.UNREADY);
+      move(Stage.OPEN, Stage.UNREADY);
+    }
+    if (now >= opensAt) {
+      move(Stage.JOINING, Stage.OPEN);
+    }
+    wasOpen |= stage.get() == Stage.OPEN;
+  }
+
+  private void move(Stage from, Stage to) {
+    if (stage.compareAndSet(from, to)) {
+      reportOnEveryLane();
     }
   }
 

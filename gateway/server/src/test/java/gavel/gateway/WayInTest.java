@@ -3,6 +3,7 @@ package gavel.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.wire.GatewayHeartbeat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,6 +38,31 @@ class WayInTest extends GatewayFixture {
     assertThat(get("/v1/gateways")).isEqualTo("200");
 
     awaitWayIn(true);
+  }
+
+  @Test
+  void aRequestThatBypassesTheBalancerDoesNotCount() throws Exception {
+    time.drained.complete(null);
+    balancer = balancer.at(List.of("192.0.2.1"));
+    restart(config(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null));
+
+    assertThat(get("/v1/gateways")).isEqualTo("200");
+    assertThat(owner.hasAWayIn()).isFalse();
+  }
+
+  @Test
+  void oneThatFailedItsReadinessCheckCountsAgainOnlyFromItsNextRequest() throws Exception {
+    get("/v1/gateways");
+    awaitWayIn(true);
+    owner.state(GatewayHeartbeat.Lease.LOST);
+    awaitWayIn(false);
+
+    owner.state(GatewayHeartbeat.Lease.HELD);
+    assertThat(get("/readyz")).isEqualTo("200");
+    assertThat(owner.hasAWayIn()).isFalse();
+    do {
+      get("/v1/gateways");
+    } while (!owner.hasAWayIn());
   }
 
   @Test

@@ -37,6 +37,7 @@ final class GatewayHeartbeats {
   GatewayHeartbeat.Builder heartbeat() {
     GatewayHeartbeat.Builder heartbeat = GatewayHeartbeat.newBuilder().setNode(name).setCell(cell);
     origins.own().ifPresent(origin -> heartbeat.setRestoredIn(origin.getRestoredIn()));
+    heartbeat.setWallClock(loop.wallMillis());
     var times = LongStream.builder();
     for (Replica replica : replicas.all()) {
       if (replica.clock().isSet()) {

@@ -66,7 +66,7 @@ final class TokenRoutes {
     long seconds =
         fields.optionalNumber(
             "expires_in_s", 1, LONGEST_LIFE.toSeconds(), DEFAULT_LIFE.toSeconds());
-    return call.lane().loop().wallMillis() + seconds * 1000;
+    return now(call) + seconds * 1000;
   }
 
   static void link(ApiCall call) {
@@ -111,7 +111,7 @@ final class TokenRoutes {
   /** The sale's log gives a link to the first device that asks, which may then ask again. */
   static void useLink(ApiCall call) {
     Fields fields = call.request().fields().only("link", "device");
-    long now = call.lane().loop().wallMillis();
+    long now = now(call);
     SignInLink link =
         SignInLink.verify(
             fields.text("link", Fields.MAX_PROSE_CHARS),
@@ -150,7 +150,7 @@ final class TokenRoutes {
     Caller caller = request.caller();
     Fields fields = request.fields().only("sale");
     String sale = fields.has("sale") ? fields.id("sale") : null;
-    long now = call.lane().loop().wallMillis();
+    long now = now(call);
     reply(call, ProviderSessions.begin(request.token(), caller, sale, now));
   }
 
@@ -164,7 +164,7 @@ final class TokenRoutes {
       throw Problem.forbidden("guests may sign in only to " + DEMO_SALES);
     }
     String guest = "guest-" + UUID.randomUUID().toString().substring(24);
-    long expiresAt = call.lane().loop().wallMillis() + DEFAULT_LIFE.toMillis();
+    long expiresAt = now(call) + DEFAULT_LIFE.toMillis();
     reply(call, new Caller(DEMO_HOUSE, guest, Role.BIDDER, sale, expiresAt, Lineage.UNDATED));
   }
 
@@ -187,5 +187,9 @@ final class TokenRoutes {
                 out.flag("from_provider", true);
               }
             }));
+  }
+
+  private static long now(ApiCall call) {
+    return call.lane().loop().wallMillis() + call.lane().tokens().clockCorrection();
   }
 }

@@ -43,6 +43,7 @@ public final class Tokens {
   private final List<ProviderIds> ids = new ArrayList<>();
   private final Revocations revocations = new Revocations();
   private final InstantSource clock;
+  private volatile long clockCorrection;
 
   /** By house, why none of its providers' tokens is taken just now. */
   private final Map<String, String> doubts = new ConcurrentHashMap<>();
@@ -88,11 +89,11 @@ public final class Tokens {
       List<IdentityProvider> providers,
       InstantSource clock,
       Duration fetchTimeout) {
-    this.clock = clock;
+    this.clock = () -> clock.instant().plusMillis(clockCorrection);
     IdentityProvider.requireDistinct(providers);
     for (IdentityProvider each : providers) {
       ids.add(new ProviderIds(each, providers));
-      this.providers.add(new ProviderVerifier(each, ids.getLast(), clock, fetchTimeout));
+      this.providers.add(new ProviderVerifier(each, ids.getLast(), this.clock, fetchTimeout));
     }
     try {
       signer = new MACSigner(secrets.getFirst());
@@ -118,6 +119,15 @@ public final class Tokens {
   /** A token for all of a house's sales. */
   public String issue(String house, String name, Role role, Duration life) {
     return issue(house, name, role, null, life);
+  }
+
+  /** What is added to this machine's clock wherever a token is dated or checked. */
+  public long clockCorrection() {
+    return clockCorrection;
+  }
+
+  public void setClockCorrection(long millis) {
+    clockCorrection = millis;
   }
 
   /** A token that nobody issued, dated by this machine's clock. */

@@ -22,7 +22,7 @@ final class Pass {
     this.lane = lane;
     this.token = token;
     caller = lane.tokens.verify(token);
-    verifiedAt = lane.loop.wallMillis();
+    verifiedAt = now();
   }
 
   boolean isRevoked() {
@@ -31,7 +31,7 @@ final class Pass {
 
   /** Why the token cannot be used now, if it cannot. */
   @Nullable Problem lapse() {
-    long now = lane.loop.wallMillis();
+    long now = now();
     if (now >= caller.expiresAt()) {
       return Caller.expired();
     }
@@ -44,5 +44,9 @@ final class Pass {
       verifiedAt = now;
     }
     return null;
+  }
+
+  private long now() {
+    return lane.loop.wallMillis() + lane.tokens.clockCorrection();
   }
 }

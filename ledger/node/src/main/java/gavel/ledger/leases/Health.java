@@ -49,15 +49,22 @@ final class Health {
     }
   }
 
-  /** For a lane whose past only an earlier owner saw, or that has had too many {@link Bouts}. */
+  /** For a lane whose past only an earlier owner saw. Its health since it last lagged counts. */
+  void presumeChronicUntil(long laggedAt, long now) {
+    presumeChronic();
+    sickMillis -= Math.max(0, now - laggedAt - Deadlines.SYMPTOM) * Symptom.LAGGING.drain;
+  }
+
+  /** For a lane that has had too many {@link Bouts}. */
   void presumeChronic() {
     sickMillis = Deadlines.SICKNESS;
     convalescent = true;
   }
 
-  /** Counts the time that has just passed. */
-  void pass(long millis, long now) {
-    double more = millis * (isSick(now) ? symptom.fill : -symptom.drain);
+  /** Counts the time that has just passed. With no lease, every sickness passes as fast as lag. */
+  void pass(long millis, long now, boolean isLeased) {
+    double drain = (isLeased ? symptom : Symptom.LAGGING).drain;
+    double more = millis * (isSick(now) ? symptom.fill : -drain);
     sickMillis = Math.clamp(sickMillis + more, 0, Deadlines.SICKNESS);
     convalescent = sickMillis >= Deadlines.SICKNESS || (convalescent && sickMillis > 0);
     illAt = sickMillis > Deadlines.SILENCE ? sickAt : illAt;

@@ -115,6 +115,9 @@ public final class Leases {
       var lane = new TrackedLane(LaneReport.unheard(lease.getLane(), lease.getGateway()));
       lane.grant(lease.getGrantedAt());
       lane.confirm();
+      if (lease.getRevoked()) {
+        lane.revoke(now);
+      }
       lanes.put(lane.id(), lane);
     }
   }
@@ -253,7 +256,8 @@ public final class Leases {
       lane.examine(now, at.isClosing() && !at.isStrained(), pooled);
       // A long silence is one fault, and says no more of a lane than a short one.
       boolean counts = lane.isHeardWithin(Deadlines.SILENCE, now);
-      lane.health.pass(counts ? now - Math.max(reviewedAt, listeningSince) : 0, now);
+      lane.health.pass(
+          counts ? now - Math.max(reviewedAt, listeningSince) : 0, now, lane.isLeased());
     }
     reviewedAt = now;
   }
@@ -266,7 +270,7 @@ public final class Leases {
   private TrackedLane meet(LaneReport report, long now) {
     var lane = new TrackedLane(report);
     if (probations.has(lane.gateway()) && now - report.laggedAt() < Deadlines.SECOND_SPELL) {
-      lane.health.presumeChronic();
+      lane.health.presumeChronicUntil(report.laggedAt(), now);
     }
     return lane;
   }
@@ -356,6 +360,7 @@ public final class Leases {
     } else if (!revoked && mayBlame && !at.isStrained() && isUnfit(lane, now)) {
       host.note(Event.REVOKED, lane.gateway(), lane.symptom(now));
       lane.revoke(now);
+      tableChanged = true;
       host.tell(lane.id());
     }
   }
@@ -410,7 +415,8 @@ public final class Leases {
             .addLeasesBuilder()
             .setLane(lane.id())
             .setGateway(lane.gateway())
-            .setGrantedAt(lane.grantedAt);
+            .setGrantedAt(lane.grantedAt)
+            .setRevoked(lane.lease() == TrackedLane.Lease.REVOKED);
       }
     }
     return table.build();

@@ -73,6 +73,7 @@ final class ScriptedShard implements Leases.Host {
       case "keeps-a-bid" -> lane.oldestBid = now;
       case "has-its-answer" -> lane.oldestBid = Long.MAX_VALUE;
       case "turns-away" -> lane.turnedAway.put(words.getLast(), now);
+      case "stops-refusing" -> lane.refusedSale = null;
       case "keeps-refusing" -> lane.refusedSale = words.getLast();
       default -> throw new IllegalArgumentException("no such command: " + words);
     }
@@ -111,11 +112,16 @@ final class ScriptedShard implements Leases.Host {
           gap.sale().equals(Gap.EVERY_SALE) ? "every sale" : gap.sale(),
           gap.since() == Gap.JUST_NOW ? "short" : "since " + seconds(gap.since()));
     }
-    if (table != null) {
+    if (table != null
+        && table.getLeasesList().stream().anyMatch(LeaseTable.Lease::getRevoked)
+        && holders(table).equals(holders(proposed))) {
+      proposed = table;
+      say("log the revocation");
+    } else if (table != null) {
       proposed = table;
       say(
           "log leases %s, strikes %s",
-          table.getLeasesList().stream().map(lease -> lane(lease.getLane()).name).toList(),
+          holders(table),
           table.getProbationsList().stream()
               .map(p -> p.getGateway() + "=" + p.getStrikes())
               .toList());
@@ -143,6 +149,10 @@ final class ScriptedShard implements Leases.Host {
   @Override
   public void note(Leases.Event event, String gateway, String symptom) {
     say("%s %s: %s", gateway, event, symptom);
+  }
+
+  private List<String> holders(LeaseTable table) {
+    return table.getLeasesList().stream().map(lease -> lane(lease.getLane()).name).toList();
   }
 
   private ScriptedLane lane(long id) {
