@@ -3,6 +3,7 @@ package gavel.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
 import gavel.protocol.wire.GatewayHeartbeat;
@@ -88,6 +89,30 @@ class BidDatesTest extends GatewayFixture {
     owner.resume();
     assertThat(statusesOn(socket)).isEqualTo("201 401 409 200");
     assertThat(owner.readTimes.getLast()).isGreaterThan(owner.readTimes.getFirst());
+  }
+
+  /** An open bug: the bids are placed as they are read, but the read between them at its turn. */
+  @Test
+  @Tag("known-limit")
+  void aPipelinedReceiptIsStillOlderThanTheReadBeforeIt() throws Exception {
+    watching(stream(), "1");
+    owner.hold();
+    String read = "GET /v1/sales/s/lots/1 HTTP/1.1\r\n\r\n";
+    String later = bidBy("b").replace(":20}", ":40}") + bidBy("c").replace(":20}", ":60}");
+    Socket socket = socket();
+    socket.getOutputStream().write((bidBy("a") + read + later + LAST).getBytes(UTF_8));
+    owner.heldRequests.acquire(3);
+    owner.resume();
+
+    String answers = new String(socket.getInputStream().readAllBytes(), UTF_8);
+    List<Integer> versions =
+        Pattern.compile("\"version\":(\\d+)")
+            .matcher(answers)
+            .results()
+            .map(it -> Integer.valueOf(it.group(1)))
+            .toList();
+    assertThat(versions).hasSize(4);
+    assertThatThrownBy(() -> assertThat(versions).isSorted()).isInstanceOf(AssertionError.class);
   }
 
   @Test
