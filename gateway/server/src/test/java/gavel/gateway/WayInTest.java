@@ -2,6 +2,7 @@ package gavel.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.wire.GatewayHeartbeat;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** When a gateway behind a balancer tells owners that bidders can reach it. */
@@ -63,6 +65,21 @@ class WayInTest extends GatewayFixture {
     do {
       get("/v1/gateways");
     } while (!owner.hasAWayIn());
+  }
+
+  /** An open bug: to a gateway, a balancer that has failed looks like a sale that is quiet. */
+  @Test
+  @Tag("known-limit")
+  void oneWhoseBalancerHasStoppedSendingAnythingStillCounts() throws Exception {
+    get("/v1/gateways");
+    awaitWayIn(true);
+    for (int step = 0; step < 240; step++) {
+      time.passForRequests(Duration.ofMillis(500));
+      owner.state(GatewayHeartbeat.Lease.HELD);
+    }
+
+    assertThatThrownBy(() -> assertThat(owner.hasAWayIn()).isFalse())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
