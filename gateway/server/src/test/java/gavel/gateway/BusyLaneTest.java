@@ -2,6 +2,7 @@ package gavel.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
 import gavel.ports.Deadlines;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -178,6 +180,27 @@ class BusyLaneTest extends GatewayFixture {
     assertThat(owner.watermark().hasLocating()).isTrue();
     time.openTurnstileAfter(Duration.ZERO);
     expect(watcher, "too_low 2 v1");
+  }
+
+  /** An open bug: anyone could hold ends with such streams, so a first bid on one is not dated. */
+  @Test
+  @Tag("known-limit")
+  void aWatcherWhoHasSentMuchBeforeSigningInStillHoldsNoEnd() throws Exception {
+    BlockingStream other = watching(bidder("bob"), "2");
+    BlockingStream watcher = stream();
+    for (int i = 0; i < 70; i++) {
+      ping(watcher);
+    }
+    expectNothing(other);
+    time.shutTurnstile();
+    ping(watcher);
+    watcher.send(auth(token()), bid("2", 1));
+    ping(other);
+    boolean holds = owner.watermark().hasLocating();
+    time.openTurnstileAfter(Duration.ZERO);
+    expect(watcher, "too_low 2 v1");
+
+    assertThatThrownBy(() -> assertThat(holds).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   private static byte[] httpBid() {
