@@ -72,6 +72,9 @@ export const CONFIRMATIONS = {
     await sees(page, "tr", /After adjustment 1a£100.00£0.00/);
     await press(page, "Adjust");
     await sees(page, "dialog", "with a premium of £0.00");
+    await page.getByLabel("The right paddle").fill("12");
+    assert.equal(await page.getByLabel("Premium").inputValue(), "", "another buyer has no waiver");
+    await page.getByLabel("The right paddle").fill("");
     await page.getByLabel("The right hammer price").fill("200");
     await page.getByLabel("Reason").fill("Misheard");
     await confirm(page, "Adjust");

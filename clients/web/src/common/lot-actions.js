@@ -157,9 +157,16 @@ export class LotActions {
     /** @param {HTMLInputElement} box */
     const amount = ({ value }) => (value ? this.#money.parse(value) : undefined);
     const owed = debt(lot);
-    // An empty box would put a waived charge back.
-    if (owed?.premium === 0 && lot.settlement?.premium) premium.value = "0";
-    if (owed?.tax === 0 && owed.premium && lot.settlement?.tax) tax.value = "0";
+    const waived = [
+      ...(owed?.premium === 0 && lot.settlement?.premium ? [premium] : []),
+      ...(owed?.tax === 0 && owed.premium && lot.settlement?.tax ? [tax] : []),
+    ];
+    // An empty box would put a waived charge back. But a waiver was for that buyer alone.
+    const untouched = new Set(waived);
+    const fill = () => untouched.forEach((box) => (box.value = paddle.value ? "" : "0"));
+    for (const box of waived) box.addEventListener("input", () => untouched.delete(box));
+    paddle.addEventListener("input", fill);
+    fill();
     const [sold, charged, taxed] = owed ? amountCells(owed, this.#money) : [];
     const fields = [
       h(
