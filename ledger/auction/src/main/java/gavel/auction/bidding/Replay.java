@@ -131,7 +131,9 @@ final class Replay {
           "the lot has over " + Moves.MAX_READ + " bids to go through; re-offer it without them");
     }
     Map<Long, Event> bySequence = new HashMap<>();
-    moves.forEach(move -> bySequence.put(move.getSequence(), move));
+    moves.stream()
+        .filter(move -> move.getType() != Event.Type.RESERVE_LOWERED)
+        .forEach(move -> bySequence.put(move.getSequence(), move));
     for (long sequence : reoffer.getStrikeList()) {
       if (bySequence.computeIfAbsent(sequence, this::findUnread) == null) {
         return badSequence(sequence, "is not an accepted bid or an ask of this lot");
@@ -193,7 +195,7 @@ final class Replay {
       var again = move.toBuilder().clearKey().clearCode().setCarriedFrom(move.getSequence());
       if (move.getType() == Event.Type.ASK_SET) {
         ask(lot, again);
-      } else {
+      } else if (move.getType() == Event.Type.BID_ACCEPTED) {
         bid(lot, again);
       }
       if (progress.getReplaysTheRoom()) {
@@ -268,6 +270,12 @@ final class Replay {
         moves.add(ceiling < move.getAmount() ? move.toBuilder().setAmount(ceiling).build() : move);
       }
       case ASK_SET -> moves.add(move);
+      // It is not replayed, but may have raised the price, and so the ask that the next bid met.
+      case RESERVE_LOWERED -> {
+        if (progress.getReplaysTheRoom() && move.getPrice() > 0) {
+          moves.add(move);
+        }
+      }
       default -> {}
     }
     return true;
@@ -327,6 +335,11 @@ final class Replay {
     }
     if (progress.getAskIsUsedUp() && lot.state.getClerkAsk() > lot.usualAsk(sale)) {
       lot.state.clearClerkAsk();
+      if (progress.getReplaysTheRoom()) {
+        // The bid that used the ask up is not among this lot's, so its next replay must be told.
+        var usual = History.byStaff(Event.Type.ASK_SET, command).setAmount(lot.ask(sale));
+        workingSet.history.add(sale, lot, usual);
+      }
     }
     String first = bid.getBidder();
     String right = rightBidders.getOrDefault(bid.getCarriedFrom(), first);
@@ -372,7 +385,7 @@ final class Replay {
     }
     if (progress.getReplaysTheRoom() && RoomBids.isOne(bid)) {
       bid.setOverride(bid.getOverride() && !progress.getLastWasDropped());
-      RoomBids.lower(sale, lot, bid, progress.getOldAsk(), leads);
+      RoomBids.lower(sale, lot, bid, progress.getOldAsk(), leads, answersASlip);
     } else {
       bid.setKind(BidKind.MAX);
     }

@@ -23,8 +23,10 @@ final class RoomBids {
    *
    * @param oldAsk the old lot's when the bid was made
    * @param leads whether its bidder leads the new lot already
+   * @param answersASlip whether a slip had raised that ask
    */
-  static void lower(Sale sale, Lot lot, Event.Builder bid, long oldAsk, boolean leads) {
+  static void lower(
+      Sale sale, Lot lot, Event.Builder bid, long oldAsk, boolean leads, boolean answersASlip) {
     long maximum = lot.state.getMaximum();
     long amount;
     if (bid.getOverride()) {
@@ -36,8 +38,8 @@ final class RoomBids {
     } else {
       amount = Math.max(lot.ask(sale), sale.increments().next(maximum));
     }
-    // A bid over the ask was its bidder's own figure, so it still meets a reserve that it met.
-    if (bid.getAmount() > oldAsk && bid.getAmount() >= lot.state.getReserve()) {
+    // A figure that no slip put in its bidder's mouth still meets a reserve that it met.
+    if ((bid.getAmount() > oldAsk || !answersASlip) && bid.getAmount() >= lot.state.getReserve()) {
       amount = Math.max(amount, lot.state.getReserve());
     }
     if (leads && amount <= maximum) {

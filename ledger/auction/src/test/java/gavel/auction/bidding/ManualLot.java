@@ -113,7 +113,7 @@ final class ManualLot {
       if (answers || againstSelf) {
         bid =
             bid.inRoom()
-                ? next.handWithoutSlip(bid, bid.amount() > bids.get(i).ask())
+                ? next.handWithoutSlip(bid, bid.amount() > bids.get(i).ask(), answers)
                 : bid.at(bid.amount(), false);
       }
       if (!next.leads(bid) || bid.amount() >= next.maximum) {
@@ -123,8 +123,8 @@ final class ManualLot {
     return next;
   }
 
-  private Bid handWithoutSlip(Bid bid, boolean jumped) {
-    long met = jumped && bid.amount() >= reserve ? reserve : 0;
+  private Bid handWithoutSlip(Bid bid, boolean jumped, boolean answers) {
+    long met = (jumped || !answers) && bid.amount() >= reserve ? reserve : 0;
     if (leads(bid)) {
       return bid.at(met > maximum ? met : price, true);
     }

@@ -19,6 +19,7 @@ import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
@@ -115,6 +116,42 @@ class RoomReplayTest {
     long last = hand(13, 200);
     clerk("1", act(HAMMER, 0));
     assertThat(correct(last, 11)).isEqualTo("HAMMERED p11 200");
+  }
+
+  @Test
+  void aHandThatTookTheAskAboveALoweredReserveOnlyAnsweredTheSlip() {
+    room = live(4000);
+    commission(13, 300);
+    long slip = commission(11, 3000);
+    var lower = LowerReserve.newBuilder().setLot("1").setReserve(pounds(1000));
+    accepted(room.send(room.staff().setLowerReserve(lower)));
+    hand(12, room.view("1").getAsk() / 100);
+    assertThat(strike(slip)).isEqualTo("OPEN p13 120");
+  }
+
+  @Test
+  void aLeadersBidOfTheReserveOutlastsTheStrikeOfAnUnrelatedBid() {
+    room = live(500);
+    commission(13, 450);
+    long slip = hand(11, 120);
+    commission(12, 480);
+    var bid = ClientBid.newBuilder().setLot("1").setPaddle(12).setKind(BidKind.EXACT);
+    accepted(room.send(room.staff().setClientBid(bid.setTelephone(true).setAmount(pounds(500)))));
+    assertThat(strike(slip)).isEqualTo("OPEN p12 500");
+  }
+
+  @Test
+  void anAskThatAStruckBidTookDoesNotReturnAtTheNextStrike() {
+    hand(11, 100);
+    clerk("1", act(Rostrum.Action.ASK, 0).setAmount(pounds(1000)));
+    long slip = hand(12, 1000);
+    commission(13, 2000);
+    assertThat(strike(slip)).isEqualTo("OPEN p13 110");
+
+    long second = clerk("1-R", act(BID, 14).setAmount(pounds(120)));
+    var again = Reoffer.newBuilder().setLot("1-R").setCarryBids(true).addStrike(second);
+    accepted(room.send(room.staff().setReoffer(again)));
+    assertThat(room.view("1-R-R").getPrice()).isEqualTo(pounds(110));
   }
 
   @Test
