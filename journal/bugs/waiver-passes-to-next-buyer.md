@@ -9,3 +9,5 @@
 **Fix.** Typing a paddle empties those boxes, unless the admin has typed in them.
 
 **Tests.** The browser test "a second adjustment shows and keeps a waived premium".
+
+The same test found that a waiver in an after-sale was still put back by the next adjustment, since the dialog compared it with a close that had no premium. That is filled in as 0 too. Only that test's script shows it.

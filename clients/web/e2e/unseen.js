@@ -215,6 +215,8 @@ export const UNSEEN = {
       const box = await clerk.locator(part).boundingBox();
       assert.ok(box && box.y >= 0 && box.y + box.height <= 650, `${part} is out of view`);
     }
+    await clerk.locator(".rostrum [role=alert]").click();
+    await sees(clerk, "[role=alert]", /look at who leads.*That tap fell on a warning/);
   },
 
   async "a console whose stream has yet to follow its own strike says so"(world) {

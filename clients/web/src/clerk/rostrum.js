@@ -8,6 +8,8 @@ import { checkLeaderKnown, Commands } from "./commands.js";
 import { Glances } from "./glances.js";
 import { UNANSWERED } from "./turns.js";
 
+const MISSED_TAP = "That tap fell on a warning, and did nothing. Scroll down for what it covers.";
+
 /** @import { Board } from "../client/board.js" */
 /** @import { Http } from "../client/http.js" */
 /** @import { LotEntry, Sale, Status } from "../client/types.js" */
@@ -121,13 +123,18 @@ export class Rostrum {
       return { ...control, key, button };
     });
     const buttons = this.#controls.map(({ button }) => button);
+    const warnings = h("div", { class: "warnings" }, this.#fault, this.#commands.turns.element);
+    warnings.addEventListener("click", () => {
+      const said = this.#fault.textContent?.replace(MISSED_TAP, "").trim();
+      setText(this.#fault, `${said} ${MISSED_TAP}`.trim());
+    });
     this.element = h(
       "div",
       { class: "rostrum" },
       pauses.element,
       this.#boxes.element,
       h("div", { class: "keys" }, buttons),
-      h("div", { class: "warnings" }, this.#fault, this.#commands.turns.element),
+      warnings,
     );
   }
 
