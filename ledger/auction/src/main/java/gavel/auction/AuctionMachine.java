@@ -200,12 +200,20 @@ public final class AuctionMachine implements StateMachine {
   public @Nullable ByteString knownAnswer(ByteString command, Work work) {
     BidRequest bid = flat.read(command, 0);
     if (bid == null) {
-      work.addCommand(command.size());
+      work.addCommand(saleOf(command), command.size());
       return null;
     }
     work.addBid(bid.sale, bid.lot);
     Outcome known = answered(bid);
     return known == null ? null : flat.encode(known);
+  }
+
+  private static String saleOf(ByteString command) {
+    try {
+      return Command.parseFrom(command).getSale();
+    } catch (InvalidProtocolBufferException _) {
+      return "";
+    }
   }
 
   public Work newWork() {

@@ -3,6 +3,7 @@ package gavel.auction.state;
 import gavel.auction.catalogue.SizeLimits;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds on the bytes of records that one entry may change. A short command can touch long records,
@@ -43,13 +44,18 @@ public final class Work {
     Lot lot = workingSet.findLot(sale, lotId);
     boolean grouped = lot != null && !lot.state.getClosingGroup().isEmpty();
     if ((grouped || sale.state.hasImport()) && lots.add(saleId + "/" + lotId)) {
-      long row = sale.state.getImportOrBuilder().getLargestRow();
-      bytes += SizeLimits.MAX_GROUP * (LARGEST_LOT + row);
+      bytes += ofAGroup(sale);
     }
   }
 
   /** Any other command counts as a bid on a group, and a longer one as several. */
-  public void addCommand(int size) {
-    bytes += (long) SizeLimits.MAX_GROUP * LARGEST_LOT * Math.ceilDiv(size, SHORT_COMMAND);
+  public void addCommand(String saleId, int size) {
+    bytes += ofAGroup(workingSet.findSale(saleId)) * Math.ceilDiv(size, SHORT_COMMAND);
+    workingSet.trim();
+  }
+
+  private static long ofAGroup(@Nullable Sale sale) {
+    long row = sale == null ? 0 : sale.state.getImportOrBuilder().getLargestRow();
+    return SizeLimits.MAX_GROUP * (LARGEST_LOT + row);
   }
 }

@@ -20,6 +20,7 @@ import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.CatalogueFile;
+import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.ClientBids;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Query;
@@ -129,6 +130,21 @@ class WorkTest {
 
     assertThat(hot.isFull()).isFalse();
     assertThat(spread.isFull()).isTrue();
+  }
+
+  @Test
+  void duringAnImportOfLongLotsAFewClerksCommandsFillAnEntry() {
+    List<ByteString> steps = estimatesOfLongLots();
+    ByteString clerks =
+        room.staff().setClientBid(ClientBid.newBuilder().setLot("1")).build().toByteString();
+    Work before = room.machine.newWork();
+    IntStream.range(0, 5).forEach(_ -> room.machine.knownAnswer(clerks, before));
+    room.entry(steps.get(0), steps.get(1));
+    Work during = room.machine.newWork();
+    IntStream.range(0, 5).forEach(_ -> room.machine.knownAnswer(clerks, during));
+
+    assertThat(before.isFull()).isFalse();
+    assertThat(during.isFull()).isTrue();
   }
 
   private Result bidOnGroups(int from, int to) {
