@@ -43,11 +43,11 @@ final class RevocationRoutes {
   }
 
   private static void ask(ApiCall call, Revocation asked) {
-    call.lane()
-        .router()
-        .ask(
-            Ask.newBuilder().setRevoke(asked).build(),
-            outcome -> call.step(() -> revoked(call, asked, outcome)));
+    call.route(
+        router ->
+            router.ask(
+                Ask.newBuilder().setRevoke(asked).build(),
+                outcome -> call.step(() -> revoked(call, asked, outcome))));
   }
 
   private static void revoked(ApiCall call, Revocation asked, Outcome<Answer> outcome) {
