@@ -6,7 +6,8 @@
 
 **Cause.** RocksDB took the bad record for the end of the file, opened without an error, and deleted every file that the rest of the manifest did not name. The node's own check, that the state reaches the log, came afterwards.
 
-**Fix.** Before RocksDB opens, the state's files are hard-linked into `state-as-found/`. That folder is deleted once the node has opened its replicas, and is otherwise the one that is set aside.
+**Fix.** Before RocksDB opens, the state's files are hard-linked into `state/as-found/`. That folder is deleted once the node has opened its replicas. Otherwise its files are put back before the state is set aside.
+It first lay beside `state/`, and a separately run test showed that a node whose state was on another file system could then not start.
 
 A read-only open first was the other way. The check needs the log and every replica, so the node would have had to read both twice at every start.
 

@@ -1,5 +1,6 @@
 package gavel.storage;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,7 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.Objects;
+import java.util.List;
 import java.util.Set;
 
 /** A ledger node's folder, locked against a second process and closed to other users. */
@@ -17,7 +18,7 @@ final class DataFolder implements AutoCloseable {
   private static final String LOCK = "lock";
   private static final String LOG = "log";
   private static final String STATE = "state";
-  private static final String AS_FOUND = "state-as-found";
+  private static final String AS_FOUND = "as-found";
   private static final String SET_ASIDE = "damaged";
   private static final String MARKER = "DAMAGED";
   private static final String RESTORING = "RESTORING";
@@ -33,7 +34,7 @@ final class DataFolder implements AutoCloseable {
       throw new IOException("another ledger node is using " + root);
     }
     Folders.create(log());
-    Folders.makePrivate(root, Set.of(LOCK, LOG, STATE, AS_FOUND, SET_ASIDE, MARKER, RESTORING));
+    Folders.makePrivate(root, Set.of(LOCK, LOG, STATE, SET_ASIDE, MARKER, RESTORING));
     // An operator may only just have made the folder, or copied data into it.
     Folders.sync(root);
     Folders.sync(root.resolve(".."));
@@ -52,18 +53,33 @@ final class DataFolder implements AutoCloseable {
    * deletes every file that its manifest does not name, even if it is the manifest that is damaged.
    */
   void keepStateAsFound() throws IOException {
+    Folders.create(state());
     Path kept = Folders.create(asFound());
-    try (var files = Files.list(Folders.create(state()))) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        Path link = kept.resolve(file.getFileName());
-        // One that exists is from an earlier start, which did not finish its checks.
-        if (!Files.exists(link)) {
-          Files.createLink(link, file);
-        }
+    for (Path file : filesIn(state())) {
+      Path link = kept.resolve(file.getFileName());
+      // One that exists is from an earlier start, which did not finish its checks.
+      if (!Files.exists(link)) {
+        Files.createLink(link, file);
       }
     }
     Folders.sync(kept);
-    Folders.sync(root);
+    Folders.sync(state());
+  }
+
+  private void putStateBackAsFound() throws IOException {
+    if (Files.exists(asFound())) {
+      for (Path link : filesIn(asFound())) {
+        Files.move(link, state().resolve(link.getFileName()), ATOMIC_MOVE);
+      }
+      Folders.sync(state());
+      delete(asFound());
+    }
+  }
+
+  private static List<Path> filesIn(Path folder) throws IOException {
+    try (var files = Files.list(folder)) {
+      return files.filter(Files::isRegularFile).toList();
+    }
   }
 
   void checksPassed() throws IOException {
@@ -71,7 +87,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   private Path asFound() {
-    return root.resolve(AS_FOUND);
+    return state().resolve(AS_FOUND);
   }
 
   /** Whether damage was found and has not been set aside yet. */
@@ -107,20 +123,16 @@ final class DataFolder implements AutoCloseable {
     }
     Path kept = Folders.create(all.resolve(Integer.toString(number)));
     Folders.sync(all);
-    move(log(), kept.resolve(LOG));
-    move(state(), kept.resolve(Files.exists(asFound()) ? "state-once-opened" : STATE));
-    move(asFound(), kept.resolve(STATE));
-    move(marker(), kept.resolve(MARKER));
+    putStateBackAsFound();
+    for (Path part : List.of(log(), state(), marker())) {
+      if (Files.exists(part)) {
+        Files.move(part, kept.resolve(part.getFileName()));
+        Folders.sync(kept);
+        Folders.sync(root);
+      }
+    }
     Folders.create(log());
     return kept;
-  }
-
-  private void move(Path part, Path to) throws IOException {
-    if (Files.exists(part)) {
-      Files.move(part, to);
-      Folders.sync(Objects.requireNonNull(to.getParent()));
-      Folders.sync(root);
-    }
   }
 
   static boolean isBeingRestored(Path root) {
@@ -132,7 +144,6 @@ final class DataFolder implements AutoCloseable {
     Files.writeString(root.resolve(RESTORING), "");
     Folders.sync(root);
     delete(state());
-    delete(asFound());
     delete(log());
     Folders.create(log());
   }
