@@ -39,6 +39,9 @@ The argument above says that A and C must go on if A was only paused. They need 
 
 **Cost.** If one ledger of three is lost and another is frozen for 10 s, or has its clock stepped forward by that much, the shard waits for the third or for a vouch.
 
+**A regression,** found by a separately run attempt to break this. A cluster's only ledger, with the default of three replicas, never served again after a pause of 12 s, since nobody could prove it.
+A node that is the only voter of all its shards is now exempt. `SecondHistoryTest.aLedgerThatIsAloneGoesOnAfterALongSleep` shows it.
+
 **Still open.** A guest's clocks may carry on from the snapshot until something corrects them, and a ledger that was not running sees no gap.
 
 | Also considered | Why not |

@@ -90,9 +90,14 @@ final class PeerMessages {
   }
 
   private void checkForSleep() {
-    if (vetting.hasSlept()) {
+    if (vetting.hasSlept(this::isAlone)) {
       distrustDisk();
     }
+  }
+
+  private boolean isAlone() {
+    return replicas.all().stream()
+        .allMatch(replica -> replica.raft().membership().getVotersCount() <= 1);
   }
 
   private void distrustDisk() {

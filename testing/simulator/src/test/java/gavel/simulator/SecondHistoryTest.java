@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -169,6 +170,18 @@ class SecondHistoryTest {
               house.assertNothingIsLost();
             })
         .isInstanceOf(Check.Violation.class);
+  }
+
+  @Test
+  void aLedgerThatIsAloneGoesOnAfterALongSleep() {
+    var house = new House(0, 3).foundedByOne();
+    SimProcess sleeper = Objects.requireNonNull(house.a.running()).process();
+    sleeper.pause();
+    house.world.run(A_WHILE_MILLIS + 1000);
+    sleeper.resume();
+    house.world.run(A_WHILE_MILLIS);
+
+    assertThat(Cluster.replicasOn(house.a)).isNotEmpty().allMatch(ReplicaStatus::getOwner);
   }
 
   /** To both of them, it is as if A had been put back to a snapshot from before B's last bids. */

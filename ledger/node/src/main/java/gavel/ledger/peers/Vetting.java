@@ -7,6 +7,7 @@ import gavel.protocol.wire.PeerHeartbeat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,9 +59,11 @@ public final class Vetting {
   /**
    * Call at each tick, and before each message. Returns whether this node has slept so long that it
    * has begun a new generation, in which nothing is proven.
+   *
+   * @param isAlone whether no shard here has another voter, who could prove it again
    */
-  public boolean hasSlept() {
-    if (!sleeps.hasSlept()) {
+  public boolean hasSlept(BooleanSupplier isAlone) {
+    if (!sleeps.hasSlept() || isAlone.getAsBoolean()) {
       return false;
     }
     generations.beginAfter(generations.of(self));
