@@ -34,7 +34,7 @@ class OwnReceiver:
             def log_message(self, format: str, *args: Any) -> None:
                 pass
 
-        server = ThreadingHTTPServer(("127.0.0.1", port), Handler)
+        self.server = server = ThreadingHTTPServer(("127.0.0.1", port), Handler)
         self.url = f"http://127.0.0.1:{server.server_port}/"
         threading.Thread(target=server.serve_forever, daemon=True).start()
 
@@ -53,6 +53,10 @@ class OwnReceiver:
         if charge["id"] not in self.bodies and token < self.tokens[shard]:
             return 412
         return 200 if self.bodies.setdefault(charge["id"], body) == body else 422
+
+    def stop(self) -> None:
+        self.server.shutdown()
+        self.server.server_close()
 
     def buyers(self) -> list[str]:
         return [it["buyer"] for it in map(json.loads, list(self.bodies.values())) if it["buyer"]]
