@@ -1,6 +1,7 @@
 package gavel.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -55,6 +57,19 @@ class SessionApiTest extends ApiFixture {
   @AfterEach
   void stop() {
     provider.stop(0);
+  }
+
+  /** An open bug: the provider is not asked again, so an account that it closes goes on working. */
+  @Test
+  @Tag("known-limit")
+  void aSessionStillOutlivesAllThatItsProviderVouchedFor() throws Exception {
+    String given = provided(new JWTClaimsSet.Builder());
+    get("/v1/me", given).is(200);
+    String session = begin(given, "{'sale':'s'}");
+    passed = Duration.ofDays(6);
+    get("/v1/me", given).is(401);
+    Reply me = get("/v1/me", session);
+    assertThatThrownBy(() -> me.is(401)).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package gavel.gateway.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.input.Turnstile.Rank;
 import gavel.ports.Deadlines;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -342,6 +344,17 @@ class TurnstileTest implements Loop {
     turn();
     assertThat(crowd.getLast().inlet.isBehind()).isTrue();
     assertThat(intake.oldest()).isEqualTo(NOTHING_HELD);
+  }
+
+  /** An open bug: a stream that has sent many messages before signing in has this rank. */
+  @Test
+  @Tag("known-limit")
+  void noCloseWaitsForABidThatIsQueuedInTheBackground() {
+    Client last = crowd(Rank.BACKGROUND, 200, BID_BYTES).getLast();
+    turn();
+    assertThat(last.got.size()).isZero();
+    assertThatThrownBy(() -> assertThat(intake.oldest()).isNotEqualTo(NOTHING_HELD))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
