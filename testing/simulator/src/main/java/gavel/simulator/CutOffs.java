@@ -60,21 +60,27 @@ final class CutOffs {
 
   /**
    * Whether the gateway had no way to the shard for 2 s in which another gateway had one, and was
-   * still so, or only just back, between the two times.
+   * still so, or only just back, between the two times. If it had been given up and was only just
+   * back, the next cut counts on.
    */
   boolean wasLongCutOff(SimProcess gateway, List<String> replicas, long from, long until) {
     long alone = 0;
     long began = 0;
+    long cutUntil = 0;
     boolean started = false;
     for (Stretch stretch : stretches) {
       started |= stretch.running().contains(gateway);
       if (!started || stretch.hasWay(gateway, replicas)) {
-        alone = 0;
-      } else if (stretch.anyHasWay(replicas)) {
-        alone += Math.max(0, Math.min(stretch.until(), until) - began);
-      }
-      if (alone >= Deadlines.GAP && stretch.until() + JUST_BACK_MILLIS > from) {
-        return true;
+        boolean wasGivenUp = alone >= Deadlines.SILENCE;
+        alone = wasGivenUp && stretch.until() < cutUntil + JUST_BACK_MILLIS ? alone : 0;
+      } else {
+        cutUntil = stretch.until();
+        if (stretch.anyHasWay(replicas)) {
+          alone += Math.max(0, Math.min(cutUntil, until) - began);
+        }
+        if (alone >= Deadlines.GAP && cutUntil + JUST_BACK_MILLIS > from) {
+          return true;
+        }
       }
       began = stretch.until();
     }

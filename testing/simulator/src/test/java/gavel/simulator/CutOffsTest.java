@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The excuse for a lost bid covers the known circumstances, and none that are near them. */
 class CutOffsTest {
@@ -33,14 +35,15 @@ class CutOffsTest {
     assertThat(isExcusedAfter(200)).isFalse();
   }
 
-  @Test
-  void shortCutsDoNotAddUp() {
+  @ParameterizedTest
+  @CsvSource({"1400, 100, false", "1600, 900, true", "1600, 1100, false"})
+  void cutsAddUpOnlyIfItWasGivenUpAndJustBack(long cutFor, long backFor, boolean excused) {
     var first = cut(ONE, REPLICAS);
-    world.run(1500);
+    world.run(cutFor);
     cluster.network.mend(first);
-    world.run(100);
+    world.run(backFor);
     cut(ONE, REPLICAS);
-    assertThat(isExcusedAfter(1500)).isFalse();
+    assertThat(isExcusedAfter(1500)).isEqualTo(excused);
   }
 
   @Test
