@@ -29,6 +29,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A cluster has an id](cluster-id.md)
 - [Only the previous release may run beside this one](previous-release-only.md)
 - [Where a recovery cannot know, the charges wait](held-charges.md)
+- [Recoveries that stay open](recoveries-that-stay-open.md)
+- [Bounding the work of an entry, and of a turn](bounded-work.md)
 
 ## The rules
 
@@ -61,9 +63,11 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Staging an import, and committing it with one record](staged-imports.md)
 - [Importing again changes only what the file says](importing-again.md)
 - [Invoices in short reads](invoices.md)
+- [One merge for every cell](weighing-cells.md)
 
 ## Gateways and pages
 
+- [One budget for what clients make a gateway hold](client-memory.md)
 - [Fan-out](fan-out.md)
 - [A sweep needs its own congestion window](pacing.md)
 - [Updates: owners push, or gateways pull](push-or-pull.md)

@@ -22,4 +22,4 @@ Programs of 0.4.0 and earlier name no format, so they are refused at the handsha
 
 **Cost.** One comparison for each call, and a skim of each command that is not a bid while its owner is older.
 
-**Tests.** `CommandRoutingTest` has a command that is newer than its owner. `NettyNetworkTest` refuses a greeting without a format. `RollingUpgradeIT` upgrades one gateway first.
+**Tests.** `CommandRoutingTest` has a command that is newer than its owner. `NettyNetworkTest` refuses a greeting without a format. `RollingUpgradeIT` upgrades one gateway first, and sends a command of format 5 through it after each later step.

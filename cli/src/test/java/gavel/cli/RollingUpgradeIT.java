@@ -12,6 +12,10 @@ import gavel.client.Bid;
 import gavel.client.GavelClient;
 import gavel.ports.Release;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,6 +48,7 @@ class RollingUpgradeIT {
   private final AtomicLong highest = new AtomicLong(STEP);
   private final List<Bidder> bidders = new ArrayList<>();
   private volatile boolean bidding = true;
+  private boolean upgraded;
 
   @TempDir Path dir;
   private Path previous;
@@ -105,6 +110,8 @@ class RollingUpgradeIT {
             "title", "Spring", "currency", "GBP", "registration", "open", "increments", increments);
     assertThat(staff.sendJson("PUT", SALE, terms)).matches(ApiClient.Answer::ok);
     assertThat(staff.sendJson("PUT", LOT, lot("Vase"))).matches(ApiClient.Answer::ok);
+    assertThat(staff.sendJson("PUT", SALE + "/lots/2", lot("Jug"))).matches(ApiClient.Answer::ok);
+    assertThat(staff.sendJson("PUT", SALE + "/bidders/cy", Map.of())).matches(ApiClient.Answer::ok);
     edition = staff.get(SALE).body().get("edition").asLong();
     bidders.add(new Bidder("ann", cluster.gateways().getFirst()));
     bidders.add(new Bidder("bob", cluster.gateways().getLast()));
@@ -140,16 +147,43 @@ class RollingUpgradeIT {
     // One gateway goes early, so that gateways of each release meet ledgers of each.
     for (String node : List.of("gateway-1", "ledger-1", "ledger-2", "ledger-3", "accounts")) {
       upgrade(node);
+      assertThat(bidOfFormat5()).as("after %s", node).contains("upgrading");
     }
     // These take twice as long as the ledgers wait for gateways to link.
     awaitReceipts(60);
     await(survey -> survey.notUpgraded().equals(List.of("gateway-2")));
     await(survey -> survey.healthy() && survey.format() == Release.PREVIOUS_FORMAT);
+    assertThat(bidOfFormat5()).contains("upgrading");
 
     upgrade("gateway-2");
     await(survey -> survey.format() == Release.FORMAT && survey.notUpgraded().isEmpty());
+    upgraded = true;
+    assertThat(bidOfFormat5()).contains("\"receipt\"");
     aCloseIsArchivedAndSettled("last");
     awaitReceipts(5);
+  }
+
+  /**
+   * A client's bid with a condition, which only the new format can hold, through the gateway that
+   * goes first. Gives the first answer that is not a passing failure.
+   */
+  private String bidOfFormat5() throws Exception {
+    HttpRequest bid =
+        HttpRequest.newBuilder(URI.create(cluster.gateways().getFirst() + SALE + "/lots/2/bids"))
+            .header("Authorization", "Bearer " + cluster.staffToken())
+            .header("Idempotency-Key", "conditional")
+            .header("Max-Total", "1000000")
+            .POST(
+                BodyPublishers.ofString(
+                    "{\"bidder\":\"cy\",\"source\":\"telephone\",\"amount\":" + STEP + "}"))
+            .build();
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return PatientApi.first(
+              () -> http.sendAsync(bid, BodyHandlers.ofString()).join(),
+              answer ->
+                  answer.statusCode() != 503 || (!upgraded && answer.body().contains("upgrading")))
+          .body();
+    }
   }
 
   private static Map<String, Object> lot(String title) {
