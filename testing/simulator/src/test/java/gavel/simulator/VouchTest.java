@@ -8,6 +8,7 @@ import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Message;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,7 +41,10 @@ class VouchTest {
     evening.reconnect();
 
     evening.vouch(evening.a);
-    evening.world.run(500 + 200L * seed);
+    // A reboot after the vouch is done would need another.
+    for (int millis = 0; millis < 500 + 200 * seed && !hasAnOwner(evening); millis++) {
+      evening.world.run(1);
+    }
     evening.reboot(evening.b);
 
     evening.assertNothingIsLost();
@@ -144,5 +148,11 @@ class VouchTest {
         .as("shards that kept their quorum are lifted too")
         .flatMap(Cluster::replicasOn)
         .allMatch(replica -> Epoch.of(replica.getFencingToken()) > 0);
+  }
+
+  private static boolean hasAnOwner(Evening evening) {
+    return Stream.of(evening.b, evening.c)
+        .flatMap(machine -> Cluster.replicasOn(machine).stream())
+        .anyMatch(ReplicaStatus::getOwner);
   }
 }
