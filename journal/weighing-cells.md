@@ -24,10 +24,13 @@ at all takes its present values as one if staff have never written to it. Otherw
 Three things are outside the rule on purpose. A new decline always applies, since holding it up would let the bidder bid. No file lifts staff's
 decline. And a doubt about a closed lot leaves it alone, since nothing could change anyway.
 
+A book may have many rows for one client and lot, so for bids [every amount is kept](bugs/second-row-restores-a-bid.md), and no row clears a doubt.
+
 ## Why edits do not report
 
 The obvious design marks a field as edited in each command that changes it. There are several such commands, and the next one would forget. An edit
-shows by itself as a value that differs from the last cell. Only lowering a maximum reports, because a client's bid may never have been in a file.
+shows by itself as a value that differs from the last cell. Lowering a maximum reports, because a client's bid may never have been in a file. A save of a lot
+only supplies a base that no file has left.
 
 ## What was rejected
 
@@ -49,4 +52,4 @@ The rules of formats 3 and 4 stay in `ReserveCells` and `BidderFiles`, for their
 
 Once a file has agreed with an edit, a later file with a value that none has had applies, even if it was written earlier.
 
-A JSON list that is long enough to go in steps leaves no mark of staff on its lots, so a first file changes those without asking.
+A field that was cleared, or a name that was erased, before format 5 looks like one that was never filled.

@@ -221,7 +221,7 @@ final class ImportCommand implements Callable<Integer> {
     map.forEach(pair -> add(query, "map", pair));
     skip.forEach(column -> add(query, "skip", column));
     add(query, "skip_unknown", skipUnknown ? "true" : null);
-    add(query, "same_goods", sameGoods ? "true" : null);
+    add(query, "same_goods", sameGoods && !bidders ? "true" : null);
     return query.toString();
   }
 

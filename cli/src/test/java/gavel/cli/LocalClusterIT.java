@@ -183,7 +183,7 @@ class LocalClusterIT {
     assertThat(second.get("ask").asLong()).isEqualTo(120_000);
     assertThat(second.get("ends_at").asString()).isEqualTo("2099-07-01T18:00:30.000Z");
 
-    assertThat(importing("Bidder\nbob\ncy\n", "--bidders").succeeded())
+    assertThat(importing("Bidder\nbob\ncy\n", "--bidders", "--same-goods").succeeded())
         .contains("2 of them can bid");
     assertThat(importing("Bidder,Limit\nbob,250\n", "--bidders", "--dry-run").succeeded())
         .contains("Row 2, bidder bob: limit from none to 250.00 GBP");

@@ -152,6 +152,9 @@ public final class BidderList {
       table.value(row, column, APPROVED, cell -> isYes(cell) ? approve(bidder) : decline(bidder));
     }
     for (int column : table.columns().of(BARRED.name())) {
+      if (row.cell(column).isEmpty()) {
+        bidder.setUnbarred(marksUnbarred);
+      }
       table.value(
           row,
           column,

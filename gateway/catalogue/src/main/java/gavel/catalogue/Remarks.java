@@ -40,7 +40,7 @@ final class Remarks {
   /** Gavel's amounts are hammer prices, so a charge may be named only as one that is left out. */
   private static final Pattern WITHOUT_CHARGES =
       Pattern.compile(
-          "(?i)(?:\\b(?:ex(?:cl?|cluding|clusive)?|before|plus)\\b|\\+)(?:[\\s.,&+/-]|and\\b|of\\b|%s)*+"
+          "(?i)(?:\\b(?:ex(?:cl?|cluding|clusive)?|before)\\b|(\\bplus\\b|\\+))(?:[\\s.,&+/-]|and\\b|of\\b|%s)*+"
               .formatted(CHARGE));
 
   private static final Pattern FOR_EACH =
@@ -57,11 +57,22 @@ final class Remarks {
 
   /** The words and figures of a text that may say what its amounts are in. */
   static Stream<String> aboutAmounts(String text) {
-    String rest = WITHOUT_CHARGES.matcher(POSSESSIVE.matcher(text).replaceAll("")).replaceAll(" ");
+    String plain = POSSESSIVE.matcher(text).replaceAll("");
+    String rest =
+        WITHOUT_CHARGES.matcher(plain).replaceAll(found -> isSum(plain, found) ? "$0" : " ");
     return WORD.matcher(rest)
         .results()
         .map(MatchResult::group)
         .filter(word -> !OF_AMOUNTS.containsAll(parts(word)));
+  }
+
+  /** After the name of an amount, as in "hammer + premium", a plus adds the charge in. */
+  private static boolean isSum(String text, MatchResult charges) {
+    return charges.group(1) != null
+        && WORD.matcher(text.substring(0, charges.start()))
+            .results()
+            .map(word -> word.group().toLowerCase(Locale.ROOT))
+            .anyMatch(word -> OF_AMOUNTS.contains(word) && !set("").contains(word));
   }
 
   /** What a remark says that its amounts are for: one thing, none, or in error both. */

@@ -38,7 +38,8 @@ final class TextShape {
 
   /**
    * An unquoted 1,200 pushes no cell past the header if its row left the last cells out. So two
-   * cells that look like its halves are refused, unless the file shows that its rows are full.
+   * cells that look like its halves are refused, unless the file shows that its rows are full. Nor
+   * is a row full that reaches a column without a heading.
    */
   void refuseSplitAmounts(List<Integer> amounts) {
     if (file.separator() != ',') {
@@ -54,6 +55,9 @@ final class TextShape {
       for (int column : amounts) {
         if (row.width() <= header.width()
             && ((mayBeShort && splits(row, column, likely))
+                || (row.cells().size() > header.cells().size()
+                    && splits(
+                        row, column, amounts.contains(column + 1) ? UNDER_TEN_THOUSAND : THOUSANDS))
                 || (amounts.contains(column + 1) && splits(row, column, NO_AMOUNT_APART)))) {
           table.refuse(
               row,

@@ -55,7 +55,18 @@ class NothingDroppedTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"incl. premium and VAT", "with fees", "total", "gross", "net", "all in", "VAT"})
+      strings = {
+        "incl. premium and VAT",
+        "with fees",
+        "total",
+        "gross",
+        "net",
+        "all in",
+        "VAT",
+        "hammer + premium",
+        "hammer plus premium and VAT",
+        "bid + BP"
+      })
   void anAmountThatMayHoldChargesIsRefused(String remark) {
     byte[] file = "Lot,Bidder,Max Bid (%s)\n1,ada,1300".formatted(remark).getBytes(UTF_8);
     assertThat(faults(() -> BidList.read(file, LIVE, hints())))
@@ -70,6 +81,20 @@ class NothingDroppedTest {
       strings = {"excl. VAT", "£ plus buyer's premium", "+ VAT", "hammer price", "per lot"})
   void oneThatHoldsNoneIsRead(String remark) throws BadFile {
     assertThat(lots("Lot,Title,Opening (%s)\n1,a,5".formatted(remark), LIVE)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Title,Opening,\n1,Vase,£1,200.00\n2,Rug,50,",
+        "Opening,Title,\n1,£1,200,Vase\n2,50,Rug,"
+      })
+  void anAmountDoesNotSpillIntoAColumnWithoutAHeading(String rest) {
+    byte[] file = ("Lot," + rest + "\n").getBytes(UTF_8);
+    assertThat(faults(() -> Catalogue.read(file, LIVE, hints("skip_unknown=true"))))
+        .singleElement()
+        .asString()
+        .contains("the one amount £1,200");
   }
 
   @Test

@@ -124,6 +124,8 @@ class ClientBidsApiTest extends HouseFixture {
         .isEqualTo(placed.text());
     send("POST", FILE + "?dry_run=true", clerk, file)
         .is(200, "refused/1/code=too_low", "refused/1/detail=the client has this bid already");
+    send("POST", FILE + "?dry_run=true", clerk, "Lot,Paddle,Max Bid\n1,103,300\n")
+        .is(200, "refused/0/detail=the ask is 320.00 GBP");
     send("POST", FILE, clerk, file).is(200, "accepted=0", "refused/0/code=already_leading");
   }
 

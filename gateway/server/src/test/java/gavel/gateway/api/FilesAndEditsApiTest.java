@@ -3,9 +3,13 @@ package gavel.gateway.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No file undoes work by hand unannounced, whether it lists lots, bidders or clients' bids. */
 class FilesAndEditsApiTest extends ApiFixture {
@@ -80,8 +84,100 @@ class FilesAndEditsApiTest extends ApiFixture {
     post(LOT + "/reserve", admin, "{'reserve':12000}").is(200);
     String swapped = "Lot,Title,Opening,Reserve\n1,Desk,100,500\n2,Vase,100,120\n";
     lots("", swapped.replace("120", "500")).is(422, "errors/0/cell=D2");
+    lots("?edits=replace&dry_run=true", swapped.replace("120", "500")).is(200, "changes/0/to=Desk");
     lots("", swapped).is(200, "updated=2");
     get(LOT + "/entry", admin).is(200, "title=Desk", "reserve=50000");
+  }
+
+  @Test
+  void aNeighbourThatStaysAsItIsShowsNoMove() {
+    String file = LOTS.replace("Desk,100,500", "Vase,100,120");
+    lots("", file).is(200);
+    post(LOT + "/reserve", admin, "{'reserve':12000}").is(200);
+    lots("", file.replace("1,Vase", "1,Blue vase")).is(422, "errors/0/cell=D2");
+  }
+
+  @Test
+  void anEditDoesNotPassToOtherGoodsOfTheSameTitle() {
+    String header = "Lot,Title,Opening,Reserve,Description\n";
+    lots("", header + "1,Vase,100,500,Glass").is(200);
+    post(LOT + "/reserve", admin, "{'reserve':12000}").is(200);
+    String file = header + "1,Vase,100,500,Ming\n3,Vase,100,%s,Glass";
+    lots("", file.formatted(500)).is(422, "errors/0/cell=D2");
+    lots("", file.formatted(120)).is(200, "created=1");
+    get(LOT + "/entry", admin).is(200, "reserve=50000");
+  }
+
+  @Test
+  void aRemovedLotIsKnownWhateverItsTitleOrZeros() {
+    lots("", "Lot,Title,Opening\n003,Rug,5").is(200);
+    post(LOT + "/renumber", admin, "{'new_lot':'9'}").is(200);
+    post(SALE + "/lots/003/renumber", admin, "{'new_lot':'8'}").is(200);
+    String file = "Lot,Title,Opening\n1,vase,100\n3,Rug,5";
+    lots("", file).is(422, "errors/0/cell=A2", "errors/1/cell=A3");
+    lots("?edits=replace", file).is(200, "created=2");
+  }
+
+  @Test
+  void aLongListFromAProgramIsAnEditToo() {
+    String list =
+        IntStream.range(10, 310)
+            .mapToObj("{'lot':'%s','title':'Jug','opening':500,'reserve':900}"::formatted)
+            .collect(Collectors.joining(",", "[", "]"));
+    post(SALE + "/lots", admin, list).is(201);
+    ledger.pass(5_000);
+    lots("", "Lot,Title,Opening,Reserve\n10,Jug,5,").is(422, "errors/0/cell=D2");
+  }
+
+  @Test
+  void anImageThatWasPutInFrontStays() {
+    String file = "Lot,Title,Opening,Image\n3,Rug,5,https://example.com/a.jpg";
+    lots("", file).is(200);
+    put(
+            SALE + "/lots/3",
+            admin,
+            "{'title':'Rug','opening':500,'images':['https://example.com/b.jpg','https://example.com/a.jpg']}")
+        .is(200);
+    lots("", file).is(200, "unchanged=1", "kept_edits=1");
+  }
+
+  @Test
+  void aSecondBarCountsAfterAnEmptyCell() {
+    String map = "?map=On%20Stop:Barred";
+    bidders(map, "Bidder,On Stop\nben,yes").is(200);
+    put(BEN, admin, "{'status':'approved'}").is(200);
+    bidders(map, "Bidder,On Stop\nben,").is(200, "unchanged=1");
+    bidders(map, "Bidder,On Stop\nben,yes").is(200, "updated=1");
+  }
+
+  @Test
+  void aFirstListDoesNotApproveABidderWhomStaffSetBack() {
+    put(SALE + "/bidders/cy", admin, "{'status':'pending'}").is(201);
+    bidders("", "Bidder,Status\ncy,approved").is(422, "errors/0/cell=B2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,ada,1000\n1,ada,2000", "1,ada,2000\n1,ada,1000"})
+  void noneOfAClientsRowsUndoesAStrike(String rows) {
+    publish();
+    int accepted = bids("", BIDS + rows).is(200).json().get("accepted").asInt();
+    post(
+            LOT + "/reoffer",
+            admin,
+            "{'carry_bids':true,'strike':%s}".formatted(accepted == 2 ? "[2,3]" : "[2]"))
+        .is(200);
+    bids("", BIDS + rows).is(200, "accepted=0", "refused/1/code=edited_meanwhile");
+  }
+
+  @Test
+  void noneOfAClientsRowsUndoesALowering() {
+    publish();
+    String file = BIDS + "1,ada,600\n1,ada,1000\n1,ada,2000";
+    bids("", file).is(200, "accepted=3");
+    post(LOT + "/maximum", admin, "{'bidder':'ada','amount':60000}").is(200);
+    for (String query : new String[] {"?dry_run=true", "", "", "?edits=replace"}) {
+      bids(query, file).is(200, "accepted=0", "refused/1/code=edited_meanwhile");
+    }
   }
 
   @Test

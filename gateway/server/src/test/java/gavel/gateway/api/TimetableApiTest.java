@@ -51,6 +51,24 @@ class TimetableApiTest extends ApiFixture {
   }
 
   @Test
+  void aGroupStaysWithTheReofferOfItsFirstLot() {
+    String file = HEADER + "1,a,5,Pair\n2,b,5,Pair\n3,c,5,\n";
+    lots(FIRST, file).is(200);
+    post(LOT + "/reoffer", admin, "{'reason':'slip'}").is(200);
+    lots(FIRST, file).is(200, "unchanged=3");
+    lots(PUT_OFF, file).is(200);
+    assertThat(ends()).containsExactly("1-R 8T19:00", "2 8T19:00", "3 8T19:02");
+  }
+
+  @Test
+  void newLotsBeforeAGroupsLaterMemberCloseBeforeTheLotAfterIt() {
+    String file = HEADER + "10,a,5,Pair\n20,b,5,\n30,c,5,Pair\n40,d,5,\n";
+    lots(FIRST, file).is(200);
+    lots("", file + "25,e,5,\n26,f,5,\n27,g,5,").is(200);
+    assertThat(ends()).contains("26 1T19:02", "27 1T19:02", "40 1T19:03");
+  }
+
+  @Test
   void aPublishedLotDoesNotJoinAGroupThatEndsSooner() {
     lots(FIRST, THREE).is(200);
     lots("", HEADER + "1,a,5,Pair\n2,b,5,Pair").is(422, "errors/0/cell=D3", "errors/1=");

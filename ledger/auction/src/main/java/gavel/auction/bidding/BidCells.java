@@ -8,9 +8,12 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.ClientBid;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.store.OwnBid;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Weighs the {@link Cells} of a row of clients' bids against what staff have lowered or struck. */
@@ -19,6 +22,15 @@ final class BidCells {
 
   /** Bounds the walk along a lot's re-offers. */
   private static final int MAX_OFFERS = 100;
+
+  /** How many of a client's amounts on a lot are kept. */
+  private static final int MAX_AMOUNTS = 32;
+
+  /** Bounds the look through a lot's history. Beyond it, a raise is in doubt. */
+  private static final int MAX_EVENTS = 500;
+
+  /** Stands for the amounts from before a lowering that nothing kept. */
+  private static final long UNKNOWN = Long.MAX_VALUE;
 
   private final WorkingSet workingSet;
   private final Sale sale;
@@ -29,11 +41,17 @@ final class BidCells {
   /** The client's latest bid on the lot, or 0. */
   private final long standing;
 
+  /** The highest of the client's last bids that a re-offer left out, or 0. */
+  private long dropped;
+
+  /** The lot and those whose bids it has carried on. */
+  private final List<Lot> offers = new ArrayList<>();
+
   BidCells(WorkingSet workingSet, Sale sale, Lot lot, Bidder client, OnEdits told) {
     this.workingSet = workingSet;
     this.sale = sale;
     this.client = client;
-    long struck = 0;
+    offers.add(lot);
     Lot first = lot;
     for (int i = 0; i < MAX_OFFERS; i++) {
       Lot earlier = workingSet.findLot(sale, first.state.getReofferOf());
@@ -41,16 +59,11 @@ final class BidCells {
         break;
       }
       first = earlier;
-      OwnBid own = own(earlier);
-      if (struck == 0 && own.getDropped().getCode().equals("struck")) {
-        struck = own.getDropped().getAmount();
-      }
+      offers.add(earlier);
+      dropped = Math.max(dropped, own(earlier).getDropped().getAmount());
     }
     key = Keys.bidCells(sale.id, first.id(), client.id);
     cells = new Cells(workingSet.records, key, told);
-    if (struck != 0) {
-      cells.assume(AMOUNT, struck);
-    }
     standing = own(lot).getAmount();
   }
 
@@ -68,13 +81,11 @@ final class BidCells {
 
   /** Refuses a row that would undo a correction. One that is no higher than the client's cannot. */
   Refusal.@Nullable Builder refuseOld(long amount) {
-    Long last = cells.last(AMOUNT);
-    boolean lowered = last != null && standing != 0 && standing < last;
     if (amount <= standing) {
       return null;
     }
     String since = standing == 0 ? "struck or dropped" : "corrected to " + sale.money(standing);
-    return switch (cells.weigh(AMOUNT, amount, standing, lowered)) {
+    return switch (weigh(amount)) {
       case AGREES, APPLIES -> null;
       case OUTDATED ->
           Code.EDITED_MEANWHILE.refusal(
@@ -84,6 +95,51 @@ final class BidCells {
               "the client's bid has been %s, which may be newer than this row; %s"
                   .formatted(since, Cells.REMEDY));
     };
+  }
+
+  /**
+   * A book may have many rows for one client, so an amount is old if any file gave it. A new one is
+   * safe after a strike only if the amounts from before that are all known.
+   */
+  private Cells.Verdict weigh(long amount) {
+    List<Long> known = cells.all(AMOUNT);
+    if (amount == dropped || known.contains(amount)) {
+      return Cells.Verdict.OUTDATED;
+    }
+    boolean above = known.stream().anyMatch(other -> other > standing);
+    boolean corrected =
+        standing == 0 ? known.size() == MAX_AMOUNTS : above || wasLoweredUnrecorded();
+    return corrected || (dropped > standing && !known.contains(dropped))
+        ? cells.doubt()
+        : Cells.Verdict.APPLIES;
+  }
+
+  /** Before format 5 only a lot's history says that staff lowered the client's maximum. */
+  private boolean wasLoweredUnrecorded() {
+    return standing != 0
+        && cells.all(AMOUNT).isEmpty()
+        && offers.stream().anyMatch(this::mayHaveLowered);
+  }
+
+  private boolean mayHaveLowered(Lot lot) {
+    if (lot.state.getEdited() == 0 && !sale.isFromFirstRules()) {
+      return false;
+    }
+    int[] read = {0};
+    boolean[] may = {false};
+    workingSet
+        .history
+        .of(sale, lot)
+        .read(
+            0,
+            event -> {
+              may[0] =
+                  ++read[0] > MAX_EVENTS
+                      || (event.getType() == Event.Type.MAXIMUM_LOWERED
+                          && event.getBidder().equals(client.id));
+              return !may[0];
+            });
+    return may[0];
   }
 
   /** Tells a row that only repeats the client's bid from one that was meant to lower it. */
@@ -110,13 +166,16 @@ final class BidCells {
 
   /** Remembers an amount that the client has bid. */
   void remember(long amount) {
-    cells.note(AMOUNT, amount, standing);
+    if (wasLoweredUnrecorded()) {
+      cells.add(AMOUNT, UNKNOWN, MAX_AMOUNTS);
+    }
+    cells.add(AMOUNT, amount, MAX_AMOUNTS);
     workingSet.records.put(key, cells.toKeep());
   }
 
-  /** A row that agrees with a correction shows that later rows are newer than it. */
-  boolean isStanding(long amount) {
-    return amount == standing;
+  /** Whether a row was refused only because the client has bid as much. */
+  boolean isCovered(long amount) {
+    return amount <= standing;
   }
 
   private OwnBid own(Lot on) {

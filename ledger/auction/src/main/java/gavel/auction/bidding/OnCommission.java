@@ -150,7 +150,7 @@ public final class OnCommission {
     if (cells == null) {
       return refusal;
     }
-    if (!list.getDryRun() && (refusal == null || cells.isStanding(amount))) {
+    if (!list.getDryRun() && (refusal == null || cells.isCovered(amount))) {
       cells.remember(amount);
     }
     return refusal == null ? null : cells.explain(refusal, amount);

@@ -77,11 +77,22 @@ public final class BidderCells {
    */
   BidderSpec weigh(BidderSpec given, BidderSpec listed, ImportRow.Builder row, Problems problems) {
     boolean untouched = bidder.state.getEdited() == 0 && !sale.isFromFirstRules();
+    boolean wasListed = FIELDS.stream().anyMatch(field -> has(listed, field));
+    // A list numbers its writes as staff's are, and before format 5 kept none of its defaults.
+    boolean fromOlderList = cells.isEmpty() && (wasListed || isLastSavedByList());
     BidderSpec.Builder news = given.toBuilder().clearUnbarred();
     for (int field : FIELDS) {
       if (has(listed, field)) {
         cells.assume(field, mark(listed, field));
       } else if (untouched && bidder.isRegistered() && !(field == LIMIT && present.hasLimit())) {
+        cells.assume(field, mark(present, field));
+      }
+      if (fromOlderList && field == PADDLE) {
+        // Paddles that nobody gave follow the order of registration.
+        cells.assume(
+            field,
+            isLastSavedByList() && wasListed ? present.getPaddle() : bidder.state.getNumber());
+      } else if (fromOlderList && field == STATUS && (bidder.isApproved() || isLastSavedByList())) {
         cells.assume(field, mark(present, field));
       }
       if (has(given, field) && !applies(field, mark(given, field), problems)) {
@@ -123,8 +134,16 @@ public final class BidderCells {
     if (cell == DECLINED) {
       return isLast(STATUS, cell) ? Verdict.OUTDATED : Verdict.APPLIES;
     }
-    boolean undecided = has == RegistrationStatus.PENDING_VALUE && cells.last(STATUS) == null;
+    boolean undecided =
+        has == RegistrationStatus.PENDING_VALUE
+            && cells.last(STATUS) == null
+            && bidder.state.getEdited() == 0;
     return undecided ? Verdict.APPLIES : cells.weigh(STATUS, cell, has);
+  }
+
+  private boolean isLastSavedByList() {
+    long edit = bidder.state.getEdited();
+    return edit != 0 && edit == sale.state.getEdits().getBidders();
   }
 
   private boolean isLast(int field, long cell) {

@@ -40,6 +40,9 @@ final class BidderFiles {
     BidderSpec last = last(sale, id);
     BidderSpec written = keepWholeName(sale, given.toBuilder().setBidder(id), last, problems);
     var present = workingSet.bidder(sale, id).state;
+    if (cells != null && Respellings.hasGuard(present.getConsignor(), written.getConsignor())) {
+      written = written.toBuilder().setConsignor(present.getConsignor()).build();
+    }
     if (cells == null && mayHaveUnrecordedFile(sale, id)) {
       refuseOldText("name", written.getName(), last.getName(), present.getName(), problems);
       refuseOldText("email", written.getEmail(), last.getEmail(), present.getEmail(), problems);

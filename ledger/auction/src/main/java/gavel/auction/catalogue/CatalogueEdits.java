@@ -229,6 +229,14 @@ public final class CatalogueEdits {
     } else {
       update(sale, row.getLot(), command, row);
     }
+    if (workingSet.shard.rules().weighsCells()
+        && !row.hasCells()
+        && row.getMergedWith().isEmpty()) {
+      // A program's list is staff's own write, however long it is.
+      Lot lot = workingSet.lot(sale, row.getLot().getLot());
+      lot.state.setEdited(Math.max(lot.state.getEdited(), sale.state.getEdits().getLots()));
+      sale.changed(lot);
+    }
   }
 
   private void file(Sale sale, Lot lot, LotSpec spec, Command command) {
@@ -255,6 +263,9 @@ public final class CatalogueEdits {
     LotSpec given = workingSet.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
     LotSpec before = ReserveCells.basis(given, row);
     Lot lot = workingSet.lot(sale, spec.getLot());
+    if (workingSet.shard.rules().weighsCells() && row.getMergedWith().isEmpty()) {
+      LotCells.beforeEdit(workingSet, sale, given, spec);
+    }
     LotSpec shown =
         row.getRestoresReserve() && workingSet.shard.rules().obeysSavedReserves()
             ? before.toBuilder().setReserve(lot.state.getReserve()).build()

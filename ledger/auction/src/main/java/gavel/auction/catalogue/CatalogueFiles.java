@@ -13,6 +13,7 @@ import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.Timetable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Completes a file's rows from the sale's lots, so that what a file does not say stays. */
@@ -44,6 +45,10 @@ final class CatalogueFiles {
     }
     if (before != null) {
       keepUnsaid(file, before, spec);
+      keepMoreImages(file, before, spec, cells);
+      if (cells != null && Respellings.hasGuard(before.getConsignor(), spec.getConsignor())) {
+        spec.setConsignor(before.getConsignor());
+      }
     }
     if (cells != null) {
       cells.weigh(before, spec);
@@ -156,8 +161,20 @@ final class CatalogueFiles {
     if (!file.getHasClosingGroups()) {
       spec.setClosingGroup(before.getClosingGroup());
     }
-    if (spec.getImagesCount() == file.getImageColumns()) {
-      before.getImagesList().stream().skip(spec.getImagesCount()).forEach(spec::addImages);
+  }
+
+  /** Keeps the images for which the file has no columns. An old cell is weighed as it is. */
+  private static void keepMoreImages(
+      CatalogueFile file, LotSpec before, LotSpec.Builder spec, @Nullable LotCells cells) {
+    List<String> given = List.copyOf(spec.getImagesList());
+    boolean rearranged =
+        !before.getImagesList().stream().limit(given.size()).toList().equals(given);
+    if (given.size() == file.getImageColumns()
+        && !(cells != null && rearranged && cells.repeatsImages(given))) {
+      before.getImagesList().stream()
+          .skip(given.size())
+          .filter(image -> cells == null || !given.contains(image))
+          .forEach(spec::addImages);
     }
   }
 
@@ -249,11 +266,11 @@ final class CatalogueFiles {
     }
   }
 
-  /** The sale's first lot after a new one. */
+  /** The sale's first lot after this id. */
   private @Nullable LotSpec next(Sale sale, String id) {
+    ByteString key = ByteString.copyFrom(Keys.lots(sale.id).lot(id).bytes());
     var found =
-        workingSet.records.first(
-            Keys.lots(sale.id), ByteString.copyFrom(Keys.lots(sale.id).lot(id).bytes()));
+        workingSet.records.first(Keys.lots(sale.id), key.concat(ByteString.copyFrom(new byte[1])));
     if (found == null) {
       return null;
     }
@@ -264,11 +281,21 @@ final class CatalogueFiles {
   /** Brings a new lot's turn forward to halfway, if the sale's next lot would not end after it. */
   private boolean slipIn(
       Sale sale, String id, long gap, Timetable.Builder table, Problems problems) {
+    long previous = table.getNext() - gap;
     LotSpec next = next(sale, id);
+    // A later member of a group has ended with the first, and bounds nothing.
+    for (int i = 0;
+        i < SizeLimits.MAX_GROUP
+            && workingSet.shard.rules().weighsCells()
+            && next != null
+            && !next.getClosingGroup().isEmpty()
+            && turns.planned(sale, next) + table.getShift() <= previous;
+        i++) {
+      next = next(sale, next.getLot());
+    }
     if (next == null) {
       return false;
     }
-    long previous = table.getNext() - gap;
     long room = turns.planned(sale, next) + table.getShift() - previous;
     if (room <= 0 || room > gap) {
       return false;

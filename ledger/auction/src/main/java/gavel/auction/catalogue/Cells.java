@@ -7,7 +7,9 @@ import gavel.auction.state.Records;
 import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.store.FileCells;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,11 +77,7 @@ public final class Cells {
   /** Judges a cell. One that has no base is doubtful, unless it agrees or fills a blank. */
   Verdict weigh(int field, long cell, long present) {
     Long last = last(field);
-    return weigh(field, cell, present, present != (last == null ? 0 : last));
-  }
-
-  /** Likewise, where the caller knows better whether staff have edited since the last file. */
-  public Verdict weigh(int field, long cell, long present, boolean edited) {
+    boolean edited = present != (last == null ? 0 : last);
     var known = find(field);
     if (cell == present) {
       return Verdict.AGREES;
@@ -92,7 +90,7 @@ public final class Cells {
   }
 
   /** What becomes of a doubtful cell, by the word of the file's sender. */
-  Verdict doubt() {
+  public Verdict doubt() {
     return switch (told) {
       case KEEP_EDITS -> Verdict.OUTDATED;
       case REPLACE_EDITS -> Verdict.APPLIES;
@@ -122,6 +120,30 @@ public final class Cells {
   }
 
   /** The record, for what it holds besides cells. */
+  /** Every value that is kept for a field, the last one first. */
+  public List<Long> all(int field) {
+    var known = find(field);
+    return known == null
+        ? List.of()
+        : Stream.concat(Stream.of(known.getLast()), known.getReplacedList().stream()).toList();
+  }
+
+  /** Keeps a value beside the highest of a field's others, up to {@code max} in all. */
+  public void add(int field, long value, int max) {
+    List<Long> others =
+        all(field).stream()
+            .filter(other -> other != value)
+            .sorted(Comparator.reverseOrder())
+            .limit(max - 1)
+            .toList();
+    assume(field, value);
+    Objects.requireNonNull(find(field)).setLast(value).clearReplaced().addAllReplaced(others);
+  }
+
+  boolean isEmpty() {
+    return stored.getCellsCount() == 0;
+  }
+
   FileCells.Builder record() {
     return now;
   }

@@ -14,6 +14,7 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.store.ImportRow;
+import gavel.protocol.auction.store.LotRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -101,22 +102,28 @@ final class LotCells {
   }
 
   private void refuseRemovedLot(LotSpec.Builder spec) {
-    Long title = cells.last(TITLE);
-    if (title != null
-        && title == Cells.mark(spec.getTitle())
-        && file.getOnEdits() != OnEdits.REPLACE_EDITS) {
+    LotRecord former = new Respellings(workingSet).removedLot(sale, spec);
+    if (former == null || file.getOnEdits() == OnEdits.REPLACE_EDITS) {
+      return;
+    }
+    // A file that has followed a renumbering may give the old number to other goods.
+    boolean followed =
+        !former.getTitle().equals(spec.getTitle())
+            && nearby.stream().anyMatch(other -> other.getTitle().equals(former.getTitle()));
+    if (!followed) {
       problems.conflict(
           Code.LOT_CONFLICT,
           "lot",
-          "was deleted or renumbered by hand since an earlier file listed it; correct or delete"
+          "was deleted or renumbered by hand; correct or delete"
               + " the row, or say to replace edits by hand (edits)");
     }
   }
 
   private void weighAll(Lot lot, LotSpec before, LotSpec.Builder spec) {
     LotSpec present = before.toBuilder().setReserve(lot.state.getReserve()).build();
-    assumeBases(lot, before, present);
-    boolean otherGoods = false;
+    assumeBases(cells, sale, lot, before);
+    // An edit was made to the goods that had this number, and may not suit those that take it.
+    boolean otherGoods = !sale.state.getImport().getSameGoods() && bringsOtherGoods(present, spec);
     for (FieldDescriptor field : FIELDS) {
       int number = field.getNumber();
       if (!hasCell(number)) {
@@ -133,37 +140,85 @@ final class LotCells {
       long has = Cells.mark(present.getField(field));
       Verdict verdict = cells.weigh(number, cell, has);
       if (otherGoods
+          && number != TITLE
           && verdict != Verdict.AGREES
           && verdict != Verdict.APPLIES
           && hasMoved(field, present)) {
         verdict = Verdict.APPLIES;
       } else if (verdict == Verdict.OUTDATED
-          && (otherGoods || (number == RESERVE && isReserveLeftOut(lot)))) {
+          && ((otherGoods && number != TITLE) || (number == RESERVE && isReserveLeftOut(lot)))) {
         verdict = cells.doubt();
       }
       if (verdict == Verdict.DOUBTFUL && lot.isClosed()) {
         verdict = Verdict.OUTDATED;
       }
       cells.note(number, cell, has);
-      if (number == TITLE) {
-        // An edit was made to the goods that had this number, and may not suit those that take it.
-        otherGoods = verdict == Verdict.APPLIES && !sale.state.getImport().getSameGoods();
-      }
       carryOut(verdict, field, before, present, spec);
     }
+  }
+
+  /** A new title may be other goods. So may other new words, where lots share a title. */
+  private boolean bringsOtherGoods(LotSpec present, LotSpec.Builder spec) {
+    LotSpec.Builder next = present.toBuilder();
+    for (FieldDescriptor field : FIELDS) {
+      Object cell = spec.getField(field);
+      Object has = present.getField(field);
+      if (hasCell(field.getNumber())
+          && !cell.equals(has)
+          && cells.weigh(field.getNumber(), Cells.mark(cell), Cells.mark(has)) == Verdict.APPLIES) {
+        next.setField(field, cell);
+      }
+    }
+    return !next.getTitle().equals(present.getTitle())
+        || (Goods.replaced(present, next.build()) != null
+            && nearby.stream().filter(other -> other.getTitle().equals(present.getTitle())).count()
+                > 1);
   }
 
   /** Whether the file gives the lot's goods another number, along with this value of theirs. */
   private boolean hasMoved(FieldDescriptor field, LotSpec present) {
     return nearby.stream()
-        .anyMatch(
+        .filter(
             other ->
-                other.getTitle().equals(present.getTitle())
-                    && other.getField(field).equals(present.getField(field)));
+                isAlike(other, present) && other.getField(field).equals(present.getField(field)))
+        .map(other -> CatalogueEdits.lastGiven(workingSet, sale, other.getLot()))
+        .anyMatch(there -> there == null || !isAlike(there, present));
+  }
+
+  private boolean isAlike(LotSpec one, LotSpec other) {
+    return one.getTitle().equals(other.getTitle())
+        && (!hasCell(LotSpec.DESCRIPTION_FIELD_NUMBER)
+            || one.getDescription().equals(other.getDescription()));
+  }
+
+  /** Whether a row's images are those of the last file. */
+  boolean repeatsImages(List<String> images) {
+    return Long.valueOf(Cells.mark(images)).equals(cells.last(LotSpec.IMAGES_FIELD_NUMBER));
+  }
+
+  /** Keeps what a save by hand replaces where no file has left a base, as before format 5. */
+  static void beforeEdit(WorkingSet workingSet, Sale sale, LotSpec before, LotSpec spec) {
+    Keys key = Keys.lotCells(sale.id, before.getLot());
+    var cells = new Cells(workingSet.records, key, OnEdits.REFUSE_FILE);
+    Lot lot = workingSet.lot(sale, before.getLot());
+    if (lot.state.getEdited() == 0) {
+      assumeBases(cells, sale, lot, before);
+    }
+    for (FieldDescriptor field : FIELDS) {
+      // With no base, a blank would pass for one that was never filled.
+      long was = Cells.mark(before.getField(field));
+      if (field.getNumber() != RESERVE && was != 0 && Cells.mark(spec.getField(field)) == 0) {
+        cells.assume(field.getNumber(), was);
+      }
+    }
+    if (cells.hasChanged()) {
+      workingSet.records.put(key, cells.toKeep());
+    }
   }
 
   /** Gives a base to the fields of a lot from before format 5, or from no file. */
-  private void assumeBases(Lot lot, LotSpec before, LotSpec present) {
+  private static void assumeBases(Cells cells, Sale sale, Lot lot, LotSpec before) {
+    LotSpec present = before.toBuilder().setReserve(lot.state.getReserve()).build();
     Long reserve = ReserveCells.lastCell(lot.state, before);
     if (reserve != null) {
       cells.assume(RESERVE, reserve);

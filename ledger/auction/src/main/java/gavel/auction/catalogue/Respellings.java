@@ -26,6 +26,8 @@ public final class Respellings {
   private static final Pattern DIGITS = Pattern.compile("\\d+");
   private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![\\d.])0+(?=\\d)");
 
+  private static final String GUARD = "'";
+
   /** Excel keeps 15 digits of a number. */
   private static final int MAX_DIGITS = 15;
 
@@ -79,6 +81,13 @@ public final class Respellings {
     if (known != null && !mayBeItsTwin(row, known)) {
       return id;
     }
+    LotSpec guarded =
+        known == null && workingSet.shard.rules().weighsCells()
+            ? CatalogueEdits.lastGiven(workingSet, sale, GUARD + id)
+            : null;
+    if (guarded != null) {
+      return asGuarded("lot", id, guarded.getTitle().equals(row.getTitle()), problems);
+    }
     List<LotRecord> alike = new ArrayList<>();
     for (String spelling : row.getDistinct() ? List.of(id) : spellings(id)) {
       findAlike(sale, spelling, alike);
@@ -96,6 +105,33 @@ public final class Respellings {
       refuse("lot", alike.getFirst().getLot(), problems);
     }
     return id;
+  }
+
+  /** Whether a stored id still has the apostrophe that a file's reader takes off. */
+  static boolean hasGuard(String stored, String given) {
+    return !given.isEmpty() && stored.equals(GUARD + given);
+  }
+
+  private static String asGuarded(String field, String id, boolean same, Problems problems) {
+    problems.require(
+        same,
+        field,
+        "may be the sale's %s; write ''%s if that is meant, or else add it by hand"
+            .formatted(SizeLimits.quote(GUARD + id), id));
+    return same ? GUARD + id : id;
+  }
+
+  /** What is left of a removed lot that had this id, or had it with zeros before this title. */
+  @Nullable LotRecord removedLot(Sale sale, LotSpec.Builder row) {
+    LotRecord former = workingSet.findDeletedLot(sale, row.getLot());
+    if (former != null || !sale.state.getHasDeletedLots()) {
+      return former;
+    }
+    return bidderSpellings(row.getLot()).stream()
+        .map(id -> workingSet.findDeletedLot(sale, id))
+        .filter(lot -> lot != null && lot.getTitle().equals(row.getTitle()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** In a sale that has 1.1 and 1.10, a row for either comes back from a spreadsheet as 1.1. */
@@ -119,6 +155,19 @@ public final class Respellings {
   /** The id of the bidder whom a file's row is for. Tokens tell case apart, so this does too. */
   String bidder(Sale sale, BidderSpec row, Problems problems) {
     String id = row.getBidder();
+    BidderRecord guarded =
+        workingSet.shard.rules().weighsCells()
+                && sale.state.getBidders() > 0
+                && SizeLimits.isId(GUARD + id)
+            ? registered(sale, GUARD + id)
+            : null;
+    if (guarded != null && registered(sale, id) == null) {
+      boolean same =
+          agree(row.getEmail(), guarded.getEmail())
+              || agree(row.getName(), guarded.getName())
+              || (row.getName().isEmpty() && row.getEmail().isEmpty());
+      return asGuarded("bidder", id, same, problems);
+    }
     if (sale.state.getBidders() == 0
         || bidderSpellings(id).isEmpty()
         || workingSet.bidder(sale, id).isRegistered()) {

@@ -85,7 +85,7 @@ final class Turns {
 
   /**
    * Gives a row the end of its group, and returns whether it did. Lots that staff have left in one
-   * group with different ends keep those, unless a gap lays the sale out afresh.
+   * group with different ends keep those, unless a gap lays the sale out afresh and can join them.
    */
   boolean joinGroup(
       Sale sale,
@@ -107,21 +107,37 @@ final class Turns {
           staged != null
               && staged.hasLot()
               && !staged.getLot().getClosingGroup().equals(spec.getClosingGroup());
-      if (leaves || (staged == null && (member || afresh || given == null))) {
+      boolean placed = staged != null || hasRowOfFirstOffer(sale, id);
+      if (leaves || (!placed && (member || afresh || given == null))) {
         continue;
       }
       long was = given == null ? 0 : planned(sale, given);
-      if (before != null && member && !file.hasGapMs() && was != planned(sale, before)) {
-        continue;
-      }
-      long end = staged == null ? was + table.getShift() : was;
+      long end = placed ? was : was + table.getShift();
       if (staged != null
           && staged.hasLot()
           && (given == null || staged.getLot().getEndsAt() != given.getEndsAt())) {
         end = staged.getLot().getEndsAt();
       }
+      if (before != null
+          && member
+          && was != planned(sale, before)
+          && (!file.hasGapMs() || (!sale.isDraft() && end < planned(sale, before)))) {
+        continue;
+      }
       spec.setEndsAt(before == null ? end : shared(sale, before, id, end, problems));
       return true;
+    }
+    return false;
+  }
+
+  /** A re-offer has no row of its own if that of the lot which it replaces leaves it in place. */
+  private boolean hasRowOfFirstOffer(Sale sale, String id) {
+    Lot lot = workingSet.findLot(sale, id);
+    for (int i = 0; i < MAX_SKIPPED && lot != null && !lot.state.getReofferOf().isEmpty(); i++) {
+      if (workingSet.findRow(sale, lot.state.getReofferOf()) != null) {
+        return true;
+      }
+      lot = workingSet.findLot(sale, lot.state.getReofferOf());
     }
     return false;
   }

@@ -20,6 +20,7 @@ import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Refusal;
@@ -154,7 +155,8 @@ class ImportTest {
     accepted(room.put(bidder("A", 0).setStatus(RegistrationStatus.PENDING)));
     var approved = bidder("A", 0).setStatus(RegistrationStatus.APPROVED);
     var file = PutBidders.newBuilder().addBidders(approved).setFromFile(true);
-    List<ByteString> list = steps(room.staff().setPutBidders(file));
+    List<ByteString> list =
+        steps(room.staff().setPutBidders(file.setOnEdits(OnEdits.REPLACE_EDITS)));
     stage(list);
     accepted(room.put(bidder("A", 0).setStatus(RegistrationStatus.DECLINED)));
     assertThat(code(send(list.getLast()))).isEqualTo("edited_meanwhile");
