@@ -322,16 +322,37 @@ class HouseIT {
 
     settleWith(north, souths);
     norths.mend();
-    await(
-        () ->
-            north
-                .get("/v1/sales/n/lots/2/settlement")
-                .body()
-                .get("status")
-                .asString()
-                .equals("settled"));
+    await(() -> isSettled("2"));
     assertThatThrownBy(() -> assertThat(lotsOf(souths)).isEmpty())
         .isInstanceOf(AssertionError.class);
+  }
+
+  /** Pins a limit: nothing records which of a house's addresses booked a charge. */
+  @Test
+  @Tag("known-limit")
+  void aResendStillSkipsAChargeThatWasPendingWhenItsHouseMoved() throws Exception {
+    settleWith(north, norths);
+    norths.secret = "";
+    open(north, "n", 2);
+    withdraw(north, "n", 1);
+    Instant moved = Instant.now().plusSeconds(1);
+    await(() -> Instant.now().isAfter(moved.plusSeconds(1)));
+    settleWith(north, souths);
+    withdraw(north, "n", 2);
+    await(() -> isSettled("1") && isSettled("2"));
+    souths.loseBooks();
+
+    assertThat(gavel("resend", "--dir", dir, "--house", "north", "--since", moved).succeeded())
+        .contains("still pending");
+    await(() -> lotsOf(souths).contains("2") && isSettled("1"));
+    assertThat(lotsOf(norths)).isEmpty();
+    assertThatThrownBy(() -> assertThat(lotsOf(souths)).contains("1"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private boolean isSettled(String lot) throws InterruptedException {
+    JsonNode settlement = north.get("/v1/sales/n/lots/" + lot + "/settlement").body();
+    return settlement.get("status").asString().equals("settled");
   }
 
   private PatientApi admin(String house) throws Exception {

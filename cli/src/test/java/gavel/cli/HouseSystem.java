@@ -44,6 +44,10 @@ final class HouseSystem implements AutoCloseable {
     return bodies.stream().distinct().toList();
   }
 
+  void loseBooks() {
+    bodies.clear();
+  }
+
   /** Hangs up on the calls that it holds, and takes later ones. */
   void mend() {
     hangs = false;

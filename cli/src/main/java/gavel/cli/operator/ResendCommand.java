@@ -65,7 +65,7 @@ public final class ResendCommand implements Callable<Integer> {
     }
     spec.commandLine()
         .getOut()
-        .println("Queued. All are booked once 'gavel status' shows none as unsettled.");
+        .println("Queued. These are booked once 'gavel status' shows none as unsettled.");
     return 0;
   }
 
@@ -109,6 +109,15 @@ public final class ResendCommand implements Callable<Integer> {
       if (houses(sale).anyMatch(house::equals)) {
         resend(owners, sale, house);
       }
+    }
+    if (since != null) {
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Nothing that was closed or adjusted before %s is sent, even if it was still pending"
+                  + " then and went to the present system. Compare those charges with the former"
+                  + " system's books, and enter by hand any that both lack.%n",
+              since);
     }
   }
 
