@@ -6,7 +6,7 @@
 
 **Cause.** The first directory owner that had `--archive` adopted it for the cluster. The other owners then could not settle, which is rightly unhealthy, and only the next restart could mend that.
 
-**Fix.** From format 5, a node's record says whether it lacks the option. While any does that is not being drained, a cluster that has never had an archive adopts none, and settles as before. The status says that there is no archive, and what one waits for.
+**Fix.** From format 5, a node's record says whether it lacks the option. While any does that is in a shard and is not being drained, a cluster that has never had an archive adopts none, and settles as before. The status says that there is no archive, and what one waits for.
 
 Deferring only the adoption would have let the script finish, but the restarted owners would have held their settlements under a healthy status.
 

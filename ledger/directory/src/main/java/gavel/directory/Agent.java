@@ -379,11 +379,19 @@ public final class Agent {
         .build();
   }
 
-  /** Says which is the newest shard format that this node knows. */
+  /** One that is in no shard does not count, since a lost node's record stays as it was. */
   public boolean someNodeLacksArchive() {
-    return copy.nodes().stream().anyMatch(it -> it.getLacksArchive() && !it.getDraining());
+    return copy.nodes().stream()
+        .anyMatch(it -> it.getLacksArchive() && !it.getDraining() && isInAShard(it.getName()));
   }
 
+  private boolean isInAShard(String node) {
+    return copy.shards().stream()
+        .filter(shard -> shard.getState() != ShardRecord.State.ABANDONED)
+        .anyMatch(it -> it.getVotersList().contains(node) || it.getWantedList().contains(node));
+  }
+
+  /** Says which is the newest shard format that this node knows. */
   public void setFormat(int format) {
     this.format = format;
   }

@@ -82,6 +82,21 @@ class ArchiveTest {
     sale.awaitArchived();
   }
 
+  @Test
+  void aFirstArchiveDoesNotWaitForALedgerThatWasLostAndReplaced() {
+    var sale = new ArchivedSale(20, 5, it -> it.machines.forEach(machine -> machine.store = null));
+    sale.machines.getLast().stop(false);
+    sale.world.run(120_000);
+    for (Machine machine : sale.machines.subList(0, 4)) {
+      machine.stop(true);
+      machine.store = sale.store;
+      machine.start();
+      sale.world.run(A_WHILE_MILLIS);
+    }
+
+    assertThat(sale.owners()).isNotEmpty().allMatch(it -> it.getRestorable());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noOwnersOptionsGetRoundThePolicy(boolean hasAnotherStore) {
