@@ -198,7 +198,7 @@ public final class Archiver {
               + " this node, and start it only on an empty folder");
     } else if (open != null) {
       if (open.takeLoss()) {
-        shards.values().forEach(ShardArchiver::close);
+        shards.values().forEach(ShardArchiver::startAfresh);
       }
       shards.values().forEach(ShardArchiver::tick);
       if (services.publisher().isBusy()) {

@@ -35,11 +35,9 @@ final class Controls {
   private final Map<Fenced, Long> fences = new HashMap<>();
   private final Set<String> calls = new TreeSet<>();
   private final Set<String> answers = new TreeSet<>();
-  private final int size;
   private boolean sealed;
 
   private Controls(List<String> names) {
-    size = names.size();
     for (String name : names) {
       String[] fields = ObjectNames.fields(name);
       switch (fields[0]) {
@@ -110,8 +108,10 @@ final class Controls {
     return store.create(names.controls() + String.join("-", fields), ByteString.EMPTY);
   }
 
-  int size() {
-    return size;
+  /** Adds the seal and the fences that another listing found. */
+  void keepBarsOf(Controls other) {
+    sealed |= other.sealed;
+    other.fences.forEach((fenced, token) -> fences.merge(fenced, token, Math::max));
   }
 
   boolean isSealed() {

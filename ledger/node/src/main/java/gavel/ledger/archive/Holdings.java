@@ -88,12 +88,16 @@ public final class Holdings {
         if (before == 0 || !history.chain(name, it -> ShardLoader.isStart(it, before)).isEmpty()) {
           Run run = history.run(name);
           boolean outdated = run.getGeneration() < controls.newest().getGeneration();
+          // A loss that a later snapshot mended is a gap, which the operator may accept.
+          RestorePlan.Source next = tooLate.get(each.getKey());
+          boolean resumed = next != null && next.getCluster().equals(id);
           sources.put(
               each.getKey(),
               RestorePlan.Source.newBuilder()
                   .setCluster(id)
                   .setRun(name)
-                  .setLastSegment(history.lastSegment(run))
+                  .setLastSegment(
+                      resumed ? history.lastWholeSegment(name) : history.lastSegment(run))
                   .setUntil(before)
                   .setNeedsBookings(needsBookings || outdated || before != 0)
                   .build());
@@ -181,14 +185,15 @@ public final class Holdings {
   private static Optional<Instant> endBefore(
       ShardHistory history, RestorePlan.Source source, Run next) throws IOException {
     try {
-      long end = history.lastStamp(source.getRun());
+      long end = history.lastStamp(source.getRun(), source.getLastSegment());
       List<Long> stamps = next.getEarlierStampsList();
       boolean quiet =
           stamps.contains(end)
               && stamps.stream().noneMatch(it -> it > end && it <= source.getUntil());
       return quiet
               || end >= source.getUntil()
-              || history.wasLevelAfter(history.run(source.getRun()), source.getUntil())
+              || history.wasLevelAfter(
+                  history.run(source.getRun()), source.getLastSegment(), source.getUntil())
           ? Optional.empty()
           : Optional.of(Instant.ofEpochMilli(end));
     } catch (ObjectStore.DamagedException _) {

@@ -261,9 +261,11 @@ final class LogStream {
 
   /** Takes a fresh listing, and returns whether it lets this node write. */
   boolean accepts(Controls found) {
-    // Listings overtake each other, and nothing is ever taken out of this one.
-    if (controls == null || found.size() >= controls.size() || !found.isNamedBy(policy)) {
+    // Listings overtake each other, and a store may lose objects, so each one's bars count.
+    if (controls == null) {
       controls = found;
+    } else {
+      controls.keepBarsOf(found);
     }
     nextCheck = loop.millis() + Deadlines.SEAL_POLL;
     if (isSealed()) {

@@ -92,7 +92,7 @@ final class ShardArchiver {
     this.loop = loop;
     tenures = Tenures.after(logged, raft, owner.fencingToken(), stream.id);
     succession = new Succession(replica, owner, stream, logged, tenures);
-    note = logged.toBuilder().clearRun().clearTenures().addTenures(tenures.own());
+    note = logged.toBuilder().clearRun().clearTenures().addAllTenures(tenures.latest());
     currentAt = loop.millis() - inheritedLag(logged);
     notedAt = loop.millis() - NOTE_MILLIS;
     lastCut = new Mark(0, -1, 0, currentAt);
@@ -226,6 +226,12 @@ final class ShardArchiver {
   void close() {
     note.clearRun();
     dropDraft();
+  }
+
+  /** The store has lost objects, so nothing counts as archived until a new run has it. */
+  void startAfresh() {
+    close();
+    archived = Archived.NOTHING;
   }
 
   private void dropDraft() {

@@ -68,13 +68,17 @@ final class ShardHistory {
   }
 
   Tail tail(String name) throws IOException {
-    return tail(name, _ -> true);
+    return tail(name, Long.MAX_VALUE, _ -> true);
   }
 
   /** The stamp of a run's last command. */
   long lastStamp(String name) throws IOException {
+    return lastStamp(name, Long.MAX_VALUE);
+  }
+
+  long lastStamp(String name, long lastSegment) throws IOException {
     Run run = run(name);
-    Tail tail = tail(name, part -> lastStamp(part) > 0);
+    Tail tail = tail(name, lastSegment, part -> lastStamp(part) > 0);
     Segment.Part part =
         tail.lastObject().equals(name) ? null : partOf(store.get(tail.lastObject()), run);
     if (part != null) {
@@ -88,8 +92,8 @@ final class ShardHistory {
   }
 
   /** Whether the run's writer is known to have had nothing more for it at some time after this. */
-  boolean wasLevelAfter(Run run, long time) throws IOException {
-    var segments = new Segments(run, run.getFirstSegment(), Long.MAX_VALUE);
+  boolean wasLevelAfter(Run run, long lastSegment, long time) throws IOException {
+    var segments = new Segments(run, run.getFirstSegment(), lastSegment);
     while (segments.hasMore()) {
       for (SegmentName segment : segments.page()) {
         if (segment.time() > time) {
@@ -102,9 +106,10 @@ final class ShardHistory {
   }
 
   /** As if the run ended with the last of its parts that will do. */
-  private Tail tail(String name, Predicate<Segment.Part> willDo) throws IOException {
+  private Tail tail(String name, long lastSegment, Predicate<Segment.Part> willDo)
+      throws IOException {
     Run run = run(name);
-    var segments = new Segments(run, run.getFirstSegment(), Long.MAX_VALUE);
+    var segments = new Segments(run, run.getFirstSegment(), lastSegment);
     Deque<Long> earlierPages = new ArrayDeque<>();
     List<SegmentName> page = List.of();
     while (segments.hasMore()) {
@@ -149,6 +154,33 @@ final class ShardHistory {
       segments.page();
     }
     return segments.highest;
+  }
+
+  /** The number of a run's last segment before any of its entries are missing, or -1. */
+  long lastWholeSegment(String name) throws IOException {
+    Run run = run(name);
+    var segments = new Segments(run, run.getFirstSegment(), Long.MAX_VALUE);
+    long last = run.getFirstSegment() - 1;
+    while (segments.hasMore()) {
+      for (SegmentName segment : segments.page()) {
+        if (segment.number() != last + 1 && !goesOnFrom(name, last, segment)) {
+          return last;
+        }
+        last = segment.number();
+      }
+    }
+    return segments.highest;
+  }
+
+  private boolean goesOnFrom(String name, long earlier, SegmentName segment) throws IOException {
+    try {
+      Segment.Part part = partOf(store.get(segment.name()), run(name));
+      return part != null
+          && part.getIndex() - part.getEntriesCount()
+              <= tail(name, earlier, _ -> true).last().getIndex();
+    } catch (DamagedException _) {
+      return false;
+    }
   }
 
   /** Lists the segments of a run's stream between two numbers, a page at a time. */
@@ -254,6 +286,9 @@ final class ShardHistory {
     private @Nullable Segments unlisted;
     private long index;
 
+    /** Whether entries are missing after those last read. The reader may stop before it asks. */
+    private boolean atGap;
+
     private Entries(Deque<Run> runs, long after, long lastSegment, long until) {
       this.until = until;
       this.runs = runs;
@@ -265,7 +300,9 @@ final class ShardHistory {
     List<Entry> next() throws IOException {
       List<Entry> entries = new ArrayList<>();
       while (entries.isEmpty()) {
-        if (run != null && !unread.isEmpty() && index < limit()) {
+        if (run != null && atGap) {
+          require(false, run);
+        } else if (run != null && !unread.isEmpty() && index < limit()) {
           read(run, entries);
         } else if (run != null && unlisted != null && index < limit()) {
           list(run, unlisted);
@@ -331,7 +368,10 @@ final class ShardHistory {
               index++;
             }
           }
-          require(index >= Math.min(part.getIndex(), limit()), current);
+          if (index < Math.min(part.getIndex(), limit())) {
+            atGap = true;
+            return;
+          }
         }
       }
     }

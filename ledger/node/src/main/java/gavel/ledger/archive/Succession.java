@@ -194,13 +194,17 @@ final class Succession {
       return;
     }
     long epoch = Epoch.of(token());
+    // This history had a later run, which the store has lost.
+    boolean rolledBack = found.last().compareTo(logged.getRun()) < 0;
     boolean held =
         holds(tail.last())
-            && (!tail.run().getTenured() || tenures.cover(tail.run(), tail.last().getIndex()));
+            && (!tail.run().getTenured()
+                || tenures.cover(tail.run(), tail.last().getIndex())
+                || (rolledBack && tenures.beginAfter(tail.run())));
     contradicted = writer >= token() || (!held && epoch == Epoch.of(writer));
     boolean fenced =
         Epoch.of(found.controls().fenceOf(stream.policy.getGeneration(), replica.shard())) == epoch;
-    if (held && fenced && epoch > Epoch.of(writer) && awaitsBooks()) {
+    if (held && !rolledBack && fenced && epoch > Epoch.of(writer) && awaitsBooks()) {
       finishVouch(epoch);
     }
   }

@@ -15,6 +15,9 @@ record Tenures(List<Tenure> all) {
   /** Beyond this, those in the middle of a long outage are forgotten. */
   private static final int MOST = 64;
 
+  /** So many outlast a new run, for a store that comes back without it. */
+  private static final int KEPT = 16;
+
   /** Those in the note, and the new owner's. */
   static Tenures after(ArchiveNote logged, Raft raft, long token, String stream) {
     List<Tenure> all = new ArrayList<>(logged.getTenuresList());
@@ -35,6 +38,16 @@ record Tenures(List<Tenure> all) {
 
   Tenure own() {
     return all.getLast();
+  }
+
+  /** Those to remember once the new owner has a run. */
+  List<Tenure> latest() {
+    return all.subList(Math.max(0, all.size() - KEPT), all.size());
+  }
+
+  /** Whether the run's writer came before all that are remembered. */
+  boolean beginAfter(Run run) {
+    return run.getToken() < all.getFirst().getToken();
   }
 
   /** Whether this history has the run's writer, for as far as that entry. */

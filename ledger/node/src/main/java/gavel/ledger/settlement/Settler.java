@@ -120,14 +120,16 @@ public final class Settler {
           });
     }
     // While the books are awaited they must not change, or they would seem to be incomplete.
-    if (!confirming && !auction.awaitsBooks() && hasWork()) {
+    if (!confirming && !auction.awaitsBooks() && hasWork() && isStillArchived()) {
       // An owner that has been replaced, and does not know it yet, fails this read.
       confirming = true;
       owner.read(
           () -> ByteString.EMPTY,
           (status, _) -> {
             confirming = false;
-            if (status == Status.OK && services.mayCallReceiver().test(replica)) {
+            if (status == Status.OK
+                && services.mayCallReceiver().test(replica)
+                && isStillArchived()) {
               long time = replica.wallTime();
               for (Destination destination : destinations.values()) {
                 destination.window().take().forEach(it -> deliver(owner, destination, it, time));
@@ -135,6 +137,11 @@ public final class Settler {
             }
           });
     }
+  }
+
+  /** An archive that is lost or replaced no longer has what it had. */
+  private boolean isStillArchived() {
+    return services.archived().apply(replica).settlements() >= settleable;
   }
 
   private void followHouses() {

@@ -1,0 +1,112 @@
+package gavel.simulator;
+
+import static gavel.simulator.ArchivedSale.LOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ledger.archive.ClusterLineage;
+import java.io.IOException;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store that fails over, and comes back as an older copy of itself. */
+class ArchiveRollbackTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void currentDisksAreNotTakenForOldOnes(int ownersSince) {
+    var sale = new ArchivedSale(1, 3);
+    Set<String> copy = copyOf(sale);
+    for (int i = 0; i < ownersSince; i++) {
+      restartOwner(sale);
+      sale.awaitArchived();
+      sale.world.run(2000);
+    }
+    sale.store.health = SimStore.Health.DOWN;
+    restartOwner(sale);
+    sale.store.objects.keySet().retainAll(copy);
+    sale.store.health = SimStore.Health.UP;
+    sale.settleOne();
+
+    ArchiveAudit.of(sale.store).requireCloses(sale.cluster.receiver.export());
+  }
+
+  @Test
+  void aSealIsSeenThoughTheStoreHasFewerControlsThanItHad() throws IOException {
+    var sale = new ArchivedSale(2, 3);
+    Set<String> copy = copyOf(sale);
+    var lineage = new ClusterLineage(sale.store);
+    lineage.call(lineage.latest(""), sale.world.split());
+    sale.world.run(15_000);
+    sale.store.objects.keySet().retainAll(copy);
+    sale.settleOne();
+    sale.cluster.receiver.health = Receiver.Health.DOWN;
+    Lot closed = sale.closeOne();
+    sale.awaitArchived();
+    sale.claim(sale.machines, 0);
+    sale.world.run(15_000);
+    sale.cluster.receiver.health = Receiver.Health.UP;
+    sale.world.run(60_000);
+
+    assertThat(sale.isBooked(closed)).isFalse();
+  }
+
+  @Test
+  void aPendingCloseThatTheStoreLostWaitsToBeArchivedAgain() {
+    var sale = new ArchivedSale(3, 3);
+    Set<String> copy = copyOf(sale);
+    sale.cluster.receiver.health = Receiver.Health.DOWN;
+    Lot closed = sale.closeOne();
+    sale.awaitArchived();
+    sale.store.objects.keySet().retainAll(copy);
+    sale.store.unwritable = name -> name.contains("/snapshots/");
+    sale.bid();
+    sale.world.run(45_000);
+    sale.cluster.receiver.health = Receiver.Health.UP;
+    sale.world.run(60_000);
+    assertThat(sale.isBooked(closed)).isFalse();
+
+    sale.store.unwritable = _ -> false;
+    sale.await(() -> sale.isBooked(closed));
+    ArchiveAudit.of(sale.store).requireCloses(sale.cluster.receiver.export());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimeBeforeAMendedLossIsWholeAndOneWithinItIsAGap(boolean within) throws IOException {
+    var sale = new ArchivedSale(4, 3);
+    long early = sale.bid();
+    sale.world.run(1000);
+    long before = sale.world.time();
+    sale.world.run(1000);
+    long lastKept = sale.bid();
+    Set<String> copy = copyOf(sale);
+    sale.bid();
+    sale.awaitArchived();
+    long until = within ? sale.world.time() : before;
+    sale.world.run(1000);
+    sale.store.objects.keySet().retainAll(copy);
+    sale.settleOne();
+    sale.awaitArchived();
+    sale.machines.forEach(machine -> machine.stop(false));
+    sale.machines.forEach(sale::empty);
+
+    assertThat(sale.holdings(until).gaps().stream().anyMatch(it -> it.contains("between")))
+        .isEqualTo(within);
+    sale.finish(sale.machines, sale.claim(sale.machines, until));
+    assertThat(sale.view(LOT).getPrice()).isEqualTo(within ? lastKept : early);
+  }
+
+  private static Set<String> copyOf(ArchivedSale sale) {
+    sale.awaitArchived();
+    return Set.copyOf(sale.store.objects.keySet());
+  }
+
+  private static void restartOwner(ArchivedSale sale) {
+    Machine owner = sale.owner();
+    owner.stop(true);
+    owner.start();
+    sale.bid();
+    sale.world.run(3000);
+  }
+}
