@@ -51,8 +51,8 @@ record ReceiversWord(Map<Integer, Instant> latest, String unasked) {
       }
       throw new CommandFailure(
           silence
-              + ", so the archive may lack settled lots. Start it, or give --bookings, or if its"
-              + " books are lost too, --incomplete-bookings",
+              + ", so the archive may lack settled lots. Start it, at this release, or give"
+              + " --bookings, or if its books are lost too, --incomplete-bookings",
           e);
     }
   }
