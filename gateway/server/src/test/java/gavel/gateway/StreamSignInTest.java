@@ -24,6 +24,8 @@ class StreamSignInTest extends GatewayFixture {
         "{'type':'auth','token':'TOKEN','id':2}",
         "{'type':'auth','bearer':'TOKEN'}",
         "{'type':'auth','token':'TOKEN',}",
+        "{'type':'auth','tok",
+        "{type:'join',sale:'s',token:'TOKEN'}",
         "{'type':'join','sale':'s','token':'TOKEN','follow':['']}"
       })
   void aMalformedSignInEndsTheLastOne(String message) throws Exception {
@@ -35,10 +37,15 @@ class StreamSignInTest extends GatewayFixture {
     expect(stream, "unauthorized 1");
   }
 
-  @Test
-  void anotherMalformedMessageEndsNoSignIn() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'type':'watch','sale':'token','lots':1}",
+        "{'type':'bid','sale':'coins-and-tokens','lot':'token','amount':NaN}"
+      })
+  void anotherMalformedMessageEndsNoSignIn(String message) throws Exception {
     BlockingStream stream = bidder("a");
-    stream.send(json("{'type':'watch','sale':'token','lots':1}"));
+    stream.send(json(message));
     expect(stream, "invalid");
     stream.send(bid("1", 20));
     expect(stream, "receipt 1 v2");

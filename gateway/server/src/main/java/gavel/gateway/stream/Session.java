@@ -19,6 +19,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Acts on one client's messages. */
@@ -33,6 +34,10 @@ final class Session {
 
   /** A read is acted on whole, and one could hold thousands of tiny bad messages. */
   private static final int MAX_UNREADABLE_A_READ = 32;
+
+  /** A field named token, however it is quoted, or the type auth. */
+  private static final Pattern SIGN_IN =
+      Pattern.compile("[\"'{,\\s]token[\"']?\\s*:|\"type\"\\s*:\\s*\"auth\"");
 
   private final Streams lane;
   private final Socket socket;
@@ -135,7 +140,7 @@ final class Session {
   /** Whether a message was meant to sign in. One that could not be parsed is judged by its text. */
   private static boolean isSignIn(@Nullable Fields message, byte[] json) {
     return message == null
-        ? new String(json, UTF_8).contains("token")
+        ? SIGN_IN.matcher(new String(json, UTF_8)).find()
         : message.has("token") || message.raw("type").equals("\"auth\"");
   }
 
