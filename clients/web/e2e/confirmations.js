@@ -147,7 +147,8 @@ export const CONFIRMATIONS = {
       const { api } = await liveSale(world, "void-listed");
       await world.cluster.staff.write("POST", `${api}/lots/1/reoffer`);
       const row = (await desk(world, "")).locator("tr", { hasText: "void-listed" });
-      assert.equal(await row.locator("[data-label=Lots]").innerText(), "3");
+      const lots = await row.locator("[data-label=Lots]").innerText();
+      return () => assert.equal(lots, "3");
     },
   ),
 

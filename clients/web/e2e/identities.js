@@ -94,6 +94,23 @@ export const IDENTITIES = {
     await sees(alices, ".account", "Watching");
   },
 
+  async "a link signs in again someone whose token was left at such a gateway"(world) {
+    const { gateways, token } = world.cluster;
+    const { home } = await liveSale(world, "same-link");
+    const link = `${home}#token=${await token("alice")}`;
+    const alices = await world.browser.device();
+    await alices.goto(link);
+    await sees(alices, ".account", "alice");
+    await alices.goto("about:blank");
+    const bobs = await alices.context().newPage();
+    await bobs.route(/sign-out/, (route) => route.abort());
+    await bobs.goto(`${gateways[1]}/sales/same-link#token=${await token("bob")}`);
+    await sees(bobs, ".account", "bob");
+    await alices.goto(link);
+    await sees(alices, ".account", "alice");
+    await sees(bobs, ".account", "Watching");
+  },
+
   async "the last sign-in is known to every host of the domain"(world) {
     const { home } = await liveSale(world, "two-hosts");
     const page = await world.browser.device();
@@ -118,7 +135,8 @@ export const IDENTITIES = {
       const { alices } = await oneAfterAnother(world, "other-domain", address);
       await alices.reload();
       await sees(alices, ".account", /alice|Watching/);
-      assert.match(await alices.innerText(".account"), /Watching/);
+      const account = await alices.innerText(".account");
+      return () => assert.match(account, /Watching/);
     },
   ),
 

@@ -1,17 +1,18 @@
 import { AssertionError } from "node:assert";
 
 /**
- * Wraps a test that asserts the right behaviour where a known bug remains. It passes only while an
- * assertion fails, so any other error, and the bug's fix, are both noticed.
+ * Wraps a test of a known bug, which sets the scene and returns a check of the right behaviour. It
+ * passes only while that check's assertion fails, so a broken set-up and a fix are both noticed.
  * @template {unknown[]} Given
  * @param {string} bug
- * @param {(...given: Given) => unknown} body
+ * @param {(...given: Given) => Promise<() => void>} setUp
  * @returns {(...given: Given) => Promise<void>}
  */
-export function expectedToFail(bug, body) {
+export function expectedToFail(bug, setUp) {
   return async (...given) => {
+    const check = await setUp(...given);
     try {
-      await body(...given);
+      check();
     } catch (error) {
       if (error instanceof AssertionError) return;
       throw error;

@@ -166,9 +166,12 @@ async function signOutElsewhere(http, domain) {
 export async function signInBidder(http, sale, demo) {
   let [storage, name] = [localStorage, TOKENS + sale];
   const earlier = savedTokens();
+  const linked = holdsSignIn();
   let fault = (await useLink(http, sale, name)) || (await useToken(http, storage, name, sale));
   const saved = storage.getItem(name);
-  const newcomer = saved && saved !== earlier.get(name) ? bidderOf(saved) : undefined;
+  // A good link is a sign-in, even if its token is the one that was left here before.
+  const arrived = (linked && !fault) || saved !== earlier.get(name);
+  const newcomer = saved && arrived ? bidderOf(saved) : undefined;
   const wasAnothers = Boolean(newcomer && isReplaced(newcomer));
   // At once, since other tabs are already loading again with this token.
   if (newcomer) noteSignIn(newcomer);
@@ -177,7 +180,7 @@ export async function signInBidder(http, sale, demo) {
   if (saved && !me) fault ||= "Your sign-in has expired.";
   if (me?.role !== "bidder") me = http.token = null;
   // A sign-in link may have waited for its press while other tabs signed in.
-  if (me && token !== earlier.get(name))
+  if (me && (arrived || token !== earlier.get(name)))
     await takeOver(http, me, [...earlier, ...savedTokens()], wasAnothers);
   if (me && isReplaced(me)) {
     storage.removeItem(name);
