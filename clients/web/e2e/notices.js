@@ -81,7 +81,25 @@ export const NOTICES = {
     await world.cluster.staff.write("POST", `${sale.api}/lots/1/maximum`, lower);
     await sale.bidUpTo("b", 1, 200);
     await sees(page, ".standing", "outbid");
-    await sees(page, ".answer", /^The auction house has lowered your maximum from £400 to £150.$/);
+    await sees(
+      page,
+      ".answer",
+      /^Your maximum is now £150, down from £400. If you did not change it, the auction house did.$/,
+    );
+  },
+
+  async "a lower maximum of their own is not put down to staff"(world) {
+    const sale = await liveSale(world, "own-lower");
+    await sale.rostrum(1, "open");
+    const page = await sale.open("a");
+    await bidUpTo(page, "400");
+    await sees(page, ".answer", "Your maximum of £400 is saved");
+    await world.cluster.staff.write("PUT", `${sale.api}/bidders/a`, { limit: 20_000 });
+    await sale.bidUpTo("b", 1, 220);
+    await world.cluster.staff.write("PUT", `${sale.api}/bidders/a`, { limit: 100_000 });
+    await sale.bidUpTo("a", 1, 300);
+    await page.reload();
+    await sees(page, ".answer", /^Your maximum is now £300, down from £400. If you did not/);
   },
 
   async "a watched lot that ends with another has its own reminder"({ cluster, browser }) {

@@ -61,7 +61,8 @@ export class News {
   }
 
   /**
-   * Tells of each maximum that is now less than this device knew it to be.
+   * Tells of each maximum that is now less than this device knew it to be. A list does not say
+   * who set it, and after a cut the bidder may have done so on another device.
    * @param {MyBid[]} bids
    * @param {number} askedAt by the device's clock. A list says nothing of a later receipt
    */
@@ -75,7 +76,7 @@ export class News {
       const [from, to] = [before, amount].map((each) => this.#room.money.each(each, state));
       this.answer(
         state.lot,
-        `The auction house has lowered your maximum from ${from} to ${to}.`,
+        `Your maximum is now ${to}, down from ${from}. If you did not change it, the auction house did.`,
         "bad",
       );
     }
