@@ -8,7 +8,7 @@ After "The lot has changed", a second Enter cut a newcomer's maximum, or undid a
 **Cause.** Dialogs were exempt from the 400 ms that other commands allow for the clerk's reaction, on the theory that a dialog is read. It is not: its Enter is typed ahead.
 The list preselected only bids. The second try named no version at all, so that a busy lot could be withdrawn.
 
-**Fix.** A correction names the version that the clerk had time to see, and the list preselects staff's last move up to that version. An ask counts as a move, and a bid that took an ask is offered together with it.
+**Fix.** A correction names the version that the clerk had time to see, and the list preselects staff's last move up to that version. An ask counts as a move, and a bid that took an ask is offered together with it ([when that is preselected](undo-struck-a-good-ask.md)).
 After a change the first try says so. A later one reads the lot, and names that version. It never goes ahead if the status has changed, or for a maximum, the leader.
 
 **Options.** Refusing the key outright, as H does, would keep Z from ever opening on a lot that gets a bid every 400 ms. Naming the version that the refusal showed would do the same to its Enter.

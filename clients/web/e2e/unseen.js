@@ -152,6 +152,73 @@ export const UNSEEN = {
     assert.ok(second.ask < 45_000);
   },
 
+  async "Z leaves an ask that a later bid stands on"(world) {
+    const { clerk, type, look, entry, bidUpTo, answered } = await atTheRostrum(world, "good-ask");
+    await type("50a\t11b");
+    await sees(clerk, ".leader", "Paddle 11");
+    await answered();
+    await bidUpTo("bob", 1, 55);
+    await sees(clerk, ".leader", "Paddle 12");
+    await look();
+    await type("z");
+    await chosen(clerk, "£50, floor, alice, paddle 11");
+    await type("\n");
+    await dialogGone(clerk);
+    assert.equal((await entry("1-R")).leader, "bob");
+  },
+
+  async "Z chooses nothing when the clerk's last move is such an ask"(world) {
+    const { clerk, type, look, bidUpTo, answered } = await atTheRostrum(world, "taken-ask");
+    await type("50a");
+    await sees(clerk, ".ask", "£50");
+    await answered();
+    await bidUpTo("bob", 1, 50);
+    await sees(clerk, ".leader", "Paddle 12");
+    await look();
+    await type("z");
+    await chosen(clerk, "Choose a bid");
+  },
+
+  async "Z leaves an ask that put a mistyped one right"(world) {
+    const { clerk, type, look, entry, answered } = await atTheRostrum(world, "mended-ask");
+    for (const ask of [450, 150]) {
+      await type(`${ask}a`);
+      await sees(clerk, ".ask", `£${ask}`);
+      await answered();
+      await look();
+    }
+    await type("\t11b");
+    await sees(clerk, ".leader", "Paddle 11");
+    await answered();
+    await type("z");
+    await chosen(clerk, "£150, floor, alice, paddle 11");
+    await type("\n");
+    await dialogGone(clerk);
+    assert.ok((await entry("1-R")).ask <= 15_000);
+  },
+
+  async "commands typed into a refused dialog's boxes are reported"(world) {
+    const { clerk, type, look, api, answered } = await atTheRostrum(world, "into-boxes");
+    await type("\t11b");
+    await sees(clerk, ".leader", "Paddle 11");
+    await answered();
+    for (const [at, keys] of ["\t13x", "wWoodworm"].entries()) {
+      await look();
+      await type(keys);
+      await clerk.getByRole("dialog").waitFor();
+      await colleagueBids(world, api, 12 + at);
+      await type("\n");
+      await sees(clerk, "dialog .fault", "The lot has changed");
+      await look();
+      await type("h");
+      await sees(clerk, "dialog [role=alert]", "Your last keys were not used");
+      await sees(clerk, ".log li:first-child", "Hammer. Not done");
+      await clerk.keyboard.press("Escape");
+      await dialogGone(clerk);
+      await sees(clerk, ".leader", `Paddle ${12 + at}`);
+    }
+  },
+
   async "a second Enter lowers no newcomer's maximum"(world) {
     const { clerk, type, look, bidUpTo, api, answered } = await atTheRostrum(world, "newcomer");
     await type("b");
@@ -217,6 +284,18 @@ export const UNSEEN = {
     }
     await clerk.locator(".rostrum [role=alert]").click();
     await sees(clerk, "[role=alert]", /look at who leads.*That tap fell on a warning/);
+  },
+
+  async "a tap on a button that a warning covers is logged as not done"(world) {
+    const { clerk, type } = await atTheRostrum(world, "covered-button");
+    await type("a");
+    await sees(clerk, "[role=alert]", "Type the amount first");
+    const hammer = await clerk.getByRole("button", { name: "Hammer" }).boundingBox();
+    assert.ok(hammer);
+    const [x, y] = [hammer.x + hammer.width / 2, hammer.y + hammer.height / 2];
+    await clerk.setViewportSize({ width: 1280, height: Math.round(y) + 20 });
+    await clerk.mouse.click(x, y);
+    await sees(clerk, ".log li:first-child", "Hammer. Not done");
   },
 
   async "a console whose stream has yet to follow its own strike says so"(world) {

@@ -38,11 +38,18 @@ const START_MS = 1000;
 /** The reasons for a dropped bid that the clerk gave, and so need not be told. */
 const MEANT = ["struck", "wrong_paddle"];
 const UNSEEN = "That figure was begun before you could see the screen as it is";
+const DIALOG_WAS_OPEN = "Not done. A dialog was open, so your last keys were not used.";
 
 /** @param {LotEntry} lot */
 function checkUnsold(lot) {
   if (outcome(lot, lot) === "sold")
     throw new Error("The lot is sold. An admin can adjust or cancel that on its staff page");
+}
+
+/** After a refusal the reason needs no more words, and its box would take commands for some. */
+function leaveReason() {
+  const form = document.activeElement?.closest("[name=reason]")?.closest("form");
+  /** @type {HTMLElement | null | undefined} */ (form?.querySelector(".primary"))?.focus();
 }
 
 /**
@@ -124,7 +131,10 @@ export class Rostrum {
     });
     const buttons = this.#controls.map(({ button }) => button);
     const warnings = h("div", { class: "warnings" }, this.#fault, this.#commands.turns.element);
-    warnings.addEventListener("click", () => {
+    warnings.addEventListener("click", ({ clientX, clientY }) => {
+      const under = document.elementsFromPoint(clientX, clientY);
+      const meant = this.#controls.find(({ button }) => under.includes(button));
+      if (meant) this.#commands.record(`${meant.label}. Not done`, "bad");
       const said = this.#fault.textContent?.replace(MISSED_TAP, "").trim();
       setText(this.#fault, `${said} ${MISSED_TAP}`.trim());
     });
@@ -272,6 +282,7 @@ export class Rostrum {
     for (const event of early) this.#press(event);
     addEventListener("keydown", (event) => this.#press(event));
     for (const type of ["invalid", FAULT]) addEventListener(type, () => this.#balk(), true);
+    addEventListener(FAULT, leaveReason, true);
     // Figures typed ahead of a dialog's answer were not meant for whatever follows a Cancel.
     addEventListener("click", () => document.querySelector("dialog") && this.#startAfresh(), true);
   }
@@ -359,12 +370,13 @@ export class Rostrum {
   #pressInDialog(event, dialog, control) {
     this.#boxes.clear();
     const isCommand = Boolean(control) || FIGURE.test(event.key);
-    const astray = isCommand && !(event.target instanceof HTMLInputElement);
+    const box = control ? "input:not([type=number], [inputmode=decimal])" : "input";
+    const astray = isCommand && !(event.target instanceof Element && event.target.matches(box));
     if (!astray && !this.#dropping && !this.#locked) return this.#unused.remove();
     event.preventDefault();
     if (control) this.#commands.record(`${control.label}. Not done`, "bad");
     this.#locked ||= isCommand;
-    this.#upset = "Not done. A dialog was open, so your last keys were not used.";
+    this.#upset = DIALOG_WAS_OPEN;
     const advice = this.#locked ? "Press Escape to go on." : "Read this first.";
     setText(this.#unused, `Your last keys were not used. ${advice}`);
     if (!dialog.contains(this.#unused)) dialog.firstElementChild?.append(this.#unused);
@@ -374,6 +386,7 @@ export class Rostrum {
   #balk() {
     this.#dropUntil = performance.now() + LOOK_MS;
     this.#locked ||= !this.#boxes.isEmpty;
+    this.#upset = DIALOG_WAS_OPEN;
   }
 
   #startAfresh() {

@@ -2,7 +2,7 @@ import { path } from "../client/http.js";
 import { explain, fill, h } from "./dom.js";
 
 /** @import { Http } from "../client/http.js" */
-/** @import { LotState } from "../client/types.js" */
+/** @import { LotEntry } from "../client/types.js" */
 /** @import { Money } from "./money.js" */
 
 /**
@@ -18,10 +18,11 @@ const MOST_NAMED = 12;
 /**
  * A list of a lot's latest bids and asks, which has no value until it is read. Its value is their
  * sequences, with commas between. It chooses the last that staff entered on the lot as it was seen,
- * and never one from the internet, which cannot be a clerk's slip.
+ * and never one from the internet, which cannot be a clerk's slip. It chooses no ask that a later
+ * bid may stand on, and a bid's ask only if that was a rise.
  * @param {Http} http
  * @param {Money} money
- * @param {LotState} state
+ * @param {LotEntry} state
  * @param {{staffOnly: boolean, atRostrum: boolean}} which the rostrum enters no commission bids
  */
 export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
@@ -70,7 +71,11 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
     });
     prompt.textContent = moves.length ? "Choose a bid" : "There is no such bid";
     fill(chooser, prompt, options.flat());
-    chooser.value = options[moves.findIndex(mayBeTheSlip)]?.[0].value ?? "";
+    const at = moves.findIndex(mayBeTheSlip);
+    const [, ask, earlier] = moves;
+    const rose = (ask?.amount ?? 0) > (earlier?.amount ?? state.opening);
+    if (at === 0 && rose) chooser.value = options[0][0].value;
+    else chooser.value = at === 0 || moves[at]?.source ? `${moves[at].sequence}` : "";
   };
   http
     .page(path`/v1/sales/${sale}/lots/${lot}/bids`, "", MOST_LISTED)

@@ -247,7 +247,7 @@ export class LotActions {
    */
   #ask(entry, route, verb, fields, read, turn = atOnce, why = "") {
     const warnOfLimit = limitWarning(this.#http, this.#money, entry);
-    const reason = h("input", { required: true, pattern: ".*\\S.*", value: why });
+    const reason = h("input", { name: "reason", required: true, pattern: ".*\\S.*", value: why });
     const revision = this.#revision(entry.lot);
     const correction = new Correction(this.#http, this.#money, entry, route, verb, revision);
     /** @param {object} body */
