@@ -9,12 +9,12 @@
 **Fix.** From format 5 all three are judged as of their reading, and stamped just before the end if that has passed and is not final.
 
 - A single bid passes an import, as a bidder's does. It first installs the rows of its lot, its client, and whoever holds or is about to be given its paddle.
-- A gateway holds the watermark for a file from its last byte. After 1 s it reports the sale as turned away instead, so that other sales do not wait for a slow spreadsheet.
+- A gateway holds the watermark for a file from its last byte. At first it went on to report the sale as turned away, which [was a mistake](waiting-file-sickens-gateway.md).
 - When the owner sends a client's bid back unjudged, for an import or a full entry, it logs a short gap if one of the bid's lots could end before the retry.
 
 **Not chosen.** Letting a file pass an import too would install up to 2,000 lots in one entry, which is unbounded work.
 
-**Cost.** A file that waits moves its sale's next ends. While it waits at the gateway, as it does to read the sale during an import, that counts towards the gateway's [sickness](../leases.md) like any bid that is turned away.
+**Cost.** A file that waits for an import moves its sale's ends, if one of its lots is about to end.
 
 **The same mistake.** A bid that waited behind a strike lost the mark that its date was vague, and with it its gap. It keeps the mark now. That was found by reading, and has no test.
 

@@ -376,8 +376,9 @@ final class Calls implements Locator.Listener {
     call.end(new Outcome.Failed<>(call.inDoubt() ? Failure.OUTCOME_UNKNOWN : ifUnrecorded));
   }
 
+  /** Long files of bids are left out, since any clerk can send more than there is room for. */
   private void turnedAway(Call call, @Nullable ShardRoute shard) {
-    if (call.isBid) {
+    if (call.isBid && !call.isBulk()) {
       turnedAway(call.sale, shard);
     }
   }

@@ -245,7 +245,7 @@ class BidDatesTest extends GatewayFixture {
   }
 
   @Test
-  void aFileOfBidsHoldsItsSalesEndsWhileItWaitsAndThenMovesThem() throws Exception {
+  void aFileOfBidsHoldsItsSalesEndsWhileItWaits() throws Exception {
     watching(stream(), "1");
     owner.hold();
     socket()
@@ -254,10 +254,6 @@ class BidDatesTest extends GatewayFixture {
     owner.heldRequests.acquire();
     assertThat(owner.watermark())
         .matches(mark -> mark.hasLocating() || mark.getUnroutedCount() > 0);
-    while (owner.watermark().getSalesCount() == 0) {
-      Thread.sleep(20);
-    }
-    assertThat(owner.watermark().getSalesList()).extracting(it -> it.getSale()).contains("s");
     owner.resume();
   }
 

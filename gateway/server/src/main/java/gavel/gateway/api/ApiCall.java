@@ -15,6 +15,7 @@ import gavel.protocol.auction.SaleView;
 import gavel.protocol.directory.Answer.Status;
 import gavel.protocol.directory.Ask;
 import gavel.routing.Failure;
+import gavel.routing.Intake;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
 import gavel.transport.HttpHeads;
@@ -54,7 +55,9 @@ final class ApiCall {
   private final Request request;
   private final Client client;
   private long gathered;
-  private @Nullable HeldBidFile bidFile;
+
+  /** Keeps closes waiting for a file of bids, until that is routed or refused. */
+  private Intake.@Nullable Hold bidFile;
 
   /** The time from which its deadline is counted, on the loop's clock. */
   private long cameAt;
@@ -135,7 +138,7 @@ final class ApiCall {
     var call =
         new ApiCall(lane, request, new Client(client.awaited(), leave.andThen(client.reply())));
     if (ClientBidRoutes.placesFile(request)) {
-      call.bidFile = new HeldBidFile(lane.router(), lane.loop(), request.sale());
+      call.holdClosesForFile();
     }
     Runnable handle =
         () -> {
@@ -143,11 +146,20 @@ final class ApiCall {
           call.step(() -> request.route().handler().accept(call));
         };
     if (!lane.uploads().enter(request.body(), () -> lane.loop().execute(handle))) {
-      FullHttpResponse refusal = Api.response(Problem.of(Failure.OVERLOADED));
-      if (call.bidFile != null) {
-        call.bidFile.answered(refusal);
-      }
-      client.reply().accept(refusal);
+      call.releaseCloses();
+      throw Problem.of(Failure.OVERLOADED);
+    }
+  }
+
+  /** Senders can choose how long a file waits here, so that wait moves no end. */
+  private void holdClosesForFile() {
+    bidFile = lane.router().intake().hold(request.sale());
+    SaleClaim.peek(this, _ -> {}, this::releaseCloses);
+  }
+
+  private void releaseCloses() {
+    if (bidFile != null) {
+      bidFile.release();
     }
   }
 
@@ -160,9 +172,7 @@ final class ApiCall {
   }
 
   void reply(FullHttpResponse response) {
-    if (bidFile != null) {
-      bidFile.answered(response);
-    }
+    releaseCloses();
     if (gathered > 0) {
       lane.gatherings().giveBack(gathered, isStaff());
       gathered = 0;
@@ -234,7 +244,7 @@ final class ApiCall {
       send(command, next);
     } else {
       renewDeadline();
-      bidFile.route(() -> commitBid(command, next));
+      bidFile.resume(() -> commitBid(command, next));
     }
   }
 

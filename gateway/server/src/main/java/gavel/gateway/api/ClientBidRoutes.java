@@ -22,6 +22,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.SaleView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Bids that staff enter for clients, and the auctioneer's book. */
 final class ClientBidRoutes {
@@ -76,9 +77,11 @@ final class ClientBidRoutes {
   static void file(ApiCall call) {
     Request request = call.request();
     Hints hints = ImportFile.hints(request);
-    call.withSale(
+    Consumer<SaleView> reading =
         sale ->
-            call.offLane(call.lane().fileReaders(), () -> read(call, sale, hints), Runnable::run));
+            call.offLane(call.lane().fileReaders(), () -> read(call, sale, hints), Runnable::run);
+    // The file must wait for an import at the owner, which knows whose ends to keep open for it.
+    SaleClaim.peek(call, reading, () -> call.withSale(reading));
   }
 
   /** Returns what the lane is to do next. */

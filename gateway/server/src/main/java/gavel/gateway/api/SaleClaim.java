@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.gateway.json.Bids;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleView;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import java.util.function.Consumer;
@@ -36,6 +37,28 @@ final class SaleClaim {
           } else {
             placed.accept(outcome);
           }
+        });
+  }
+
+  /**
+   * Carries on with the sale if it is the caller's house's. It asks as a list of sales does, which
+   * waits for no import, and it sends no reply.
+   */
+  static void peek(ApiCall call, Consumer<SaleView> ifOwn, Runnable otherwise) {
+    Request request = call.request();
+    call.fetch(
+        request.query(Query.Kind.SALE).addSales(request.sale()).build(),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)) {
+            for (SaleView sale : Bids.result(bytes).getSales().getSalesList()) {
+              // An older ledger lists no revision, without which a file could be misread.
+              if (sale.getHouse().equals(request.caller().house()) && sale.getRevision() != 0) {
+                call.step(() -> ifOwn.accept(sale));
+                return;
+              }
+            }
+          }
+          call.step(otherwise);
         });
   }
 

@@ -34,6 +34,7 @@ import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.RegistrationPage;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SalePage;
+import gavel.protocol.auction.SaleSummary;
 import gavel.protocol.auction.SettlementView;
 import gavel.protocol.auction.store.OwnBid;
 import java.util.Arrays;
@@ -159,7 +160,7 @@ public final class Queries {
     for (String id : query.getSalesList()) {
       Sale sale = workingSet.findSale(id);
       if (sale != null && !isHidden(sale, query)) {
-        page.addSales(Views.sale(workingSet.shard, sale));
+        page.addSales(revised(sale).getSale());
       }
     }
     return Result.newBuilder().setSales(page).build();
@@ -193,9 +194,15 @@ public final class Queries {
   }
 
   private Result summary(Sale sale) {
+    var summary = revised(sale).setChargesHeld(disputes.hold(sale.id));
+    return Result.newBuilder().setSummary(summary).build();
+  }
+
+  /** Its view of the sale has all that a gateway needs to read a file. */
+  private SaleSummary.Builder revised(Sale sale) {
     var summary = Views.summary(workingSet.shard, sale).toBuilder();
     summary.getSaleBuilder().setRevision(revisions.of(sale));
-    return Result.newBuilder().setSummary(summary.setChargesHeld(disputes.hold(sale.id))).build();
+    return summary;
   }
 
   private Result results(Sale sale, Query query) {
