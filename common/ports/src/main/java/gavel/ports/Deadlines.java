@@ -197,8 +197,11 @@ public final class Deadlines {
   /** How often a gateway says what it can carry, and lists of gateways are renewed, at most. */
   public static final long OFFER = 1000;
 
+  /** A guest is a way in to a sale for this long after a bidder last showed interest in it. */
+  public static final long IN_USE = 10_000;
+
   /** How often interest that goes on, such as a watch, is counted afresh. */
-  public static final long REVISIT = VISIT / 5;
+  public static final long REVISIT = IN_USE / 2;
 
   /** Refusals, and a closed link's last report, are kept until every owner has read them. */
   public static final long LAST_WORD = 2 * SICKNESS;
@@ -295,7 +298,7 @@ public final class Deadlines {
     requireRising(STRAGGLER, SILENT_SEED, SILENT_SEED_AFTER_RESTORE);
     requireRising(DIAL_AFRESH, CONNECT, DEAD_LINK);
     requireRising(RELINK, REVOKE, LAST_WORD);
-    requireRising(OFFER, REVISIT, VISIT);
+    requireRising(OFFER, REVISIT, IN_USE, VISIT);
     requireRising(REVOCATION_POLL, REVOCATION_CALL, REVOCATION_STALL, REVOCATION);
     requireRising(ARCHIVE_GATHER, IDLE_ENTRY, ARCHIVE_IDLE);
     requireRising(ARCHIVE_RETRY, SEAL_POLL, ARCHIVE_WAIT);

@@ -2,7 +2,6 @@ package gavel.routing;
 
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,8 +19,8 @@ final class Visits {
   /** How long a visit waits for its sale to be found. */
   private static final long LOCATING_MILLIS = 2 * Deadlines.ANSWER;
 
-  /** How long a bidder who watches nothing counts as using a sale after each request. */
-  private static final long IN_USE_MILLIS = 10_000;
+  /** How often the other lanes hear of interest that goes on, in the time that a visit lasts. */
+  private static final int PASSES_PER_VISIT = 5;
 
   /** Hears that a shard's {@link ShardRoute#isVisited} has changed. */
   interface Listener {
@@ -85,7 +84,7 @@ final class Visits {
       listener.began(shard);
     }
     if (!passedOn && now >= shard.passOnAt) {
-      shard.passOnAt = now + cell.visitMillis() * Deadlines.REVISIT / Deadlines.VISIT;
+      shard.passOnAt = now + cell.visitMillis() / PASSES_PER_VISIT;
       otherLanes.accept(sale);
     }
     return false;
@@ -111,7 +110,7 @@ final class Visits {
           }
         });
     for (ShardRoute shard : List.copyOf(visited)) {
-      forgetIdleSales(shard, now);
+      shard.salesInUse.values().removeIf(at -> now - at >= Deadlines.IN_USE);
       if (now - shard.visitedAt >= cell.visitMillis() && shard.bids.isEmpty()) {
         shard.isVisited = false;
         shard.salesInUse.clear();
@@ -119,22 +118,5 @@ final class Visits {
         listener.ended(shard);
       }
     }
-  }
-
-  /**
-   * A bidder who watches visits again now and then. Only where the lane is a guest does it matter.
-   */
-  private void forgetIdleSales(ShardRoute shard, long now) {
-    Set<String> watched = new HashSet<>();
-    if (!cell.isHome(shard.cell)) {
-      shard.subscriptions.forEach(each -> watched.add(each.topic.getSale()));
-    }
-    shard
-        .salesInUse
-        .entrySet()
-        .removeIf(
-            sale ->
-                now - sale.getValue()
-                    >= (watched.contains(sale.getKey()) ? 2 * Deadlines.REVISIT : IN_USE_MILLIS));
   }
 }
