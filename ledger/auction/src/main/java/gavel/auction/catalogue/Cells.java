@@ -119,7 +119,6 @@ public final class Cells {
     known.setLast(cell).clearReplaced().addAllReplaced(latest);
   }
 
-  /** The record, for what it holds besides cells. */
   /** Every value that is kept for a field, the last one first. */
   public List<Long> all(int field) {
     var known = find(field);
@@ -144,6 +143,7 @@ public final class Cells {
     return stored.getCellsCount() == 0;
   }
 
+  /** The record, for what it holds besides cells. */
   FileCells.Builder record() {
     return now;
   }

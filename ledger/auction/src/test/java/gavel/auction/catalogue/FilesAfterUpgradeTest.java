@@ -160,6 +160,29 @@ class FilesAfterUpgradeTest {
     assertThatThrownBy(() -> assertThat(updated).isZero()).isInstanceOf(AssertionError.class);
   }
 
+  /** Pins a limit: rows that were checked before the step keep the turns of format 4. */
+  @Test
+  @Tag("known-limit")
+  void aFileUnderWayAtTheUpgradeIsLaidOutByBothRules() {
+    var file =
+        CatalogueFile.newBuilder()
+            .setHasClosingGroups(true)
+            .setFirstClose(room.end("1") + Saleroom.MINUTE)
+            .setGapMs(Saleroom.MINUTE);
+    var list = Saleroom.list().setFile(file);
+    for (int i = 2; i < 2_000; i++) {
+      list.addLots(lot("" + i).clearEndsAt().setClosingGroup("pair " + i / 2));
+    }
+    var steps = ImportSteps.of(room.staff().setPutLots(list).build());
+    steps.subList(0, 2).forEach(room::entry);
+    room.upgrade();
+    steps.subList(2, steps.size()).forEach(room::entry);
+    room.runUntil(room.now + 10_000);
+    assertThat(room.end("1998")).isPositive().isEqualTo(room.end("1999"));
+    long apart = room.end("3") - room.end("2");
+    assertThatThrownBy(() -> assertThat(apart).isZero()).isInstanceOf(AssertionError.class);
+  }
+
   /** Pins a limit: format 4 left no mark of an erasure. */
   @Test
   @Tag("known-limit")
