@@ -8,4 +8,7 @@
 
 **Fix.** Dropping the ask is an event too: an ask of the usual amount. Leaving the first event out would have needed a look ahead, across the steps of a long strike.
 
-**Tests.** `RoomReplayTest.anAskThatAStruckBidTookDoesNotReturnAtTheNextStrike`.
+A second separately run test brought the ask back once more. A lowered reserve had lifted the price past that usual amount, so the next replay skipped the event, and kept the ask before it.
+An ask that the price has passed now still ends the one that it replaced.
+
+**Tests.** `RoomReplayTest.norDoesItOnceALoweredReserveHasLiftedThePrice`, and `RoomReplayTest.anAskThatAStruckBidTookDoesNotReturnAtTheNextStrike`.

@@ -11,3 +11,6 @@
 The model of `CorrectionsPropertyTest` had the same mistake, since one author wrote both. It has the same correction.
 
 **Tests.** `RoomReplayTest.aLeadersBidOfTheReserveOutlastsTheStrikeOfAnUnrelatedBid`.
+
+**Still open.** A second separately run test had a bidder jump to just under the reserve, and then bid the reserve, which was the ask. A strike lowers her jump, so the replay takes that ask for the slip's doing, and lowers her second bid too.
+The lot is then under its reserve until she bids again. A fix must know that she led the old lot when she bid, which a replay does not yet keep. `RoomReplayTest.aLeadersBidOfTheReserveAtHerOwnAskIsStillLowered` shows it.

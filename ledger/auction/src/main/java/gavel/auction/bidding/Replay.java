@@ -317,6 +317,20 @@ final class Replay {
       progress.setAskIsUsedUp(false);
       lot.setAsk(sale, ask.getAmount());
       workingSet.history.add(sale, lot, ask);
+    } else if (ask.getAmount() <= price && progress.getReplaysTheRoom()) {
+      // The price has passed it, but it still took the place of the ask before it.
+      dropRaisedAsk(lot);
+    }
+  }
+
+  private void dropRaisedAsk(Lot lot) {
+    if (lot.state.getClerkAsk() > lot.usualAsk(sale)) {
+      lot.state.clearClerkAsk();
+      if (progress.getReplaysTheRoom()) {
+        // What ended the ask is not among this lot's moves, so its next replay must be told.
+        var usual = History.byStaff(Event.Type.ASK_SET, command).setAmount(lot.ask(sale));
+        workingSet.history.add(sale, lot, usual);
+      }
     }
   }
 
@@ -333,13 +347,8 @@ final class Replay {
       drop(lot, bid, isStruck ? STRUCK : Outcomes.CANCELLED);
       return;
     }
-    if (progress.getAskIsUsedUp() && lot.state.getClerkAsk() > lot.usualAsk(sale)) {
-      lot.state.clearClerkAsk();
-      if (progress.getReplaysTheRoom()) {
-        // The bid that used the ask up is not among this lot's, so its next replay must be told.
-        var usual = History.byStaff(Event.Type.ASK_SET, command).setAmount(lot.ask(sale));
-        workingSet.history.add(sale, lot, usual);
-      }
+    if (progress.getAskIsUsedUp()) {
+      dropRaisedAsk(lot);
     }
     String first = bid.getBidder();
     String right = rightBidders.getOrDefault(bid.getCarriedFrom(), first);
