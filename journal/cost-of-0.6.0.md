@@ -1,0 +1,19 @@
+# What the fixes of 0.6.0 cost the storm
+
+Several fixes touch a bid's path. The owner weighs each bid before it logs it, and looks at the time after each entry. A ledger reads both clocks at each peer's message, and a gateway reads the wall clock twice for each bid.
+A gateway also charges each stream's buffers to its budget.
+
+They were timed together, and not one by one, on a quiet machine of 32 cores. The builds took turns, three runs each:
+
+    GAVEL_CORES=4 PIN=apart GATEWAYS=2 taskset -c 0-15 bench/storm hot-lot --watchers 25000 --bids 1667
+
+| ms | 0.5.0 | With the ledger's fixes (`dc167e65`) | 0.5.0 again | With the gateway's too (`a2139209`) |
+|---|---|---|---|---|
+| Bid-to-screen p50 | 72, 69, 71 | 65, 78, 74 | 64, 56, 64 | 64, 69, 69 |
+| Bid-to-screen p99 | 172, 169, 161 | 160, 165, 174 | 148, 121, 146 | 142, 161, 162 |
+| Receipt p99 | 15, 16, 18 | 20, 18, 23 | 20, 14, 15 | 15, 19, 16 |
+
+Each pair of columns is one machine. No run had a violation or an unanswered bid.
+
+The last build's median p99 is 11% above 0.5.0's beside it, and its runs took 7% more CPU. The ranges overlap, and 0.5.0 differs by more than that between the two machines, so three runs do not settle it.
+A failover, the peak rate of bids and the times of imports were not measured.
