@@ -219,6 +219,33 @@ export const UNSEEN = {
     }
   },
 
+  async "a space in a refused withdrawal's reason withdraws nothing"(world) {
+    const { clerk, type, look, bidUpTo, entry } = await atTheRostrum(world, "spaced-reason");
+    await type("wcrack");
+    await bidUpTo("bob", 1, 500);
+    await type("\n");
+    await sees(clerk, "dialog .fault", "The lot has changed");
+    await look();
+    await type(" ");
+    await sees(clerk, "dialog [role=alert]", "Your last keys were not used");
+    assert.equal((await entry(1)).status, "open");
+  },
+
+  async "Z takes an ask with its bid when it rose over the price, though not the maximum"(world) {
+    const { clerk, type, look, bidUpTo, answered } = await atTheRostrum(world, "under-maximum");
+    await bidUpTo("bob", 1, 500);
+    await sees(clerk, ".leader", "Paddle 12");
+    await look();
+    await type("450a");
+    await answered();
+    await type("\t11b");
+    await sees(clerk, "[role=alert]", "look at who leads");
+    await look();
+    await clerk.keyboard.press("Escape");
+    await type("z");
+    await chosen(clerk, "£450, floor, alice, paddle 11, and its ask");
+  },
+
   async "a second Enter lowers no newcomer's maximum"(world) {
     const { clerk, type, look, bidUpTo, api, answered } = await atTheRostrum(world, "newcomer");
     await type("b");

@@ -371,7 +371,10 @@ export class Rostrum {
     this.#boxes.clear();
     const isCommand = Boolean(control) || FIGURE.test(event.key);
     const box = control ? "input:not([type=number], [inputmode=decimal])" : "input";
-    const astray = isCommand && !(event.target instanceof Element && event.target.matches(box));
+    // A space would press the button that has the focus, for a clerk who is still typing a reason.
+    const astray =
+      (isCommand || event.key === " ") &&
+      !(event.target instanceof Element && event.target.matches(box));
     if (!astray && !this.#dropping && !this.#locked) return this.#unused.remove();
     event.preventDefault();
     if (control) this.#commands.record(`${control.label}. Not done`, "bad");

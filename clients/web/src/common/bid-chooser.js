@@ -8,7 +8,7 @@ import { explain, fill, h } from "./dom.js";
 /**
  * An accepted bid, or with no source, an ask.
  * @typedef {{sequence: number, version?: number, amount?: number, kind?: string, source?: string,
- *   bidder?: string}} Move
+ *   bidder?: string, price?: number}} Move
  */
 
 const MOST_LISTED = 1000;
@@ -73,7 +73,8 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
     fill(chooser, prompt, options.flat());
     const at = moves.findIndex(mayBeTheSlip);
     const [, ask, earlier] = moves;
-    const rose = (ask?.amount ?? 0) > (earlier?.amount ?? state.opening);
+    const stood = earlier?.source ? earlier.price : earlier?.amount;
+    const rose = (ask?.amount ?? 0) > (stood ?? state.opening);
     if (at === 0 && rose) chooser.value = options[0][0].value;
     else chooser.value = at === 0 || moves[at]?.source ? `${moves[at].sequence}` : "";
   };
