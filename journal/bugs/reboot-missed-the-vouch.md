@@ -6,4 +6,5 @@
 
 **Cause.** It rebooted a node 900 ms after the vouch began. By then every shard had an owner and the operator's command had ended. A reboot after that, with a third node lost, [needs another vouch](../waiting-for-a-minority.md), which is an open bug with its own test.
 
-**Fix.** The reboot comes at the same times, or as soon as the first shard has an owner if that is sooner. So it is always in the middle.
+**Fix.** The reboot comes at the same times, or as soon as every shard has an owner if that is sooner, which is before the operator has seen it done.
+It first stopped at the first owner, and a second reader found that narrower than the old test.

@@ -42,7 +42,7 @@ class VouchTest {
 
     evening.vouch(evening.a);
     // A reboot after the vouch is done would need another.
-    for (int millis = 0; millis < 500 + 200 * seed && !hasAnOwner(evening); millis++) {
+    for (int millis = 0; millis < 500 + 200 * seed && !everyShardHasAnOwner(evening); millis++) {
       evening.world.run(1);
     }
     evening.reboot(evening.b);
@@ -150,9 +150,11 @@ class VouchTest {
         .allMatch(replica -> Epoch.of(replica.getFencingToken()) > 0);
   }
 
-  private static boolean hasAnOwner(Evening evening) {
+  private static boolean everyShardHasAnOwner(Evening evening) {
     return Stream.of(evening.b, evening.c)
-        .flatMap(machine -> Cluster.replicasOn(machine).stream())
-        .anyMatch(ReplicaStatus::getOwner);
+            .flatMap(machine -> Cluster.replicasOn(machine).stream())
+            .filter(ReplicaStatus::getOwner)
+            .count()
+        == Cluster.replicasOn(evening.c).size();
   }
 }
