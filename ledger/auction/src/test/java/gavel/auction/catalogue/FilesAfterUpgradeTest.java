@@ -116,6 +116,63 @@ class FilesAfterUpgradeTest {
     assertThat(code(lots(lot("100").setTitle("Mat")))).isEqualTo("invalid");
   }
 
+  /** Pins a limit: only a row's own stored code is compared with and without its apostrophe. */
+  @Test
+  @Tag("known-limit")
+  void aSellerWhoseCodeKeptItsApostropheMayBidOnANewLot() {
+    accepted(bidders(ada("ada").setConsignor("'100")));
+    room.upgrade();
+    accepted(lots(lot("2").setConsignor("100")));
+    String answer = code(room.max("ada", "2", 200));
+    assertThat(answer).isIn("", "own_lot");
+    assertThatThrownBy(() -> assertThat(answer).isEqualTo("own_lot"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Pins a limit: a file of bids does not look for an id with its apostrophe. */
+  @Test
+  @Tag("known-limit")
+  void aFileOfBidsMissesALotThatKeptItsApostrophe() {
+    accepted(lots(lot("'100")));
+    accepted(bidders(ada("ada")));
+    room.upgrade();
+    var list = room.staff();
+    var bid = list.getClientBidsBuilder().addBidsBuilder().setLot("100").setBidder("ada");
+    bid.setKind(BidKind.MAX).setAmount(pounds(200));
+    Result answer = room.send(list);
+    assertThatThrownBy(() -> accepted(answer)).hasMessageContaining("is not in the sale");
+  }
+
+  /** Pins a limit: a history that is too long to read counts as one that holds a lowering. */
+  @Test
+  @Tag("known-limit")
+  void aBusyLotRefusesARowThoughNothingWasCorrected() {
+    room.upgrade();
+    accepted(room.send(room.staff().setPutLot(lot("1").setTitle("Urn"))));
+    accepted(room.max("ada", "1", 200));
+    for (int rival = 0; rival < 500; rival++) {
+      room.exact("rival" + rival, "1", 100);
+    }
+    long placed = bids(1000);
+    assertThatThrownBy(() -> assertThat(placed).isOne()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Pins a limit: a program's list that goes in steps is taken for a file of format 4. */
+  @Test
+  @Tag("known-limit")
+  void aFileApprovesABidderWhomALongListMadePending() {
+    room.upgrade();
+    accepted(room.put(ada("ada").setStatus(RegistrationStatus.APPROVED)));
+    var list = PutBidders.newBuilder().addBidders(ada("ada").setStatus(RegistrationStatus.PENDING));
+    for (int other = 0; other < 300; other++) {
+      list.addBidders(ada("other" + other));
+    }
+    accepted(inSteps(room.staff().setPutBidders(list)));
+    Result answer = bidders(ada("ada").setStatus(RegistrationStatus.APPROVED));
+    assertThatThrownBy(() -> assertThat(answer.hasRefusal()).isTrue())
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void aListMayAddPaddlesAndStatuses() {
     accepted(bidders(ada("ben")));
