@@ -52,17 +52,7 @@ The rules of formats 3 and 4 stay in `ReserveCells` and `BidderFiles`, for their
 
 Once a file has agreed with an edit, a later file with a value that none has had applies, even if it was written earlier.
 
-A field that was cleared, or a name that was erased, before format 5 looks like one that was never filled.
+## Data from before the merge
 
-## Found last, and not mended
-
-A second separately run test found four more faults. Each has a test in `FilesAfterUpgradeTest` that is expected to fail. No fix was tried.
-
-| Fault | Cause |
-|---|---|
-| A seller whose code 0.5.0 stored as `'100` can bid on a new lot of `100` | The apostrophe is looked for only in a row's own stored value |
-| A file of bids cannot name such a lot or bidder | It is not looked for there at all |
-| On a lot with over 500 events, a client's raise is refused as corrected | A history that is too long to read counts as one with a lowering, even in a sale that never knew format 4 |
-| A file approves a bidder whom a long JSON list made pending | A list that goes in steps is taken for a file of format 4 |
-
-The first three are regressions. The fixes that brought them stay, since without those a spreadsheet's apostrophe listed lots twice, and an old row bought a lot for a client whose maximum had been lowered.
+Guessing the bases of older data caused four more bugs: [blanks that had been cleared](bugs/old-file-fills-older-blanks.md), [a program's long list](bugs/file-undoes-a-long-list.md),
+[a busy lot](bugs/busy-lot-refuses-a-raise.md) and [stored apostrophes](bugs/bid-file-misses-guarded-ids.md). Two of them struck new sales too, because nothing said whether a sale had any older data.

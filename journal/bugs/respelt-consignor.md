@@ -15,4 +15,4 @@ zeros, and a row whose title is that of its twin.
 **Test.** `ReimportApiTest.aConsignorThatHasLostItsZerosIsRefused` and `aRespeltLotDoesNotOverwriteItsTwin`;
 `TwoReadingsTest.aConsignorIsReadAsAnIdIs`.
 
-**Not done.** Keeping the stored one would silently drop a true correction. A new lot has no stored consignor to compare with.
+**Not done.** Keeping the stored one would silently drop a true correction. A new lot has no stored consignor to compare with, so [its seller is recognised at the bid](respelt-seller-bids.md).

@@ -8,6 +8,6 @@
 
 **Fix.** In format 5 it is one. It is not replayed, and cannot be struck. Storing the ask in each bid would have been exact for every cause, but would have made every bid of a storm longer.
 
-**What is left.** A reserve that was lowered before the upgrade to format 5 is not linked, and is still missed.
+A reserve that was lowered before the upgrade is not linked, and was at first still missed. So in a sale from before format 5, the replay of a lot that staff have edited reads every event, as it does for lots older than the links. That takes more steps on a lot with many refusals.
 
-**Tests.** `RoomReplayTest.aHandThatTookTheAskAboveALoweredReserveOnlyAnsweredTheSlip`. The model of `CorrectionsPropertyTest` never lowers a reserve.
+**Tests.** `RoomReplayTest.aHandThatTookTheAskAboveALoweredReserveOnlyAnsweredTheSlip` and `aReserveThatFormat4LoweredHadRaisedTheAskToo`. The model of `CorrectionsPropertyTest` never lowers a reserve.

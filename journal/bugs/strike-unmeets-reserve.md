@@ -12,5 +12,12 @@ The model of `CorrectionsPropertyTest` had the same mistake, since one author wr
 
 **Tests.** `RoomReplayTest.aLeadersBidOfTheReserveOutlastsTheStrikeOfAnUnrelatedBid`.
 
-**Still open.** A second separately run test had a bidder jump to just under the reserve, and then bid the reserve, which was the ask. A strike lowers her jump, so the replay takes that ask for the slip's doing, and lowers her second bid too.
-The lot is then under its reserve until she bids again. A fix must know that she led the old lot when she bid, which a replay does not yet keep. `RoomReplayTest.aLeadersBidOfTheReserveAtHerOwnAskIsStillLowered` shows it.
+## Again, after a jump
+
+A second separately run test had a bidder jump to just under the reserve, and then bid the reserve, which was the ask. A strike lowers her jump, so the replay took that ask for the slip's doing, and lowered her second bid too.
+
+The replay now keeps who led the old lot under its reserve. That bidder can only have been bidding to meet the reserve, whatever the ask was. The manual and the property test's model have the same rule.
+
+The first attempt asked only whether she had led. The property test then found a bidder who followed her own bid because a paddle had been corrected, above a reserve that was met already. That is no bid of the reserve.
+
+**Test.** `RoomReplayTest.aLeadersBidOfTheReserveAtHerOwnAskStands`.

@@ -1,6 +1,7 @@
 package gavel.auction;
 
 import gavel.auction.bidding.OnCommission;
+import gavel.auction.catalogue.Respellings;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
@@ -43,13 +44,14 @@ final class OpenEnds {
     if (shard.rules().datesClientBids()
         && command.hasClientBids()
         && !command.getClientBids().getDryRun()) {
-      return command.getClientBids().getBidsList().stream()
-          .anyMatch(
-              bid -> {
-                Lot lot = workingSet.findLot(sale, bid.getLot());
-                return lot != null
-                    && mayBeLate(sale, onCommission.lotOfRow(sale, lot), bid, readAt);
-              });
+      return new Respellings(workingSet)
+          .asStored(sale, command.getClientBids()).stream()
+              .anyMatch(
+                  bid -> {
+                    Lot lot = workingSet.findLot(sale, bid.getLot());
+                    return lot != null
+                        && mayBeLate(sale, onCommission.lotOfRow(sale, lot), bid, readAt);
+                  });
     }
     return lotsOf(command).stream()
         .map(id -> workingSet.findLot(sale, id))

@@ -1,12 +1,10 @@
 package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -308,13 +306,12 @@ class FilesAndEditsApiTest extends ApiFixture {
         .is(200, "accepted=1", "refused/0/code=own_lot", "refused/1/code=own_lot");
   }
 
-  /** Pins a limit: lots are not filed by their consignor. */
   @Test
-  @Tag("known-limit")
-  void aLaterBidderWhoseIdALotHasRespeltIsStillImported() {
+  void aLaterBidderWhoseIdALotHasRespeltIsItsSeller() {
     lots("", "Lot,Title,Opening,Consignor\n3,Rug,5,42").is(200);
-    Reply reply = bidders("", "Bidder\n042");
-    assertThatThrownBy(() -> reply.is(422)).isInstanceOf(AssertionError.class);
+    bidders("", "Bidder\n042").is(200);
+    publish();
+    bids("", BIDS + "3,042,200").is(200, "accepted=0", "refused/0/code=own_lot");
   }
 
   @Test

@@ -8,7 +8,6 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.ClientBid;
-import gavel.protocol.auction.Event;
 import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.store.OwnBid;
@@ -26,15 +25,13 @@ final class BidCells {
   /** How many of a client's amounts on a lot are kept. */
   private static final int MAX_AMOUNTS = 32;
 
-  /** Bounds the look through a lot's history. Beyond it, a raise is in doubt. */
-  private static final int MAX_EVENTS = 500;
-
   /** Stands for the amounts from before a lowering that nothing kept. */
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   private final WorkingSet workingSet;
   private final Sale sale;
   private final Bidder client;
+  private final OlderLowerings lowerings;
   private final Keys key;
   private final Cells cells;
 
@@ -47,7 +44,14 @@ final class BidCells {
   /** The lot and those whose bids it has carried on. */
   private final List<Lot> offers = new ArrayList<>();
 
-  BidCells(WorkingSet workingSet, Sale sale, Lot lot, Bidder client, OnEdits told) {
+  BidCells(
+      WorkingSet workingSet,
+      Sale sale,
+      Lot lot,
+      Bidder client,
+      OlderLowerings lowerings,
+      OnEdits told) {
+    this.lowerings = lowerings;
     this.workingSet = workingSet;
     this.sale = sale;
     this.client = client;
@@ -118,28 +122,7 @@ final class BidCells {
   private boolean wasLoweredUnrecorded() {
     return standing != 0
         && cells.all(AMOUNT).isEmpty()
-        && offers.stream().anyMatch(this::mayHaveLowered);
-  }
-
-  private boolean mayHaveLowered(Lot lot) {
-    if (lot.state.getEdited() == 0 && !sale.isFromFirstRules()) {
-      return false;
-    }
-    int[] read = {0};
-    boolean[] may = {false};
-    workingSet
-        .history
-        .of(sale, lot)
-        .read(
-            0,
-            event -> {
-              may[0] =
-                  ++read[0] > MAX_EVENTS
-                      || (event.getType() == Event.Type.MAXIMUM_LOWERED
-                          && event.getBidder().equals(client.id));
-              return !may[0];
-            });
-    return may[0];
+        && offers.stream().anyMatch(lot -> lowerings.mayInclude(lot, client.id));
   }
 
   /** Tells a row that only repeats the client's bid from one that was meant to lower it. */

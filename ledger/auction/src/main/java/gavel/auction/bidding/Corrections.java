@@ -249,7 +249,9 @@ public final class Corrections {
       String id = lot.state.getLeader();
       Bidder leader = id.isEmpty() ? null : workingSet.bidder(sale, id);
       if (leader != null && workingSet.shard.rules().weighsCells()) {
-        new BidCells(workingSet, sale, lot, leader, OnEdits.REFUSE_FILE).rememberStanding();
+        var lowerings = new OlderLowerings(workingSet, sale);
+        new BidCells(workingSet, sale, lot, leader, lowerings, OnEdits.REFUSE_FILE)
+            .rememberStanding();
       }
       bidding.lead(sale, lot, leader, amount);
       if (leader != null) {

@@ -88,16 +88,26 @@ public final class Eligibility {
     // An id may begin or end with a space.
     boolean byExactId = bidder.state.getConsignor().isEmpty() && bidder.id.equals(consignor);
     return bidder.isConsignor(consignor)
-        || isSameNumber(bidder.state.getConsignor(), consignor)
+        || isRespeltSeller(sale, bidder, consignor)
         || (byExactId && workingSet.shard.rules().matchesSellersExactly());
   }
 
-  /** A spreadsheet drops the zeros of a consignor's code, in the catalogue or in the other list. */
-  private boolean isSameNumber(String code, String consignor) {
-    return !code.isEmpty()
-        && workingSet.shard.rules().weighsCells()
-        && code.chars().allMatch(Character::isDigit)
-        && Respellings.unpadded(code).equals(Respellings.unpadded(consignor.strip()));
+  /**
+   * A spreadsheet may have respelt the consignor, in the catalogue or in the list of bidders. An id
+   * with other zeros is somebody else's only if the sale has both.
+   */
+  private boolean isRespeltSeller(Sale sale, Bidder bidder, String consignor) {
+    if (consignor.isEmpty() || !workingSet.shard.rules().weighsCells()) {
+      return false;
+    }
+    String seller = Respellings.unguarded(consignor.strip());
+    String code = bidder.state.getConsignor();
+    if (!code.isEmpty()) {
+      return Respellings.plain(code).equalsIgnoreCase(Respellings.plain(seller));
+    }
+    return Respellings.unguarded(bidder.id).equals(seller)
+        || (Respellings.plain(bidder.id).equals(Respellings.plain(seller))
+            && !(SizeLimits.isId(seller) && workingSet.bidder(sale, seller).isRegistered()));
   }
 
   /** It happens only if staff name the seller after the bid. */

@@ -46,6 +46,12 @@ public final class Moves {
    * @return where to go on if that was too few, or else 0
    */
   public static long walk(Timeline timeline, long from, int most, Predicate<Event> visitor) {
+    return walk(timeline, from, most, true, visitor);
+  }
+
+  /** The same, or else through every event, since format 4's links pass over a lowered reserve. */
+  static long walk(
+      Timeline timeline, long from, int most, boolean byLinks, Predicate<Event> visitor) {
     long next = from;
     for (int read = 0; next != 0 && read < most; read++) {
       Event event = timeline.back(next);
@@ -53,7 +59,8 @@ public final class Moves {
           && (!visitor.test(event) || event.getType() == Event.Type.LOT_CREATED)) {
         return 0;
       }
-      next = event.getPreviousMove() == 0 ? timeline.previous() : event.getPreviousMove();
+      next =
+          byLinks && event.getPreviousMove() != 0 ? event.getPreviousMove() : timeline.previous();
     }
     return next;
   }

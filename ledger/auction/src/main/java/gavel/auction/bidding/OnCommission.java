@@ -89,10 +89,12 @@ public final class OnCommission {
   }
 
   public Result list(Sale sale, Command command, long readAt) {
-    ClientBids list = command.getClientBids();
-    if (list.getBidsCount() > SizeLimits.MAX_CLIENT_BIDS) {
+    ClientBids given = command.getClientBids();
+    if (given.getBidsCount() > SizeLimits.MAX_CLIENT_BIDS) {
       return Code.TOO_LARGE.result("a list may have " + SizeLimits.MAX_CLIENT_BIDS + " bids");
     }
+    List<ClientBid> rows = new Respellings(workingSet).asStored(sale, given);
+    ClientBids list = given.toBuilder().clearBids().addAllBids(rows).build();
     Problems problems = check(sale, list);
     if (problems.any()) {
       return problems.refusal();
@@ -104,10 +106,11 @@ public final class OnCommission {
           "these bids would extend too many linked lots at once; send them in shorter lists");
     }
     var placed = PlacedBids.newBuilder().setDryRun(list.getDryRun()).setReading(list.getReading());
+    var lowerings = new OlderLowerings(workingSet, sale);
     for (ClientBid bid : list.getBidsList()) {
       Lot lot = lotOfRow(sale, workingSet.lot(sale, bid.getLot()));
       Bidder client = Objects.requireNonNull(client(sale, bid));
-      var refusal = row(sale, lot, client, event(bid, command), list, readAt);
+      var refusal = row(sale, lot, client, event(bid, command), list, lowerings, readAt);
       if (refusal == null) {
         placed.setAccepted(placed.getAccepted() + 1);
       } else {
@@ -133,10 +136,16 @@ public final class OnCommission {
 
   /** Places a list's bid, or in a dry run foresees it. Returns its refusal, if it has one. */
   private Refusal.@Nullable Builder row(
-      Sale sale, Lot lot, Bidder client, Event.Builder bid, ClientBids list, long readAt) {
+      Sale sale,
+      Lot lot,
+      Bidder client,
+      Event.Builder bid,
+      ClientBids list,
+      OlderLowerings lowerings,
+      long readAt) {
     BidCells cells =
         workingSet.shard.rules().weighsCells()
-            ? new BidCells(workingSet, sale, lot, client, list.getOnEdits())
+            ? new BidCells(workingSet, sale, lot, client, lowerings, list.getOnEdits())
             : null;
     long amount = bid.getAmount();
     var refusal = cells == null ? null : cells.refuseOld(amount);

@@ -199,7 +199,7 @@ final class Replay {
         bid(lot, again);
       }
       if (progress.getReplaysTheRoom()) {
-        noteOldAsk(move);
+        noteOldStanding(move);
       }
     }
     var listed = dropped.subList(Math.max(0, dropped.size() - MAX_LISTED), dropped.size());
@@ -228,7 +228,8 @@ final class Replay {
 
   private void readPart() {
     Timeline timeline = workingSet.history.of(sale, old);
-    progress.setNext(Moves.walk(timeline, progress.getNext(), step, this::gather));
+    boolean byLinks = !(progress.getReplaysTheRoom() && old.mayHaveOlderEdits(sale));
+    progress.setNext(Moves.walk(timeline, progress.getNext(), step, byLinks, this::gather));
   }
 
   private void storePart() {
@@ -281,7 +282,12 @@ final class Replay {
     return true;
   }
 
-  private void noteOldAsk(Event move) {
+  private void noteOldStanding(Event move) {
+    if (move.getPrice() >= old.state.getReserve()) {
+      progress.clearLeaderUnderReserve();
+    } else if (move.getLeading()) {
+      progress.setLeaderUnderReserve(move.getBidder());
+    }
     if (move.getType() == Event.Type.ASK_SET) {
       progress.setOldAsk(move.getAmount());
     } else {
@@ -394,7 +400,10 @@ final class Replay {
     }
     if (progress.getReplaysTheRoom() && RoomBids.isOne(bid)) {
       bid.setOverride(bid.getOverride() && !progress.getLastWasDropped());
-      RoomBids.lower(sale, lot, bid, progress.getOldAsk(), leads, answersASlip);
+      // Whoever led already was answering nobody, and could bid only to meet the reserve.
+      boolean led =
+          !bid.getBidder().isEmpty() && bid.getBidder().equals(progress.getLeaderUnderReserve());
+      RoomBids.lower(sale, lot, bid, progress.getOldAsk(), leads, answersASlip && !led);
     } else {
       bid.setKind(BidKind.MAX);
     }

@@ -15,6 +15,7 @@ import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Weighs the {@link Cells} of one row of a list of bidders. An empty cell says nothing. */
 public final class BidderCells {
@@ -58,6 +59,31 @@ public final class BidderCells {
         .build();
   }
 
+  /**
+   * An erasure left no mark before format 5, so it may be why a bidder of such a sale is nameless.
+   * Call this if the house may have made one.
+   */
+  void doubtOlderErasure(BidderSpec row, Problems problems) {
+    boolean nameless =
+        Stream.of(NAME, EMAIL)
+            .allMatch(
+                field -> !has(present, field) && cells.all(field).stream().allMatch(it -> it == 0));
+    if (!nameless
+        || !(has(row, NAME) || has(row, EMAIL))
+        || !bidder.isRegistered()
+        || sale.lastEditBeforeFifth() == 0
+        || cells.record().getErased()) {
+      return;
+    }
+    if (cells.doubt() == Verdict.DOUBTFUL) {
+      problems.conflict(
+          Code.BIDDER_EXISTS,
+          has(row, NAME) ? "name" : "email",
+          "is blank in the sale, and may have been erased; " + Cells.REMEDY);
+    }
+    cells.record().setErased(cells.doubt() != Verdict.APPLIES);
+  }
+
   /** The row without a name or email that has been erased, and not given by hand since. */
   BidderSpec withoutErased(BidderSpec row) {
     BidderSpec.Builder rest = row.toBuilder();
@@ -79,7 +105,7 @@ public final class BidderCells {
     boolean untouched = bidder.state.getEdited() == 0 && !sale.isFromFirstRules();
     boolean wasListed = FIELDS.stream().anyMatch(field -> has(listed, field));
     // A list numbers its writes as staff's are, and before format 5 kept none of its defaults.
-    boolean fromOlderList = cells.isEmpty() && (wasListed || isLastSavedByList());
+    boolean fromOlderList = cells.isEmpty() && (wasListed || isLastSavedByOlderList());
     BidderSpec.Builder news = given.toBuilder().clearUnbarred();
     for (int field : FIELDS) {
       if (has(listed, field)) {
@@ -91,8 +117,8 @@ public final class BidderCells {
         // Paddles that nobody gave follow the order of registration.
         cells.assume(
             field,
-            isLastSavedByList() && wasListed ? present.getPaddle() : bidder.state.getNumber());
-      } else if (fromOlderList && field == STATUS && (bidder.isApproved() || isLastSavedByList())) {
+            isLastSavedByOlderList() && wasListed ? present.getPaddle() : bidder.state.getNumber());
+      } else if (fromOlderList && field == STATUS && bidder.isApproved()) {
         cells.assume(field, mark(present, field));
       }
       if (has(given, field) && !applies(field, mark(given, field), problems)) {
@@ -141,9 +167,11 @@ public final class BidderCells {
     return undecided ? Verdict.APPLIES : cells.weigh(STATUS, cell, has);
   }
 
-  private boolean isLastSavedByList() {
+  private boolean isLastSavedByOlderList() {
     long edit = bidder.state.getEdited();
-    return edit != 0 && edit == sale.state.getEdits().getBidders();
+    return edit != 0
+        && edit == sale.state.getEdits().getBidders()
+        && edit <= sale.lastEditBeforeFifth();
   }
 
   private boolean isLast(int field, long cell) {

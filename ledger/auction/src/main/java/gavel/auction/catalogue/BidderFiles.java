@@ -36,6 +36,9 @@ final class BidderFiles {
         workingSet.shard.rules().weighsCells()
             ? new BidderCells(workingSet.records, sale, workingSet.bidder(sale, id), told)
             : null;
+    if (cells != null && workingSet.houses.of(sale.record().getHouse()).getRevision() > 0) {
+      cells.doubtOlderErasure(cellsOfRow, problems);
+    }
     BidderSpec given = cells == null ? cellsOfRow : cells.withoutErased(cellsOfRow);
     BidderSpec last = last(sale, id);
     BidderSpec written = keepWholeName(sale, given.toBuilder().setBidder(id), last, problems);

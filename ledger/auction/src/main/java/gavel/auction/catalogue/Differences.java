@@ -1,7 +1,9 @@
 package gavel.auction.catalogue;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import gavel.protocol.auction.Difference;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.SaleTerms;
 import java.util.Set;
@@ -22,6 +24,16 @@ final class Differences {
     var found = Difference.newBuilder();
     return compare(
         before, after, found.getTermsBeforeBuilder(), found.getTermsAfterBuilder(), found);
+  }
+
+  /**
+   * Whether this is a save of a lot that changed the field, or that does not say what it changed.
+   */
+  static boolean mayInclude(Event event, FieldDescriptor field) {
+    return event.getType() == Event.Type.LOT_CHANGED
+        && (!event.hasDifference()
+            || event.getDifference().getFieldsList().contains(field.getNumber())
+            || event.getDifference().getOnlyNamedList().contains(field.getName()));
   }
 
   private static Difference.Builder compare(

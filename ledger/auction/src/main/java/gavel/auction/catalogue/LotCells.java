@@ -24,6 +24,12 @@ final class LotCells {
   private static final int RESERVE = LotSpec.RESERVE_FIELD_NUMBER;
   private static final int ENDS_AT = LotSpec.ENDS_AT_FIELD_NUMBER;
 
+  /** A base that no cell and no value equals. */
+  private static final long UNKNOWN = -1;
+
+  /** Bounds the look through a lot's history. Beyond it, a blank is in doubt. */
+  private static final int MAX_EVENTS = 200;
+
   /** The title is first among them. */
   private static final List<FieldDescriptor> FIELDS =
       LotSpec.getDescriptor().getFields().stream()
@@ -122,6 +128,9 @@ final class LotCells {
   private void weighAll(Lot lot, LotSpec before, LotSpec.Builder spec) {
     LotSpec present = before.toBuilder().setReserve(lot.state.getReserve()).build();
     assumeBases(cells, sale, lot, before);
+    if (lot.mayHaveOlderEdits(sale)) {
+      doubtOlderBlanks(lot, present, spec);
+    }
     // An edit was made to the goods that had this number, and may not suit those that take it.
     boolean otherGoods = !sale.state.getImport().getSameGoods() && bringsOtherGoods(present, spec);
     for (FieldDescriptor field : FIELDS) {
@@ -155,6 +164,32 @@ final class LotCells {
       cells.note(number, cell, has);
       carryOut(verdict, field, before, present, spec);
     }
+  }
+
+  /** A blank that has no base was cleared before format 5 if any save has changed its field. */
+  private void doubtOlderBlanks(Lot lot, LotSpec present, LotSpec.Builder spec) {
+    List<FieldDescriptor> filled =
+        FIELDS.stream()
+            .filter(field -> cells.last(field.getNumber()) == null)
+            .filter(field -> Cells.mark(present.getField(field)) == 0)
+            .filter(field -> Cells.mark(spec.getField(field)) != 0)
+            .toList();
+    if (filled.isEmpty()) {
+      return;
+    }
+    int[] read = {0};
+    workingSet
+        .history
+        .of(sale, lot)
+        .read(
+            0,
+            event -> {
+              boolean tooLong = ++read[0] > MAX_EVENTS;
+              filled.stream()
+                  .filter(field -> tooLong || Differences.mayInclude(event, field))
+                  .forEach(field -> cells.assume(field.getNumber(), UNKNOWN));
+              return !tooLong;
+            });
   }
 
   /** A new title may be other goods. So may other new words, where lots share a title. */
@@ -227,7 +262,7 @@ final class LotCells {
       FIELDS.forEach(field -> cells.assume(field.getNumber(), Cells.mark(present.getField(field))));
     } else if (before.getReserve() != present.getReserve() && cells.last(RESERVE) == null) {
       // Any cell then counts as a new one over an edit, though the reserve was lowered to nothing.
-      cells.assume(RESERVE, -1);
+      cells.assume(RESERVE, UNKNOWN);
     }
   }
 

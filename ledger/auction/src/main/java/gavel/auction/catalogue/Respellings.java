@@ -7,6 +7,7 @@ import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.ClientBid;
+import gavel.protocol.auction.ClientBids;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.auction.store.LotRecord;
@@ -60,6 +61,17 @@ public final class Respellings {
   /** An id without the zeros that lead its numbers: 7A for 007A, but 1.01 as it is. */
   public static String unpadded(String id) {
     return id.indexOf('0') < 0 ? id : LEADING_ZEROS.matcher(id).replaceAll("");
+  }
+
+  /** An id without the apostrophe that has a spreadsheet keep it as text. */
+  public static String unguarded(String id) {
+    return id.length() > 1 && id.startsWith(GUARD) ? id.substring(1) : id;
+  }
+
+  /** The same, and if it is a whole number, without its leading zeros. Every bid may ask. */
+  public static String plain(String id) {
+    String bare = unguarded(id);
+    return bare.startsWith("0") && DIGITS.matcher(bare).matches() ? unpadded(bare) : bare;
   }
 
   /** An id that is a number without the zeros that end its fraction, or else the id itself. */
@@ -200,11 +212,33 @@ public final class Respellings {
     }
   }
 
+  /** A list's bids, with the apostrophes that the sale has kept in their ids since format 4. */
+  public List<ClientBid> asStored(Sale sale, ClientBids list) {
+    return workingSet.shard.rules().weighsCells()
+        ? list.getBidsList().stream().map(bid -> asStored(sale, bid)).toList()
+        : list.getBidsList();
+  }
+
+  private ClientBid asStored(Sale sale, ClientBid bid) {
+    ClientBid.Builder stored = bid.toBuilder();
+    String lot = GUARD + bid.getLot();
+    if (workingSet.findLot(sale, bid.getLot()) == null && workingSet.findLot(sale, lot) != null) {
+      stored.setLot(lot);
+    }
+    String bidder = GUARD + bid.getBidder();
+    if (SizeLimits.isId(bid.getBidder())
+        && !workingSet.bidder(sale, bid.getBidder()).isRegistered()
+        && registered(sale, bidder) != null) {
+      stored.setBidder(bidder);
+    }
+    return stored.build();
+  }
+
   /** Refuses a client's bid whose lot or bidder may be another that the sale has, respelt. */
   public void bid(Sale sale, ClientBid bid, Problems problems) {
     if (bid.getLotAsNumber() && SizeLimits.isId(bid.getLot())) {
       List<LotRecord> alike = new ArrayList<>();
-      spellings(bid.getLot()).forEach(spelling -> findAlike(sale, spelling, alike));
+      spellings(unguarded(bid.getLot())).forEach(spelling -> findAlike(sale, spelling, alike));
       alike.stream()
           .map(LotRecord::getLot)
           .filter(id -> !id.equals(bid.getLot()))
@@ -213,7 +247,7 @@ public final class Respellings {
     }
     // A paddle says which of them is meant.
     if (bid.getBidderAsNumber() && bid.getPaddle() == 0) {
-      String twin = twinOfBidder(sale, bid.getBidder());
+      String twin = twinOfBidder(sale, unguarded(bid.getBidder()));
       if (twin != null) {
         refuseReference("bidder", twin, bid.getBidder(), problems);
       }

@@ -83,8 +83,7 @@ public final class Revisions {
       return;
     }
     Edits.Builder edits = sale.state.getEditsBuilder();
-    long edit = edits.getLast() + 1;
-    edits.setLast(edit);
+    long edit = next(sale);
     if (command.hasPutSale()) {
       edits
           .setTerms(edit)
@@ -99,9 +98,9 @@ public final class Revisions {
       stamp(sale, workingSet.lot(sale, result.getLot().getView().getLot()), edit);
     }
     if (!command.hasDeleteLot() && !command.hasRenumberLot()) {
-      lots(command).forEach(id -> stamp(sale, workingSet.lot(sale, id), edit));
+      lots(sale, command).forEach(id -> stamp(sale, workingSet.lot(sale, id), edit));
     } else if (workingSet.shard.rules().remembersRemovedLots()) {
-      workingSet.stampDeletedLot(sale, lots(command).getFirst(), edit);
+      workingSet.stampDeletedLot(sale, lots(sale, command).getFirst(), edit);
     }
     for (String id : bidders(command)) {
       Bidder bidder = workingSet.bidder(sale, id);
@@ -113,9 +112,7 @@ public final class Revisions {
   /** Numbers a leader's raise, which may change no version. */
   public void noteRaise(Sale sale, Lot lot, boolean unseen) {
     if (workingSet.shard.rules().guardsRaises()) {
-      Edits.Builder edits = sale.state.getEditsBuilder();
-      edits.setLast(edits.getLast() + 1);
-      lot.state.setRaised(edits.getLast()).setRaisedUnseenAt(unseen ? lot.state.getRevision() : 0);
+      lot.state.setRaised(next(sale)).setRaisedUnseenAt(unseen ? lot.state.getRevision() : 0);
     }
   }
 
@@ -134,6 +131,14 @@ public final class Revisions {
         ? Code.EDITED_MEANWHILE.refusal(
             raised + ", which no version shows; look at the lot again, and send based_on")
         : null;
+  }
+
+  private long next(Sale sale) {
+    Edits.Builder edits = sale.state.getEditsBuilder();
+    if (workingSet.shard.rules().weighsCells()) {
+      edits.setBeforeFifth(sale.lastEditBeforeFifth());
+    }
+    return edits.setLast(edits.getLast() + 1).getLast();
   }
 
   private static void stamp(Sale sale, Lot lot, long edit) {
@@ -162,7 +167,7 @@ public final class Revisions {
     if (isAfter(command.hasPutSale() ? edits.getTerms() : edits.getUnits(), seen)) {
       return "the terms were saved by another request meanwhile";
     }
-    List<String> lots = lots(command);
+    List<String> lots = lots(sale, command);
     List<String> bidders = bidders(command);
     if ((command.getImportStep().hasLots() || !lots.isEmpty()) && isAfter(edits.getLots(), seen)) {
       return "a catalogue was imported meanwhile";
@@ -209,7 +214,7 @@ public final class Revisions {
     return workingSet.shard.version(edit + 1);
   }
 
-  private static List<String> lots(Command command) {
+  private List<String> lots(Sale sale, Command command) {
     return switch (command.getBodyCase()) {
       case PUT_LOT -> List.of(command.getPutLot().getLot());
       case PUT_LOTS -> command.getPutLots().getLotsList().stream().map(LotSpec::getLot).toList();
@@ -219,7 +224,8 @@ public final class Revisions {
       case LOWER_RESERVE -> List.of(command.getLowerReserve().getLot());
       case CLIENT_BID -> List.of(command.getClientBid().getLot());
       case CLIENT_BIDS ->
-          command.getClientBids().getBidsList().stream().map(ClientBid::getLot).toList();
+          new Respellings(workingSet)
+              .asStored(sale, command.getClientBids()).stream().map(ClientBid::getLot).toList();
       case DELETE_LOT -> List.of(command.getDeleteLot().getLot());
       case RENUMBER_LOT -> List.of(command.getRenumberLot().getLot());
       case ADJUST -> List.of(command.getAdjust().getLot());

@@ -88,6 +88,11 @@ public final class Staging {
     }
     Import.Builder open =
         sale.state.getImportBuilder().setExpiresAt(workingSet.shard.now() + IDLE_MS);
+    if (open.getWeighsCells() != workingSet.shard.rules().weighsCells()) {
+      // Its rows were checked by the rules from before an upgrade, so its sender must start again.
+      open.setPhase(Import.Phase.DISCARDING).clearFaults();
+      return progress(sale);
+    }
     if (step.getNumber() != nextStep(open)) {
       return progress(sale, step);
     }
@@ -132,6 +137,7 @@ public final class Staging {
             .setKey(command.getKey())
             .setDigest(step.getDigest())
             .setOfLots(step.hasLots())
+            .setWeighsCells(workingSet.shard.rules().weighsCells())
             .setSameGoods(command.getSameGoods())
             .setRows(step.getRows())
             .setTermsDigest(termsDigest(sale))

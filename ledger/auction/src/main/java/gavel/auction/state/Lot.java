@@ -156,6 +156,11 @@ public final class Lot extends Cached {
     return Math.floorDiv(whole, pieces());
   }
 
+  /** Whether staff may have edited it before format 5, which only its history would show. */
+  public boolean mayHaveOlderEdits(Sale sale) {
+    return sale.isFromFirstRules() || (state.getEdited() != 0 && sale.lastEditBeforeFifth() != 0);
+  }
+
   public boolean hasBids() {
     return state.getPrice() > 0;
   }

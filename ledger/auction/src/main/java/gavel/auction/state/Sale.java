@@ -186,6 +186,12 @@ public final class Sale extends Cached {
     return !state.hasExtendedThrough() || state.getBracketedLate();
   }
 
+  /** The number of staff's last write before format 5, or 0. */
+  public long lastEditBeforeFifth() {
+    var edits = state.getEditsOrBuilder();
+    return edits.hasBeforeFifth() ? edits.getBeforeFifth() : edits.getLast();
+  }
+
   public String money(long amount) {
     return Money.format(amount, terms().getCurrency());
   }

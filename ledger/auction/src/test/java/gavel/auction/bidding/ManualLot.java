@@ -23,8 +23,10 @@ final class ManualLot {
     }
   }
 
-  /** A bid, the ask that it met, and the price that it left. */
-  record Placed(Bid bid, long ask, long price) {}
+  /**
+   * A bid, the ask that it met, the price that it left, and if its bidder led under the reserve.
+   */
+  record Placed(Bid bid, long ask, long price, boolean byLeader) {}
 
   final List<Placed> bids = new ArrayList<>();
   final long reserve;
@@ -66,6 +68,7 @@ final class ManualLot {
 
   private void place(Bid bid, long least, long most) {
     long ask = ask();
+    boolean byLeader = leads(bid) && price < reserve;
     if (bid.amount() > maximum || (leads(bid) && bid.amount() == maximum)) {
       if (bid.exact()) {
         price = bid.amount();
@@ -81,7 +84,7 @@ final class ManualLot {
       percents.put(bid.bidder(), bid.percent());
     }
     price = Math.clamp(maximum >= reserve ? Math.max(price, reserve) : price, least, most);
-    bids.add(new Placed(bid, ask, price));
+    bids.add(new Placed(bid, ask, price, byLeader));
   }
 
   void hammer(String named) {
@@ -113,7 +116,8 @@ final class ManualLot {
       if (answers || againstSelf) {
         bid =
             bid.inRoom()
-                ? next.handWithoutSlip(bid, bid.amount() > bids.get(i).ask(), answers)
+                ? next.handWithoutSlip(
+                    bid, bid.amount() > bids.get(i).ask(), answers && !bids.get(i).byLeader())
                 : bid.at(bid.amount(), false);
       }
       if (!next.leads(bid) || bid.amount() >= next.maximum) {

@@ -11,7 +11,6 @@ import static gavel.protocol.auction.Rostrum.Action.OPEN;
 import static gavel.protocol.auction.Rostrum.Action.PASS;
 import static gavel.protocol.auction.Rostrum.Action.REOPEN;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Adjust;
@@ -24,7 +23,6 @@ import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -179,18 +177,26 @@ class RoomReplayTest {
     assertThat(room.view("1-R-R").getPrice()).isEqualTo(pounds(550));
   }
 
-  /** Expected to fail: her own jump set the ask of 500, but the replay blames the struck bid. */
   @Test
-  @Tag("known-limit")
-  void aLeadersBidOfTheReserveAtHerOwnAskIsStillLowered() {
+  void aLeadersBidOfTheReserveAtHerOwnAskStands() {
     room = live(500);
     hand(12, 100);
     long slip = hand(13, 120);
     hand(11, 480);
     hand(11, 500);
-    String after = strike(slip);
-    assertThatThrownBy(() -> assertThat(after).isEqualTo("OPEN p11 500"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(strike(slip)).isEqualTo("OPEN p11 500");
+  }
+
+  @Test
+  void aReserveThatFormat4LoweredHadRaisedTheAskToo() {
+    room = live(Saleroom.inFormat(4), 4000);
+    commission(13, 300);
+    long slip = commission(11, 3000);
+    var lower = LowerReserve.newBuilder().setLot("1").setReserve(pounds(1000));
+    accepted(room.send(room.staff().setLowerReserve(lower)));
+    hand(12, room.view("1").getAsk() / 100);
+    room.upgrade();
+    assertThat(strike(slip)).isEqualTo("OPEN p13 120");
   }
 
   @Test

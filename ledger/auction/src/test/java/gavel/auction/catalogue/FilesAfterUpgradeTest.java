@@ -7,21 +7,28 @@ import static gavel.auction.Saleroom.parse;
 import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.house.HouseDesk;
+import gavel.auction.state.Rules;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.OnEdits;
+import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.PutBidders;
+import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.house.HouseCommand;
-import org.junit.jupiter.api.Tag;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that format 4 took are imported again in format 5. */
 class FilesAfterUpgradeTest {
@@ -116,61 +123,76 @@ class FilesAfterUpgradeTest {
     assertThat(code(lots(lot("100").setTitle("Mat")))).isEqualTo("invalid");
   }
 
-  /** Pins a limit: only a row's own stored code is compared with and without its apostrophe. */
-  @Test
-  @Tag("known-limit")
-  void aSellerWhoseCodeKeptItsApostropheMayBidOnANewLot() {
-    accepted(bidders(ada("ada").setConsignor("'100")));
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"ada,'100,100", "ada,100,'100", "ada,'v7,V7", "'100,,100", "100,,'100", "042,,42"})
+  void aSellerIsKnownWithOrWithoutAnApostropheOrZeros(
+      String id, @Nullable String code, String consignor) {
+    accepted(lots(lot("2").setConsignor(consignor)));
+    accepted(bidders(code == null ? ada(id) : ada(id).setConsignor(code)));
     room.upgrade();
-    accepted(lots(lot("2").setConsignor("100")));
-    String answer = code(room.max("ada", "2", 200));
-    assertThat(answer).isIn("", "own_lot");
-    assertThatThrownBy(() -> assertThat(answer).isEqualTo("own_lot"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(code(room.max(id, "2", 200))).isEqualTo("own_lot");
   }
 
-  /** Pins a limit: a file of bids does not look for an id with its apostrophe. */
   @Test
-  @Tag("known-limit")
-  void aFileOfBidsMissesALotThatKeptItsApostrophe() {
+  void aBidderIsNotTheSellerIfAnotherHasThatVeryId() {
+    accepted(lots(lot("2").setConsignor("42")));
+    accepted(room.put(ada("42")));
+    room.upgrade();
+    accepted(room.max("042", "2", 200));
+  }
+
+  @Test
+  void aFileOfBidsFindsALotAndAClientThatKeptTheirApostrophes() {
     accepted(lots(lot("'100")));
-    accepted(bidders(ada("ada")));
+    accepted(bidders(ada("'7")));
     room.upgrade();
     var list = room.staff();
-    var bid = list.getClientBidsBuilder().addBidsBuilder().setLot("100").setBidder("ada");
+    var bid = list.getClientBidsBuilder().addBidsBuilder().setLot("100").setBidder("7");
     bid.setKind(BidKind.MAX).setAmount(pounds(200));
-    Result answer = room.send(list);
-    assertThatThrownBy(() -> accepted(answer)).hasMessageContaining("is not in the sale");
+    accepted(room.send(list));
+    assertThat(room.view("'100").getLeader()).isEqualTo("'7");
   }
 
-  /** Pins a limit: a history that is too long to read counts as one that holds a lowering. */
   @Test
-  @Tag("known-limit")
-  void aBusyLotRefusesARowThoughNothingWasCorrected() {
-    room.upgrade();
+  void aBusyLotTakesARaiseIfNothingWasCorrected() {
     accepted(room.send(room.staff().setPutLot(lot("1").setTitle("Urn"))));
     accepted(room.max("ada", "1", 200));
     for (int rival = 0; rival < 500; rival++) {
       room.exact("rival" + rival, "1", 100);
     }
-    long placed = bids(1000);
-    assertThatThrownBy(() -> assertThat(placed).isOne()).isInstanceOf(AssertionError.class);
+    room.upgrade();
+    assertThat(bids(1000)).isOne();
   }
 
-  /** Pins a limit: a program's list that goes in steps is taken for a file of format 4. */
-  @Test
-  @Tag("known-limit")
-  void aFileApprovesABidderWhomALongListMadePending() {
-    room.upgrade();
-    accepted(room.put(ada("ada").setStatus(RegistrationStatus.APPROVED)));
-    var list = PutBidders.newBuilder().addBidders(ada("ada").setStatus(RegistrationStatus.PENDING));
+  private void longList(BidderSpec.Builder first) {
+    var list = PutBidders.newBuilder().addBidders(first);
     for (int other = 0; other < 300; other++) {
       list.addBidders(ada("other" + other));
     }
     accepted(inSteps(room.staff().setPutBidders(list)));
-    Result answer = bidders(ada("ada").setStatus(RegistrationStatus.APPROVED));
-    assertThatThrownBy(() -> assertThat(answer.hasRefusal()).isTrue())
-        .isInstanceOf(AssertionError.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileDoesNotApproveABidderWhomALongListMadePending(boolean upgradedFirst) {
+    if (upgradedFirst) {
+      room.upgrade();
+    }
+    accepted(room.put(ada("ada").setStatus(RegistrationStatus.APPROVED)));
+    longList(ada("ada").setStatus(RegistrationStatus.PENDING));
+    room.upgrade();
+    assertThat(code(bidders(ada("ada").setStatus(RegistrationStatus.APPROVED))))
+        .isEqualTo("bidder_exists");
+  }
+
+  @Test
+  void norDoesItTakeAPaddleThatALongListGave() {
+    accepted(bidders(ada("ada")));
+    room.upgrade();
+    longList(ada("ada").setPaddle(707));
+    assertThat(code(bidders(ada("ada").setPaddle(808)))).isEqualTo("bidder_exists");
   }
 
   @Test
@@ -206,21 +228,23 @@ class FilesAfterUpgradeTest {
     assertThat(lots(lot("2").setCondition("Mint")).getImported().getKeptEdits()).isOne();
   }
 
-  /** Pins a limit: format 4 kept no base for it, so the blank looks as if it was never filled. */
   @Test
-  @Tag("known-limit")
-  void aFieldThatWasClearedBeforeTheUpgradeIsFilledAgain() {
-    accepted(lots(lot("2").setCondition("Mint")));
+  void aFieldThatWasClearedBeforeTheUpgradeIsInDoubtAndOneNeverFilledIsNot() {
+    room.entry(OwnerCommands.command(OwnerCommand.newBuilder().setLevel(Rules.LEVEL)));
+    accepted(lots(lot("2").setCondition("Mint").setConsignor("V7")));
     accepted(room.send(room.staff().setPutLot(lot("2"))));
     room.upgrade();
-    long updated = lots(lot("2").setCondition("Mint")).getImported().getUpdated();
-    assertThatThrownBy(() -> assertThat(updated).isZero()).isInstanceOf(AssertionError.class);
+    var row = lot("2").setCondition("Mint").setConsignor("V7").setDescription("Blue");
+    assertThat(lots(row).getRefusal().getProblemsList())
+        .extracting(Refusal.Problem::getField)
+        .containsExactlyInAnyOrder("condition", "consignor");
+    var keep = CatalogueFile.newBuilder().setOnEdits(OnEdits.KEEP_EDITS);
+    assertThat(lots(keep, row).getImported().getKeptEdits()).isEqualTo(2);
+    assertThat(lots(row).getImported().getUnchanged()).isOne();
   }
 
-  /** Pins a limit: rows that were checked before the step keep the turns of format 4. */
   @Test
-  @Tag("known-limit")
-  void aFileUnderWayAtTheUpgradeIsLaidOutByBothRules() {
+  void aFileUnderWayAtTheUpgradeIsCheckedAgainFromItsStart() {
     var file =
         CatalogueFile.newBuilder()
             .setHasClosingGroups(true)
@@ -230,20 +254,20 @@ class FilesAfterUpgradeTest {
     for (int i = 2; i < 2_000; i++) {
       list.addLots(lot("" + i).clearEndsAt().setClosingGroup("pair " + i / 2));
     }
-    var steps = ImportSteps.of(room.staff().setPutLots(list).build());
-    steps.subList(0, 2).forEach(room::entry);
+    var command = room.staff().setPutLots(list);
+    ImportSteps.of(command.build()).subList(0, 2).forEach(room::entry);
     room.upgrade();
-    steps.subList(2, steps.size()).forEach(room::entry);
-    room.runUntil(room.now + 10_000);
+    Result next = parse(room.entry(ImportSteps.of(command.build()).get(2)).getFirst());
+    assertThat(next.hasProgress()).isTrue();
+    assertThat(next.getProgress().getNext()).isZero();
+    room.closeDue();
+    accepted(inSteps(command));
     assertThat(room.end("1998")).isPositive().isEqualTo(room.end("1999"));
-    long apart = room.end("3") - room.end("2");
-    assertThatThrownBy(() -> assertThat(apart).isZero()).isInstanceOf(AssertionError.class);
+    assertThat(room.end("3")).isEqualTo(room.end("2"));
   }
 
-  /** Pins a limit: format 4 left no mark of an erasure. */
   @Test
-  @Tag("known-limit")
-  void aNameThatWasErasedBeforeTheUpgradeIsRestored() {
+  void aNameThatMayHaveBeenErasedBeforeTheUpgradeIsInDoubt() {
     accepted(bidders(ada("ada")));
     var copy = HouseCommand.Copy.newBuilder();
     var erasure = copy.addChangesBuilder().setHouse(Saleroom.ADMIN.getHouse()).setRevision(1);
@@ -252,7 +276,9 @@ class FilesAfterUpgradeTest {
         HouseDesk.command(HouseCommand.newBuilder().setCopy(copy)),
         HouseDesk.command(HouseCommand.newBuilder().setEraseStep(1000)));
     room.upgrade();
-    long updated = bidders(ada("ada")).getImported().getUpdated();
-    assertThatThrownBy(() -> assertThat(updated).isZero()).isInstanceOf(AssertionError.class);
+    assertThat(bidders(ada("ada")).getRefusal().getDetail()).contains("may have been erased");
+    var keep = PutBidders.newBuilder().setFromFile(true).setOnEdits(OnEdits.KEEP_EDITS);
+    accepted(inSteps(room.staff().setPutBidders(keep.addBidders(ada("ada")))));
+    assertThat(bidders(ada("ada")).getImported().getKeptEdits()).isOne();
   }
 }
