@@ -268,7 +268,9 @@ public final class Commands {
       ByteString first = answers.of(sale.id, known);
       return settlements.wasOverruled(sale, command, first) ? OVERRULED : first;
     }
-    if (command.hasRegister() && onlineBids.isBidKey(sale, command)) {
+    boolean sharesBidsKeys =
+        command.hasRegister() || (command.hasWatch() && workingSet.shard.rules().sharesWatchKeys());
+    if (sharesBidsKeys && onlineBids.isBidKey(sale, command)) {
       return KEY_REUSED;
     }
     if (sale.isStriking()) {

@@ -12,6 +12,7 @@ import gavel.auction.state.KeyIndex;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
+import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidKind;
@@ -57,7 +58,7 @@ public final class OnlineBids {
     if (workingSet.shard.holdsBids(bid.house)) {
       return outcome.whole(AuctionMachine.AWAITING_BOOKS);
     }
-    if (place != KeyIndex.UNUSED && isRegistrationKey(sale, bidder, bid.key)) {
+    if (isAnotherCommandsKey(sale, bidder, bid.key, place)) {
       return outcome.whole(Commands.KEY_REUSED);
     }
     if (!SizeLimits.isAmount(bid.amount)) {
@@ -124,16 +125,22 @@ public final class OnlineBids {
     return workingSet.shard.rules().sharesBiddersKeys() && answered(sale, bid) != null;
   }
 
-  /** A sign-in link's key is in the same table. */
-  private boolean isRegistrationKey(Sale sale, Bidder bidder, String key) {
-    if (!workingSet.shard.rules().sharesBiddersKeys()) {
+  /** The index has no watch's key. A sign-in link's is in the same table, and is passed over. */
+  private boolean isAnotherCommandsKey(Sale sale, Bidder bidder, String key, long place) {
+    Rules rules = workingSet.shard.rules();
+    boolean mayRegister = place != KeyIndex.UNUSED && rules.sharesBiddersKeys();
+    boolean mayWatch = bidder.state.getWatchKeys() > 0 && rules.sharesWatchKeys();
+    if (!mayRegister && !mayWatch) {
       return false;
     }
     var known =
         workingSet.records.find(
             Keys.commandKey(sale.id, false, bidder.id, key), CommandRecord.parser());
-    return known != null
-        && Records.parse(known.getResult().toByteArray(), Result.parser()).hasRegistration();
+    if (known == null) {
+      return false;
+    }
+    Result first = Records.parse(known.getResult().toByteArray(), Result.parser());
+    return (mayRegister && first.hasRegistration()) || (mayWatch && first.hasWatch());
   }
 
   private Outcome record(Sale sale, Lot lot, Bidder bidder, BidRequest bid) {

@@ -97,6 +97,11 @@ public record Rules(
     return format >= 3;
   }
 
+  /** Nor for both a bid and a change to a watch list. */
+  public boolean sharesWatchKeys() {
+    return format >= 5;
+  }
+
   /** A sale keeps revisions, by which crossing edits are refused. */
   public boolean keepsRevisions() {
     return format >= 3;
