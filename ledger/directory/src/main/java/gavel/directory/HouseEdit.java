@@ -63,6 +63,35 @@ public record HouseEdit(HouseRecords records, HouseChange asked) {
         : ControlAnswers.refused(refusal);
   }
 
+  /** Whether a request asks for what was first recorded under its key, however it is written. */
+  public static boolean isCopy(HouseChange asked, HouseChange first) {
+    return asked.getSubjectCase() == first.getSubjectCase()
+        && (asked.getDigest().equals(first.getDigest())
+            || (asked.getReason().equals(first.getReason()) && asksFor(asked, first)));
+  }
+
+  private static boolean asksFor(HouseChange asked, HouseChange first) {
+    return switch (asked.getSubjectCase()) {
+      case ACCOUNTS -> asksFor(asked.getAccounts(), first.getAccounts(), first.getAt());
+      case WEBHOOK -> {
+        Webhook made = first.getWebhook();
+        yield asksFor(asked.getWebhook().getEndpoint(), made.getEndpoint(), first.getAt())
+            && asked.getWebhook().toBuilder().setEndpoint(made.getEndpoint()).build().equals(made);
+      }
+      case BIDDER ->
+          merged(first.getBidder(), asked.getBidder(), first.getAt()).equals(first.getBidder());
+      case SUBJECT_NOT_SET -> false;
+    };
+  }
+
+  /** A first secret is new whether or not that was asked for. */
+  private static boolean asksFor(Endpoint asked, Endpoint made, long at) {
+    boolean replacedSecret = made.getFormerUntil() == at + FORMER_SECRET_MILLIS;
+    boolean firstSecret = made.getSince() == at && !replacedSecret;
+    return asked.getUrl().equals(made.getUrl())
+        && (firstSecret || asked.getNewSecret() == replacedSecret);
+  }
+
   private @Nullable HouseChange last() {
     return records.last(asked);
   }

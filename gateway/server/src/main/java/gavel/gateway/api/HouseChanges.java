@@ -64,8 +64,7 @@ final class HouseChanges {
                     () -> {
                       HousePage house = recorded(outcome);
                       HouseChange first = house.getChanges(0);
-                      if (!first.getDigest().equals(asked.getDigest())
-                          || first.getSubjectCase() != asked.getSubjectCase()) {
+                      if (!HouseEdit.isCopy(asked.build(), first)) {
                         throw new Problem(
                             422, "key_reused", "the key was used for another request");
                       }

@@ -1,13 +1,11 @@
 package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
 import gavel.protocol.wire.Reply;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What belongs to a whole house: its bidders, their erasure, and its accounts system. */
@@ -79,13 +77,45 @@ class HouseApiTest extends ApiFixture {
         .is(200, "events/0/type=bidder_changed", "events/0/bidder=ben");
   }
 
-  /** Pins a limit: a house's write is known by the digest of its bytes. */
   @Test
-  @Tag("known-limit")
-  void aRetryWithItsFieldsInAnotherOrderIsStillRefused() {
-    keyed("PUT", BEN, admin, "{'status':'barred','reason':'x'}", "k").is(200);
-    Reply retry = keyed("PUT", BEN, admin, "{'reason':'x','status':'barred'}", "k");
-    assertThatThrownBy(() -> retry.is(200)).isInstanceOf(AssertionError.class);
+  void aRetryWithItsFieldsInAnotherOrderGetsTheFirstAnswer() {
+    isRetriedAs(BEN, "{'status':'barred','reason':'x'}", "{'reason':'x', 'status':'barred'}");
+    isRetriedAs(
+        "/v1/house",
+        "{'accounts':{'url':'https://books.example/in','new_secret':true}}",
+        "{'accounts':{'new_secret':true,'url':'https://books.example/in'}}");
+    put("/v1/webhooks/crm", admin, "{'url':'https://crm.example/'}").is(201);
+    ledger.pass(1);
+    isRetriedAs(
+        "/v1/webhooks/crm",
+        "{'url':'https://crm.example/','new_secret':true}",
+        "{'new_secret':true,'url':'https://crm.example/'}");
+  }
+
+  @Test
+  void aWriteThatWouldDoSomethingElseIsNoRetry() {
+    keyed("PUT", BEN, admin, "{'status':'barred'}", "bar").is(200);
+    keyed("PUT", BEN, admin, "{'status':'none'}", "bar").is(422);
+    keyed("PUT", BEN, admin, "{'status':'barred','reason':'x'}", "bar").is(422);
+    keyed("PUT", BEN + "2", admin, "{'status':'barred'}", "bar").is(422);
+    keyed("POST", BEN + "/erase", admin, "", "bar").is(422);
+
+    String hook = "/v1/webhooks/crm";
+    String plain = "{'url':'https://crm.example/'}";
+    String renewing = "{'url':'https://crm.example/','new_secret':true}";
+    put(hook, admin, plain).is(201);
+    keyed("PUT", hook, admin, renewing, "renew").is(200);
+    keyed("PUT", hook, admin, plain, "renew").is(422);
+    ledger.pass(1);
+    keyed("PUT", hook, admin, plain, "keep").is(200);
+    keyed("PUT", hook, admin, renewing, "keep").is(422);
+    keyed("PUT", hook, admin, "{'url':'https://other.example/'}", "keep").is(422);
+    keyed("DELETE", hook, admin, "", "keep").is(422);
+  }
+
+  private void isRetriedAs(String path, String body, String retry) {
+    var first = keyed("PUT", path, admin, body, path).is(200).json();
+    assertThat(keyed("PUT", path, admin, retry, path).is(200).json()).isEqualTo(first);
   }
 
   @Test
