@@ -18,6 +18,11 @@ public record Lineage(long asOf, Map<String, Long> issuers) {
     return new Lineage(asOf, Map.of());
   }
 
+  /** The latest of its dates. */
+  long latest() {
+    return issuers.values().stream().reduce(asOf, Math::max);
+  }
+
   /** That of a token which this one's holder issues. A name that recurs keeps its oldest date. */
   Lineage through(String holder, long asOf) {
     var all = new HashMap<>(issuers);

@@ -36,7 +36,7 @@ final class RevocationFeed {
   private final Directory directory;
   private final Loop loop;
 
-  /** Those whose revocations the directory has not shown since a recovery began its epoch. */
+  /** Those whose dates the directory may lack: a recovery lost them, or they were raised here. */
   private final SequencedSet<Person> missing = new LinkedHashSet<>();
 
   private long revision;
@@ -98,6 +98,7 @@ final class RevocationFeed {
             // That copy may be an old one.
             catchUp(() -> firstRead.complete(null));
           }
+          list.takePostdated(missing::add);
           if (whole && !returning && !missing.isEmpty()) {
             returning = true;
             read(true, this::returnMissing);
@@ -144,7 +145,7 @@ final class RevocationFeed {
     }
   }
 
-  /** Gives back what a recovery lost, or gateways that start later would take those tokens. */
+  /** Gives the directory what it lacks, or other gateways would take those tokens. */
   private void returnMissing(boolean goOn) {
     returning = goOn && !missing.isEmpty();
     if (!returning) {
@@ -164,7 +165,7 @@ final class RevocationFeed {
         outcome -> {
           boolean recorded =
               outcome instanceof Outcome.Done<Answer>(Answer answer) && answer.hasRevocation();
-          if (recorded) {
+          if (recorded && at == list.dateOf(person)) {
             missing.remove(person);
           }
           returnMissing(recorded);

@@ -1,17 +1,24 @@
 package gavel.gateway.auth;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import gavel.gateway.json.Problem;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Revocation;
 import gavel.routing.Failure;
 import gavel.routing.Permit;
 import gavel.routing.Router;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +44,21 @@ public final class Revocations {
     }
   }
 
+  private static final int MOST_DATED_AHEAD = 100_000;
+
   private final Map<Person, Long> dates = new ConcurrentHashMap<>();
+
+  /** For each person, the latest date that was still to come when a token showed it here. */
+  private final Cache<Person, Long> datedAhead =
+      Caffeine.newBuilder()
+          .maximumSize(MOST_DATED_AHEAD)
+          .expireAfterWrite(Duration.ofDays(1))
+          .executor(Runnable::run)
+          .build();
+
+  /** Those whose revocations were given a later date here, which the directory has yet to get. */
+  private final Queue<Person> postdated = new ConcurrentLinkedQueue<>();
+
   private final AtomicLong version = new AtomicLong();
   private volatile @Nullable RevocationFeed feed;
 
@@ -138,9 +159,44 @@ public final class Revocations {
     return issuer.lineage().through(issuer.name(), dateOf(person(issuer.house(), name, role)));
   }
 
-  public void add(Revocation revocation) {
-    dates.merge(Person.of(revocation), revocation.getAt(), Math::max);
+  /** Call it for a good token with a date that is still to come, as a fast clock gives. */
+  void noteDatesAhead(Caller caller, long now) {
+    BiConsumer<Person, Long> note =
+        (person, date) -> {
+          if (date > now) {
+            datedAhead.asMap().merge(person, date, Math::max);
+          }
+        };
+    note.accept(person(caller.house(), caller.name(), caller.role()), caller.lineage().asOf());
+    caller
+        .lineage()
+        .issuers()
+        .forEach((name, date) -> note.accept(new Person(caller.house(), name, true), date));
+  }
+
+  /**
+   * One that is news also ends the tokens that have been shown here, whatever their dates. One that
+   * nobody asked for only repeats another, which has done that already.
+   */
+  public synchronized void add(Revocation revocation) {
+    Person person = Person.of(revocation);
+    long at = revocation.getAt();
+    if (at <= dateOf(person)) {
+      return;
+    }
+    long shown = revocation.getBy().isEmpty() ? 0 : datedAhead.asMap().getOrDefault(person, 0L);
+    dates.put(person, Math.max(at, shown + 1));
+    if (shown >= at) {
+      postdated.add(person);
+    }
     version.incrementAndGet();
+  }
+
+  /** Hands over those whose revocations have been given a later date since the last call. */
+  void takePostdated(Consumer<Person> taker) {
+    for (Person next = postdated.poll(); next != null; next = postdated.poll()) {
+      taker.accept(next);
+    }
   }
 
   /** Changes whenever a good token may have become revoked. */

@@ -49,7 +49,12 @@ public final class Tokens {
   private final Map<String, String> doubts = new ConcurrentHashMap<>();
 
   /** A token's verdict, which lapses once its provider, if it has one, withdraws any key. */
-  private record Verified(Caller caller, @Nullable ProviderVerifier provider, long withdrawals) {
+  private record Verified(
+      Caller caller, long latestDate, @Nullable ProviderVerifier provider, long withdrawals) {
+    Verified(Caller caller, @Nullable ProviderVerifier provider, long withdrawals) {
+      this(caller, caller.lineage().latest(), provider, withdrawals);
+    }
+
     boolean holds() {
       return provider == null || provider.withdrawals() == withdrawals;
     }
@@ -180,8 +185,12 @@ public final class Tokens {
       verified.put(token, known);
     }
     refreshKeys();
-    known.caller().requireCurrent(clock.millis());
+    long now = clock.millis();
+    known.caller().requireCurrent(now);
     revocations.check(known.caller());
+    if (known.latestDate() > now) {
+      revocations.noteDatesAhead(known.caller(), now);
+    }
     return known.caller();
   }
 

@@ -48,15 +48,46 @@ class RevocationApiTest extends ApiFixture {
     send("POST", LOT + "/bids", issued, "{\"amount\":10000}", "Idempotency-Key", "k").is(401);
   }
 
+  @Test
+  void aTokenFromAFastClockEndsEverywhereIfAnyGatewayHasSeenIt() {
+    String bob = madeOnAFastClock("bob", Role.ADMIN);
+    gateway = behind;
+    String alice = issue(bob, ALICE);
+    gateway = ahead;
+    revoke("{'staff':'bob'}").is(200);
+    ledger.pass(2_000);
+
+    areRevoked(bob, alice);
+    get("/v1/me", issue(admin, "{'staff':'bob','role':'admin'}")).is(200);
+    gateway = following(Duration.ZERO);
+    ledger.pass(120_000);
+    get("/v1/me", bob).is(401, "code=token_revoked");
+    get("/v1/me", madeOnAFastClock("bob", Role.ADMIN)).is(200);
+  }
+
+  @Test
+  void aRetryEndsNoLaterTokenFromAFastClock() {
+    gateway = behind;
+    keyed("alice").is(200);
+    String token = madeOnAFastClock("alice", Role.BIDDER);
+    get("/v1/me", token).is(200);
+    keyed("alice").is(200);
+    ledger.pass(2_000);
+    get("/v1/me", token).is(200);
+  }
+
   /** Pins a limit: nothing tells this token from one that was made after the revocation. */
   @Test
   @Tag("known-limit")
-  void aTokenThatWasMadeOfflineOnAFastClockOutlivesItsRevocation() {
-    var fast =
-        new Tokens(SECRETS, List.of(), () -> Instant.ofEpochMilli(ledger.wallMillis() + 60_000));
-    String token = fast.issue("h", "alice", Role.BIDDER, Duration.ofHours(1));
+  void aTokenFromAFastClockThatWasNeverShownOutlivesItsRevocation() {
+    String token = madeOnAFastClock("alice", Role.BIDDER);
     revoke(ALICE).is(200);
     assertThatThrownBy(() -> areRevoked(token)).isInstanceOf(AssertionError.class);
+  }
+
+  private String madeOnAFastClock(String name, Role role) {
+    return new Tokens(SECRETS, List.of(), () -> Instant.ofEpochMilli(ledger.wallMillis() + 60_000))
+        .issue("h", name, role, Duration.ofHours(1));
   }
 
   @Test
