@@ -376,7 +376,7 @@ final class Calls implements Locator.Listener {
     call.end(new Outcome.Failed<>(call.inDoubt() ? Failure.OUTCOME_UNKNOWN : ifUnrecorded));
   }
 
-  /** Long files of bids are left out, since any clerk can send more than there is room for. */
+  /** A long file is left to its hold: any clerk can send too much, which is no lane's fault. */
   private void turnedAway(Call call, @Nullable ShardRoute shard) {
     if (call.isBid && !call.isBulk()) {
       turnedAway(call.sale, shard);

@@ -21,14 +21,29 @@ public final class Intake {
    */
   private static final long LEAST_TIMEOUT_MILLIS = Deadlines.ANSWER - Deadlines.CALL;
 
+  /** What is known of when a client's input came. Times are the loop's. */
+  public interface Connection {
+    /** The earliest that the client can have connected. */
+    long openedAt();
+
+    /** No later wait at the door can have delayed its bids. */
+    long acceptedAt();
+
+    /** For at least how long nothing more has come. It is asked only while the lane lags. */
+    long quietFor();
+  }
+
   /**
    * A bid that has been read, and must wait before it can be routed. It delays its shard's closes,
-   * but for no longer than a routed bid can, and it moves no end. So its sender need not be known
-   * yet. Use it for no wait whose end the sender can choose.
+   * but for no longer than a routed bid can. It moves no end until {@link #keepSaleOpen}, so its
+   * sender need not be known yet. Use it for no wait whose end a bidder can choose.
    */
   public final class Hold {
     private final Reading reading = reading();
     private final String sale;
+    private boolean keepsSaleOpen;
+    private boolean turnedAway;
+    private boolean released;
 
     private Hold(String sale) {
       this.sale = sale;
@@ -36,7 +51,10 @@ public final class Intake {
 
     /** Runs a step, and dates any bid that it routes from when this hold began. */
     public void resume(Runnable step) {
-      resumed = !holds.contains(this) || isOver() ? null : reading;
+      resumed = released || isOver() ? null : reading;
+      if (keepsSaleOpen && !released && isOver()) {
+        moveEnds();
+      }
       try {
         step.run();
       } finally {
@@ -45,8 +63,40 @@ public final class Intake {
       }
     }
 
+    /**
+     * Has the sale's ends move if the bid waits on once the hold is over, or is turned away. Call
+     * it only if whoever can choose that may pause the sale anyway.
+     */
+    public void keepSaleOpen() {
+      keepsSaleOpen = true;
+      if (turnedAway) {
+        turnAway();
+      } else if (!released) {
+        holds.add(this);
+      }
+    }
+
+    /** Call in place of {@link #release} if the bid's sender is told to try again. */
+    public void turnAway() {
+      turnedAway = true;
+      if (keepsSaleOpen) {
+        moveEnds();
+        release();
+      }
+    }
+
     public void release() {
+      released = true;
       holds.remove(this);
+    }
+
+    /** Whether the bid has yet to be routed or answered. */
+    public boolean isWaiting() {
+      return !released && !turnedAway;
+    }
+
+    private void moveEnds() {
+      keptOpen.add(sale, loop.millis());
     }
 
     /** Whether the bid has waited too long to be waited for. */
@@ -95,6 +145,9 @@ public final class Intake {
     }
   }
 
+  /** The sales whose ends must move for a {@link Hold}. */
+  final TurnedAway keptOpen = new TurnedAway();
+
   private final Loop loop;
   private final Queue<Deferral> deferrals =
       new PriorityQueue<>(Comparator.comparingLong(deferral -> deferral.reading.from()));
@@ -104,7 +157,7 @@ public final class Intake {
   private @Nullable Reading resumed;
   private @Nullable Deferral deferred;
   private long cameAt = Long.MAX_VALUE;
-  private long acceptedAt = Long.MAX_VALUE;
+  private @Nullable Connection connection;
 
   public Intake(Loop loop) {
     this.loop = loop;
@@ -128,7 +181,8 @@ public final class Intake {
     Reading now = present();
     long from = unread == null ? now.from() : Math.min(now.from(), unread.reading.from());
     var deferral =
-        new Deferral(new Reading(from, now.at()), unread == null ? now.at() : unread.began);
+        new Deferral(
+            new Reading(from, now.by(), now.at()), unread == null ? now.at() : unread.began);
     deferrals.add(deferral);
     return deferral;
   }
@@ -163,13 +217,10 @@ public final class Intake {
     unaccepted.readsWith(whenAcceptedAndRead);
   }
 
-  /**
-   * Says when the connection in hand was accepted, since no later wait at the door can have delayed
-   * its bids. Returns the value to put back afterwards.
-   */
-  public long swapAcceptedAt(long millis) {
-    long outer = acceptedAt;
-    acceptedAt = millis;
+  /** Says whose input is in hand. Returns the value to put back afterwards. */
+  public @Nullable Connection swapConnection(@Nullable Connection next) {
+    Connection outer = connection;
+    connection = next;
     return outer;
   }
 
@@ -182,25 +233,53 @@ public final class Intake {
     long now = loop.millis();
     long from = Math.min(now, unreadInput.stalledFrom());
     long queuedFrom = unaccepted.stalledFrom();
-    return new Reading(acceptedAt < queuedFrom ? from : Math.min(from, queuedFrom), now);
+    if (connection == null) {
+      return new Reading(Math.min(from, queuedFrom), now, now);
+    }
+    from = connection.acceptedAt() < queuedFrom ? from : Math.min(from, queuedFrom);
+    // Input that is older than the lane's lag has waited for its own sender.
+    long oldest = oldestUnread();
+    long by = oldest < now ? Math.max(oldest, lastCameBy(connection, now)) : now;
+    return new Reading(Math.min(by, Math.max(from, connection.openedAt())), by, now);
+  }
+
+  /** The clock is read last, so that a stall just here cannot date a late bid early. */
+  private long lastCameBy(Connection from, long readAt) {
+    long quietFor = from.quietFor();
+    return Math.min(readAt, loop.millis() - quietFor);
   }
 
   void report(Unrouted unrouted) {
-    holds.forEach(hold -> unrouted.add(hold.sale, hold.reading.from()));
+    for (Hold hold : holds) {
+      if (hold.keepsSaleOpen && hold.isOver()) {
+        hold.moveEnds();
+      } else {
+        unrouted.add(hold.sale, hold.reading.from());
+      }
+    }
     unrouted.addUnread(oldest());
   }
 
   /** When the oldest input that has yet to be decoded may have come, or {@code Long.MAX_VALUE}. */
   public long oldest() {
-    long oldest = Math.min(unreadInput.oldest(), unaccepted.oldest());
+    long oldest = oldestUnread();
     return deferrals.isEmpty() ? oldest : Math.min(oldest, deferrals.element().reading.from());
+  }
+
+  /** Whether input or connections may have been waiting long. */
+  public boolean isLagging() {
+    return oldestUnread() != Long.MAX_VALUE;
+  }
+
+  private long oldestUnread() {
+    return Math.min(unreadInput.oldest(), unaccepted.oldest());
   }
 
   /** Call every few tens of milliseconds. A longer silence is taken for a stall. */
   public void tick() {
     unreadInput.tick();
     unaccepted.tick();
-    holds.removeIf(Hold::isOver);
+    holds.removeIf(hold -> hold.isOver() && !hold.keepsSaleOpen);
   }
 
   /** How long the machine stood still just now, unseen by the loop's clock. Usually 0. */

@@ -5,6 +5,7 @@ import gavel.protocol.wire.Watermark;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 
 /** When each of some sales last had a bid that got no answer but "try again". */
 final class TurnedAway {
@@ -28,12 +29,10 @@ final class TurnedAway {
   }
 
   /** Lists the recent ones. Returns the last recent time for which it had no room, if any. */
-  OptionalLong report(Watermark.Builder watermark, NodeClock clock, long now) {
+  OptionalLong report(Supplier<Watermark.Sale.Builder> list, NodeClock clock, long now) {
     long since = now - Deadlines.LAST_WORD;
     sales.values().removeIf(at -> at <= since);
-    sales.forEach(
-        (sale, at) ->
-            watermark.addSalesBuilder().setSale(sale).setTurnedAwayAt(clock.earliest(at)));
+    sales.forEach((sale, at) -> list.get().setSale(sale).setTurnedAwayAt(clock.earliest(at)));
     return unlistedAt > since ? OptionalLong.of(unlistedAt) : OptionalLong.empty();
   }
 }

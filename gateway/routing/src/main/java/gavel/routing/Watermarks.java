@@ -127,7 +127,8 @@ final class Watermarks {
     locating.report(unrouted);
     intake.report(unrouted);
     unrouted.report(watermark, clock);
-    unlocated.report(watermark, clock, now);
+    unlocated.report(watermark::addSalesBuilder, clock, now);
+    intake.keptOpen.report(watermark::addKeptOpenBuilder, clock, now);
     watermark.setCell(cell.name()).setSuspect(suspect).setPrompt(intake.isPrompt());
     if (!cell.isHome(node.heartbeat.getCell())) {
       Watermark.Visits.Builder visits = watermark.getVisitsBuilder();
@@ -160,7 +161,7 @@ final class Watermarks {
       boolean readsSales,
       NodeClock clock,
       long now) {
-    OptionalLong unlisted = shard.turnedAway.report(watermark, clock, now);
+    OptionalLong unlisted = shard.turnedAway.report(watermark::addSalesBuilder, clock, now);
     OptionalLong oldest =
         shard.bids.holdFrom(readsSales ? shard.turnedAway::lastAt : _ -> Long.MIN_VALUE);
     if (oldest.isPresent() || unlisted.isPresent() || shard.lease.isLost()) {
@@ -181,7 +182,7 @@ final class Watermarks {
     }
     long earliest = node.clock.earliest(bid.reading.from());
     // The bounds on the node's clock may not show a suspend yet.
-    long latest = node.clock.latest(bid.reading.at()) + intake.suspendedFor();
+    long latest = node.clock.latest(bid.reading.by()) + intake.suspendedFor();
     return node.clock.isEchoed() && latest - earliest <= DOUBT_MILLIS
         ? new BidDate(earliest, BidDate.NONE, false)
         : new BidDate(latest, earliest, !node.clock.isEchoed());

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a lane tells an owner about its bids. The owner's clock is 5 s ahead of the lane's. */
 class WatermarksTest extends RouterFixture {
@@ -167,14 +169,31 @@ class WatermarksTest extends RouterFixture {
     assertThat(request.getReadAt()).isEqualTo(6400);
   }
 
-  /** A shorter threshold would extend lots for a busy lane's ordinary turns. */
+  private record Socket(long openedAt, long acceptedAt, long quietFor)
+      implements Intake.Connection {}
+
+  /** Input that is older than the stall has waited for its own sender. */
+  @ParameterizedTest
+  @CsvSource({"300, 6100", "5000, 6000"})
+  void aBidThatLayUnreadThroughAShortStallIsDatedWhenItCame(long quietFor, long date) {
+    router.intake().readsWith(_ -> {});
+    cluster.lag(400);
+    router.intake().swapConnection(new Socket(0, 0, quietFor));
+    Request request = bid();
+    assertThat(request.getReadAt()).isEqualTo(date);
+    assertThat(request.hasPerhapsFrom()).isFalse();
+  }
+
+  /** An open bug. A shorter threshold would extend lots for a busy lane's ordinary turns. */
   @Test
   @Tag("known-limit")
-  void aBidThatLayUnreadThroughAShortStallIsDatedAtItsEnd() {
+  void aBidThatMoreInputFollowedInAShortStallIsStillDatedByThat() {
+    router.intake().readsWith(_ -> {});
     cluster.lag(400);
+    router.intake().swapConnection(new Socket(0, 0, 0));
     Request request = bid();
     assertThat(request.getReadAt()).isEqualTo(6400);
-    assertThat(request.getPerhapsFrom()).isZero();
+    assertThat(request.hasPerhapsFrom()).isFalse();
   }
 
   @Test

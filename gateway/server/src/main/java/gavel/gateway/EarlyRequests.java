@@ -1,6 +1,7 @@
 package gavel.gateway;
 
 import gavel.gateway.api.Api;
+import gavel.routing.Intake;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -13,17 +14,22 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a connection has pipelined behind the request that is being answered. A bid does not wait
  * here if it can help it. Dated later it could miss the end, and dated from now its sender could
- * hold lots open, or choose after the end whether to let it go.
+ * hold lots open, or choose after the end whether to let it go. Only a sale's clerks may do that.
  */
 final class EarlyRequests {
   sealed interface Entry {}
 
-  record Part(HttpObject part) implements Entry {}
+  /**
+   * @param blocksBids whether it begins a request that no bid may overtake
+   * @param hold only on the last part of a bid
+   */
+  record Part(HttpObject part, boolean blocksBids, Intake.@Nullable Hold hold) implements Entry {}
 
   /**
    * A bid, or a registration that a bid may need, which has gone ahead. Only its answer waits its
@@ -46,14 +52,29 @@ final class EarlyRequests {
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>(1);
 
-  /** Whether a bid cannot depend on this request, and the connection outlives it. */
-  static boolean mayBeOvertaken(HttpRequest request) {
+  /** Whether it is a read that the connection outlives. */
+  static boolean isPlainRead(HttpRequest request) {
     return HttpConnection.keepsAlive(request)
         && (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD));
   }
 
-  void add(HttpObject part) {
-    entries.add(new Part(part));
+  void add(HttpObject part, boolean blocksBids) {
+    entries.add(new Part(part, blocksBids, null));
+  }
+
+  /** The requests that no bid may overtake. */
+  Stream<HttpRequest> blocking() {
+    return entries.stream()
+        .flatMap(
+            entry ->
+                entry instanceof Part(HttpRequest head, boolean blocksBids, _) && blocksBids
+                    ? Stream.of(head)
+                    : Stream.empty());
+  }
+
+  /** Call when a request is whole, with what protects it while it waits. */
+  void holdLast(Intake.@Nullable Hold hold) {
+    entries.add(new Part(((Part) entries.removeLast()).part(), false, hold));
   }
 
   /** Whether so little waits that the socket may be read on, in case a bid is next. */
@@ -73,10 +94,10 @@ final class EarlyRequests {
   private static int bytes(Entry entry) {
     return switch (entry) {
       case Placed placed -> bytes(placed.head());
-      case Part(HttpRequest head) -> bytes(head);
-      case Part(LastHttpContent last) ->
+      case Part(HttpRequest head, _, _) -> bytes(head);
+      case Part(LastHttpContent last, _, _) ->
           last.content().readableBytes() + bytes(last.trailingHeaders());
-      case Part(HttpContent content) -> content.content().readableBytes();
+      case Part(HttpContent content, _, _) -> content.content().readableBytes();
       case Part _ -> 0;
     };
   }
@@ -91,14 +112,14 @@ final class EarlyRequests {
         .sum();
   }
 
-  /** Call when a bidder's command is whole. Places it, if it waits only behind reads. */
-  void placeLast(Commands commands) {
+  /** Call when a bidder's command is whole. Places it if it may go ahead, and says if so. */
+  boolean placeLast(Commands commands) {
     HttpRequest head = lastIfItMayGoAhead();
     if (head == null) {
-      return;
+      return false;
     }
     var contents = new ArrayDeque<HttpContent>();
-    while (entries.removeLast() instanceof Part(HttpContent content)) {
+    while (entries.removeLast() instanceof Part(HttpContent content, _, _)) {
       contents.addFirst(content);
     }
     ByteBuf body = Unpooled.buffer(0);
@@ -107,25 +128,28 @@ final class EarlyRequests {
       content.release();
     }
     entries.add(new Placed(head, commands.place(head, body)));
+    return true;
   }
 
   private @Nullable HttpRequest lastIfItMayGoAhead() {
     HttpRequest last = null;
+    boolean blocked = false;
     long bodyBytes = 0;
     for (Entry entry : entries) {
       if (entry instanceof Placed placed) {
         if (!HttpConnection.keepsAlive(placed.head())) {
           return null;
         }
-      } else if (entry instanceof Part(HttpObject part)) {
+      } else if (entry instanceof Part(HttpObject part, boolean blocksBids, _)) {
         if (part.decoderResult().isFailure()) {
           return null;
         }
         if (part instanceof HttpRequest request) {
-          if (last != null && !mayBeOvertaken(last)) {
+          if (blocked) {
             return null;
           }
           last = request;
+          blocked = blocksBids;
           bodyBytes = 0;
         } else if (part instanceof HttpContent content) {
           bodyBytes += content.content().readableBytes();
@@ -136,7 +160,8 @@ final class EarlyRequests {
   }
 
   static boolean isBid(Entry entry) {
-    return entry instanceof Placed || (entry instanceof Part(HttpRequest head) && Api.isBid(head));
+    return entry instanceof Placed
+        || (entry instanceof Part(HttpRequest head, _, _) && Api.isBid(head));
   }
 
   boolean hasPlaced() {
@@ -162,7 +187,12 @@ final class EarlyRequests {
   void clear() {
     for (Entry entry : entries) {
       switch (entry) {
-        case Part(HttpObject part) -> ReferenceCountUtil.release(part);
+        case Part(HttpObject part, _, var hold) -> {
+          ReferenceCountUtil.release(part);
+          if (hold != null) {
+            hold.release();
+          }
+        }
         case Placed placed -> {
           var _ = placed.answer().thenAccept(FullHttpResponse::release);
         }

@@ -119,7 +119,8 @@ public final class Gateway implements AutoCloseable {
                         config.ledgers(),
                         id,
                         Cell.named(config.cell()));
-                var turnstile = new Turnstile(timing.forInput(loop), router.intake());
+                var turnstile =
+                    new Turnstile(timing.forInput(loop), router.intake(), timing::ofSocket);
                 turnstile.shutWhile(tokens.revocations()::isInDoubt);
                 turnstile.fullWhile(places::isTrulyFull);
                 router.setStarting(true);

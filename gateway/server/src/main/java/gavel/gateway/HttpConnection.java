@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,10 +95,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   /** Whether the input that is next begins this connection's first POST, without TLS. */
   private boolean firstPost;
 
-  /** Whether the last request that came early is a bidder's command. */
-  private boolean earlyCommand;
+  /** The request that is coming early, until it is whole. */
+  private @Nullable HttpRequest earlyHead;
 
-  /** Whether such a command would reach its owner after the one in hand, or need not. */
+  /** Whether a bidder's command would reach its owner after the one in hand, or need not. */
   private boolean overtakable;
 
   /** Whether this pipeline has had a 503, so that its other reads may wait as long in vain. */
@@ -262,16 +263,33 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   }
 
   private void keep(HttpObject part) {
-    early.add(part);
+    early.add(part, part instanceof HttpRequest request && !mayBeOvertaken(request));
     readIfThereIsRoom();
     if (early.size() > MAX_EARLY_PARTS) {
       closing = true;
       channel.close();
     } else if (part instanceof HttpRequest request) {
-      earlyCommand = lane.api().isBiddersCommand(request);
-    } else if (part instanceof LastHttpContent && earlyCommand && overtakable && place.isHeld()) {
-      early.placeLast(this::placeEarly);
+      earlyHead = request;
+    } else if (part instanceof LastHttpContent && earlyHead != null) {
+      if (place.isHeld() && !EarlyRequests.isPlainRead(earlyHead)) {
+        placeOrHold(earlyHead);
+      }
+      earlyHead = null;
     }
+  }
+
+  private void placeOrHold(HttpRequest request) {
+    boolean mayGoAhead = overtakable && lane.api().isBiddersCommand(request);
+    if (!mayGoAhead || !early.placeLast(this::placeEarly)) {
+      var writes = Stream.concat(Stream.ofNullable(current), early.blocking());
+      early.holdLast(lane.api().holdIfBid(request, writes.toList()));
+    }
+  }
+
+  /** Whether a bid cannot depend on this request, and the connection outlives it. */
+  private boolean mayBeOvertaken(HttpRequest request) {
+    return EarlyRequests.isPlainRead(request)
+        || (keepsAlive(request) && !lane.api().mayAffectABid(request));
   }
 
   private CompletableFuture<FullHttpResponse> placeEarly(HttpRequest bid, ByteBuf content) {
@@ -357,9 +375,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     body = Unpooled.EMPTY_BUFFER;
     awaitAnswer(!request.method().equals(HttpMethod.GET) && whole.readableBytes() <= SMALL_BYTES);
     overtakable =
-        EarlyRequests.mayBeOvertaken(request)
-            || (keepsAlive(request) && lane.api().isBiddersCommand(request));
-    if (failing && EarlyRequests.mayBeOvertaken(request) && early.hasPlaced()) {
+        mayBeOvertaken(request) || (keepsAlive(request) && lane.api().isBiddersCommand(request));
+    if (failing && EarlyRequests.isPlainRead(request) && early.hasPlaced()) {
       String why = "a request before this one failed, and a bid's answer waits behind it";
       respond(Api.response(new Problem(503, "overloaded", why)), true);
     } else {
@@ -464,7 +481,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
       EarlyRequests.Entry next = early.remove();
       owedBids -= EarlyRequests.isBid(next) ? 1 : 0;
       switch (next) {
-        case EarlyRequests.Part(HttpObject part) -> take(part);
+        case EarlyRequests.Part(HttpObject part, _, var hold) -> {
+          if (hold == null) {
+            take(part);
+          } else {
+            hold.resume(() -> take(part));
+          }
+        }
         case EarlyRequests.Placed bid -> {
           current = bid.head();
           overtakable = keepsAlive(bid.head());

@@ -3,7 +3,9 @@ package gavel.gateway;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.transport.NettyLoop;
+import gavel.transport.SocketTimes;
 import gavel.transport.Sockets;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -30,6 +32,10 @@ interface Timing {
   /** A lane as its turnstile sees it. */
   default Loop forInput(NettyLoop lane) {
     return lane;
+  }
+
+  default SocketTimes ofSocket(Channel channel) {
+    return SocketTimes.of(channel);
   }
 
   default long nanosForBidRates() {

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
+import gavel.ports.Deadlines;
+import gavel.protocol.auction.Result;
 import gavel.protocol.wire.GatewayHeartbeat;
+import gavel.protocol.wire.Watermark;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -74,21 +77,65 @@ class BidDatesTest extends GatewayFixture {
     assertThat(owner.readTimes).hasSize(1);
   }
 
-  /** This pins an open bug: a bid that may depend on another's write is dated only at its turn. */
   @ParameterizedTest
   @ValueSource(strings = {"/v1/tokens", "/v1/sales/s/lots/1/bids"})
-  @Tag("known-limit")
-  void aBidStaysBehindAWriteThatCannotBePlacedAndIsStillDatedLate(String path) throws Exception {
+  void aBidOvertakesAWriteThatHasNoToken(String path) throws Exception {
+    assertThat(pipeline("POST " + path + " HTTP/1.1\r\n\r\n" + bidBy("b")))
+        .isEqualTo("201 401 409 200");
+    assertThat(owner.readTimes).hasSize(2).containsOnly(owner.readTimes.getFirst());
+  }
+
+  @Test
+  void aBidOvertakesAChangeToAWatchList() throws Exception {
+    String watch =
+        bidBy("b").replace("POST /v1/sales/s/lots/1/bids", "PUT /v1/sales/s/my/watchlist/1");
+    pipeline(watch.replace("\"amount\":20", " ".repeat(11)) + bidBy("b"));
+    assertThat(owner.readTimes).hasSize(2).containsOnly(owner.readTimes.getFirst());
+  }
+
+  @Test
+  void aClerksBidThatWaitsItsTurnKeepsItsDateAndSoDoesABidBehindIt() throws Exception {
+    giveTheSaleTo("h");
+    pipeline(clerksBid() + bidBy("b"));
+    assertThat(owner.readTimes).hasSize(3).containsOnly(owner.readTimes.getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"h", "another"})
+  void aLongWaitBehindAClerksWriteKeepsOnlyTheirOwnHousesSaleOpen(String house) throws Exception {
+    giveTheSaleTo(house);
+    watching(stream(), "1");
+    owner.hold();
+    socket().getOutputStream().write((clerksBid() + bidBy("b")).getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    owner.watermark();
+    Watermark mark = owner.watermark();
+    assertThat(mark.hasLocating() || mark.getUnroutedCount() > 0).isEqualTo(house.equals("h"));
+
+    time.passForRequests(Duration.ofMillis(Deadlines.CALL));
+    do {
+      mark = owner.watermark();
+    } while (mark.getSalesCount() == 0);
+    assertThat(mark.getKeptOpenCount()).isEqualTo(house.equals("h") ? 1 : 0);
+    owner.resume();
+  }
+
+  private void giveTheSaleTo(String house) {
+    var list = Result.newBuilder();
+    list.getSalesBuilder().addSalesBuilder().setHouse(house);
+    owner.queryResult = list.build();
+  }
+
+  /** Sends requests behind a bid whose answer takes 400 ms, and returns all the statuses. */
+  private String pipeline(String requests) throws Exception {
     watching(stream(), "1");
     owner.hold();
     Socket socket = socket();
-    String write = "POST " + path + " HTTP/1.1\r\n\r\n";
-    socket.getOutputStream().write((bidBy("a") + write + bidBy("b") + LAST).getBytes(UTF_8));
+    socket.getOutputStream().write((bidBy("a") + requests + LAST).getBytes(UTF_8));
     owner.heldRequests.acquire();
     time.passForRequests(Duration.ofMillis(400));
-    owner.resume();
-    assertThat(statusesOn(socket)).isEqualTo("201 401 409 200");
-    assertThat(owner.readTimes.getLast()).isGreaterThan(owner.readTimes.getFirst());
+    owner.answerHeld();
+    return statusesOn(socket);
   }
 
   /** An open bug: the bids are placed as they are read, but the read between them at its turn. */

@@ -2,7 +2,6 @@ package gavel.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
 import gavel.ports.Deadlines;
@@ -15,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -182,25 +180,31 @@ class BusyLaneTest extends GatewayFixture {
     expect(watcher, "too_low 2 v1");
   }
 
-  /** An open bug: anyone could hold ends with such streams, so a first bid on one is not dated. */
   @Test
-  @Tag("known-limit")
-  void aWatcherWhoHasSentMuchBeforeSigningInStillHoldsNoEnd() throws Exception {
+  void aWatcherWhoHasSentMuchBeforeSigningInHoldsTheEndToo() throws Exception {
+    assertThat(holdsTheEndBehind(0)).isTrue();
+  }
+
+  @Test
+  void butNotBehindAFloodOfItsOwn() throws Exception {
+    assertThat(holdsTheEndBehind(12 << 10)).isFalse();
+  }
+
+  private boolean holdsTheEndBehind(int bytes) throws Exception {
     BlockingStream other = watching(bidder("bob"), "2");
     BlockingStream watcher = stream();
-    for (int i = 0; i < 70; i++) {
-      ping(watcher);
+    for (int i = 0; i < 190; i++) {
+      ping(watcher, bytes);
     }
     expectNothing(other);
     time.shutTurnstile();
-    ping(watcher);
-    watcher.send(auth(token()), bid("2", 1));
+    ping(watcher, bytes);
+    watcher.send(" ".repeat(bytes) + auth(token()), bid("2", 1));
     ping(other);
     boolean holds = owner.watermark().hasLocating();
     time.openTurnstileAfter(Duration.ZERO);
     expect(watcher, "too_low 2 v1");
-
-    assertThatThrownBy(() -> assertThat(holds).isTrue()).isInstanceOf(AssertionError.class);
+    return holds;
   }
 
   private static byte[] httpBid() {
@@ -228,7 +232,11 @@ class BusyLaneTest extends GatewayFixture {
    * that it takes its stream's rank.
    */
   private static void ping(BlockingStream stream) throws IOException {
-    stream.send(json("{'type':'ping','id':'" + "1".repeat(50) + "'}"));
+    ping(stream, 0);
+  }
+
+  private static void ping(BlockingStream stream, int padding) throws IOException {
+    stream.send(" ".repeat(padding) + json("{'type':'ping','id':'" + "1".repeat(50) + "'}"));
     expect(stream, "pong");
   }
 }

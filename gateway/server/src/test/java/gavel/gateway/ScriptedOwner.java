@@ -51,6 +51,9 @@ final class ScriptedOwner extends StandInOwner {
   /** If set, the answer to every command and query. */
   volatile @Nullable Result result;
 
+  /** If set, the answer to every query, which is then never held. */
+  volatile @Nullable Result queryResult;
+
   volatile ByteString lastCommand = ByteString.EMPTY;
 
   /** When each bid says that it was read. */
@@ -202,12 +205,21 @@ final class ScriptedOwner extends StandInOwner {
   void resume() {
     run(
         () -> {
-          holding = false;
           quiet = false;
-          held.forEach(Runnable::run);
-          held.clear();
+          stopHolding();
           heartbeatAll();
         });
+  }
+
+  /** As {@link #resume}, but with no heartbeat, by which the lane would correct its dates. */
+  void answerHeld() {
+    run(this::stopHolding);
+  }
+
+  private void stopHolding() {
+    holding = false;
+    held.forEach(Runnable::run);
+    held.clear();
   }
 
   @Override
@@ -234,6 +246,9 @@ final class ScriptedOwner extends StandInOwner {
   @Override
   void answer(Link link, Request request) {
     Result scripted = result == null && request.hasQuery() && !holding ? INVALID : result;
+    if (request.hasQuery() && queryResult != null) {
+      scripted = queryResult;
+    }
     if (scripted != null) {
       var reply = Reply.newBuilder().setId(request.getId()).setFencingToken(1);
       link.send(Message.newBuilder().setReply(reply.setResult(scripted.toByteString())).build());

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import gavel.ports.Loop;
 import gavel.transport.NettyLoop;
+import gavel.transport.SocketTimes;
 import gavel.transport.Sockets;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.MockTicker;
@@ -175,6 +177,11 @@ final class ScriptedTiming implements Timing {
         streamTimers.add(new Timer(streams.nanoTime() + delayNanos, eventLoop(), task));
       }
     };
+  }
+
+  @Override
+  public SocketTimes ofSocket(Channel channel) {
+    return SocketTimes.UNKNOWN;
   }
 
   @Override

@@ -7,6 +7,7 @@ import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Result;
+import gavel.routing.Intake;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,22 @@ class ClientBidInTimeTest extends ClosingLot {
 
     assertThat(closed().getView().getEndsAt()).isEqualTo(end);
     assertThat(late.getFirst().getRefusal().getCode()).isEqualTo("closed");
+  }
+
+  @Test
+  void aLongWaitAtTheGatewayKeepsTheLotOpenAndCostsNoLease() {
+    open(0);
+    Gateway gateway = cluster.gateways.getFirst();
+    List<Intake.Hold> holds = new ArrayList<>();
+    gateway.tell(router -> router.onLeaseLost(() -> leaseLostAt = world.time()));
+    at(-5000, () -> gateway.tell(router -> holds.add(router.intake().hold(LOT.sale()))));
+    at(-4990, () -> gateway.tell(_ -> holds.getFirst().keepSaleOpen()));
+    at(30_000, () -> gateway.tell(_ -> holds.getFirst().turnAway()));
+    List<Result> retried = enterAt(31_000);
+
+    assertThat(closed().getView().getEndsAt()).isLessThan(end + 35_000);
+    assertThat(retried).singleElement().matches(Result::hasReceipt);
+    assertThat(leaseLostAt).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test

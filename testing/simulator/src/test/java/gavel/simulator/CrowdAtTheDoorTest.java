@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
+import gavel.routing.Intake;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** One of two gateways takes 0.7 s to accept each connection, for as long as the test lasts. */
 class CrowdAtTheDoorTest extends ClosingLot {
+  private record Socket(long openedAt, long acceptedAt, long quietFor)
+      implements Intake.Connection {}
+
   private final Gateway crowded = cluster.gateways.getFirst();
   private final long acceptedEarlier;
 
@@ -44,18 +49,24 @@ class CrowdAtTheDoorTest extends ClosingLot {
 
   @Test
   void lateBidsOnAnOlderConnectionMoveNoEnd() {
-    keepBidding(acceptedEarlier);
+    keepBidding(() -> new Socket(acceptedEarlier, acceptedEarlier, 0));
+    assertThat(closed().getView().getEndsAt()).isEqualTo(end);
+  }
+
+  @Test
+  void lateBidsOnConnectionsThatAreKnownToBeLateMoveNoEnd() {
+    keepBidding(() -> new Socket(crowded.process.millis(), Long.MAX_VALUE, 0));
     assertThat(closed().getView().getEndsAt()).isEqualTo(end);
   }
 
   @Test
   void lateBidsOnNewConnectionsMoveTheEndOnlyUntilTheLeaseIsLost() {
-    keepBidding(Long.MAX_VALUE);
+    keepBidding(() -> new Socket(Long.MIN_VALUE, Long.MAX_VALUE, 0));
     assertThat(closed().getView().getEndsAt() - end).isBetween(10_000L, 25_000L);
   }
 
   /** The bids are too low to count. */
-  private void keepBidding(long acceptedAt) {
+  private void keepBidding(Supplier<Socket> socket) {
     for (long time = 100; time < 60_000; time += 200) {
       ByteString bid = command(LOT.id(), 1).toByteString();
       at(
@@ -63,9 +74,9 @@ class CrowdAtTheDoorTest extends ClosingLot {
           () ->
               crowded.tell(
                   router -> {
-                    long outer = router.intake().swapAcceptedAt(acceptedAt);
+                    var outer = router.intake().swapConnection(socket.get());
                     Clients.bid(router, bid, _ -> {});
-                    router.intake().swapAcceptedAt(outer);
+                    router.intake().swapConnection(outer);
                   }));
     }
   }

@@ -1,12 +1,15 @@
 package gavel.gateway.api;
 
 import gavel.gateway.GatewayConfig;
+import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.RenderedAnswer;
 import gavel.gateway.stream.BidRates;
 import gavel.ports.Loop;
+import gavel.routing.Intake;
 import gavel.routing.Router;
 import gavel.routing.Steering;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -14,6 +17,8 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -23,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's HTTP interface. One instance serves every lane. */
 public final class Api implements AutoCloseable {
@@ -152,13 +158,54 @@ public final class Api implements AutoCloseable {
       return hasToken(head, Role.BIDDER::equals) && (isBid(head) || isRegistration(head));
     }
 
-    private boolean hasToken(HttpRequest head, Predicate<Role> ofRole) {
-      String token = Tokens.bearer(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    /** Whether a later bid's answer may depend on this write, as it cannot on a stranger's. */
+    public boolean mayAffectABid(HttpRequest write) {
       try {
-        return token != null && ofRole.test(tokens.verify(token).role());
+        Caller caller = verify(write);
+        return caller != null
+            && !(caller.role() == Role.BIDDER && isRouted(write, "/my/watchlist/{lot}"));
+      } catch (Problem problem) {
+        return KeyWait.helps(problem);
+      }
+    }
+
+    /**
+     * Protects a request that must wait its turn on a connection, if it is a bid or a file of them,
+     * and a clerk sent one of these.
+     *
+     * @param writes the request itself, and the writes that it waits for
+     */
+    public Intake.@Nullable Hold holdIfBid(HttpRequest head, Collection<HttpRequest> writes) {
+      try {
+        if (!isBid(head) && !isRouted(head, "/bids/import")) {
+          return null;
+        }
+        var request = new Request(head, new byte[0], tokens);
+        for (HttpRequest write : request.flag("dry_run") ? List.<HttpRequest>of() : writes) {
+          Caller by = verify(write);
+          if (by != null && by.role().includes(Role.CLERK) && by.covers(request.sale())) {
+            router.visit(request.sale());
+            return StaffHold.begin(this, request.sale(), by);
+          }
+        }
+        return null;
+      } catch (Problem _) {
+        return null;
+      }
+    }
+
+    private boolean hasToken(HttpRequest head, Predicate<Role> ofRole) {
+      try {
+        Caller caller = verify(head);
+        return caller != null && ofRole.test(caller.role());
       } catch (Problem _) {
         return false;
       }
+    }
+
+    private @Nullable Caller verify(HttpRequest head) {
+      String token = Tokens.bearer(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+      return token == null ? null : tokens.verify(token);
     }
 
     /**

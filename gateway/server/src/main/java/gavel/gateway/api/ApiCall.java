@@ -138,7 +138,7 @@ final class ApiCall {
     var call =
         new ApiCall(lane, request, new Client(client.awaited(), leave.andThen(client.reply())));
     if (ClientBidRoutes.placesFile(request)) {
-      call.holdClosesForFile();
+      call.bidFile = StaffHold.begin(lane, request.sale(), request.caller());
     }
     Runnable handle =
         () -> {
@@ -146,19 +146,15 @@ final class ApiCall {
           call.step(() -> request.route().handler().accept(call));
         };
     if (!lane.uploads().enter(request.body(), () -> lane.loop().execute(handle))) {
-      call.releaseCloses();
+      call.releaseCloses(true);
       throw Problem.of(Failure.OVERLOADED);
     }
   }
 
-  /** Senders can choose how long a file waits here, so that wait moves no end. */
-  private void holdClosesForFile() {
-    bidFile = lane.router().intake().hold(request.sale());
-    SaleClaim.peek(this, _ -> {}, this::releaseCloses);
-  }
-
-  private void releaseCloses() {
-    if (bidFile != null) {
+  private void releaseCloses(boolean turnedAway) {
+    if (bidFile != null && turnedAway) {
+      bidFile.turnAway();
+    } else if (bidFile != null) {
       bidFile.release();
     }
   }
@@ -172,7 +168,7 @@ final class ApiCall {
   }
 
   void reply(FullHttpResponse response) {
-    releaseCloses();
+    releaseCloses(StaffHold.earnsTime(response));
     if (gathered > 0) {
       lane.gatherings().giveBack(gathered, isStaff());
       gathered = 0;

@@ -2,6 +2,7 @@ package gavel.gateway.input;
 
 import gavel.gateway.input.Turnstile.Rank;
 import gavel.ports.Deadlines;
+import gavel.routing.Intake;
 import gavel.routing.Intake.Deferral;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Neither wait may cost a bidder a lot. So each has a {@link Deferral}, which holds closes back
  * and dates any bid from when the wait began.
  */
-public final class Inlet extends ChannelDuplexHandler {
+public final class Inlet extends ChannelDuplexHandler implements Intake.Connection {
   /** With this much held, the socket is not read. */
   private static final int FULL_BYTES = 16 << 10;
 
@@ -102,6 +103,7 @@ public final class Inlet extends ChannelDuplexHandler {
   private final Queue<Chunk> chunks = new ArrayDeque<>(1);
   private @Nullable ChannelHandlerContext context;
   private Reader reader;
+  private long openedAt = Long.MIN_VALUE;
   private int heldBytes;
 
   /** A read that holds no bid, and waits ahead of any chunk. */
@@ -175,6 +177,24 @@ public final class Inlet extends ChannelDuplexHandler {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
+    if (turnstile.intake.isLagging()) {
+      openedAt = acceptedAt - turnstile.socketTimes.apply(context.channel()).age();
+    }
+  }
+
+  @Override
+  public long openedAt() {
+    return openedAt;
+  }
+
+  @Override
+  public long acceptedAt() {
+    return acceptedAt;
+  }
+
+  @Override
+  public long quietFor() {
+    return turnstile.socketTimes.apply(context().channel()).quietFor();
   }
 
   @Override
@@ -184,11 +204,11 @@ public final class Inlet extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    long outer = turnstile.intake.swapAcceptedAt(acceptedAt);
+    Intake.Connection outer = turnstile.intake.swapConnection(this);
     try {
       take(context, (ByteBuf) message);
     } finally {
-      turnstile.intake.swapAcceptedAt(outer);
+      turnstile.intake.swapConnection(outer);
     }
   }
 

@@ -2,6 +2,7 @@ package gavel.gateway.input;
 
 import gavel.ports.Loop;
 import gavel.routing.Intake;
+import gavel.transport.SocketTimes;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -11,6 +12,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * Bounds the time that clients' input takes in each turn of a lane. Between turns the lane reads
@@ -83,6 +85,7 @@ public final class Turnstile implements Pressure {
 
   final Loop loop;
   final Intake intake;
+  final Function<Channel, SocketTimes> socketTimes;
 
   private final Map<Rank, Line> lines = new EnumMap<>(Rank.class);
   private final Queue<Reminder> reminders = new ArrayDeque<>();
@@ -98,7 +101,8 @@ public final class Turnstile implements Pressure {
   private long crowdUntil = Long.MIN_VALUE;
   private boolean planned;
 
-  public Turnstile(Loop loop, Intake intake) {
+  public Turnstile(Loop loop, Intake intake, Function<Channel, SocketTimes> socketTimes) {
+    this.socketTimes = socketTimes;
     this.loop = loop;
     this.intake = intake;
   }

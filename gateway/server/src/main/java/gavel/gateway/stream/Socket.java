@@ -60,6 +60,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   private static final int QUIET_BURST_SECONDS = 32;
 
+  /** One that has sent more still does while no more waits than a sign-in and a bid may take. */
+  private static final int SIGN_IN_BYTES = 8 << 10;
+
   private enum State {
     OPEN,
     /** To be closed as soon as every bid that it has read is answered. */
@@ -83,7 +86,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private State state = State.OPEN;
   private @Nullable ByteArrayOutputStream fragments;
   private boolean chatty;
-  private boolean longRead;
+  private int nextReadBytes;
   private boolean throttled;
   private long throttledUntil;
   private int bytesThisTurn;
@@ -212,19 +215,21 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   @Override
   public Rank rank() {
     if (!session.isSignedIn()) {
-      return chatty ? Rank.BACKGROUND : Rank.ARRIVALS;
+      boolean floods = chatty && Math.max(nextReadBytes, inlet.heldBytes()) > SIGN_IN_BYTES;
+      return floods ? Rank.BACKGROUND : Rank.ARRIVALS;
     }
     if (session.bucket().isOverdrawnBy(0, lane.loop.nanos())) {
       return Rank.BACKGROUND;
     }
     // A lot's whole audience joins again when it closes, and no bid should wait for that.
+    boolean longRead = nextReadBytes >= LONG_READ_BYTES;
     return longRead && screen.isJoined() && !session.hasBid() ? Rank.ONLOOKERS : Rank.BIDDERS;
   }
 
   @Override
   public void preview(ByteBuf input) {
     place.heard();
-    longRead = input.readableBytes() >= LONG_READ_BYTES;
+    nextReadBytes = input.readableBytes();
   }
 
   /** One that is not being read could not be heard. */

@@ -12,6 +12,7 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Watermark;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -108,7 +109,7 @@ public final class LaneLink {
         answered = Math.min(answered, bids.getOldest());
       }
     }
-    Map<String, Long> turnedAway = new HashMap<>();
+    Map<String, Long> turnedAway = bySale(mark.getSalesList(), hasSale);
     boolean leaseLost = false;
     for (Watermark.Shard own : mark.getShardsList()) {
       if (own.getShard() == shard) {
@@ -117,11 +118,6 @@ public final class LaneLink {
         if (own.hasTurnedAwayAt()) {
           turnedAway.put(Gap.EVERY_SALE, own.getTurnedAwayAt());
         }
-      }
-    }
-    for (Watermark.Sale sale : mark.getSalesList()) {
-      if (hasSale.test(sale.getSale())) {
-        turnedAway.merge(sale.getSale(), sale.getTurnedAwayAt(), Math::max);
       }
     }
     return new LaneReport(
@@ -134,9 +130,20 @@ public final class LaneLink {
         heartbeat,
         answered,
         turnedAway,
+        bySale(mark.getKeptOpenList(), hasSale),
         leaseLost,
         mark.getSuspect(),
         mark.hasVisits() ? mark.getVisits().getSalesList() : null);
+  }
+
+  private static Map<String, Long> bySale(List<Watermark.Sale> sales, Predicate<String> hasSale) {
+    Map<String, Long> times = new HashMap<>();
+    for (Watermark.Sale sale : sales) {
+      if (hasSale.test(sale.getSale())) {
+        times.merge(sale.getSale(), sale.getTurnedAwayAt(), Math::max);
+      }
+    }
+    return times;
   }
 
   private Stage stage(Watermark watermark, int shard) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     the shard
  * @param answered every bid that it read before this has had an answer
  * @param turnedAway by sale, or {@link Gap#EVERY_SALE}, when a bid was last turned away
+ * @param keptOpen likewise for bids that are owed time through no fault of the lane's
  * @param leaseLost whether it tells the shard's bidders to go elsewhere
  * @param suspect whether it has lost the lease of any shard
  * @param guestSales for a guest, the sales that its bidders are using. It is null at home.
@@ -28,6 +29,7 @@ public record LaneReport(
     long heartbeat,
     long answered,
     Map<String, Long> turnedAway,
+    Map<String, Long> keptOpen,
     boolean leaseLost,
     boolean suspect,
     @Nullable List<String> guestSales) {
@@ -59,6 +61,7 @@ public record LaneReport(
         NEVER,
         NEVER,
         NEVER,
+        Map.of(),
         Map.of(),
         false,
         false,

@@ -305,15 +305,20 @@ public final class Leases {
     waysIn.review(at, lanes.values());
     for (TrackedLane lane : lanes.values()) {
       if (lane.isLeased()) {
-        for (var refusal : lane.report.turnedAway().entrySet()) {
-          if (refusal.getValue() + Deadlines.GAP > watermark) {
-            // A revoked lane's bidders have been told to move, and need only the time for that.
-            long since = lane.takesBids() ? at.finalAt() : Gap.JUST_NOW;
-            owed.turnedAway(refusal.getKey(), refusal.getValue(), since);
-          }
-        }
+        // A revoked lane's bidders have been told to move, and need only the time for that.
+        collect(lane.report.turnedAway(), lane.takesBids() ? at.finalAt() : Gap.JUST_NOW);
+        collect(lane.report.keptOpen(), Gap.JUST_NOW);
       }
     }
+  }
+
+  private void collect(Map<String, Long> refusals, long since) {
+    refusals.forEach(
+        (sale, at) -> {
+          if (at + Deadlines.GAP > watermark) {
+            owed.turnedAway(sale, at, since);
+          }
+        });
   }
 
   private void advance(Situation at) {

@@ -57,6 +57,7 @@ final class ScriptedLane {
             now,
             Math.min(now, oldestBid),
             Map.copyOf(turnedAway),
+            Map.of(),
             lease == GatewayHeartbeat.Lease.LOST,
             false,
             null));

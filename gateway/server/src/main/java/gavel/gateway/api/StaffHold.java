@@ -1,0 +1,57 @@
+package gavel.gateway.api;
+
+import com.google.protobuf.ByteString;
+import gavel.gateway.auth.Caller;
+import gavel.gateway.json.Bids;
+import gavel.protocol.auction.Query;
+import gavel.routing.Failure;
+import gavel.routing.Intake;
+import gavel.routing.Outcome;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.Set;
+
+/**
+ * Protects a bid that waits in a gateway for as long as some work of a clerk's takes. The sale's
+ * own clerks could pause it, so their work may keep it open. Another house's holds nothing.
+ */
+final class StaffHold {
+  private static final long RETRY_NANOS = 250_000_000;
+  private static final Set<String> PASSING = Set.of("overloaded", "no_quorum", "outcome_unknown");
+
+  private StaffHold() {}
+
+  static Intake.Hold begin(Api.Lane lane, String sale, Caller clerk) {
+    Intake.Hold hold = lane.router().intake().hold(sale);
+    checkHouse(lane, sale, clerk, hold);
+    return hold;
+  }
+
+  /** Whether this answer leaves the bid to a retry, which may soon succeed. */
+  static boolean earnsTime(FullHttpResponse answer) {
+    return answer instanceof ProblemResponse refusal && PASSING.contains(refusal.problem().code());
+  }
+
+  /** It asks as a list of sales does, which waits for no import. */
+  private static void checkHouse(Api.Lane lane, String sale, Caller clerk, Intake.Hold hold) {
+    var query = Query.newBuilder().setKind(Query.Kind.SALE).setSale(sale).addSales(sale);
+    lane.router()
+        .query(
+            sale,
+            query.setActor(clerk.actor()).build().toByteString(),
+            outcome -> {
+              switch (outcome) {
+                case Outcome.Done<ByteString>(ByteString list) when hasOwn(list, clerk) ->
+                    hold.keepSaleOpen();
+                case Outcome.Failed<ByteString>(Failure why)
+                    when why != Failure.NO_SUCH_SALE && hold.isWaiting() ->
+                    lane.loop().schedule(RETRY_NANOS, () -> checkHouse(lane, sale, clerk, hold));
+                default -> hold.release();
+              }
+            });
+  }
+
+  private static boolean hasOwn(ByteString list, Caller clerk) {
+    return Bids.result(list).getSales().getSalesList().stream()
+        .anyMatch(sale -> sale.getHouse().equals(clerk.house()));
+  }
+}
