@@ -17,4 +17,4 @@ the Americas and no date has its day first.
 **Test.** `TwoReadingsTest.oneSlipDoesNotDivideTheOtherAmounts` and `theOrderOfDayAndMonthNeedsMoreThanOneOddCell`.
 
 **Not done.** Refusing every spare zero would refuse `1200.0000`, which is how databases export money. In a currency with three
-decimals, one cell with a point, or two with commas, still settle the rest.
+decimals, [two cells](one-slip-multiplied-dinars.md) still settle the rest.

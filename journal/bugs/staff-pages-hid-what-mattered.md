@@ -9,7 +9,7 @@
 | Adjusting a hammer price put back a waived premium | An empty box means the terms, and nothing showed the waiver | The dialog gives what is owed and fills in a waiver. The lot's page lists each adjustment's amounts |
 | £300 under Book committed a client to £3,600 | The form ignored the quantity | It asks first, with the total |
 | "End sale" was refused on every try | It kept the revision from when the page was drawn | A refusal reads the sale again, and says how many lots are left |
-| A sale's heading counted void lots | It showed the ledger's count of ids | It counts them apart. Lists of sales are not given that figure, and still include them |
+| A sale's heading counted void lots | It showed the ledger's count of ids | It counts them apart. [Lists of sales](lists-count-void-lots.md) were mended later |
 | A renumbered lot was "deleted", and its new trail opened with another lot's events | Renumbering deletes and creates, and a trail belongs to an id | From format 5 the deletion names the new id. The page sets earlier lots' events apart, and says that the lot keeps its end |
 | Saving the terms published a draft, with no warning | The form offered the field | Only Publish does |
 | A retry of Create sale, Add a bidder or Renumber called its own success a failure | Each press had a new key | `Resender` repeats a request that got no answer |

@@ -15,5 +15,5 @@ are looked for outside quotes.
 
 **Test.** `TwoReadingsTest.aHeadingsZoneMustBeTheOneInForce`, `aSpanOfTimeIsNoOffset`; `WrittenWorkbookTest.datesAreKnownInEveryForm`.
 
-**Not done.** The heading's zone is never used: many in Britain write GMT all year. For the same reason `EST` passes in a New York
-summer.
+**Not done.** The heading's zone is never used: many in Britain write GMT all year. `EST` at first passed in a New York
+summer, and is now refused as the name of another season.

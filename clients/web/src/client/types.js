@@ -65,6 +65,7 @@
  * @property {string | null} current_lot
  * @property {number} lots
  * @property {number} open_lots
+ * @property {number} [void_lots]
  *
  * @typedef {Omit<Sale, "paused" | "current_lot" | "lots" | "open_lots"> &
  *   {revised: string[], read_within_ms: number}} Edition

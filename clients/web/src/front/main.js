@@ -8,8 +8,10 @@ import { count, when } from "../common/words.js";
 
 const SALES_A_PAGE = 48;
 
-/** @param {Sale} sale */
-function card({ sale, title, kind, lots, open_lots, bidding_opens_at: opens, time_zone }) {
+/** @param {Sale} listed */
+function card(listed) {
+  const { sale, title, kind, open_lots, bidding_opens_at: opens, time_zone } = listed;
+  const lots = listed.lots - (listed.void_lots ?? 0);
   const early = opens && Date.parse(opens) > loaded.at;
   const left = open_lots > 0 && open_lots < lots ? `, ${open_lots.toLocaleString()} to go` : "";
   return h(

@@ -31,6 +31,7 @@ final class Amounts {
   private static final Pattern UNDER_A_THOUSAND = Pattern.compile("[1-9]\\d{0,2}(\\.\\d+)?");
   private static final Pattern MARKED = Pattern.compile("\\d([.,]\\d|,[-–])");
   private static final Pattern GROUPED = Pattern.compile("\\d[.,]\\d{3}");
+  private static final Pattern TWO_MARKS = Pattern.compile("\\d[.,]\\d{3}[.,]");
   private static final Pattern CONVERTIBLE = Pattern.compile("\\d+[.,]\\d+");
   private static final Pattern SMALL_WHOLE = Pattern.compile("[1-9]\\d{0,2}");
   private static final Pattern NOTHING =
@@ -290,7 +291,9 @@ final class Amounts {
       throws Unreadable {
     List<SheetCell> forDecimals = hasComma ? withComma : withPoint;
     List<SheetCell> forThousands = hasComma ? withPoint : withComma;
-    if (forDecimals.isEmpty() && (!forThousands.isEmpty() || (hasComma && digits < 3))) {
+    boolean groups =
+        digits < 3 ? hasComma || !forThousands.isEmpty() : provesGrouping(forThousands);
+    if (forDecimals.isEmpty() && groups) {
       return hasComma ? point : comma;
     }
     if (digits >= 3 && forThousands.isEmpty() && forDecimals.size() > 1) {
@@ -301,6 +304,12 @@ final class Amounts {
     throw new Unreadable(
         "could be %s or %s%s; say whether the decimal mark is a point or a comma"
             .formatted(point, comma, cause));
+  }
+
+  /** Where three decimals are usual it takes two cells, or one that groups its own thousands. */
+  private static boolean provesGrouping(List<SheetCell> witnesses) {
+    return witnesses.size() > 1
+        || witnesses.stream().anyMatch(cell -> TWO_MARKS.matcher(cell.text()).find());
   }
 
   /** Whether a cell is a sound amount in one style, and none in the other. */

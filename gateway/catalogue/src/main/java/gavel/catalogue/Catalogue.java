@@ -147,8 +147,9 @@ public final class Catalogue {
     }
     markDistinct(entries);
     if (!entries.getLast().lot().getLot().isEmpty()) {
-      catalogue.refuseFooter();
+      catalogue.refuseFooter(entries);
     }
+    catalogue.refuseCutReserve(entries);
     CatalogueFile.Builder about =
         catalogue.columns().setOnEdits(hints.edits()).setBasis(catalogue.amounts.basis());
     about.setOverlooksQuantities(
@@ -176,15 +177,42 @@ public final class Catalogue {
             || !table.cells(List.of(LOT)).allMatch(SheetCell::hasDigit));
   }
 
-  /** A row of sums, in any language, has a word among numbered lots and no word for its title. */
-  private void refuseFooter() {
+  /**
+   * A row of sums, in any language, has a word among numbered lots. It has no word for its title,
+   * or its opening is the sum of the others.
+   */
+  private void refuseFooter(List<Entry> entries) {
     Row last = table.rows().getLast();
-    if (table.rows().size() > 1
+    SheetCell title = table.cell(last, TITLE);
+    long all = entries.stream().mapToLong(entry -> entry.lot().getOpening()).sum();
+    boolean addsUp =
+        entries.size() > 2 && all > 0 && all == 2 * entries.getLast().lot().getOpening();
+    boolean counts = title.hasDigit() && title.text().chars().noneMatch(Character::isLetter);
+    if (entries.size() > 1
+        && (addsUp || counts)
         && table.cells(List.of(LOT)).filter(cell -> !cell.hasDigit()).count() == 1
-        && !table.cell(last, LOT).hasDigit()
-        && table.cell(last, TITLE).hasDigit()
-        && table.cell(last, TITLE).text().chars().noneMatch(Character::isLetter)) {
-      table.refuse(last, LOT, "may head a row of totals; delete it, or give the lot a title");
+        && !table.cell(last, LOT).hasDigit()) {
+      table.refuse(
+          last,
+          LOT,
+          "may head a row of totals; delete it, or "
+              + (counts ? "give the lot a title" : "move the lot further up"));
+    }
+  }
+
+  /** A file that stops inside its last cell makes 12 of 1200, and the lot would have no reserve. */
+  private void refuseCutReserve(List<Entry> entries) {
+    List<Row> useless =
+        entries.stream()
+            .filter(
+                it -> it.lot().getReserve() > 0 && it.lot().getReserve() < it.lot().getOpening())
+            .map(Entry::row)
+            .toList();
+    if (useless.size() == 1 && table.stopsIn(useless.getFirst(), RESERVE)) {
+      table.refuse(
+          useless.getFirst(),
+          RESERVE,
+          "is below the opening, and may have been cut short; if the file is whole, end the line");
     }
   }
 

@@ -8,8 +8,10 @@ import java.time.LocalTime;
 import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -47,6 +49,9 @@ final class ClosingTimes {
   /** Whether a date with a day after the twelfth is text, such as 13/07/2030. */
   private final boolean hasUnconverted;
 
+  /** Whether a workbook's dates share a day and differ in month, as a run of swapped days does. */
+  private final boolean monthly;
+
   /**
    * Takes the order of day and month from the hints, or else from the days after the twelfth. One
    * such cell may be a slip, so it does not settle several others.
@@ -56,9 +61,15 @@ final class ClosingTimes {
     int days = 0;
     int months = 0;
     int doubtful = 0;
+    Set<Integer> savedMonths = new HashSet<>();
+    Set<Integer> savedDays = new HashSet<>();
     for (var each = cells.iterator(); each.hasNext(); ) {
-      Matcher date = YEAR_LAST.matcher(each.next().text());
-      if (date.lookingAt() && number(date, 1) != number(date, 2)) {
+      SheetCell cell = each.next();
+      Matcher date = YEAR_FIRST.matcher(cell.text());
+      if (cell.kind() == SheetCell.Kind.DATE && date.lookingAt()) {
+        savedMonths.add(number(date, 2));
+        savedDays.add(number(date, 3));
+      } else if (date.usePattern(YEAR_LAST).lookingAt() && number(date, 1) != number(date, 2)) {
         Boolean shown = showsDayFirst(number(date, 1), number(date, 2));
         days += Boolean.TRUE.equals(shown) ? 1 : 0;
         months += Boolean.FALSE.equals(shown) ? 1 : 0;
@@ -66,6 +77,7 @@ final class ClosingTimes {
       }
     }
     hasUnconverted = days + months > 0;
+    monthly = savedDays.size() == 1 && savedMonths.size() > 1;
     told = hints.dayFirst() != null;
     boolean settled = (days == 0) != (months == 0) && (days + months > 1 || doubtful <= 1);
     dayFirst = (told || !settled) ? hints.dayFirst() : Boolean.valueOf(days > 0);
@@ -79,17 +91,23 @@ final class ClosingTimes {
    */
   void requireUnswapped(SheetCell cell) throws Unreadable {
     boolean otherOrder = told && cell.dayFirst() != null && !cell.dayFirst().equals(dayFirst);
-    if (!(hasUnconverted || otherOrder) || cell.kind() != SheetCell.Kind.DATE) {
+    if (!(hasUnconverted || otherOrder || monthly) || cell.kind() != SheetCell.Kind.DATE) {
       return;
     }
     Matcher date = YEAR_FIRST.matcher(cell.text());
     if (date.lookingAt() && number(date, 3) <= 12 && number(date, 3) != number(date, 2)) {
       throw new Unreadable(
-          "may have had its day and month swapped by the spreadsheet, which "
-              + (hasUnconverted
-                  ? "left other dates as text; check the column, and make all of it dates or all of it text"
-                  : "shows them in the other order; check the column, and show its months by name"));
+          "may have had its day and month swapped by the spreadsheet, which " + signOfSwap());
     }
+  }
+
+  private String signOfSwap() {
+    if (hasUnconverted) {
+      return "left other dates as text; check the column, and make all of it dates or all of it text";
+    }
+    return monthly
+        ? "has them whole months apart; check the column, and retype it as text"
+        : "shows them in the other order; check the column, and show its months by name";
   }
 
   /** Unix milliseconds. A time without an offset must agree with the zone that the file states. */

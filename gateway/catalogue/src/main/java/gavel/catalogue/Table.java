@@ -109,6 +109,11 @@ final class Table {
     }
   }
 
+  /** Whether this cell ends a text file, with no line end after it. */
+  boolean stopsIn(Row row, Field field) {
+    return shape != null && shape.stopsIn(row, columns.of(field.name()));
+  }
+
   /** A filter hides rows that are still meant, and a person hides those that are not. */
   private void refuseHidden(Row row) {
     add(

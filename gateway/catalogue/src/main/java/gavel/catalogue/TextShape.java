@@ -104,6 +104,10 @@ final class TextShape {
     return habit ? least : header.width();
   }
 
+  boolean stopsIn(Row row, List<Integer> columns) {
+    return row.number() == file.unendedRow() && columns.contains(row.width() - 1);
+  }
+
   private void refuseCutOff() {
     Row last = rows.getLast();
     if (last.number() == file.unendedRow()

@@ -27,13 +27,13 @@ class PreviewTest {
 
   @Test
   void showsATitleALostThousandAndAFooter() throws BadFile {
-    String file = "Spring\nLot,Title,Opening\n1,Urn,50\n2,Vase,1\n3,Jug,49\nSumme,drei Lose,100\n";
+    String file = "Spring\nLot,Title,Opening\n1,Urn,50\n2,Vase,1\n3,Jug,49\nSumme,drei Lose,1099\n";
     assertThat(lots(file, LIVE))
         .containsExactly(
             "1 above the header, left out: \"Spring\"",
             "3 first: lot 1, \"Urn\", opening 50.00 GBP",
             "4 lowest opening: lot 2, \"Vase\", opening 1.00 GBP",
-            "6 last, highest opening: lot Summe, \"drei Lose\", opening 100.00 GBP");
+            "6 last, highest opening: lot Summe, \"drei Lose\", opening 1099.00 GBP");
   }
 
   /** Pins a limit: 1200 was cut to 12, and a whole file need not end its last line. */

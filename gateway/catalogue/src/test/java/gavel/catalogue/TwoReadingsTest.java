@@ -56,6 +56,9 @@ class TwoReadingsTest {
       EUR | 1.200  | 12.50     | C2: "1.200" could be 1.200 or 1200, since the file also has 12.50
       EUR | 2,50   | 25.0000   | C3: "25.0000" has more decimal places
       KWD | 1,200  | 25,00     | C2: "1,200" could be
+      KWD | 1.200  | 25.00     | C2: "1.200" could be
+      KWD | 1.200  | 25,00     | C2: "1.200" could be
+      KWD | 1,200  | 25.00     | C2: "1,200" could be
       """)
   void oneSlipDoesNotDivideTheOtherAmounts(String code, String good, String slip, String fault) {
     assertThat(fault("Lot|Title|Opening\n1|a|" + good + "\n2|b|" + slip, in(code)))
@@ -278,6 +281,22 @@ class TwoReadingsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  @Test
+  void aFooterThatAddsUpTheOpeningsIsRefusedInAnyLanguage() throws BadFile {
+    String rows = "Lot,Title,Opening\n1,Vase,100\n2,Rug,50\n";
+    assertThat(fault(rows + "Summe,zwei Lose,150\n", LIVE)).contains("row of totals");
+    assertThat(lots(rows + "Extra,Urn,160\n", LIVE)).hasSize(3);
+    assertThat(lots(rows + "3,Urn,150\n", LIVE)).hasSize(3);
+  }
+
+  @Test
+  void aFileThatStopsInAReserveBelowItsOpeningIsRefused() throws BadFile {
+    String rows = "Lot,Title,Opening,Reserve\n1,Vase,100,150\n2,Rug,1000,12";
+    assertThat(fault(rows, LIVE)).startsWith("D3").contains("cut short");
+    assertThat(lots(rows + "\n", LIVE)).hasSize(2);
+    assertThat(lots(rows + "00", LIVE)).hasSize(2);
+  }
+
   private static String inJuly(String zone) {
     return "Lot|Title|Opening|Ends At|Time Zone\n1|a|5|2030-07-01 19:00|" + zone;
   }
@@ -285,6 +304,7 @@ class TwoReadingsTest {
   @ParameterizedTest
   @CsvSource({
     "Europe/London, Greenwich Mean Time",
+    "America/New_York, EST",
     "America/Phoenix, MDT",
     "America/Phoenix, Mountain Daylight Time",
     "Australia/Brisbane, AEDT",

@@ -215,6 +215,21 @@ class WorkbookTest {
     assertThat(Catalogue.read(endingIn(format), LONDON, hints("dates=dmy")).items()).hasSize(1);
   }
 
+  @Test
+  void daysThatBecameMonthsAreRefused() throws Exception {
+    // 7 and 8 January, saved as 1 July and 1 August.
+    var sheet = new SheetXml().format(22, "").header("Lot", "Title", "Opening", "Ends At");
+    for (String day : List.of("47665", "47696")) {
+      sheet.row(
+          SheetXml.text(day)
+              + SheetXml.text("Vase")
+              + "<c><v>5</v></c><c s='1'><v>%s.75</v></c>".formatted(day));
+    }
+    assertThat(faults(() -> Catalogue.read(sheet.bytes(), LONDON, hints())))
+        .hasSize(2)
+        .allMatch(fault -> fault.contains("day and month swapped"));
+  }
+
   /** Pins a limit: the bytes are also those of a sound workbook. */
   @Test
   @Tag("known-limit")

@@ -1947,6 +1947,7 @@ components:
         current_lot: {type: [string, "null"]}
         lots: {type: integer, format: int64}
         open_lots: {type: integer, format: int64}
+        void_lots: {type: integer, format: int64, description: "In a list of sales: how many of `lots` are void, if any are."}
         created_at: {$ref: "#/components/schemas/Time"}
     UnavailableSale:
       type: object

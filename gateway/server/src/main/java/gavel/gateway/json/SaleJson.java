@@ -183,6 +183,7 @@ public final class SaleJson {
         .textOrNull("current_lot", sale.getCurrentLot())
         .number("lots", sale.getLots())
         .number("open_lots", sale.getOpenLots())
+        .numberIfAny("void_lots", sale.getVoidLots())
         .time("created_at", sale.getCreatedAt());
   }
 

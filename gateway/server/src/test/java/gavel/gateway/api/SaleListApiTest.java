@@ -30,6 +30,13 @@ class SaleListApiTest extends ApiFixture {
   }
 
   @Test
+  void aListSaysHowManyOfASalesLotsAreVoid() {
+    timedSale(",'visibility':'public'");
+    post(SALE + "/lots/1/reoffer", admin, "{}");
+    get(PUBLIC, NOBODY).is(200, "sales/0/void_lots=1");
+  }
+
+  @Test
   void aPageIsFilledPastSalesThatAreNotWanted() {
     for (int n = 0; n < 700; n++) {
       create("s" + n, n % 300 == 0 ? "public" : "unlisted", admin);

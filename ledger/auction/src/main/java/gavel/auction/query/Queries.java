@@ -160,7 +160,7 @@ public final class Queries {
     for (String id : query.getSalesList()) {
       Sale sale = workingSet.findSale(id);
       if (sale != null && !isHidden(sale, query)) {
-        page.addSales(revised(sale).getSale());
+        page.addSales(revised(sale).getSaleBuilder().setVoidLots(sale.state.getVoided()));
       }
     }
     return Result.newBuilder().setSales(page).build();
