@@ -17,11 +17,9 @@ The same rule now covers those, except in a sale that has been held since it was
 The cluster's receiver used to get its [hand-overs](../hand-overs.md) back only as a side effect of the houses' resent charges, and only for the newest address.
 Each shard now remembers its hand-overs, and a resend queues their marks.
 
-**Not built.** Recording the address with each delivery. Two URLs may be one system, so the operator's word would still be needed, and earlier closes have no such record.
-
 **Cost.** While a house has its own receiver, a resend waits for the upgrade to format 5.
 
-**What is left.** A settlement that is in flight during a second `PUT` may be booked at both addresses. Hand-overs to addresses that were replaced before format 5 are not remembered.
+**What is left.** Hand-overs to addresses that were replaced before format 5 are not remembered.
 A release trusts bookings that were read before the resend began.
 
 **Tests.** `ReceiverSwitchTest`, and in `ResentDisputesTest`, `aResentCopyDoesNotShowThatTheBooksLackItsLot` and `aChargeThatWasNeverConfirmedMayBeBookedAllTheSame`.

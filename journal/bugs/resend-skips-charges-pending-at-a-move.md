@@ -1,11 +1,14 @@
-# A resend skips charges that were pending when a house moved
+# A resend skipped charges that were pending when a house moved
 
-**Found by** a separately run test of houses. **It is open.**
+**Found by** a separately run test of houses.
 
 **How it showed.** A house moved to a second accounts system, which booked the pending charges and later lost its books. `gavel resend --house --since` with the time of the move left those charges in neither system, and said that all would be booked.
 
-**Cause.** A resend chooses by the time of the close, but a charge goes to the address in force when it is delivered.
+**Cause.** A resend chose by the time of the close, but a charge went to the address in force when it was delivered. The mistake had a twin: a lot that closed between the `PUT` and its shard's copy was booked by the first system, and resent to the second.
 
-**Why it is open.** Nothing records which address booked a charge, and an earlier `--since` would book the first system's charges twice. A fix must store the address with each booking, and carry it through recoveries. That was not attempted. The command and the manual now say what is left out.
+**Fix.** A charge now [stays with its address](charge-booked-in-two-systems.md), and `--since` compares the nearest time at which the house had that address. Only an admin's word moves a charge, and each one that is then delivered gets a row with the time of that word.
+Marking the pending charges at the word itself would have been unbounded work in one entry.
 
-**Test.** `HouseIT.aResendStillSkipsAChargeThatWasPendingWhenItsHouseMoved`, which is expected to fail.
+**What is left.** A move under format 4 left no record, so `--since` still goes by the close for it. So it does for a moved charge that a recovery learns of only from the books.
+
+**Tests.** `HouseIT.aResendHasTheChargesThatAnAdminMovedAndNoneThatTheFormerSystemBooked`, and `ReceiverSwitchTest.aCloseBetweenAMoveAndItsCopyIsNotResentToTheNewSystem`.

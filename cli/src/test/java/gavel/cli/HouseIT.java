@@ -306,14 +306,10 @@ class HouseIT {
         .isInstanceOf(AssertionError.class);
   }
 
-  /**
-   * Pins a limit: the first system may have booked it, and Gavel cannot tell it from the second.
-   */
   @Test
-  @Tag("known-limit")
-  void anUnansweredChargeStillFollowsItsHouseToAnotherSystem() throws Exception {
+  void anUnansweredChargeStaysWithTheSystemThatMayHaveBookedIt() throws Exception {
     settleWith(north, norths);
-    open(north, "n", 2);
+    open(north, "n", 3);
     withdraw(north, "n", 1);
     await(() -> lotsOf(norths).size() == 1);
     norths.hangs = true;
@@ -321,33 +317,42 @@ class HouseIT {
     await(() -> norths.hung.get() > 0);
 
     settleWith(north, souths);
+    withdraw(north, "n", 3);
+    await(() -> isSettled("3"));
     norths.mend();
     await(() -> isSettled("2"));
-    assertThatThrownBy(() -> assertThat(lotsOf(souths)).isEmpty())
-        .isInstanceOf(AssertionError.class);
+
+    assertThat(lotsOf(souths)).containsExactly("3");
+    assertThat(lotsOf(norths)).containsExactly("1", "2");
   }
 
-  /** Pins a limit: nothing records which of a house's addresses booked a charge. */
   @Test
-  @Tag("known-limit")
-  void aResendStillSkipsAChargeThatWasPendingWhenItsHouseMoved() throws Exception {
+  void aResendHasTheChargesThatAnAdminMovedAndNoneThatTheFormerSystemBooked() throws Exception {
     settleWith(north, norths);
-    norths.secret = "";
-    open(north, "n", 2);
+    open(north, "n", 4);
     withdraw(north, "n", 1);
-    Instant moved = Instant.now().plusSeconds(1);
-    await(() -> Instant.now().isAfter(moved.plusSeconds(1)));
-    settleWith(north, souths);
+    await(() -> isSettled("1"));
+    norths.refuses = "stl_";
     withdraw(north, "n", 2);
-    await(() -> isSettled("1") && isSettled("2"));
-    souths.loseBooks();
+    withdraw(north, "n", 3);
+    settleWith(north, souths);
+    String moved = north.get("/v1/house/history").body().at("/changes/1/at").asString();
+    withdraw(north, "n", 4);
+    await(() -> isSettled("4") && (isSettled("2") || failure("/v1/house").contains("replaces")));
+    assertThat(lotsOf(souths)).containsExactly("4");
+    assertThat(failure("/v1/house")).contains(norths.url());
 
-    assertThat(gavel("resend", "--dir", dir, "--house", "north", "--since", moved).succeeded())
-        .contains("still pending");
-    await(() -> lotsOf(souths).contains("2") && isSettled("1"));
-    assertThat(lotsOf(norths)).isEmpty();
-    assertThatThrownBy(() -> assertThat(lotsOf(souths)).contains("1"))
-        .isInstanceOf(AssertionError.class);
+    String booked = north.get("/v1/sales/n/lots/3/settlement").body().get("id").asString();
+    var word = Map.of("url", souths.url(), "replaces", norths.url(), "skip", List.of(booked));
+    assertThat(north.sendJson("PUT", "/v1/house", Map.of("accounts", word)).ok()).isTrue();
+    await(() -> isSettled("2") && isSettled("3"));
+    assertThat(lotsOf(souths)).containsExactly("4", "2");
+
+    souths.loseBooks();
+    gavel("resend", "--dir", dir, "--house", "north", "--since", moved).succeeded();
+    await(() -> north.get("/v1/sales/n/summary").body().get("unsettled").asInt() == 0);
+    assertThat(lotsOf(souths)).containsExactlyInAnyOrder("2", "4");
+    assertThat(lotsOf(norths)).containsExactly("1");
   }
 
   private boolean isSettled(String lot) throws InterruptedException {

@@ -46,7 +46,7 @@ public final class ResendCommand implements Callable<Integer> {
       names = "--since",
       paramLabel = "TIME",
       description =
-          "With --house: only what was closed or adjusted from then on, as in 2030-03-17T18:00:00Z.")
+          "With --house: only what its receivers were given from then on, as in 2030-03-17T18:00:00Z.")
   @Nullable Instant since;
 
   @Override
@@ -109,15 +109,6 @@ public final class ResendCommand implements Callable<Integer> {
       if (houses(sale).anyMatch(house::equals)) {
         resend(owners, sale, house);
       }
-    }
-    if (since != null) {
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "Nothing that was closed or adjusted before %s is sent, even if it was still pending"
-                  + " then and went to the present system. Compare those charges with the former"
-                  + " system's books, and enter by hand any that both lack.%n",
-              since);
     }
   }
 

@@ -2302,6 +2302,8 @@ components:
       properties:
         url: {type: string, maxLength: 2000}
         new_secret: {type: boolean, description: Replaces the secret. The old one signs beside it for 24 hours.}
+        replaces: {type: string, description: A former URL whose pending charges and later adjustments are to come here.}
+        skip: {type: array, maxItems: 1000, items: {type: string}, description: "With `replaces`, the ids of pending charges that the former system has booked."}
     House:
       type: object
       required: [house, revision, accounts]

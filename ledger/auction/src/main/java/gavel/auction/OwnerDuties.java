@@ -65,7 +65,7 @@ final class OwnerDuties {
           timers.closeDue(
               command.getCloseDue(), settlements::closeOnTime, installer, commands::advance);
       case SETTLED -> {
-        pendingSettlements.delivered(command.getSettled().getSequencesList());
+        pendingSettlements.confirmed(command.getSettled().getSequencesList());
         positions.note(command.getSettled());
       }
       case REFUSED -> pendingSettlements.refused(command.getRefused());
@@ -90,6 +90,7 @@ final class OwnerDuties {
       }
       case BOOKED -> {
         commands.finishStrike(command.getBooked().getSale());
+        workingSet.houses.recovered(command.getBooked());
         if (shard.rules().holdsDisputedCharges()) {
           return new Comparison(workingSet, reconciliation).booked(command.getBooked(), installer);
         }

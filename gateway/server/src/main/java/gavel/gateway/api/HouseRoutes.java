@@ -17,15 +17,24 @@ final class HouseRoutes {
   private static final List<HouseBidder.Status> STATUSES =
       List.of(HouseBidder.Status.APPROVED, HouseBidder.Status.BARRED, HouseBidder.Status.NONE);
 
+  private static final int MAX_SKIPPED = 1000;
+  private static final int MAX_ID_CHARS = 80;
+
   private HouseRoutes() {}
 
   static void put(ApiCall call) {
     Fields fields = call.request().fields().only("accounts", "reason");
-    Endpoint accounts = HouseChanges.endpoint(fields.object("accounts").only("url", "new_secret"));
+    Fields accounts = fields.object("accounts").only("url", "new_secret", "replaces", "skip");
+    var asked =
+        HouseChanges.of(call.request(), fields).setAccounts(HouseChanges.endpoint(accounts));
+    if (accounts.has("replaces") || accounts.has("skip")) {
+      asked
+          .getReplacedBuilder()
+          .setUrl(accounts.text("replaces", Fields.MAX_PROSE_CHARS))
+          .addAllBooked(accounts.texts("skip", MAX_SKIPPED, MAX_ID_CHARS));
+    }
     HouseChanges.commit(
-        call,
-        HouseChanges.of(call.request(), fields).setAccounts(accounts),
-        change -> Responses.ok(out -> HouseJson.houseWithSecret(out, change)));
+        call, asked, change -> Responses.ok(out -> HouseJson.houseWithSecret(out, change)));
   }
 
   static void get(ApiCall call) {

@@ -16,6 +16,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.store.LoggedEvent;
+import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.FeedPosition;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
@@ -105,6 +106,16 @@ public final class HouseDesk {
   /** See {@link Houses#receiverOf}. */
   public String receiverOf(Settlement pending) {
     return houses.receiverOf(pending);
+  }
+
+  /** See {@link Houses#addressOf}. */
+  public Endpoint addressOf(Settlement pending) {
+    return houses.addressOf(pending);
+  }
+
+  /** See {@link Houses#isBookedElsewhere}. */
+  public boolean isBookedElsewhere(Settlement pending) {
+    return houses.isBookedElsewhere(pending);
   }
 
   /** Answers for the asker's house. The query's sale has only led it to this shard. */

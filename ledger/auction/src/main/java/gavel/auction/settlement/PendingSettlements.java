@@ -9,6 +9,7 @@ import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Settlement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The settlements that the accounts system has yet to take, in the order they were made. */
 public final class PendingSettlements {
@@ -138,13 +139,23 @@ public final class PendingSettlements {
     return found;
   }
 
+  /** Their receivers have answered that these are booked. */
+  public void confirmed(List<Long> sequences) {
+    delivered(sequences, workingSet.houses::delivered);
+  }
+
   /** Sequences that are unknown, or already delivered, change nothing. */
   public void delivered(List<Long> sequences) {
+    delivered(sequences, _ -> {});
+  }
+
+  private void delivered(List<Long> sequences, Consumer<Settlement> each) {
     for (long sequence : sequences) {
       Settlement settlement = records.find(key(sequence), Settlement.parser());
       if (settlement != null) {
         records.delete(key(sequence));
         disputes.leftTheOutbox(settlement);
+        each.accept(settlement);
         shard.state.setUnsettled(shard.state.getUnsettled() - 1);
         if (isKept(sequence)) {
           records.delete(Keys.pendingKept(sequence));

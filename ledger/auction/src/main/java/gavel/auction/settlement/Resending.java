@@ -56,7 +56,7 @@ public final class Resending {
     if (workingSet.shard.rules().resendsToOneReceiver()) {
       wanted =
           it ->
-              it.getClosedAt() >= resend.getSince()
+              workingSet.houses.addressedAt(it) >= resend.getSince()
                   && workingSet.houses.receiverOf(it).equals(resend.getHouse());
       workingSet.houses.forgetHandOver(resend.getHouse());
     }

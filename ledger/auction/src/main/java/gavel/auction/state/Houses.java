@@ -6,6 +6,7 @@ import gavel.protocol.auction.store.LoggedEvent;
 import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.Erasure;
+import gavel.protocol.house.FormerAccounts;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
@@ -14,6 +15,7 @@ import gavel.protocol.house.Subscription;
 import gavel.protocol.house.Webhook;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -99,15 +101,65 @@ public final class Houses {
    */
   public String receiverOf(Settlement pending) {
     HouseState house = of(pending.getHouse());
-    Sale sale = pending.getAdjusts().isEmpty() ? null : workingSet.findSale(pending.getSale());
-    Lot lot = sale == null ? null : workingSet.findLot(sale, pending.getLot());
-    Settlement close = lot != null && lot.isClosed() ? lot.state.getSettlement() : pending;
+    Settlement close = closeOf(pending);
     // A recovery may have lost the moment of the switch, so the books' word comes first.
     boolean own =
         close.hasBookedByHouse()
             ? close.getBookedByHouse()
             : house.hasAccounts() && close.getClosedAt() >= house.getAccountsFrom();
     return own ? pending.getHouse() : "";
+  }
+
+  private Settlement closeOf(Settlement charge) {
+    Sale sale = charge.getAdjusts().isEmpty() ? null : workingSet.findSale(charge.getSale());
+    Lot lot = sale == null ? null : workingSet.findLot(sale, charge.getLot());
+    return lot != null && lot.isClosed() ? lot.state.getSettlement() : charge;
+  }
+
+  private Optional<FormerAccounts> formerOf(Settlement charge) {
+    HouseState house = of(charge.getHouse());
+    return house.getFormerAccountsCount() == 0 || receiverOf(charge).isEmpty()
+        ? Optional.empty()
+        : AccountsAddresses.former(house, closeOf(charge).getClosedAt());
+  }
+
+  /** Where a charge goes, if its {@link #receiverOf receiver} is its house's own. */
+  public Endpoint addressOf(Settlement charge) {
+    return formerOf(charge)
+        .map(FormerAccounts::getAccounts)
+        .orElse(of(charge.getHouse()).getAccounts());
+  }
+
+  /** Whether an admin has said that a system which is now replaced had booked it. */
+  public boolean isBookedElsewhere(Settlement charge) {
+    return formerOf(charge).filter(it -> it.getBookedList().contains(charge.getId())).isPresent();
+  }
+
+  /** Notes a delivery to an address that has replaced the charge's own. */
+  public void delivered(Settlement charge) {
+    formerOf(charge)
+        .filter(it -> it.getReplacedAt() != 0)
+        .ifPresent(it -> records.putId(Keys.movedCharge(charge.getId()), "" + it.getReplacedAt()));
+  }
+
+  /** A charge's time, or the nearest at which its house had the address that booked it. */
+  public long addressedAt(Settlement charge) {
+    String moved = records.findId(Keys.movedCharge(charge.getId()));
+    if (!moved.isEmpty()) {
+      return Long.parseLong(moved);
+    }
+    long at = charge.getClosedAt();
+    return formerOf(charge)
+        .map(it -> Math.min(Math.max(at, it.getGivenAt()), it.getLeftAt() - 1))
+        .orElse(Math.max(at, of(charge.getHouse()).getAccountsGivenAt()));
+  }
+
+  /** A recovery has found this in the books. The shard may have yet to copy its house. */
+  public void recovered(Settlement booking) {
+    if (shard.rules().resendsToOneReceiver() && booking.getBookedByHouse()) {
+      shard.state.setLastRecoveredAt(
+          Math.max(booking.getClosedAt(), shard.state.getLastRecoveredAt()));
+    }
   }
 
   /** Takes the next changes of one house. Those that it has already had do nothing. */
@@ -122,7 +174,7 @@ public final class Houses {
       if (change.getRevision() > state.getRevision()) {
         state.setRevision(change.getRevision());
         switch (change.getSubjectCase()) {
-          case ACCOUNTS -> copyAccounts(house, state, change.getAccounts());
+          case ACCOUNTS -> copyAccounts(house, state, change);
           case WEBHOOK -> copyWebhook(house, state, change.getWebhook());
           case BIDDER -> copyBidder(house, state, change.getBidder());
           case SUBJECT_NOT_SET -> {}
@@ -152,8 +204,10 @@ public final class Houses {
 
   public void note(HouseCommand.HandedOver done) {
     HouseState state = of(done.getHouse());
-    if (state.hasAccounts() && state.getAccounts().getRevision() == done.getRevision()) {
-      save(done.getHouse(), state.toBuilder().setHandedOver(true));
+    if (state.hasAccounts()) {
+      var next = state.toBuilder();
+      AccountsAddresses.noteHandOver(next, done.getRevision());
+      save(done.getHouse(), next);
     }
   }
 
@@ -163,8 +217,10 @@ public final class Houses {
   }
 
   public void forgetHandOver(String house) {
-    if (of(house).getHandedOver()) {
-      save(house, endHandOver(of(house).toBuilder()));
+    if (of(house).hasAccounts()) {
+      var state = endHandOver(of(house).toBuilder());
+      state.getFormerAccountsBuilderList().forEach(FormerAccounts.Builder::clearHandedOver);
+      save(house, state);
     }
   }
 
@@ -218,7 +274,11 @@ public final class Houses {
    * A lot that this history has closed may have been booked by the cluster's receiver, so it stays
    * with that. A recovery may have lost an earlier copy, so later closes are the house's own.
    */
-  private void copyAccounts(String house, HouseState.Builder state, Endpoint accounts) {
+  private void copyAccounts(String house, HouseState.Builder state, HouseChange change) {
+    Endpoint accounts = change.getAccounts();
+    if (shard.rules().resendsToOneReceiver()) {
+      AccountsAddresses.follow(state, change, shard);
+    }
     if (!state.hasAccounts()) {
       long given = Math.min(accounts.getSince(), shard.now());
       state.setAccountsFrom(

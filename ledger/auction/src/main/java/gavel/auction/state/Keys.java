@@ -60,6 +60,11 @@ public final class Keys {
     return new Keys('r').text(id);
   }
 
+  /** The time, as text, at which the charge with this id was given to the URL that booked it. */
+  static Keys movedCharge(String id) {
+    return new Keys('>').text(id);
+  }
+
   /** By lot, sequence and id: a booked Settlement of a lot that the sale does not have. */
   public static Keys keptBookings(String sale) {
     return new Keys('b').text(sale);

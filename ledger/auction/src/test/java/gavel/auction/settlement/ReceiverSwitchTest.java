@@ -98,6 +98,70 @@ class ReceiverSwitchTest {
     assertThat(room.machine.houses().of(HOUSE).getEarlierHandOversList()).containsExactly(0L);
   }
 
+  @Test
+  void chargesLeaveAnAddressThatWasNeverUsedAndAResendFollowsThem() {
+    Saleroom room = until("19:01:00");
+    move(room, "mistyped", "19:01:00");
+    room.runUntil(at("19:10:00"));
+    move(room, "right", "19:10:00");
+    assertThat(addressOf(room, "1")).isEqualTo("right");
+
+    Histories.books(room);
+    assertThat(resent(room, resend().setHouse(HOUSE).setSince(at("19:10:00"))))
+        .containsExactly("1");
+  }
+
+  @Test
+  void aRecoveryMayHaveLostThatAnAddressWasUsed() {
+    Saleroom room = until("19:01:00");
+    move(room, "first", "19:01:00");
+    room.runUntil(at("19:10:00"));
+    room.entry(OwnerCommands.restored(1));
+    move(room, "second", "19:10:00");
+    assertThat(addressOf(room, "1")).isEqualTo("first");
+  }
+
+  @Test
+  void aShardThatIsNewToAHouseKeepsARecoveredCloseWithTheAddressOfItsTime() {
+    Settlement booked = close(until("19:06:00"), "1").toBuilder().setBookedByHouse(true).build();
+    Saleroom room = until("19:01:00");
+    room.entry(OwnerCommands.restored(1));
+    room.entry(OwnerCommands.booked(booked));
+    room.now = at("19:30:00");
+    move(room, "first", "19:02:00");
+    move(room, "second", "19:10:00");
+    assertThat(addressOf(room, "1")).isEqualTo("first");
+    assertThat(resent(room, resend().setHouse(HOUSE).setSince(at("19:10:00")))).isEmpty();
+  }
+
+  @Test
+  void aCloseBetweenAMoveAndItsCopyIsNotResentToTheNewSystem() {
+    Saleroom room = until("19:01:00");
+    move(room, "first", "19:01:00");
+    var made = HouseCommand.newBuilder();
+    made.getHandedOverBuilder().setHouse(HOUSE).setRevision(at("19:01:00"));
+    room.entry(HouseDesk.command(made));
+    room.runUntil(at("19:10:00"));
+    move(room, "second", "19:04:00");
+    room.runUntil(at("19:21:00"));
+    Histories.books(room);
+
+    assertThat(addressOf(room, "1")).isEqualTo("first");
+    assertThat(resent(room, resend().setHouse(HOUSE).setSince(at("19:04:00"))))
+        .containsExactly("2");
+  }
+
+  private static void move(Saleroom room, String url, String time) {
+    var copy = HouseCommand.Copy.newBuilder();
+    var change = copy.addChangesBuilder().setHouse(HOUSE).setRevision(at(time)).setAt(at(time));
+    change.getAccountsBuilder().setUrl(url).setSince(at("19:01:00")).setRevision(at(time));
+    room.entry(HouseDesk.command(HouseCommand.newBuilder().setCopy(copy)));
+  }
+
+  private static String addressOf(Saleroom room, String lot) {
+    return room.machine.houses().addressOf(close(room, lot)).getUrl();
+  }
+
   private static OwnerCommand.Resend.Builder resend() {
     return OwnerCommand.Resend.newBuilder().setSale(Saleroom.SALE);
   }

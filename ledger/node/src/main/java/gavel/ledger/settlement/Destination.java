@@ -1,12 +1,15 @@
 package gavel.ledger.settlement;
 
+import gavel.protocol.house.Endpoint;
+
 /**
  * An owner's deliveries to one receiver. Each has its own places, so one that hangs holds up no
  * other.
  *
  * @param house whose own receiver it is, or "" for the cluster's
+ * @param address of a house's own
  */
-record Destination(String house, DeliveryWindow window, Troubles troubles) {
+record Destination(String house, Endpoint address, DeliveryWindow window, Troubles troubles) {
   boolean isClusters() {
     return house.isEmpty();
   }

@@ -1,7 +1,10 @@
 package gavel.ledger.settlement;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import gavel.auction.house.HouseDesk;
+import gavel.auction.state.AccountsAddresses;
 import gavel.ledger.Services;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.requests.Owner;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -24,18 +28,18 @@ import java.util.function.Consumer;
  * mark before the cluster's, or a recovery would ask for the export of a mistyped URL.
  */
 final class HandOvers {
-  /** An address, which the log has by that index. */
-  private record Copied(long revision, long index) {}
+  private record Address(String house, Endpoint endpoint) {}
 
   private final HouseDesk houses;
   private final Replica replica;
   private final Services services;
   private final BooksWatch books;
 
-  // By house.
-  private final Map<String, Copied> copied = new HashMap<>();
-  private final Map<String, Attempt> attempts = new HashMap<>();
-  private final Map<String, String> obstacles = new HashMap<>();
+  /** An index by which the log has each. */
+  private final Map<Address, Long> copied = new HashMap<>();
+
+  private final Map<Address, Attempt> attempts = new HashMap<>();
+  private final Map<Address, String> obstacles = new HashMap<>();
 
   HandOvers(HouseDesk houses, Replica replica, Services services, BooksWatch books) {
     this.houses = houses;
@@ -44,15 +48,25 @@ final class HandOvers {
     this.books = books;
   }
 
-  /** Returns an index by which the log has the house's present address. */
-  long follow(String house) {
-    var now = new Copied(houses.of(house).getAccounts().getRevision(), replica.state().index());
-    return copied.merge(house, now, (old, _) -> old.revision == now.revision ? old : now).index;
+  /** Notes when each of these came, and forgets all others. */
+  void follow(List<Destination> destinations) {
+    Set<Address> inUse = destinations.stream().map(HandOvers::addressOf).collect(toSet());
+    inUse.forEach(it -> copied.putIfAbsent(it, replica.state().index()));
+    copied.keySet().retainAll(inUse);
+    obstacles.keySet().retainAll(inUse);
+  }
+
+  private static Address addressOf(Destination to) {
+    return new Address(to.house(), to.address());
+  }
+
+  boolean isMade(Destination to) {
+    return to.isClusters() || AccountsAddresses.isHandedOver(houses.of(to.house()), to.address());
   }
 
   /** Tells {@code then} whether the attempt succeeded. Calls meanwhile share that attempt. */
-  void attempt(Owner owner, String house, Consumer<Boolean> then) {
-    Attempt attempt = attempts.computeIfAbsent(house, _ -> new Attempt(owner, house));
+  void attempt(Owner owner, Destination to, Consumer<Boolean> then) {
+    Attempt attempt = attempts.computeIfAbsent(addressOf(to), it -> new Attempt(owner, it));
     attempt.waiting.add(then);
     if (attempt.waiting.size() == 1) {
       services.loop().execute(attempt::tellHouse);
@@ -60,21 +74,23 @@ final class HandOvers {
   }
 
   /** Why the last attempt failed, or "". */
-  String obstacle(String house) {
-    return houses.of(house).getHandedOver() ? "" : obstacles.getOrDefault(house, "");
+  String obstacle(Destination to) {
+    return isMade(to) ? "" : obstacles.getOrDefault(addressOf(to), "");
   }
 
   private final class Attempt {
     final List<Consumer<Boolean>> waiting = new ArrayList<>();
 
     private final Owner owner;
+    private final Address key;
     private final String house;
     private final Endpoint address;
 
-    Attempt(Owner owner, String house) {
+    Attempt(Owner owner, Address key) {
       this.owner = owner;
-      this.house = house;
-      address = houses.of(house).getAccounts();
+      this.key = key;
+      house = key.house;
+      address = key.endpoint;
     }
 
     void tellHouse() {
@@ -83,11 +99,13 @@ final class HandOvers {
         return;
       }
       if (address.getRevision() > 0
+          && address.equals(houses.of(house).getAccounts())
           && services.houseRecords().get().hasAccountsSince(house, address.getRevision() + 1)) {
         end("its settlements wait until its newest address is copied");
         return;
       }
-      if (follow(house) > services.archived().apply(replica).index()) {
+      if (!copied.containsKey(key)
+          || copied.get(key) > services.archived().apply(replica).index()) {
         end("its settlements wait until its new address is archived");
         return;
       }
@@ -127,8 +145,8 @@ final class HandOvers {
     }
 
     private void end(String obstacle) {
-      attempts.remove(house);
-      obstacles.put(house, obstacle);
+      attempts.remove(key);
+      obstacles.put(key, obstacle);
       waiting.forEach(then -> then.accept(obstacle.isEmpty()));
     }
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.settlement.Clearance;
 import gavel.auction.settlement.SettlementCommands;
+import gavel.auction.state.AccountsAddresses;
 import gavel.ledger.Services;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.requests.Owner;
@@ -17,9 +18,8 @@ import gavel.protocol.house.Endpoint;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,8 +34,8 @@ public final class Settler {
   private final Replica replica;
   private final Services services;
 
-  /** By house. That of the cluster's receiver is first. */
-  private final SortedMap<String, Destination> destinations = new TreeMap<>();
+  /** The cluster's receiver is first. */
+  private List<Destination> destinations;
 
   private final BooksCheck booksCheck;
   private final Clearance clearance;
@@ -57,20 +57,25 @@ public final class Settler {
     this.replica = replica;
     this.services = services;
     clearance = auction.clearance();
-    destinations.put("", destination(""));
+    destinations = List.of(destination("", Endpoint.getDefaultInstance()));
     books = new BooksWatch(clearance, services.loop(), services.accounts(), replica::wallTime);
     booksCheck = new BooksCheck(auction, services, replica::wallTime, books);
     fenceProbe = new FenceProbe(clearance, services, replica::wallTime);
     handOvers = new HandOvers(auction.houses(), replica, services, books);
   }
 
-  private Destination destination(String house) {
+  private Destination destination(String house, Endpoint address) {
     var window =
         new DeliveryWindow(
             this::archivedSettlements,
-            pending -> auction.houses().receiverOf(pending).equals(house),
+            pending -> goesTo(pending, house, address),
             clearance::mustWait);
-    return new Destination(house, window, new Troubles());
+    return new Destination(house, address, window, new Troubles());
+  }
+
+  private boolean goesTo(Settlement pending, String house, Endpoint address) {
+    return auction.houses().receiverOf(pending).equals(house)
+        && (house.isEmpty() || auction.houses().addressOf(pending).equals(address));
   }
 
   public void created() {
@@ -98,7 +103,7 @@ public final class Settler {
           Math.min(auction.lastSettlement(), services.archived().apply(replica).settlements());
       if (archived > settleable) {
         settleable = archived;
-        destinations.values().forEach(destination -> destination.window().created());
+        destinations.forEach(destination -> destination.window().created());
       }
     }
     booksCheck.drive(owner);
@@ -131,7 +136,7 @@ public final class Settler {
                 && services.mayCallReceiver().test(replica)
                 && isStillArchived()) {
               long time = replica.wallTime();
-              for (Destination destination : destinations.values()) {
+              for (Destination destination : destinations) {
                 destination.window().take().forEach(it -> deliver(owner, destination, it, time));
               }
             }
@@ -147,23 +152,36 @@ public final class Settler {
   private void followHouses() {
     if (houseChanges != auction.houses().changes()) {
       houseChanges = auction.houses().changes();
-      auction.houses().all().entrySet().stream()
-          .filter(house -> house.getValue().hasAccounts())
-          .forEach(house -> destinations.computeIfAbsent(house.getKey(), this::destination));
-      destinations.keySet().forEach(handOvers::follow);
+      Map<String, List<Destination>> before =
+          destinations.stream().collect(Collectors.groupingBy(Destination::house));
+      destinations = new ArrayList<>(List.of(destinations.getFirst()));
+      for (var house : auction.houses().all().entrySet()) {
+        List<Destination> known = before.getOrDefault(house.getKey(), List.of());
+        AccountsAddresses.inUse(house.getValue())
+            .forEach(it -> destinations.add(keptOrNew(known, house.getKey(), it)));
+      }
+      handOvers.follow(destinations);
     }
+  }
+
+  /** An address that gains charges has a new revision, and so a window that starts afresh. */
+  private Destination keptOrNew(List<Destination> known, String house, Endpoint address) {
+    return known.stream()
+        .filter(it -> it.address().equals(address))
+        .findFirst()
+        .orElseGet(() -> destination(house, address));
   }
 
   private boolean hasWork() {
     boolean any = false;
-    for (Destination destination : destinations.values()) {
+    for (Destination destination : destinations) {
       any |= destination.window().hasWork(services.loop().millis());
     }
     return any;
   }
 
   private void logged(List<Long> sequences) {
-    destinations.values().forEach(destination -> destination.window().logged(sequences));
+    destinations.forEach(destination -> destination.window().logged(sequences));
   }
 
   /** The houses whose own receivers may have booked what bookings with these marks lack. */
@@ -177,17 +195,26 @@ public final class Settler {
         .allMatch(it -> services.houseRecords().get().hasAccountsSince(it.house(), it.revision()));
   }
 
-  /** Why one receiver is not booking: a house's own, or for "" the cluster's. Otherwise "". */
+  /** Why a house's own receivers are not booking, or "". It names URLs, so it is for admins. */
   public String trouble(String house) {
-    if (LostAddress.is(auction.houses().of(house).getAccounts())) {
+    return destinations.stream()
+        .filter(it -> it.house().equals(house))
+        .map(it -> trouble(it, "the former address " + it.address().getUrl()))
+        .filter(trouble -> !trouble.isEmpty())
+        .collect(Collectors.joining("; "));
+  }
+
+  private String trouble(Destination to, String nameIfFormer) {
+    if (LostAddress.is(to.address())) {
       return LostAddress.ADVICE;
     }
-    Destination destination = destinations.get(house);
-    return destination == null || !handOvers.obstacle(house).isEmpty()
-        ? handOvers.obstacle(house)
-        : destination
-            .troubles()
-            .describe(auction::isDelivered, sink(destination, replica.wallTime()).lastFailure());
+    String trouble =
+        handOvers.obstacle(to).isEmpty()
+            ? to.troubles()
+                .describe(auction::isDelivered, sink(to, replica.wallTime()).lastFailure())
+            : handOvers.obstacle(to);
+    boolean isPresent = to.address().equals(auction.houses().of(to.house()).getAccounts());
+    return trouble.isEmpty() || isPresent ? trouble : Troubles.atFormer(nameIfFormer, trouble);
   }
 
   /** Why settlements are not being booked, or "". */
@@ -199,8 +226,8 @@ public final class Settler {
     String pending =
         Stream.concat(
                 Stream.of(held),
-                destinations.keySet().stream()
-                    .map(house -> Troubles.ofHouse(house, trouble(house))))
+                destinations.stream()
+                    .map(it -> Troubles.ofHouse(it.house(), trouble(it, "a former address"))))
             .filter(trouble -> !trouble.isEmpty())
             .distinct()
             .collect(Collectors.joining("; "));
@@ -211,20 +238,27 @@ public final class Settler {
     if (destination.isClusters()) {
       return services.accounts();
     }
-    Endpoint accounts = auction.houses().of(destination.house()).getAccounts();
     return services
         .houseCalls()
-        .accounts(destination.house(), HouseCalls.Target.of(accounts, time));
+        .accounts(destination.house(), HouseCalls.Target.of(destination.address(), time));
   }
 
   private void deliver(Owner owner, Destination destination, Settlement settlement, long time) {
-    if (destination.isClusters() || auction.houses().of(destination.house()).getHandedOver()) {
+    if (!goesTo(settlement, destination.house(), destination.address())) {
+      delivered(owner, destination, settlement, Outcome.FAILED);
+      return;
+    }
+    if (auction.houses().isBookedElsewhere(settlement)) {
+      delivered(owner, destination, settlement, Outcome.BOOKED);
+      return;
+    }
+    if (handOvers.isMade(destination)) {
       post(owner, destination, settlement, time);
       return;
     }
     handOvers.attempt(
         owner,
-        destination.house(),
+        destination,
         made -> {
           if (made) {
             deliver(owner, destination, settlement, replica.wallTime());

@@ -22,6 +22,12 @@ final class Troubles {
     return house.isEmpty() || trouble.isEmpty() ? trouble : "house " + house + ": " + trouble;
   }
 
+  static String atFormer(String address, String trouble) {
+    return ("the charges of lots that closed under %s wait for it, since it may have booked them, but"
+            + " %s. If it is gone, the house's admin must name it as \"replaces\" in PUT /v1/house")
+        .formatted(address, trouble);
+  }
+
   /** Returns whether this obstacle is a new one. */
   boolean note(Settlement settlement, Outcome outcome) {
     last.entrySet().removeIf(it -> it.getKey() != outcome && it.getValue().equals(settlement));
