@@ -116,6 +116,38 @@ export const UNSEEN = {
     assert.equal((await entry("1-R")).leader, "bob");
   },
 
+  async "Z says that the lot changed, if an internet bid came straight after the clerk's"(world) {
+    const { clerk, type, bidUpTo, answered } = await atTheRostrum(world, "own-then-internet");
+    await type("150\t13b");
+    await sees(clerk, ".leader", "Paddle 13");
+    await answered();
+    await bidUpTo("bob", 1, 500);
+    await sees(clerk, ".leader", "Paddle 12");
+    await type("z");
+    await clerk.locator("dialog, [role=alert]:not(:empty)").first().waitFor();
+    assert.deepEqual(await clerk.locator("[role=alert]:not(:empty)").allInnerTexts(), [
+      "Not done. The lot changed just before. Look again.",
+    ]);
+  },
+
+  async "W does not withdraw a lot that was hammered again while it asked"(world) {
+    const { clerk, type, look, entry, api, rostrum } = await atTheRostrum(world, "hammered-again");
+    await type("\t11bh");
+    await sees(clerk, ".log", "Hammer");
+    await look();
+    await type("wWoodworm");
+    await rostrum(1, "reopen");
+    await colleagueBids(world, api, 12);
+    await rostrum(1, "hammer");
+    for (let presses = 1; presses <= 2; presses++) {
+      await look();
+      await type("\n");
+      await until(async () => (await clerk.locator(".log li").count()) >= 2 + presses);
+    }
+    assert.equal((await entry(1)).status, "hammered");
+    await sees(clerk, "dialog .fault", "The hammer has fallen again meanwhile, to bob at £110");
+  },
+
   async "W follows the clerk's own bid that is shown but not yet answered"(world) {
     const { clerk, type, entry } = await atTheRostrum(world, "own-unanswered");
     const answer = await holdUp(clerk, "rostrum", "answer");

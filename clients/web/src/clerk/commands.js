@@ -16,7 +16,7 @@ import { Dropped, Turns } from "./turns.js";
 /** @typedef {{action: string, amount?: number, paddle?: number, source?: string, override?: boolean}} Command */
 
 const LOG_LINES = 8;
-const CHANGED = "The lot changed just before. Look again.";
+export const CHANGED = "The lot changed just before. Look again.";
 
 /** @param {unknown} error */
 function outcomeOf(error) {

@@ -4,7 +4,7 @@ import { explain, FAULT, h, setText } from "../common/dom.js";
 import { LotActions } from "../common/lot-actions.js";
 import { outcome } from "../common/words.js";
 import { Boxes } from "./boxes.js";
-import { checkLeaderKnown, Commands } from "./commands.js";
+import { CHANGED, checkLeaderKnown, Commands } from "./commands.js";
 import { Glances } from "./glances.js";
 import { UNANSWERED } from "./turns.js";
 
@@ -173,7 +173,7 @@ export class Rostrum {
     });
     /** A list of bids must have the clerk's own last one. @param {Known} lot */
     const turnOnceAnswered = (lot) => {
-      if (commands.turns.isAhead(lot)) throw new Error(UNANSWERED);
+      if (commands.turns.isAhead(lot)) throw new Error(lot.justChanged ? CHANGED : UNANSWERED);
       return commands.turnFor(lot);
     };
     /**

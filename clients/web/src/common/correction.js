@@ -94,6 +94,12 @@ export class Correction {
       return now.status === "hammered"
         ? `The hammer has fallen meanwhile, to ${who} at ${price}`
         : `The lot has changed, and is now ${now.status}`;
+    const { leader, price: shownPrice, bids } = this.#shown;
+    const isSameBid = now.price === shownPrice && now.bids === bids;
+    if (now.status === "hammered" && !(isSameBid && now.leader === leader))
+      return isSameBid
+        ? `The lot is hammered to ${who} at ${price}`
+        : `The hammer has fallen again meanwhile, to ${who} at ${price}`;
     if (this.#route === "maximum" && now.leader !== this.#shown.leader)
       return `The lead has passed to ${who}, at ${price}`;
     return "";
