@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { expectedToFail } from "../test/expected-failure.js";
 import { fits, press, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
+import { until } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
@@ -19,6 +20,21 @@ async function onTwoGateways(world, id) {
   await elsewhere.goto(`${gateways[1]}/sales/${id}#token=${await token("alice")}`);
   await sees(elsewhere, ".account", "alice");
   return { sale, page, elsewhere };
+}
+
+/**
+ * One device, on which a bidder has signed in at the gateways' address, and on another domain.
+ * @param {World} world
+ * @param {string} id
+ */
+async function onTwoDomains(world, id) {
+  const sale = await liveSale(world, id);
+  const here = await sale.open("alice");
+  const there = await here.context().newPage();
+  const abroad = sale.home.replace("127.0.0.1", "localhost");
+  await there.goto(`${abroad}#token=${await world.cluster.token("alice")}`);
+  await sees(there, ".account", "alice");
+  return { here, there };
 }
 
 /** @param {Page} page */
@@ -139,6 +155,25 @@ export const IDENTITIES = {
       return () => assert.match(account, /Watching/);
     },
   ),
+
+  async "a sign-out reaches a gateway on another domain"(world) {
+    const { here, there } = await onTwoDomains(world, "out-abroad");
+    const listed = { gateways: [...world.cluster.gateways, new URL(there.url()).origin] };
+    await here.context().route("**/v1/gateways", (route) => route.fulfill({ json: listed }));
+    await signOut(there);
+    for (const each of [here, there]) await sees(each, ".account", "Watching");
+    await until(async () => here.context().pages().length === 2);
+  },
+
+  async "a site that is no gateway signs nobody out"(world) {
+    const { here, there } = await onTwoDomains(world, "out-by-stranger");
+    const opened = there.waitForEvent("popup").then((popup) => popup.waitForEvent("close"));
+    await signOut(there);
+    await opened;
+    await sees(there, "main li a", new URL(here.url()).host);
+    await here.reload();
+    await sees(here, ".account", "alice");
+  },
 
   async "a sign-out says that it cannot reach another domain"(world) {
     const { gateways, token } = world.cluster;

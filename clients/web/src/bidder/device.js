@@ -1,5 +1,5 @@
 // The sign-ins that a browser holds. It keeps a store for each gateway's address, and a page can
-// reach another's only through a frame from that gateway.
+// reach another's only through a frame from that gateway, or a window if it is on another domain.
 
 import { backoff } from "../client/backoff.js";
 import { Http, Problem } from "../client/http.js";
@@ -12,6 +12,9 @@ import { Memory } from "./memory.js";
 export const TOKENS = "gavel.bidder.";
 /** A frame that has loaded and not answered for this long is loaded again. */
 const ANSWER_MS = 2000;
+/** A window that has not answered for this long is sent on to the next gateway. */
+const WINDOW_MS = 10_000;
+const SIGN_OUT = "/web/bidder/sign-out.html";
 
 /** The tokens that are saved for this address, by name. */
 export function savedTokens() {
@@ -81,7 +84,7 @@ export function otherOrigins(gateways) {
  * @returns {Promise<void>}
  */
 export function signOutAt(origin, except) {
-  const src = `${origin}/web/bidder/sign-out.html`;
+  const src = origin + SIGN_OUT;
   const frame = h("iframe", { src, hidden: true });
   let loads = 0;
   return new Promise((done) => {
@@ -98,4 +101,32 @@ export function signOutAt(origin, except) {
     // The body's children are replaced as the page goes on.
     document.head.append(frame);
   });
+}
+
+/**
+ * Signs out at gateways on other domains, where a frame would get a store of its own. One window
+ * visits each in turn. A browser opens it only just after a press.
+ * @param {string[]} origins
+ * @param {(origin: string) => void} reached
+ */
+export async function signOutInWindow(origins, reached) {
+  const visitor = origins.length ? open("", "_blank", "popup,width=360,height=120") : null;
+  if (!visitor) return;
+  for (const origin of origins) {
+    const visit = new AbortController();
+    const isDone = await new Promise((answer) => {
+      /** @param {MessageEvent} event */
+      const hear = (event) => {
+        if (event.source !== visitor || event.origin !== origin) return;
+        if (event.data === "ready") visitor.postMessage(null, origin);
+        else answer(event.data === "done");
+      };
+      addEventListener("message", hear, { signal: visit.signal });
+      setTimeout(answer, WINDOW_MS, false);
+      visitor.location.href = origin + SIGN_OUT;
+    });
+    visit.abort();
+    if (isDone) reached(origin);
+  }
+  visitor.close();
 }

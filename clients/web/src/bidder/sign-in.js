@@ -16,6 +16,7 @@ import {
   savedTokens,
   signOutAt,
   signOutHere,
+  signOutInWindow,
   signOutOthersHere,
   TOKENS,
 } from "./device.js";
@@ -123,37 +124,42 @@ async function signOutElsewhere(http, domain) {
     (origin) => !`.${new URL(origin).hostname}`.endsWith(`.${domain}`),
   );
   const status = h("p", { role: "status" });
+  const links = h("ul", {});
+  const advice = h("div", {}, "If you signed in at one of these too, open it and sign out:", links);
   const draw = () => {
     const hosts = [...remaining].map((origin) => new URL(origin).host).join(", ");
     setText(
       status,
       hosts && `This device may still be signed in at ${hosts}. Signing out there too…`,
     );
+    const unreached = foreign.filter((origin) => remaining.has(origin));
+    advice.hidden = !unreached.length;
+    links.replaceChildren(
+      ...unreached.map((origin) =>
+        h("li", {}, h("a", { href: origin + location.pathname }, new URL(origin).host)),
+      ),
+    );
   };
   const finish = () => leave(http, "You are signed out");
-  const links = foreign.map((origin) =>
-    h("li", {}, h("a", { href: origin + location.pathname }, new URL(origin).host)),
-  );
+  /** @param {string} origin */
+  const reached = (origin) => {
+    remaining.delete(origin);
+    draw();
+  };
   draw();
   alone(
     h("h1", {}, "You are signed out here"),
     status,
-    links.length > 0 &&
-      h(
-        "div",
-        {},
-        "If you signed in at one of these too, open it and sign out:",
-        h("ul", {}, links),
-      ),
-    h("button", { onclick: finish }, links.length ? "Done" : "Stop waiting"),
+    advice,
+    h("button", { onclick: finish }, foreign.length ? "Done" : "Stop waiting"),
   );
-  const tries = [...remaining].map(async (origin) => {
-    await signOutAt(origin, null);
-    remaining.delete(origin);
-    draw();
-  });
-  await Promise.all(tries);
-  if (!links.length) finish();
+  const framed = [...remaining].filter((origin) => !foreign.includes(origin));
+  await Promise.all([
+    signOutInWindow(foreign, reached),
+    ...framed.map((origin) => signOutAt(origin, null).then(() => reached(origin))),
+  ]);
+  if (remaining.size) setText(status, "");
+  else finish();
 }
 
 /**

@@ -1,11 +1,19 @@
-// Runs in a frame of another gateway's page. Its security policy lets only gateways frame it.
+// Runs in a frame or a window that another gateway's page has opened. Its security policy lets only
+// gateways frame it, but any site may open it in a window.
 
-import { signOutHere, signOutOthersHere } from "./device.js";
+import { Http } from "../client/http.js";
+import { otherOrigins, signOutHere, signOutOthersHere } from "./device.js";
 
-addEventListener("message", async ({ source, data: except, ports: [reply] }) => {
-  // Any site may open this in a window, and write to that.
-  if (source !== parent || !reply) return;
-  if (except) await signOutOthersHere([location.origin], except);
-  else signOutHere();
-  reply.postMessage("done");
+addEventListener("message", async ({ source, origin, data: except, ports: [reply] }) => {
+  if (source === parent && reply) {
+    if (except) await signOutOthersHere([location.origin], except);
+    else signOutHere();
+    reply.postMessage("done");
+  } else if (opener && source === opener) {
+    const listed = await new Http([location.origin]).get("/v1/gateways");
+    const isGateway = otherOrigins(listed.peers ?? listed.gateways).has(origin);
+    if (isGateway) signOutHere();
+    opener.postMessage(isGateway ? "done" : "refused", origin);
+  }
 });
+opener?.postMessage("ready", "*");
