@@ -29,5 +29,5 @@ overtake those bids, and one of them could close the lot.
 
 ## What is left
 
-- In a recovery, one booking still finishes a whole import or strike in its entry, and a withdrawal reads every pending settlement.
+- In a recovery, a withdrawal reads every pending settlement. [A booking no longer finishes an import](bugs/booking-finishes-an-import.md).
 - An entry that 0.5.0 logged must give the same results, so it cannot be cut. The node no longer stops itself at 256 MB, but the entry must fit the heap.

@@ -439,6 +439,16 @@ public final class AuctionMachine implements StateMachine {
     return sale != null && sale.isStriking();
   }
 
+  /**
+   * Whether a booking would have to finish the sale's import or strike in its own entry. Log {@link
+   * OwnerCommands#carryOn} until it would not. Before format 5 that cannot be done.
+   */
+  public boolean hasStepsLeft(String id) {
+    Sale sale = workingSet.findSale(id);
+    workingSet.trim();
+    return sale != null && (sale.isInstalling() || sale.isStriking()) && shard.rules().boundsWork();
+  }
+
   /** How many gaps there have been. */
   public long gaps() {
     return shard.state.getGaps();

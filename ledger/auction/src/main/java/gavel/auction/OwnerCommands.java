@@ -47,6 +47,11 @@ public final class OwnerCommands {
     return command(OwnerCommand.newBuilder().setCloseDue(max));
   }
 
+  /** See {@link AuctionMachine#hasStepsLeft}. */
+  public static ByteString carryOn(String sale) {
+    return command(OwnerCommand.newBuilder().setCarryOn(sale));
+  }
+
   /** Records that the accounts system has taken the settlements with these sequences. */
   public static ByteString settled(List<Long> sequences) {
     return command(

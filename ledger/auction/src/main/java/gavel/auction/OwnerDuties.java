@@ -11,12 +11,14 @@ import gavel.auction.settlement.PendingSettlements;
 import gavel.auction.settlement.Reconciliation;
 import gavel.auction.settlement.Resending;
 import gavel.auction.settlement.Settlements;
+import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Result;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the owner's own commands: closes, gaps, deliveries, recoveries and upgrades. */
 final class OwnerDuties {
@@ -99,6 +101,7 @@ final class OwnerDuties {
                 .booked(command.getBooked(), command.getLostReoffer(), installer)
             : reconciliation.booked(command.getBooked(), installer);
       }
+      case CARRY_ON -> carryOn(workingSet.findSaleToChange(command.getCarryOn()));
       case GAP -> shard.recordGap(command.getGap());
       case HOUSE -> houses.apply(command.getHouse());
       case LEASES -> shard.setLeases(command.getLeases());
@@ -125,5 +128,17 @@ final class OwnerDuties {
       shard.listReserves();
     }
     return Result.getDefaultInstance();
+  }
+
+  private void carryOn(@Nullable Sale sale) {
+    if (sale == null) {
+      return;
+    }
+    if (sale.isStriking()) {
+      commands.advance(sale);
+    } else if (sale.isInstalling()) {
+      installer.advance(sale);
+    }
+    timers.reindex(sale);
   }
 }

@@ -11,7 +11,6 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.OwnerCommands;
@@ -25,14 +24,12 @@ import gavel.protocol.auction.ClientBids;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
-import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.store.ImportRow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class WorkTest {
@@ -80,31 +77,6 @@ class WorkTest {
 
     assertThat(records().find(Keys.importRow(SALE, "1"), ImportRow.parser())).isNull();
     assertThat(spec(1).getLowEstimate()).isZero();
-  }
-
-  /** Expected to fail: in a recovery, a booking still moves all of an import's rows at once. */
-  @Test
-  @Tag("known-limit")
-  void aBookingStillFinishesAWholeImport() {
-    List<ByteString> steps = estimatesOfLongLots();
-    int next = 0;
-    for (Result result = parse(room.entry(steps.get(next)).getFirst());
-        result.hasProgress();
-        result = parse(room.entry(steps.get(next)).getFirst())) {
-      next = result.getProgress().getNext();
-    }
-    assertThat(spec(LONG_LOTS).getLowEstimate()).isZero();
-
-    room.entry(
-        OwnerCommands.booked(
-            Settlement.newBuilder()
-                .setHouse(Saleroom.ADMIN.getHouse())
-                .setSale(SALE)
-                .setLot("1")
-                .build()));
-
-    assertThatThrownBy(() -> assertThat(spec(LONG_LOTS).getLowEstimate()).isZero())
-        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -82,7 +82,7 @@ public final class Reconciler {
     } else if (!owner.knowsOfHandOvers(request.getMarksList())) {
       reply.accept(unavailable(request, "has yet to hear of a house's accounts system"));
     } else {
-      new Reconciler(auction, request, reply).log(owner);
+      new Reconciler(auction, request, reply).finishStepsAndLog(owner);
     }
   }
 
@@ -112,6 +112,28 @@ public final class Reconciler {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a result is unreadable", e);
     }
+  }
+
+  private void finishStepsAndLog(Owner owner) {
+    Optional<String> busy =
+        request.getBookingsList().stream()
+            .map(Settlement::getSale)
+            .distinct()
+            .filter(auction::hasStepsLeft)
+            .findFirst();
+    if (busy.isEmpty()) {
+      log(owner);
+      return;
+    }
+    owner.enqueue(
+        OwnerCommands.carryOn(busy.get()),
+        (status, _) -> {
+          if (status == Status.OK) {
+            finishStepsAndLog(owner);
+          } else {
+            reply.accept(unavailable(request, "changed its owner"));
+          }
+        });
   }
 
   private void log(Owner owner) {

@@ -64,6 +64,7 @@ public final class Restore {
   /** The shards that can take a sale, the next to do so first. */
   private final Deque<Integer> homes = new ArrayDeque<>();
 
+  private Runnable breathe = () -> {};
   private long epoch;
   private boolean namesHouses;
 
@@ -104,6 +105,7 @@ public final class Restore {
   /** Rebuilds the directory and pauses every sale. {@code breathe} lets the disk keep up. */
   public void begin(long newEpoch, Instant now, List<Fact> facts, Runnable breathe) {
     epoch = newEpoch;
+    this.breathe = breathe;
     ShardState directory = open(Shards.DIRECTORY);
     for (Change change : Recoveries.rebuild(epoch, now, facts, cluster)) {
       apply(directory, change.toByteString());
@@ -154,9 +156,15 @@ public final class Restore {
       return HandOver.in(booked).flatMap(this::reconcile);
     }
     int shard = bySale.computeIfAbsent(booked.getSale(), _ -> place(booked));
-    return votesIn(shard)
-        ? Reconciler.remark(booked, apply(state(shard), OwnerCommands.booked(booked)))
-        : Optional.empty();
+    if (!votesIn(shard)) {
+      return Optional.empty();
+    }
+    ShardState state = state(shard);
+    while (((AuctionMachine) state.machine()).hasStepsLeft(booked.getSale())) {
+      apply(state, OwnerCommands.carryOn(booked.getSale()));
+      breathe.run();
+    }
+    return Reconciler.remark(booked, apply(state, OwnerCommands.booked(booked)));
   }
 
   private Optional<String> reconcile(HandOver handOver) {
