@@ -107,7 +107,12 @@ final class ProviderVerifier {
             null));
     processor.setJWTClaimsSetVerifier(
         new DefaultJWTClaimsVerifier<>(
-            new JWTClaimsSet.Builder().issuer(provider.issuer()).build(), Set.of("sub", "exp")));
+            new JWTClaimsSet.Builder().issuer(provider.issuer()).build(), Set.of("sub", "exp")) {
+          @Override
+          protected Date currentTime() {
+            return Date.from(clock.instant());
+          }
+        });
     fetchUnlessWithin(Duration.ZERO);
   }
 

@@ -86,6 +86,19 @@ class TokensTest {
     provider.stop(0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"-600", "600"})
+  void aProvidersTokenGoesByTheCorrectedClock(long seconds) throws Exception {
+    mayAnswer.release(100);
+    tokens.setClockCorrection(seconds * 1000);
+    long issued = now.getEpochSecond() + seconds;
+    String token = signed(key, claims().claim("nbf", issued).claim("exp", issued + 300));
+    while (status(token) == 503) {
+      Thread.sleep(20);
+    }
+    assertThat(status(token)).isEqualTo(200);
+  }
+
   @Test
   void anAnswerThatTricklesForEverDoesNotStopLaterFetches() throws Exception {
     var first = new AtomicBoolean(true);
