@@ -100,6 +100,17 @@ class StreamNoticeTest extends GatewayFixture {
   }
 
   @Test
+  void norIsOneThatIsOfferedAgainWithoutItsBids() throws IOException {
+    BlockingStream a = watching(bidder("a"), "1");
+    var passed = lot("1", 2).setLeader("a").setStatus(LotStatus.PASSED);
+    owner.change(passed);
+    expect(a, "lot 1 v2", "passed 1 v2");
+    owner.change(passed.clone().setVersion(3).setReofferedAs("2"));
+    expect(a, "lot 1 v3");
+    expectNothing(a);
+  }
+
+  @Test
   void onlyAPaddleThatReopeningTakesBackIsGivenThatReason() throws IOException {
     BlockingStream a = watching(bidder("a"), "1");
     owner.change(lot("1", 2).setLeader("a").setStatus(LotStatus.HAMMERED));

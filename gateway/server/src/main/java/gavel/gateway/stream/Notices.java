@@ -108,7 +108,8 @@ final class Notices {
       return;
     }
     boolean isOwed = watch.leading || (watch.won && !leads);
-    if (view.getBidsCarried() && !isOwed && watch.standingVersion > 0) {
+    boolean wasClosed = !view.getReofferedAs().isEmpty() && view.getStatus() != LotStatus.VOID;
+    if ((view.getBidsCarried() || wasClosed) && !isOwed && watch.standingVersion > 0) {
       // Offering a closed lot again gives it a new version, but no new close.
       return;
     }
