@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,10 +51,16 @@ final class BidDates {
     }
   }
 
+  /** A time that the server gave between a question and its answer. */
+  record Told(Moment question, Moment answer, long time) {}
+
   private final HttpClient http;
   private final List<URI> gateways;
   private @Nullable Moment asked;
   private volatile @Nullable Reading reading;
+
+  /** The last from before a sleep or a setting of the clock, for the bids that were made then. */
+  private volatile @Nullable Reading former;
 
   BidDates(HttpClient http, List<URI> gateways) {
     this.http = http;
@@ -65,15 +73,21 @@ final class BidDates {
    */
   Map<String, String> headers(Moment made) {
     Map<String, String> headers = new HashMap<>();
-    long age = Moment.now().millisSince(made);
+    Moment now = Moment.now();
+    long age = now.millisSince(made);
     if (age > 0) {
       headers.put("Made-Ago", Long.toString(age));
     }
-    Reading known = reading;
-    if (known != null && made.isInStepWith(known.at())) {
-      headers.put("Made-At", Long.toString(known.earliest(made)));
-    }
+    readingInStepWith(made)
+        .or(() -> readingInStepWith(now))
+        .ifPresent(known -> headers.put("Made-At", Long.toString(known.earliest(made))));
     return headers;
+  }
+
+  private Optional<Reading> readingInStepWith(Moment moment) {
+    return Stream.concat(Stream.ofNullable(reading), Stream.ofNullable(former))
+        .filter(known -> moment.isInStepWith(known.at()))
+        .findFirst();
   }
 
   /** Asks the time in the background, unless it is known or was just asked. */
@@ -108,11 +122,16 @@ final class BidDates {
   }
 
   /** Says whether the time is now known closely. Throws unless the body tells the time. */
-  synchronized boolean hear(Moment question, Moment answer, String body) {
+  boolean hear(Moment question, Moment answer, String body) {
     String text = Json.MAPPER.readTree(body).required("server_time").asString();
-    long time = Instant.parse(text).toEpochMilli();
-    long trip = answer.millisSince(question);
-    if (!answer.isInStepWith(question) || trip > Waits.REQUEST.toMillis()) {
+    return hear(new Told(question, answer, Instant.parse(text).toEpochMilli()));
+  }
+
+  synchronized boolean hear(Told told) {
+    Moment answer = told.answer();
+    long time = told.time();
+    long trip = answer.millisSince(told.question());
+    if (!answer.isInStepWith(told.question()) || trip > Waits.REQUEST.toMillis()) {
       return false;
     }
     Reading heard = new Reading(answer, time, trip);
@@ -123,6 +142,8 @@ final class BidDates {
       if (earliest > time && earliest <= time + trip) {
         heard = new Reading(answer, earliest, Math.min(trip, known.trip()));
       }
+    } else {
+      former = known;
     }
     reading = heard;
     return heard.trip() <= QUICK.toMillis();

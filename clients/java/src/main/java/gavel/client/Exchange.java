@@ -39,12 +39,14 @@ final class Exchange {
    * Either an answer, with the seconds in its {@code Retry-After}, or a failure.
    *
    * @param saysReconnect whether the gateway advises sending the next request elsewhere
+   * @param time what the answer told of the server's
    */
   record Ending(
       int gateway,
       @Nullable Answer answer,
       long retryAfter,
       boolean saysReconnect,
+      BidDates.@Nullable Told time,
       @Nullable Throwable failure) {
     boolean isFinal() {
       return answer != null && (!Answer.isTemporary(answer.status()) || says("too_many_keys"));
@@ -69,6 +71,7 @@ final class Exchange {
   }
 
   private final int gateway;
+  private final Moment sentAt = Moment.now();
   private final Stopwatch stopwatch;
   private final Duration timeout;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -129,11 +132,16 @@ final class Exchange {
             new Answer(head.statusCode(), body.toString(UTF_8)),
             retryAfter,
             head.headers().firstValue("Reconnect").isPresent(),
+            head.headers()
+                .firstValue("Server-Time")
+                .filter(it -> it.matches("\\d{1,18}"))
+                .map(time -> new BidDates.Told(sentAt, Moment.now(), Long.parseLong(time)))
+                .orElse(null),
             null));
   }
 
   private @Nullable Void fail(Throwable failure) {
-    ending.complete(new Ending(gateway, null, 0, false, failure));
+    ending.complete(new Ending(gateway, null, 0, false, null, failure));
     return null;
   }
 }

@@ -230,6 +230,9 @@ public final class GavelClient implements AutoCloseable {
         throw new IOException(
             "no answer to " + method + " " + uri + ": " + ending.failure(), ending.failure());
       }
+      if (ending.time() != null) {
+        dates.hear(ending.time());
+      }
       // A token is checked before the key is looked up, and only a bid's caller has its key.
       if (answer.status() == 401
           && ticket == null

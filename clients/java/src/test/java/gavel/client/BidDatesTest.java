@@ -44,6 +44,12 @@ class BidDatesTest {
     assertThat(Long.valueOf(headers.get("Made-Ago"))).isBetween(HOUR, 2 * HOUR);
   }
 
+  private void assertWasMadeAnHourAgo(Moment made) {
+    var headers = dates.headers(made);
+    assertThat(headers.get("Made-Ago")).asLong().isBetween(HOUR, 2 * HOUR);
+    assertThat(headers).containsEntry("Made-At", "" + (SERVER_TIME - HOUR - HOUR / BidDates.DRIFT));
+  }
+
   @Test
   void aBidHasNoDateUntilTheTimeIsHeard() {
     assertHasOnlyAnAgeOfAnHour(shifted(-HOUR, -HOUR));
@@ -104,10 +110,18 @@ class BidDatesTest {
   }
 
   @Test
-  void settingTheClockChangesNoAge() {
+  void settingTheClockChangesNoAgeOrDate() {
     hear(now, SERVER_TIME);
-    assertHasOnlyAnAgeOfAnHour(shifted(9 * HOUR, -HOUR));
-    assertHasOnlyAnAgeOfAnHour(shifted(-9 * HOUR, -HOUR));
+    assertWasMadeAnHourAgo(shifted(9 * HOUR, -HOUR));
+    assertWasMadeAnHourAgo(shifted(-9 * HOUR, -HOUR));
+  }
+
+  @Test
+  void aBidFromBeforeASleepKeepsItsDate() {
+    Moment asleep = shifted(-HOUR, 0);
+    hear(asleep, SERVER_TIME - HOUR);
+    hear(now, SERVER_TIME);
+    assertThat(dates.headers(asleep)).containsEntry("Made-At", "" + (SERVER_TIME - HOUR));
   }
 
   @Test
@@ -119,6 +133,6 @@ class BidDatesTest {
   @Test
   void anEarlierProcessesBidIsAgedByTheWallClock() {
     hear(now, SERVER_TIME);
-    assertHasOnlyAnAgeOfAnHour(new Moment(now.wall() - HOUR, now.steady(), now.process() + 1));
+    assertWasMadeAnHourAgo(new Moment(now.wall() - HOUR, now.steady(), now.process() + 1));
   }
 }

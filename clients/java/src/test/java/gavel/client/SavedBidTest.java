@@ -84,6 +84,25 @@ class SavedBidTest extends GavelClientFixture {
     assertThat(received).map(it -> it.headers().getFirst("Made-At")).containsExactly(date, date);
   }
 
+  @Test
+  void aBidIsDatedNoEarlierThanAnyAnswerBeforeIt() throws Exception {
+    GavelClient client = client(Duration.ofMinutes(1));
+    for (long changedAt : List.of(SERVER_TIME, SERVER_TIME + HOUR)) {
+      script.addAll(List.of(WITHHOLD, 201));
+      var terms = threads.submit(() -> client.call("token", "GET", "/v1/sales/s", null));
+      HttpExchange read = withheld.take();
+      read.getResponseHeaders().set("Server-Time", Long.toString(changedAt));
+      read.sendResponseHeaders(200, -1);
+      read.close();
+      assertThat(terms.get().status()).isEqualTo(200);
+
+      client.bid("token", Bid.of("s", "1", 100, Bid.Kind.MAX));
+      assertThat(received.get(received.size() - 1).headers().getFirst("Made-At"))
+          .asLong()
+          .isBetween(changedAt, changedAt + HOUR / 2);
+    }
+  }
+
   private static Moment anHourAgo() {
     Moment now = Moment.now();
     return new Moment(now.wall() - HOUR, now.steady() - HOUR, now.process());

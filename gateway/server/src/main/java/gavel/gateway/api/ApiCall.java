@@ -173,6 +173,9 @@ final class ApiCall {
       lane.gatherings().giveBack(gathered, isStaff());
       gathered = 0;
     }
+    if (response.status().code() < 300 && request.showsSale() && lane.router().isConnected()) {
+      response.headers().set("server-time", lane.router().serverTime(request.sale()));
+    }
     Failure withheld = response.status().code() < 400 ? request.whyWithhold(lane.router()) : null;
     if (withheld != null) {
       response.release();

@@ -93,6 +93,11 @@ final class Request {
     }
   }
 
+  /** Whether its answer may show terms or lots, on which a bid may then be made. */
+  boolean showsSale() {
+    return route.path().startsWith("/v1/sales/{sale}") && !route.path().endsWith("/{lot}/bids");
+  }
+
   /** Throws if the token is no longer good. */
   void verifyAgain() {
     var _ = bearer();

@@ -36,6 +36,15 @@ class BiddingApiTest extends ApiFixture {
   }
 
   @Test
+  void anAnswerAboutASaleBearsItsTime() {
+    ledger.pass(5_000);
+    long before = ledger.wallMillis();
+    assertThat(get(SALE, NOBODY).headers().get("Server-Time"))
+        .asLong()
+        .isBetween(before, ledger.wallMillis());
+  }
+
+  @Test
   void aRetryGetsTheSameBytesThroughAnotherGatewayAfterTheClose() {
     String receipt = bid("a", "k", "{'amount':10000}").is(201).text();
     String refusal = bid("b", "k", "{'amount':10000}").is(409, "code=too_low", "key=k").text();
