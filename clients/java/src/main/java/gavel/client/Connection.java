@@ -7,6 +7,7 @@ import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -56,10 +57,13 @@ final class Connection implements WebSocket.Listener {
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private final Shorthand shorthand = new Shorthand();
   private final NavigableMap<Long, Ping> pings = new TreeMap<>();
+
+  /** For each watched sale, the ping that followed its first state. */
+  private final Map<String, Long> firstPings = new HashMap<>();
+
   // A WebSocket takes one message at a time, so sends are chained.
   private CompletableFuture<WebSocket> sending = opened;
   private long nextPing;
-  private boolean anyState;
 
   // Counted in checks, so that a pause of this process does not pass for the gateway's.
   private int quietChecks;
@@ -109,12 +113,26 @@ final class Connection implements WebSocket.Listener {
     send(Map.of("type", "ping", "id", nextPing));
   }
 
-  /** Until a gateway has shown a lot, its pongs may bear another shard's time than the sale's. */
-  void pingAtFirstState() {
-    if (!anyState) {
-      anyState = true;
-      ping();
-    }
+  boolean hasShown(String sale) {
+    return firstPings.containsKey(sale);
+  }
+
+  /** Call it at a sale's first state. Until then, pongs may bear another shard's time. */
+  void pingForSale(String sale) {
+    ping();
+    firstPings.put(sale, nextPing);
+  }
+
+  void forgetSale(String sale) {
+    firstPings.remove(sale);
+  }
+
+  /** Those whose times the pong to this ping gives. */
+  List<String> salesShownBefore(long ping) {
+    return firstPings.entrySet().stream()
+        .filter(first -> first.getValue() <= ping)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   boolean awaitsPong() {

@@ -23,7 +23,7 @@ final class Lead {
   /** The version of the last {@code outbid} that the listener got. */
   private long toldOutbid = -1;
 
-  /** The latest version at which a receipt for this stream's token said "leading". */
+  /** The latest version at which a receipt or a notice for this stream's token said "leading". */
   private long ledAt = -1;
 
   /** The latest version and price at which this sign-in's bidder is known not to lead. */
@@ -46,7 +46,7 @@ final class Lead {
     forgetStanding();
   }
 
-  void takeLeadingReceipt(long version) {
+  void takeLead(long version) {
     ledAt = Math.max(ledAt, version);
     reportUnseenLead();
   }

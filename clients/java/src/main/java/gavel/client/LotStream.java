@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -69,6 +70,7 @@ public final class LotStream implements AutoCloseable {
   private final ScheduledExecutorService thread;
   private final Listener listener;
   private final ServerClock clock = new ServerClock();
+  private final Map<String, ServerClock> saleClocks = new ConcurrentHashMap<>();
 
   private final List<CompletableFuture<Void>> waitingPings = new ArrayList<>();
   private final Dialler dialler;
@@ -120,9 +122,14 @@ public final class LotStream implements AutoCloseable {
         new ThreadPoolExecutor.DiscardPolicy());
   }
 
-  /** Server time, kept current by pings. */
+  /** Server time, kept current by pings. It is a sale's only while no other is watched. */
   public ServerClock clock() {
     return clock;
+  }
+
+  /** The time by which a sale's lots close, kept current while any of them is watched. */
+  public ServerClock clock(String sale) {
+    return saleClocks.computeIfAbsent(sale, unknown -> new ServerClock());
   }
 
   /** Replaces the token, now and for every reconnect. Notices that were held back then follow. */
@@ -155,7 +162,14 @@ public final class LotStream implements AutoCloseable {
 
   /** Stops following a lot. */
   public void unwatch(String sale, String lot) {
-    thread.execute(() -> lots.stop(new LotId(sale, lot)));
+    thread.execute(
+        () -> {
+          lots.stop(new LotId(sale, lot));
+          Connection connection = dialler.connection();
+          if (connection != null && !lots.watchesSale(sale)) {
+            connection.forgetSale(sale);
+          }
+        });
   }
 
   /** Makes one more round trip for the clock. Completes when a pong has been taken in. */
@@ -246,7 +260,9 @@ public final class LotStream implements AutoCloseable {
       LotId id = LotId.of(message);
       switch (message.path("type").asString()) {
         case "lot" -> {
-          connection.pingAtFirstState();
+          if (!connection.hasShown(id.sale()) && lots.watchesSale(id.sale())) {
+            connection.pingForSale(id.sale());
+          }
           lots.show(Json.MAPPER.treeToValue(message, LotState.class), connection.isLagging());
         }
         case "beat" -> {
@@ -258,12 +274,22 @@ public final class LotStream implements AutoCloseable {
         case "stale" -> lots.markStale(id);
         case "standing" -> lots.takeStanding(id, (ObjectNode) message);
         case "outbid" -> lots.takeOutbid(id, message);
+        case "leading" -> {
+          listener.notice(message);
+          lots.takeLead(message);
+        }
         case "reconnect" -> dialler.lost(connection);
         case "pong" -> {
           dialler.succeeded();
-          Instant sent = connection.takePing(message.path("id").asLong());
+          long ping = message.path("id").asLong();
+          Instant sent = connection.takePing(ping);
           if (sent != null) {
-            clock.observe(sent, Instant.parse(message.path("server_time").asString()), at);
+            String time = message.path("server_time").asString();
+            clock.observe(sent, Instant.parse(time), at);
+            for (String sale : connection.salesShownBefore(ping)) {
+              String own = message.path("sale_times").path(sale).asString(time);
+              clock(sale).observe(sent, Instant.parse(own), at);
+            }
             waitingPings.forEach(done -> done.complete(null));
           }
         }

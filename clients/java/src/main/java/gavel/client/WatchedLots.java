@@ -123,10 +123,21 @@ final class WatchedLots {
   }
 
   void takeReceipt(JsonNode receipt) {
-    Watch watch = watches.get(LotId.of(receipt));
-    if (watch != null && receipt.path("standing").asString("").equals("leading")) {
-      watch.lead.takeLeadingReceipt(receipt.path("version").asLong());
+    if (receipt.path("standing").asString("").equals("leading")) {
+      takeLead(receipt);
     }
+  }
+
+  /** Takes a receipt or a notice that says "leading". Either may come with no standing. */
+  void takeLead(JsonNode message) {
+    Watch watch = watches.get(LotId.of(message));
+    if (watch != null) {
+      watch.lead.takeLead(message.path("version").asLong(-1));
+    }
+  }
+
+  boolean watchesSale(String sale) {
+    return watches.keySet().stream().anyMatch(id -> id.sale().equals(sale));
   }
 
   void forgetReceipts() {

@@ -49,6 +49,20 @@ class LotStreamLeadTest extends LotStreamFixture {
   }
 
   @Test
+  void reportsItAlsoIfOnlyANoticeToldOfTheLead() throws Exception {
+    send(first, json("{'type':'leading','sale':'s','lot':'1','version':1}"));
+    send(first, json("{'type':'reconnect'}"));
+    first.getInputStream().readAllBytes();
+    try (Socket second = upgrade(acceptAfter(Backoff.DEFAULT.first()))) {
+      send(second, standing(2, false));
+      send(second, 2);
+      send(second, json("{'type':'outbid','sale':'s','lot':'1','version':2}"));
+      send(second, 3);
+      assertThat(take(4)).containsExactly("leading", "outbid", "version 2", "version 3");
+    }
+  }
+
+  @Test
   void reportsItAlsoIfTheTokenIsNotForTheJoinedSale() throws Exception {
     send(first, json("{'type':'standing','sale':'s','lot':'1','bidder':'a','leads':true}"));
     send(first, json("{'type':'reconnect'}"));

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -218,6 +219,21 @@ class LotStreamTest extends LotStreamFixture {
     }
     // One at the start, one at the first state, and one for the silence.
     assertThat(sent).filteredOn("ping"::equals).hasSize(3);
+  }
+
+  @Test
+  void eachSaleHasItsOwnClock() throws Exception {
+    stream.watch("t", "1");
+    send(first, state("1", 7).replace(json("'sale':'s'"), json("'sale':'t'")));
+    assertThat(take(1)).containsExactly("version 7");
+    Instant now = Instant.now();
+    String pong = json("{'type':'pong','id':%d,'server_time':'%s','sale_times':{'t':'%s'}}");
+    send(first, pong.formatted(4, now, now.plus(Duration.ofDays(1))));
+    send(first, 2);
+    assertThat(take(1)).containsExactly("version 2");
+
+    assertThat(stream.clock("t").offset().minus(stream.clock("s").offset()))
+        .isCloseTo(Duration.ofDays(1), Duration.ofMillis(1));
   }
 
   @Test

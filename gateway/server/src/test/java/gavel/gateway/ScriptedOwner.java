@@ -18,6 +18,7 @@ import gavel.protocol.wire.Topic;
 import gavel.protocol.wire.Watermark;
 import gavel.transport.Sockets;
 import io.netty.util.concurrent.Ticker;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,7 @@ final class ScriptedOwner extends StandInOwner {
   private boolean quiet;
   private boolean publishing = true;
   private @Nullable Instant stoppedClock;
+  private long shardAheadMillis;
 
   ScriptedOwner() {
     super(Sockets.loops("owner", 1, Ticker.newMockTicker()));
@@ -195,8 +197,13 @@ final class ScriptedOwner extends StandInOwner {
 
   /** Stops this owner's clock at a time, and tells the gateways. */
   void heartbeatAt(Instant time) {
+    heartbeatAt(time, Duration.ZERO);
+  }
+
+  void heartbeatAt(Instant time, Duration shardAhead) {
     run(
         () -> {
+          shardAheadMillis = shardAhead.toMillis();
           stoppedClock = time;
           heartbeatAll();
         });
@@ -231,7 +238,7 @@ final class ScriptedOwner extends StandInOwner {
           .setShard(1)
           .setFencingToken(1)
           .setFormat(FlatBid.FORMAT)
-          .setTime(heartbeat.getTime());
+          .setTime(heartbeat.getTime() + shardAheadMillis);
       link.send(Message.newBuilder().setHeartbeat(heartbeat).build());
     } else if (!quiet) {
       super.heartbeat(link);
@@ -269,7 +276,9 @@ final class ScriptedOwner extends StandInOwner {
 
   /** A view with a turn is of the sale's current lot. */
   private static Topic topicOf(LotView.Builder view) {
-    return topic(view.getTurn() > 0 ? "" : view.getLot());
+    return topic(view.getTurn() > 0 ? "" : view.getLot()).toBuilder()
+        .setSale(view.getSale())
+        .build();
   }
 
   private void run(Runnable task) {

@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import static gavel.gateway.ScriptedOwner.lot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,6 +49,23 @@ class StreamInputTest extends GatewayFixture {
     assertThat(pong.get("id").asString()).isEqualTo("a\"b");
     assertThat(Instant.parse(pong.get("server_time").asString()))
         .isEqualTo(ledgersTime.plusMillis(250));
+  }
+
+  @Test
+  void aPongGivesTheTimeOfEachWatchedSaleThatDiffers() throws IOException {
+    BlockingStream stream = watching(stream(), "1");
+    owner.set(lot("1", 1).setSale("t"));
+    stream.send(json("{'type':'watch','sale':'t','lot':'1'}"));
+    expect(stream, "lot 1 v1");
+    Instant clusters = Instant.parse("2040-01-01T00:00:00Z");
+    owner.heartbeatAt(clusters, Duration.ofMinutes(10));
+    owner.change(lot("1", 2));
+    expect(stream, "lot 1 v2");
+
+    stream.send(json("{'type':'ping','id':1}"));
+    JsonNode pong = read(stream);
+    assertThat(pong.get("server_time").asString()).isEqualTo("2040-01-01T00:00:00.000Z");
+    assertThat(pong.at("/sale_times/s").asString("")).isEqualTo("2040-01-01T00:10:00.000Z");
   }
 
   @Test

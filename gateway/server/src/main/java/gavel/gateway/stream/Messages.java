@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 
 /** What the stream says, framed and ready to write. */
 final class Messages {
@@ -167,14 +168,18 @@ final class Messages {
     return Frames.text(JsonWriter.object(out -> out.text("type", "reconnect")));
   }
 
-  static byte[] pong(String idAsJson, long serverTime) {
+  static byte[] pong(String idAsJson, long serverTime, Map<String, Long> saleTimes) {
     String json =
         "{\"type\":\"pong\",\"id\":"
             + idAsJson
             + ",\"server_time\":\""
             + Times.format(serverTime)
-            + "\"}";
-    return Frames.text(json.getBytes(StandardCharsets.UTF_8));
+            + '"';
+    if (!saleTimes.isEmpty()) {
+      byte[] times = JsonWriter.object(out -> saleTimes.forEach(out::time));
+      json += ",\"sale_times\":" + new String(times, StandardCharsets.UTF_8);
+    }
+    return Frames.text((json + "}").getBytes(StandardCharsets.UTF_8));
   }
 
   static byte[] error(Problem problem) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class Screen extends Swept {
 
   /** In place of a count of states, for a watch that has been told that there is no current lot. */
   private static final long SHOWN_NO_LOT = -1;
+
+  /** A pong does not list a sale whose time is this close to its own. */
+  private static final long SAME_TIME_MILLIS = 20;
 
   final Notices notices;
 
@@ -186,7 +190,19 @@ final class Screen extends Swept {
   }
 
   void pong(String id) {
-    lane.suspends.outlast(() -> sendUnlessEnded(Messages.pong(id, serverTime())));
+    lane.suspends.outlast(() -> sendUnlessEnded(pongFrame(id)));
+  }
+
+  private byte[] pongFrame(String id) {
+    long time = serverTime();
+    Map<String, Long> differing = new TreeMap<>();
+    for (String sale : sales()) {
+      long own = lane.router.serverTime(sale);
+      if (Math.abs(own - time) > SAME_TIME_MILLIS) {
+        differing.put(sale, own);
+      }
+    }
+    return Messages.pong(id, time, differing);
   }
 
   private void sendUnlessEnded(byte[] frame) {
@@ -341,7 +357,7 @@ final class Screen extends Swept {
     }
     if (joinId != null && lane.batch.size() > queued) {
       if (lane.suspends.isSureOfTime()) {
-        lane.batch.add(Messages.pong(joinId, serverTime()));
+        lane.batch.add(pongFrame(joinId));
       } else {
         pong(joinId);
       }

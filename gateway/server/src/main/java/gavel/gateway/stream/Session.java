@@ -212,6 +212,7 @@ final class Session {
         screen.beExplicit();
       }
       case "ping" -> {
+        socket.charge(Math.max(0, screen.sales().size() - 1));
         screen.notices.checkPass();
         screen.pong(message.only("type", "id").raw("id"));
       }
