@@ -53,6 +53,11 @@ public final class BidList {
           table.rows().get(SizeLimits.MAX_CLIENT_BIDS).number(),
           "a file may have " + SizeLimits.MAX_CLIENT_BIDS + " bids; split it here");
     }
+    if (!table.has(PADDLE)
+        && table.cell(table.header(), BIDDER).word().matches("bidder ?#")
+        && table.cells(List.of(BIDDER)).allMatch(cell -> cell.bare().matches("\\d*"))) {
+      table.columns().doubt(BIDDER, "may hold paddles or ids; map it to Paddle or to Bidder");
+    }
     table.refuseDataAbove(LOT, _ -> true);
     var list = new BidList(table, sale, hints);
     List<ClientBid> bids = table.rows().stream().map(list::bid).toList();

@@ -136,6 +136,16 @@ final class Columns {
     Stream.of(unused).forEach(field -> ignored.addAll(of(field.name())));
   }
 
+  /** Asks what the field's column is, unless the user has said. */
+  void doubt(Field field, String why) {
+    for (int column : of(field.name())) {
+      if (!choices.settles(nameInChoices(column))) {
+        faults.refuse(header, column, why);
+        ask(name(column), column, "");
+      }
+    }
+  }
+
   /** Refuses a file that has data for a field beside another that says the same thing. */
   void refuseBeside(Field field, Field other) {
     for (int column : of(field.name())) {

@@ -315,6 +315,17 @@ class FilesAndEditsApiTest extends ApiFixture {
   }
 
   @Test
+  void aBiddersNumberMayBeAPaddle() {
+    bidders("", "Bidder,Paddle\n7,8\n8,7").is(200);
+    publish();
+    String file = "Lot,Bidder #,Amount\n1,7,200";
+    bids("", file).is(422, "questions/0/name=Bidder #");
+    bids("?map=Bidder%20%23:Paddle", file).is(200, "accepted=1");
+    get(LOT + "/entry", admin).is(200, "leader=8");
+    bids("?map=Bidder%20%23:Bidder", file.replace("1,7", "2,7")).is(200, "accepted=1");
+  }
+
+  @Test
   void amountsAreForWhatTheirHeadingSays() {
     String chairs = "Lot,Title,Quantity,Opening (%s)\n3,Chairs,12,20";
     lots("", chairs.formatted("each")).is(422, "questions/0/name=Quantity");

@@ -121,6 +121,22 @@ class TimetableApiTest extends ApiFixture {
     assertThat(ends()).hasSize(3).isSubsetOf("1 8T19:00", "2 8T19:02", "3 8T19:04", "4 8T19:06");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "3"})
+  void theReofferOfTheFirstOrLastLotIsNotLeftBehind(String lot) {
+    lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/" + lot + "/reoffer", admin, "{}").is(200);
+    lots(PUT_OFF, THREE.replaceAll("(?m)^" + lot + ",.*\n", "")).is(422, "errors/0/row=3");
+    lots(PUT_OFF, THREE).is(200);
+  }
+
+  @Test
+  void aFileForPartOfASaleLeavesTheOtherPartsReoffers() {
+    lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/2/reoffer", admin, "{}").is(200);
+    lots(PUT_OFF, THREE.replaceAll("(?m)^[12],.*\n", "")).is(200, "updated=1");
+  }
+
   @Test
   void aReofferIsPutOffWithItsVoidLotOrByItsOwnRow() {
     lots(FIRST, THREE).is(200);

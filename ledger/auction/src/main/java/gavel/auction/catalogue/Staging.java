@@ -206,6 +206,9 @@ public final class Staging {
         moveReoffer(sale, id, row, part, changes, problems);
       }
     }
+    if (before + done == open.getRows()) {
+      new Turns(workingSet).checkBeyondRows(sale, problems);
+    }
     part.addAllChanges(changes.noted());
     open.setParts(step.getNumber())
         .setStaged(before + done)

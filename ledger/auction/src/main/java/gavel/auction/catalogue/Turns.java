@@ -28,6 +28,9 @@ final class Turns {
   /** Bounds the look at lots that a file leaves out between two of its rows. */
   private static final int MAX_SKIPPED = 8;
 
+  /** Likewise before its first row, and after its last. */
+  private static final int MAX_BEYOND = 100;
+
   private final WorkingSet workingSet;
 
   Turns(WorkingSet workingSet) {
@@ -176,14 +179,57 @@ final class Turns {
         return;
       }
       if (!lot.getReofferOf().isEmpty() && table.getShift() > 0) {
-        problems.require(
-            false,
-            "ends_at",
-            "would leave %s behind; put that in the file too, or lot %s, which it offers again"
-                .formatted(name, SizeLimits.quote(lot.getReofferOf())));
+        refuseLeftBehind(lot, problems);
         return;
       }
     }
+  }
+
+  /** Refuses to put off the first or last of a sale's open lots without a re-offer beyond them. */
+  void checkBeyondRows(Sale sale, Problems problems) {
+    Timetable table = sale.state.getImport().getTimetable();
+    if (table.getShift() <= 0 || table.getLastRow().isEmpty()) {
+      return;
+    }
+    List<LotRecord> beyond = new ArrayList<>(onlyCorrectionsAfter(sale, ""));
+    beyond.addAll(onlyCorrectionsAfter(sale, table.getLastRow()));
+    List<String> ids = beyond.stream().map(LotRecord::getLot).toList();
+    beyond.stream()
+        .filter(lot -> !lot.hasSettlement() && ids.contains(lot.getReofferOf()))
+        .filter(lot -> workingSet.findRow(sale, lot.getLot()) == null)
+        .filter(lot -> workingSet.peekLot(sale, lot.getLot()).state.getEndsAt() < table.getNext())
+        .findFirst()
+        .ifPresent(lot -> refuseLeftBehind(lot, problems));
+  }
+
+  /** The lots from here to the next row or the sale's end, if all are closed or are re-offers. */
+  private List<LotRecord> onlyCorrectionsAfter(Sale sale, String from) {
+    List<LotRecord> found = new ArrayList<>();
+    workingSet.records.scanAfter(
+        Keys.lots(sale.id),
+        Keys.lots(sale.id).lot(from),
+        (_, value) -> {
+          LotRecord lot = Records.parse(value, LotRecord.parser());
+          ImportRow row = workingSet.findRow(sale, lot.getLot());
+          if (row != null && !row.getImplied()) {
+            return false;
+          }
+          if (!lot.hasSettlement() && lot.getReofferOf().isEmpty()) {
+            found.clear();
+            return false;
+          }
+          return found.add(lot) && found.size() < MAX_BEYOND;
+        });
+    return found;
+  }
+
+  private static void refuseLeftBehind(LotRecord reoffer, Problems problems) {
+    problems.require(
+        false,
+        "ends_at",
+        "would leave lot %s behind; put that in the file too, or lot %s, which it offers again"
+            .formatted(
+                SizeLimits.quote(reoffer.getLot()), SizeLimits.quote(reoffer.getReofferOf())));
   }
 
   private List<LotRecord> between(Sale sale, String from, String to) {

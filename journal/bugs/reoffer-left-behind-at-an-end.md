@@ -1,0 +1,12 @@
+# Putting a sale off left behind the re-offer of its first or last lot
+
+**Found by** trying [an earlier fix](withdrawn-row-refused-a-postponement.md) on a real cluster, with the void lot in each position.
+
+**How it showed.** Lot 3 of 3 was voided, and its row deleted from the file. A later first close moved lots 1 and 2 by a week, and 3-R kept its end, unannounced. So did 1-R.
+
+**Cause.** Only the lots between two rows were looked at.
+
+**Fix.** After its last row, a file that puts lots off looks before its first row and after its last. If all that is open there is re-offers, and one would be left behind, the file is refused and names it.
+An ordinary open lot there shows that the file is for a part of the sale, such as its second day, and then nothing is refused.
+
+**Tests.** `TimetableApiTest.theReofferOfTheFirstOrLastLotIsNotLeftBehind` and `aFileForPartOfASaleLeavesTheOtherPartsReoffers`.
