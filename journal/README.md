@@ -40,6 +40,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Evidence for an end: no count or timeout closes a lot](evidence-for-an-end.md)
 - [Leases: which gateways an end waits for](leases.md)
 - [A lease that expires where no word can reach its lane](lapsed-leases.md)
+- [A brief wait for a gateway that has no lease](stragglers.md)
 - [Binding a bid to what its bidder saw](bids-bound-to-what-was-seen.md)
 - [Striking a bid](striking-a-bid.md)
 - [After the hammer](after-the-hammer.md)

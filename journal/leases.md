@@ -160,4 +160,4 @@ No end moved by over 9.0 s, and 18 sicknesses missed nothing. Both exceptions al
 
 - One unbroken bout is still borne for 10 s, as a storm may pass. That is one gap, but by arithmetic its grace moves the refused sales by about 20 s. A new owner counts bouts afresh.
 - A gateway that loses far fewer packets keeps its lease, and a close that meets such a loss waits for it.
-- [The bidder who stays](#the-bidder-who-stays) can lose a bid.
+- [The bidder who stays](#the-bidder-who-stays) can lose a bid. From 0.6.0 [his sale waits briefly](stragglers.md).

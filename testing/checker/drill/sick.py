@@ -124,7 +124,8 @@ def one_sick(sickness: str) -> Timetable:
     _sicken(t, t.gateways[-1], sickness, ONSET_S + SETTLED_S + STATUS_S)
     t.hold(ONSET_S, f"a gateway is {sickness}", aim)
     errors = ERRORS + without_lease(t.gateways[-1:])
-    on_time = Aim(errors=errors, close_late_ms=300, hammer_ms=300, ends_stay=True)
+    # Its bidders stay, so their sales wait for it for up to 1.3 s.
+    on_time = Aim(errors=errors, close_late_ms=1600, hammer_ms=1600, ends_stay=True)
     t.hold(SETTLED_S, "it still is", on_time)
     t.do((CLIENT,), "sick_gateways")
     t.hold(STATUS_S, "the status is read", aim)

@@ -175,6 +175,9 @@ public final class Deadlines {
   /** A revoked lease that is still not released expires. */
   public static final long REVOKE = NOTICE + SILENCE + STEP;
 
+  /** An end waits this long for a lane with no lease whose bidders are using its sale. */
+  public static final long STRAGGLING = SILENCE - GATEWAY_HEARTBEAT;
+
   /** So much lagging has a lease revoked. Turning bids away counts half. */
   public static final long SICKNESS = 5 * SYMPTOM;
 
@@ -297,6 +300,7 @@ public final class Deadlines {
     requireRising(RECALL, LISTEN, LISTEN_AFTER_DIAL, SILENT_SEED);
     requireRising(STRAGGLER, SILENT_SEED, SILENT_SEED_AFTER_RESTORE);
     requireRising(DIAL_AFRESH, CONNECT, DEAD_LINK);
+    requireRising(LAG, STRAGGLING, SILENCE, UNDECIDED);
     requireRising(RELINK, REVOKE, LAST_WORD);
     requireRising(OFFER, REVISIT, IN_USE, VISIT);
     requireRising(REVOCATION_POLL, REVOCATION_CALL, REVOCATION_STALL, REVOCATION);

@@ -88,8 +88,9 @@ public final class HeldLeases {
   }
 
   private boolean isAtHome(ShardRoute shard) {
-    return cell.isHome(shard.cell)
-        && shard.replicas.stream().anyMatch(node -> cell.isHome(node.getCell()));
+    return cell.name().isEmpty()
+        || (cell.isHome(shard.cell)
+            && shard.replicas.stream().anyMatch(node -> cell.isHome(node.getCell())));
   }
 
   /** Call when a visit ends. */

@@ -127,7 +127,7 @@ public final class Router {
     visits.add(sale, false);
   }
 
-  /** Without one it is at home everywhere, and visits count for nothing. */
+  /** Without one it is at home everywhere, and needs no visit for a lease. */
   public boolean hasCell() {
     return !cell.name().isEmpty();
   }

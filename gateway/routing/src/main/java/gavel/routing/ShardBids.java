@@ -3,6 +3,7 @@ package gavel.routing;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /** One shard's bids that have no outcome yet, by sale. */
@@ -11,6 +12,11 @@ final class ShardBids {
 
   void add(Call bid) {
     bySale.computeIfAbsent(bid.sale, _ -> new OpenBids()).add(bid);
+  }
+
+  /** As of the last {@link #holdFrom}. */
+  Set<String> sales() {
+    return bySale.keySet();
   }
 
   boolean isEmpty() {

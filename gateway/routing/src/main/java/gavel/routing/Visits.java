@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /**
  * The shards in which the gateway's bidders have lately shown interest. The lane wants a lease on
- * these even where it is a guest. One that is at home everywhere keeps no count.
+ * these even where it is a guest. One that is at home everywhere only notes the sales in use.
  */
 final class Visits {
   private static final int MAX_UNLOCATED = 1024;
@@ -62,9 +62,6 @@ final class Visits {
 
   /** Returns whether it must wait for the sale to be found. */
   boolean add(String sale, boolean passedOn) {
-    if (cell.name().isEmpty()) {
-      return false;
-    }
     long now = loop.millis();
     ShardRoute shard = shards.holding(sale);
     if (shard == null) {
@@ -83,7 +80,7 @@ final class Visits {
       visited.add(shard);
       listener.began(shard);
     }
-    if (!passedOn && now >= shard.passOnAt) {
+    if (!passedOn && !cell.name().isEmpty() && now >= shard.passOnAt) {
       shard.passOnAt = now + cell.visitMillis() / PASSES_PER_VISIT;
       otherLanes.accept(sale);
     }
@@ -104,7 +101,7 @@ final class Visits {
         (sale, waiting) -> {
           // A watch may have outlived its route, with no call to find that again. But a bidder can
           // name any sale, so each visit earns only one question.
-          if (waiting.passedOn || !waiting.asked) {
+          if (waiting.passedOn || !(waiting.asked || cell.name().isEmpty())) {
             waiting.asked = true;
             locator.relocate(sale);
           }

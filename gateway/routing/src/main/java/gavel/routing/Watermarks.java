@@ -135,8 +135,9 @@ final class Watermarks {
       shardsOf(node)
           .map(shards::get)
           .filter(shard -> shard.isVisited)
-          .forEach(shard -> visits.addShards(shard.id).addAllSales(shard.salesInUse.keySet()));
+          .forEach(shard -> visits.addShards(shard.id));
     }
+    shardsOf(node).forEach(id -> watermark.addAllSalesInUse(shards.get(id).salesInUse.keySet()));
     if (stopping) {
       // The node may be handed a shard when the lane is no longer there to be asked.
       watermark.setCoversEveryShard(true);
@@ -168,7 +169,9 @@ final class Watermarks {
       var report =
           watermark.addShardsBuilder().setShard(shard.id).setLeaseLost(shard.lease.isLost());
       if (oldest.isPresent()) {
-        report.setOldest(clock.earliest(oldest.getAsLong()));
+        report
+            .setOldest(clock.earliest(oldest.getAsLong()))
+            .addAllUnansweredSales(shard.bids.sales());
       }
       unlisted.ifPresent(at -> report.setTurnedAwayAt(clock.earliest(at)));
     }

@@ -10,9 +10,12 @@ import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** People who bid, retry, give up and misuse keys, and remember what they were told. */
@@ -39,7 +42,7 @@ final class Bidders {
     boolean abandoned;
 
     /** The gateways that its attempts went to, until it was answered. */
-    final Set<Gateway> gateways = new HashSet<>();
+    final SequencedSet<Gateway> gateways = new LinkedHashSet<>();
 
     /** Whether its bidder retries until there is an answer, as the promise of time assumes. */
     boolean insistent;
@@ -199,6 +202,29 @@ final class Bidders {
     }
   }
 
+  private void checkInTime(Bid bid, Result result) {
+    String sale = bid.lot.sale();
+    long end = result.getRefusal().getEndsAt();
+    List<Gateway> excusable =
+        bid.gateways.stream()
+            .filter(g -> !g.wasAwaited(sale, firstSentTo(g, sale), bid.madeAt, end))
+            .toList();
+    if (bid.firstContacts.stream().noneMatch(g -> g.isGuestIn.test(sale))
+        && excusable.stream().allMatch(g -> g.hasWorkedSince(bid.madeAt))) {
+      evidence.answeredInTurn(
+          result,
+          bid.madeAt,
+          () -> excusable.stream().anyMatch(g -> g.wasLongCutOff(sale, bid.madeAt, end)));
+    }
+  }
+
+  /** When each bid was made that went to this gateway first. */
+  private LongStream firstSentTo(Gateway gateway, String sale) {
+    return bids.stream()
+        .filter(bid -> bid.lot.sale().equals(sale) && bid.gateways.getFirst().equals(gateway))
+        .mapToLong(bid -> bid.madeAt);
+  }
+
   private void answered(Bid bid, Result result) {
     Check.RECEIPT_KEPT.require(
         result.hasReceipt() || result.getRefusal().getStatus() == 409,
@@ -211,16 +237,8 @@ final class Bidders {
         first == null || first.equals(result), () -> "one key got " + first + " then " + result);
     bid.answer = result;
     if (first == null) {
-      if (bid.insistent
-          && bid.firstContacts.stream().noneMatch(g -> g.isGuestIn.test(bid.lot.sale()))
-          && bid.gateways.stream().allMatch(g -> g.hasWorkedSince(bid.madeAt))) {
-        long end = result.getRefusal().getEndsAt();
-        evidence.answeredInTurn(
-            result,
-            bid.madeAt,
-            () ->
-                bid.gateways.stream()
-                    .anyMatch(g -> g.wasLongCutOff(bid.lot.sale(), bid.madeAt, end)));
+      if (bid.insistent && result.getRefusal().getCode().equals("closed")) {
+        checkInTime(bid, result);
       }
       Runnable once = afterNextAnswer;
       afterNextAnswer = () -> {};

@@ -58,6 +58,18 @@ final class CutOffs {
     }
   }
 
+  /** Whether the gateway had a way to the shard between two times, as far as they have come. */
+  boolean hadWay(SimProcess gateway, List<String> replicas, long from, long until) {
+    long began = 0;
+    for (Stretch stretch : stretches) {
+      if (stretch.until() > from && began < until && !stretch.hasWay(gateway, replicas)) {
+        return false;
+      }
+      began = stretch.until();
+    }
+    return true;
+  }
+
   /**
    * Whether the gateway had no way to the shard for 2 s in which another gateway had one, and was
    * still so, or only just back, between the two times. If it had been given up and was only just

@@ -24,6 +24,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ final class Gateway {
 
   /** Whether it has been made sick. Only then does the loss of a lease excuse anything. */
   boolean sickened;
+
+  /** Whether it has had a sickness that waiting 1.3 s for it cannot make up for. */
+  boolean gravelySickened;
 
   /** Whether a sale has a replica in another cell. Its lanes have no say in this. */
   Predicate<String> isGuestIn = _ -> false;
@@ -230,6 +234,24 @@ final class Gateway {
         && process.isRunning()
         && (!sickened || unleasedAt < time)
         && Math.max(stalledAt, network.strandedAt(process.name)) < time;
+  }
+
+  /**
+   * Whether an end had to wait for it even with no lease. It had passed on a bid in the sale some
+   * seconds before, and had a way to the shard from the next one until that wait was over.
+   */
+  boolean wasAwaited(String sale, LongStream earlierBids, long madeAt, long end) {
+    CutOffs cutOffs = network.cutOffs();
+    List<String> replicas = replicasOf.apply(sale);
+    return listens
+        && !gravelySickened
+        && cutOffs.hadWay(process, replicas, madeAt, end + Deadlines.STRAGGLING)
+        && earlierBids
+            .filter(
+                at ->
+                    at + Deadlines.STRAGGLING < end
+                        && end + Deadlines.STRAGGLING < at + Deadlines.IN_USE)
+            .anyMatch(at -> cutOffs.hadWay(process, replicas, at, at + Deadlines.STRAGGLING));
   }
 
   /** Whether it was long cut off from a sale's shard, or only just back, between two times. */

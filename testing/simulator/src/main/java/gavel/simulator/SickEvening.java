@@ -71,6 +71,9 @@ final class SickEvening {
             : new SickGateway(evening.cluster, GATEWAYS - 1, sickness)::cure;
     evening.world.run(millis);
     Punctuality seen = evening.measure();
+    if (withClients && sickness != null) {
+      seen.allowForStragglers();
+    }
     cure.run();
     evening.audit();
     return seen;

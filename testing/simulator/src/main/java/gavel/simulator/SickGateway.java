@@ -28,6 +28,7 @@ final class SickGateway {
     name = gateway().process.name;
     world.note(() -> name + " falls sick: " + sickness);
     gateway().sickened = true;
+    gateway().gravelySickened |= sickness.isGrave();
     remedy = begin(sickness);
   }
 

@@ -41,5 +41,13 @@ enum Sickness {
   /** Cut off from under half of the ledger nodes. */
   CUT_FROM_MINORITY,
   /** Cut off from all of the ledger nodes but one. */
-  CUT_FROM_MAJORITY
+  CUT_FROM_MAJORITY;
+
+  /** Whether it can keep a bid from the owner for over 1.3 s, while the gateway has a way there. */
+  boolean isGrave() {
+    return switch (this) {
+      case REFUSES, LAGS_3000_MS, LOSES_20_PERCENT, LOSES_40_PERCENT -> true;
+      default -> false;
+    };
+  }
 }

@@ -303,7 +303,34 @@ class FinalEndTest extends ClosingLot {
     assertThat(retried.getFirst().getRefusal().getCode()).isEqualTo("closed");
   }
 
-  /** Expected to fail likewise: it was given up while it stalled, and is not yet heard again. */
+  @Test
+  void aGatewayThatWakesAndIsSlowToLinkIsWaitedForIfItHadTheSalesBidders() {
+    open(0);
+    SimProcess stalled = cluster.gateways.get(1).process;
+    at(-7000, () -> cluster.gateways.get(1).visit(LOT.sale()));
+    at(-6000, stalled::pause);
+    at(-300, stalled::resume);
+    cut(cluster.gateways.subList(1, 2), List.of(owner().name), -400, 100);
+    List<Result> inTime = bidAt(-200, 1);
+
+    assertThat(closed().getView().getEndsAt()).isEqualTo(end);
+    assertThat(inTime).singleElement().matches(Result::hasReceipt);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-450, -100, 300})
+  void aBidThatACutOffGatewayRefusedEarnsTimeIfTheCutEndsSoon(long back) {
+    open(0);
+    at(-7000, () -> cluster.gateways.get(1).visit(LOT.sale()));
+    cut(cluster.gateways.subList(1, 2), ledgers(), -6000, back);
+    retryAtGateway = 0;
+    List<Result> inTime = bidAt(-800, 1);
+
+    assertThat(closed().getView().getEndsAt()).isLessThan(end + 3500);
+    assertThat(inTime).singleElement().matches(Result::hasReceipt);
+  }
+
+  /** Expected to fail likewise: it had none of the sale's bidders when it was given up. */
   @Test
   @Tag("known-limit")
   void aGatewayThatWakesAndIsSlowToLinkIsKnownToLoseItsBidders() {

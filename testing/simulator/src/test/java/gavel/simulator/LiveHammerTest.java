@@ -58,6 +58,31 @@ class LiveHammerTest extends ClosingLot {
   }
 
   @Test
+  void aHammerWaitsForALaneWithNoLeaseWhoseBiddersUseTheSale() {
+    Gateway sick = cluster.gateways.get(1);
+    sick.tell(router -> router.onLeaseLost(() -> leaseLostAt = world.time()));
+    at(
+        -11_500,
+        () ->
+            cluster.machines.forEach(it -> cluster.network.slow(sick.process.name, it.name, 500)));
+    at(-3000, () -> sick.visit(LOT.sale()));
+    retryAtGateway = 0;
+    assertTheBidComesFirst(bidAt(-110, 1));
+    assertThat(leaseLostAt).isLessThan(end - 4000);
+  }
+
+  @Test
+  void aHammerDoesNotWaitForAnotherSalesBid() {
+    String other = anotherSaleInTheShard();
+    var bid = command(LOT.id(), 100).toBuilder().setSale(other).build().toByteString();
+    at(-200, () -> cluster.network.requestsLostFrom = cluster.gateways.get(1).process.name);
+    at(-110, () -> send(bid, 1, new ArrayList<>()));
+    at(1500, () -> cluster.network.requestsLostFrom = "");
+    hammerAtTheEnd();
+    assertThat(answeredAt - end).isBetween(0L, 50L);
+  }
+
+  @Test
   void aHammerWaitsForALostGatewaysBidderToMove() {
     at(-300, () -> cluster.gateways.remove(1).process.kill(false));
     assertTheBidComesFirst(bidAt(2000, 0));

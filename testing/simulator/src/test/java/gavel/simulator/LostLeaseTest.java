@@ -3,6 +3,7 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Deadlines;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
 import gavel.routing.Outcome;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promise 7 for the bidders of gateway 1 as it loses its lease, and what others notice of that. */
 class LostLeaseTest extends ClosingLot {
@@ -54,11 +56,18 @@ class LostLeaseTest extends ClosingLot {
   }
 
   @Test
-  void aLaneThatHasReleasedItsLeaseNeitherDelaysNorMovesAnEnd() {
+  void aLaneThatHasReleasedItsLeaseAndHasNoBiddersDelaysNoEnd() {
+    cluster.gateways.remove(sick);
+    lag(500, -12_000, true);
+    assertClosesOnTime(10);
+  }
+
+  @Test
+  void aLaneThatHasReleasedItsLeaseMovesNoEnd() {
     cluster.gateways.remove(sick);
     lag(500, -12_000, true);
     at(-900, () -> sick.tell(router -> router.turnedAway(LOT.sale())));
-    assertClosesOnTime(10);
+    assertClosesOnTime(500);
   }
 
   @Test
@@ -68,7 +77,7 @@ class LostLeaseTest extends ClosingLot {
     List<Result> answers = bidAt(-1800, 1);
     at(0, () -> cluster.gateways.remove(sick));
 
-    assertClosesOnTime(10);
+    assertClosesOnTime(Deadlines.STRAGGLING + 50);
     assertThat(answers).singleElement().matches(Result::hasReceipt);
   }
 
@@ -81,6 +90,37 @@ class LostLeaseTest extends ClosingLot {
     assertClosesOnTime(10);
     assertThat(sentAwayAt).isLessThan(end - 110);
     assertThat(answers).singleElement().matches(Result::hasReceipt);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {300, 500, 1200})
+  void anEndWaitsForALaneWithNoLeaseWhoseBiddersUseItsSale(long lag) {
+    lag(lag, -12_900, true);
+    at(-3000, () -> sick.visit(LOT.sale()));
+    retryAtGateway = 0;
+    List<Result> answers = bidAt(-110, 1);
+    at(0, () -> cluster.gateways.remove(sick));
+
+    assertClosesOnTime(Deadlines.STRAGGLING + 50);
+    assertThat(sentAwayAt).isLessThan(end - Deadlines.REVOKE);
+    assertThat(answers).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void thatWaitIsBounded() {
+    lag(3000, -12_900, true);
+    at(-5000, () -> sick.visit(LOT.sale()));
+    at(0, () -> cluster.gateways.remove(sick));
+    assertClosesOnTime(Deadlines.STRAGGLING + 50);
+  }
+
+  @Test
+  void itsBiddersInAnotherSaleOfTheShardDelayNothing() {
+    String other = anotherSaleInTheShard();
+    lag(500, -10_000, true);
+    at(-3000, () -> sick.visit(other));
+    at(0, () -> cluster.gateways.remove(sick));
+    assertClosesOnTime(10);
   }
 
   /** A bidder with no stream, and no balancer, hears of the loss only by bidding. */

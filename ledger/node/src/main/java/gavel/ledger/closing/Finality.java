@@ -89,7 +89,7 @@ public final class Finality implements Leases.Host {
     mayLackLanes = logged == null && auction.openLots() > 0;
     boolean shut = auction.lastStamp() - through >= Deadlines.SILENCE;
     LeaseTable table = logged == null ? presumedLeases() : logged;
-    leases = new Leases(this, table, ownedAt, through() - offset(), shut);
+    leases = new Leases(this, table, ownedAt, clock.now(), through() - offset(), shut);
     followed = leases.watermark();
   }
 
@@ -115,8 +115,8 @@ public final class Finality implements Leases.Host {
   }
 
   /** A hammer that was due by this time may fall. */
-  long watermark() {
-    return isGathering() ? NEVER : leases.watermark();
+  long watermark(String sale) {
+    return isGathering() ? NEVER : leases.watermark(sale);
   }
 
   /** Whether a hammer may fall in this sale at all. */
@@ -228,10 +228,23 @@ public final class Finality implements Leases.Host {
 
   /** An old watermark says nothing of the time that the shard's clock has since stepped over. */
   private void followWatermark() {
-    if (watermark() > followed) {
-      followed = watermark();
+    long watermark = isGathering() ? NEVER : timedWatermark();
+    if (watermark > followed) {
+      followed = watermark;
       through = disputed ? through : Math.max(through, followed + offset());
     }
+  }
+
+  /** A shard's timed ends become final in order, so this stops short of one that must wait. */
+  private long timedWatermark() {
+    long watermark = leases.watermark();
+    if (leases.hasStragglers() && auction.nextDeadline() <= watermark + offset()) {
+      long beforeAnyEnd = auction.nextDeadline() - 1 - offset();
+      for (String sale : auction.salesDueBy(watermark + offset())) {
+        watermark = Math.min(watermark, Math.max(beforeAnyEnd, leases.watermark(sale)));
+      }
+    }
+    return watermark;
   }
 
   @Override

@@ -110,7 +110,7 @@ public final class HammerQueue {
     List<Held> attempts = List.copyOf(held);
     held.clear();
     for (Held each : attempts) {
-      boolean isFinal = endOf(each) <= finality.watermark() && finality.isOpen(each.sale);
+      boolean isFinal = endOf(each) <= finality.watermark(each.sale) && finality.isOpen(each.sale);
       if (isFinal || logged.contains(each.command)) {
         firstCameAt.remove(each.command);
         if (logged.add(each.command) || !each.isAnswered()) {

@@ -109,12 +109,15 @@ public final class LaneLink {
         answered = Math.min(answered, bids.getOldest());
       }
     }
+    long routedThrough = answered;
+    List<String> unansweredSales = List.of();
     Map<String, Long> turnedAway = bySale(mark.getSalesList(), hasSale);
     boolean leaseLost = false;
     for (Watermark.Shard own : mark.getShardsList()) {
       if (own.getShard() == shard) {
         answered = own.hasOldest() ? Math.min(answered, own.getOldest()) : answered;
         leaseLost = own.getLeaseLost();
+        unansweredSales = own.getUnansweredSalesList();
         if (own.hasTurnedAwayAt()) {
           turnedAway.put(Gap.EVERY_SALE, own.getTurnedAwayAt());
         }
@@ -129,11 +132,14 @@ public final class LaneLink {
         history.laggedAt,
         heartbeat,
         answered,
+        unansweredSales.isEmpty() ? answered : routedThrough,
+        unansweredSales,
         turnedAway,
         bySale(mark.getKeptOpenList(), hasSale),
         leaseLost,
         mark.getSuspect(),
-        mark.hasVisits() ? mark.getVisits().getSalesList() : null);
+        mark.hasVisits(),
+        mark.getSalesInUseList());
   }
 
   private static Map<String, Long> bySale(List<Watermark.Sale> sales, Predicate<String> hasSale) {

@@ -55,6 +55,19 @@ final class Health {
     sickMillis -= Math.max(0, now - laggedAt - Deadlines.SYMPTOM) * Symptom.LAGGING.drain;
   }
 
+  /** How long the bucket would take to empty, if refusals filled it last. Else 0. */
+  long refusalsCountFor() {
+    return symptom == Symptom.REFUSING ? (long) (sickMillis / symptom.drain) : 0;
+  }
+
+  /** Carries on from an earlier owner's {@link #refusalsCountFor}. */
+  void presumeRefusalsCountFor(long millis) {
+    if (millis > 0) {
+      symptom = Symptom.REFUSING;
+      sickMillis = Math.min(millis * symptom.drain, Deadlines.SICKNESS);
+    }
+  }
+
   /** For a lane that has had too many {@link Bouts}. */
   void presumeChronic() {
     sickMillis = Deadlines.SICKNESS;

@@ -2,7 +2,6 @@ package gavel.ledger.leases;
 
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a node knows of one gateway lane, as it concerns one shard. Times are the node's.
@@ -13,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param heartbeat the last heartbeat that it has answered, or {@link #NEVER} if that did not name
  *     the shard
  * @param answered every bid that it read before this has had an answer
+ * @param answeredElsewhere likewise, but for its bids in {@code unansweredSales}
  * @param turnedAway by sale, or {@link Gap#EVERY_SALE}, when a bid was last turned away
  * @param keptOpen likewise for bids that are owed time through no fault of the lane's
  * @param leaseLost whether it tells the shard's bidders to go elsewhere
  * @param suspect whether it has lost the lease of any shard
- * @param guestSales for a guest, the sales that its bidders are using. It is null at home.
+ * @param isGuest whether it is at home in another cell
+ * @param salesInUse the sales that its bidders are using
  */
 public record LaneReport(
     long lane,
@@ -28,11 +29,14 @@ public record LaneReport(
     long laggedAt,
     long heartbeat,
     long answered,
+    long answeredElsewhere,
+    List<String> unansweredSales,
     Map<String, Long> turnedAway,
     Map<String, Long> keptOpen,
     boolean leaseLost,
     boolean suspect,
-    @Nullable List<String> guestSales) {
+    boolean isGuest,
+    List<String> salesInUse) {
   /** Far enough back to be added to. */
   public static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -61,10 +65,13 @@ public record LaneReport(
         NEVER,
         NEVER,
         NEVER,
+        NEVER,
+        List.of(),
         Map.of(),
         Map.of(),
         false,
         false,
-        null);
+        false,
+        List.of());
   }
 }

@@ -9,10 +9,12 @@ import gavel.protocol.directory.SickGateway;
 import gavel.protocol.wire.GatewayHeartbeat;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *       has had its gap, and one of them is a way in.
  *   <li>Only a log entry ends a lease: after the lane has released it, or with a gap for every
  *       sale.
- *   <li>A lane with no lease can neither hold the watermark nor earn a gap.
+ *   <li>A lane with no lease delays only its own bidders' sales, {@linkplain Stragglers briefly}.
+ *       It earns a gap only for what it turned away in the silence that cost it the lease.
  * </ol>
  *
  * <p>Every threshold chooses only between waiting, revoking and a gap. Call {@link #review} often.
@@ -80,13 +83,22 @@ public final class Leases {
       boolean isStrained,
       boolean mayBar) {}
 
+  /** Two seconds of refusals count for so long. Less is not worth logging the table for. */
+  private static final long RECORD_STEP_MILLIS = 20_000;
+
   private final Host host;
   private final Map<Long, TrackedLane> lanes = new LinkedHashMap<>();
   private final Probations probations;
   private final OwedTime owed = new OwedTime();
   private final WaysIn waysIn;
+  private final Stragglers stragglers;
   private final long ownedAt;
   private long watermark;
+
+  /** The watermark of the sales in which no leased lane awaits an answer, and the other sales. */
+  private long watermarkElsewhere = NEVER;
+
+  private final Set<String> unansweredSales = new HashSet<>();
   private long reviewedAt;
   private long anyHeardAt = NEVER;
 
@@ -100,12 +112,14 @@ public final class Leases {
   /**
    * Starts from the log's table.
    *
+   * @param stamp the shard's time at {@code now}
    * @param finalAt how far ends are final already
    * @param shut whether the last owner had long been unable to make any more final
    */
-  public Leases(Host host, LeaseTable table, long now, long finalAt, boolean shut) {
+  public Leases(Host host, LeaseTable table, long now, long stamp, long finalAt, boolean shut) {
     this.host = host;
     waysIn = new WaysIn(host, owed, shut, finalAt);
+    stragglers = new Stragglers(host, owed);
     ownedAt = now;
     reviewedAt = now;
     listeningSince = now;
@@ -115,6 +129,8 @@ public final class Leases {
       var lane = new TrackedLane(LaneReport.unheard(lease.getLane(), lease.getGateway()));
       lane.grant(lease.getGrantedAt());
       lane.confirm();
+      lane.refusalsCountUntil = lease.getRefusalsCountUntil();
+      lane.health.presumeRefusalsCountFor(lane.refusalsCountUntil - stamp);
       if (lease.getRevoked()) {
         lane.revoke(now);
       }
@@ -122,9 +138,20 @@ public final class Leases {
     }
   }
 
-  /** Ends up to this time may be made final. */
+  /** Ends up to this time need wait for no lane that has a lease. */
   public long watermark() {
     return watermark;
+  }
+
+  /** This sale's ends up to this time may be made final. */
+  public long watermark(String sale) {
+    long leased = unansweredSales.contains(sale) ? watermark : watermarkElsewhere;
+    return Math.min(leased, stragglers.watermark(sale));
+  }
+
+  /** Whether any sale's watermark may be behind the shard's. */
+  public boolean hasStragglers() {
+    return stragglers.areAny();
   }
 
   /** Until this time the sale's bidders may be retrying, or moving to another gateway. */
@@ -308,6 +335,8 @@ public final class Leases {
         // A revoked lane's bidders have been told to move, and need only the time for that.
         collect(lane.report.turnedAway(), lane.takesBids() ? at.finalAt() : Gap.JUST_NOW);
         collect(lane.report.keptOpen(), Gap.JUST_NOW);
+      } else {
+        collect(lane.turnedAwayUnheard(), Gap.JUST_NOW);
       }
     }
   }
@@ -338,6 +367,21 @@ public final class Leases {
       watermark = Math.max(watermark, vouched + Deadlines.SLACK);
     }
     owed.forgetBefore(watermark);
+    advanceElsewhere(now);
+    stragglers.review(at, watermark, lanes.values());
+  }
+
+  /** A late bid waits for its end to become final, which must not hold up another sale's hammer. */
+  private void advanceElsewhere(long now) {
+    long vouched = waysIn.isShut() ? NEVER : Math.min(now, owed.settledThrough());
+    unansweredSales.clear();
+    for (TrackedLane lane : lanes.values()) {
+      if (lane.isLeased()) {
+        vouched = Math.min(vouched, lane.report.answeredElsewhere());
+        unansweredSales.addAll(lane.report.unansweredSales());
+      }
+    }
+    watermarkElsewhere = Math.max(watermark, vouched + Deadlines.SLACK);
   }
 
   private void waitFor(TrackedLane lane, Situation at) {
@@ -359,6 +403,7 @@ public final class Leases {
     } else if (isSilent(lane, now) || lane.hasOutstayed(now)) {
       host.note(Event.EXPIRED, lane.gateway(), lane.symptom(now));
       owed.oweEverySale(waysIn.troubleSince());
+      lane.expired(now);
       boolean fellAlone =
           lane.report.heardAt() >= listeningSince && lane.report.stage() != Stage.STOPPED;
       end(lane, revoked || (mayBlame && fellAlone), at);
@@ -404,11 +449,26 @@ public final class Leases {
         tableChanged ? 0 : watermark < at.wanted() ? Deadlines.SLACK : OwedTime.PIECE_MILLIS;
     List<Gap> gaps = owed.pay(at.now(), spacing);
     committingGaps = at.hasOpenLots() && !gaps.isEmpty();
+    if (committingGaps) {
+      recordRefusals(at.stamp());
+    }
     if (committingGaps || tableChanged) {
       LeaseTable table = tableChanged ? table() : null;
       committing = true;
       tableChanged = false;
       host.log(committingGaps ? gaps : List.of(), table);
+    }
+  }
+
+  /** The next owner counts on from here. It shares the entry of a gap that the refusals earned. */
+  private void recordRefusals(long stamp) {
+    for (TrackedLane lane : lanes.values()) {
+      long until = stamp + lane.health.refusalsCountFor();
+      if (lane.takesBids()
+          && until - Math.max(stamp, lane.refusalsCountUntil) >= RECORD_STEP_MILLIS) {
+        lane.refusalsCountUntil = until;
+        tableChanged = true;
+      }
     }
   }
 
@@ -421,6 +481,7 @@ public final class Leases {
             .setLane(lane.id())
             .setGateway(lane.gateway())
             .setGrantedAt(lane.grantedAt)
+            .setRefusalsCountUntil(lane.refusalsCountUntil)
             .setRevoked(lane.lease() == TrackedLane.Lease.REVOKED);
       }
     }

@@ -78,6 +78,10 @@ final class OwedTime {
     return accounts.values().stream().anyMatch(Account::owesWholeGap);
   }
 
+  boolean owesPiece(String sale) {
+    return accounts.getOrDefault(sale, everySale).owesPiece;
+  }
+
   /** When the sale's last gap was proposed. Its lots stay open for a while after that. */
   long givenAt(String sale) {
     return Math.max(everySale.givenAt, accounts.getOrDefault(sale, everySale).givenAt);

@@ -5,7 +5,9 @@ import static gavel.ledger.leases.LaneReport.NEVER;
 import gavel.ledger.leases.Health.Symptom;
 import gavel.ledger.leases.LaneReport.Stage;
 import gavel.ports.Deadlines;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 
 /** One gateway lane, as one shard's owner sees it. */
 final class TrackedLane {
@@ -25,6 +27,9 @@ final class TrackedLane {
   /** On the shard's clock. */
   long grantedAt;
 
+  /** As the log has it, on the shard's clock. */
+  long refusalsCountUntil;
+
   /** When it last held up an end while it was sick. */
   long heldUpAt = NEVER;
 
@@ -43,6 +48,11 @@ final class TrackedLane {
 
   /** Since when it has been heard to want no lease, as a guest that has left. */
   private long leftAt = NEVER;
+
+  /** When its lease last expired in silence, and when it was next heard. */
+  private long expiredAt = Long.MAX_VALUE;
+
+  private long returnedAt = NEVER;
 
   TrackedLane(LaneReport report) {
     this.report = report;
@@ -74,6 +84,7 @@ final class TrackedLane {
   void grant(long stamp) {
     move(lease == Lease.NONE && report.stage() != Stage.ELSEWHERE, Lease.GRANTING);
     grantedAt = stamp;
+    refusalsCountUntil = 0;
   }
 
   void confirm() {
@@ -88,6 +99,18 @@ final class TrackedLane {
 
   void end() {
     move(lease == Lease.HELD || lease == Lease.REVOKED, Lease.NONE);
+  }
+
+  void expired(long now) {
+    expiredAt = isHeardWithin(Deadlines.SILENCE, now) ? Long.MAX_VALUE : now;
+    returnedAt = NEVER;
+  }
+
+  /** The bids that it turned away before it could know that its lease had expired. */
+  Map<String, Long> turnedAwayUnheard() {
+    Map<String, Long> refusals = new HashMap<>(report.turnedAway());
+    refusals.values().removeIf(at -> at > returnedAt + Deadlines.QUIET);
+    return refusals;
   }
 
   private void move(boolean isLegal, Lease next) {
@@ -129,6 +152,9 @@ final class TrackedLane {
     if (acknowledgedAt == NEVER && report.leaseLost() && report.heartbeat() > revokedAt) {
       acknowledgedAt = now;
     }
+    if (returnedAt == NEVER && report.heardAt() > expiredAt) {
+      returnedAt = report.heardAt();
+    }
     boolean hasLeft = report.stage() == Stage.ELSEWHERE && report.heartbeat() != NEVER;
     leftAt = !hasLeft ? NEVER : leftAt == NEVER ? now : leftAt;
   }
@@ -157,7 +183,7 @@ final class TrackedLane {
   }
 
   boolean isGuest() {
-    return report.guestSales() != null;
+    return report.isGuest();
   }
 
   long healthyFor(long now) {

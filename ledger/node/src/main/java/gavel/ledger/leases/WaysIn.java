@@ -54,10 +54,9 @@ final class WaysIn {
     guestSales.clear();
     for (TrackedLane lane : lanes) {
       if (lane.isWayIn(at.now())) {
-        List<String> sales = lane.report.guestSales();
         any = true;
-        anyAtHome |= sales == null;
-        guestSales.addAll(sales == null ? List.of() : sales);
+        anyAtHome |= !lane.isGuest();
+        guestSales.addAll(lane.isGuest() ? lane.report.salesInUse() : List.of());
       }
     }
     boolean wasShut = shut;

@@ -1,14 +1,12 @@
 package gavel.ledger.leases;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,18 +23,15 @@ class LeasesTest {
     }
   }
 
-  /** An open bug: each owner lets a gateway that refuses bids move ends for 10 s afresh. */
   @Test
-  @Tag("known-limit")
-  void aGatewayThatKeepsRefusingStillKeepsItsLeaseWhileOwnersChange() {
+  void aGatewayThatKeepsRefusingLosesItsLeaseThoughOwnersChange() {
     List<String> said = new ArrayList<>();
     var shard = new ScriptedShard(said::add);
     String script = "start a b c;run 1;open-lots;c keeps-refusing s" + ";run 8;hand-over".repeat(4);
     List.of(script.split(";")).forEach(line -> shard.execute(List.of(line.split(" "))));
 
     assertThat(said).anyMatch(line -> line.contains("log a gap for s"));
-    assertThatThrownBy(() -> assertThat(said).anyMatch(line -> line.contains("c REVOKED")))
-        .isInstanceOf(AssertionError.class);
+    assertThat(said).anyMatch(line -> line.contains("c REVOKED"));
   }
 
   @ParameterizedTest

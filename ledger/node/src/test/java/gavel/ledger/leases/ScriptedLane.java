@@ -8,6 +8,7 @@ import gavel.protocol.wire.GatewayHeartbeat;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +57,14 @@ final class ScriptedLane {
             laggedAt,
             now,
             Math.min(now, oldestBid),
+            Math.min(now, oldestBid),
+            List.of(),
             Map.copyOf(turnedAway),
             Map.of(),
             lease == GatewayHeartbeat.Lease.LOST,
             false,
-            null));
+            false,
+            List.of()));
     silent = stage == Stage.STOPPED;
   }
 

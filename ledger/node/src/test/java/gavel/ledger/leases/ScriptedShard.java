@@ -21,7 +21,7 @@ final class ScriptedShard implements Leases.Host {
   private final List<ScriptedLane> lanes = new ArrayList<>();
   private LeaseTable logged = LeaseTable.getDefaultInstance();
   private LeaseTable proposed = logged;
-  private Leases leases = new Leases(this, logged, 0, 0, false);
+  private Leases leases = new Leases(this, logged, 0, 0, 0, false);
   private long now;
   private long commitMillis = STEP;
   private long commitAt = Long.MAX_VALUE;
@@ -45,7 +45,7 @@ final class ScriptedShard implements Leases.Host {
       case "strain" -> strained = true;
       case "format-3" -> mayBar = false;
       case "hand-over" -> {
-        leases = new Leases(this, logged, now, leases.watermark(), false);
+        leases = new Leases(this, logged, now, now, leases.watermark(), false);
         proposed = logged;
         commitAt = Long.MAX_VALUE;
       }
@@ -113,6 +113,10 @@ final class ScriptedShard implements Leases.Host {
           gap.since() == Gap.JUST_NOW ? "short" : "since " + seconds(gap.since()));
     }
     if (table != null
+        && !table.equals(proposed)
+        && withoutRefusals(table).equals(withoutRefusals(proposed))) {
+      proposed = table;
+    } else if (table != null
         && table.getLeasesList().stream().anyMatch(LeaseTable.Lease::getRevoked)
         && holders(table).equals(holders(proposed))) {
       proposed = table;
@@ -149,6 +153,12 @@ final class ScriptedShard implements Leases.Host {
   @Override
   public void note(Leases.Event event, String gateway, String symptom) {
     say("%s %s: %s", gateway, event, symptom);
+  }
+
+  private static LeaseTable withoutRefusals(LeaseTable table) {
+    LeaseTable.Builder plain = table.toBuilder();
+    plain.getLeasesBuilderList().forEach(LeaseTable.Lease.Builder::clearRefusalsCountUntil);
+    return plain.build();
   }
 
   private List<String> holders(LeaseTable table) {

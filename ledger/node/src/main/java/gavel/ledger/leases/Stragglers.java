@@ -1,0 +1,71 @@
+package gavel.ledger.leases;
+
+import gavel.ledger.leases.LaneReport.Stage;
+import gavel.ports.Deadlines;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The lanes that the shard's watermark has passed, as it does those with no lease. Bidders may stay
+ * on one, so the sales that its gateway's bidders use wait for it, though only for {@link
+ * Deadlines#STRAGGLING}.
+ */
+final class Stragglers {
+  private final Leases.Host host;
+  private final OwedTime owed;
+
+  /** By sale, how far the slowest has answered its bids. */
+  private final Map<String, Long> answered = new HashMap<>();
+
+  private long reviewedAt;
+
+  Stragglers(Leases.Host host, OwedTime owed) {
+    this.owed = owed;
+    this.host = host;
+  }
+
+  boolean areAny() {
+    return !answered.isEmpty();
+  }
+
+  /** No end of this sale up to this time need wait for them. */
+  long watermark(String sale) {
+    Long through = answered.get(sale);
+    return through == null
+        ? Long.MAX_VALUE
+        : Math.max(through + Deadlines.SLACK, reviewedAt - Deadlines.STRAGGLING);
+  }
+
+  /** Call after the shard's watermark has advanced. */
+  void review(Leases.Situation at, long watermark, Collection<TrackedLane> lanes) {
+    reviewedAt = at.now();
+    // A report that earns a gap must not let the end pass before that is logged.
+    answered.keySet().removeIf(sale -> !owed.owesPiece(sale));
+    for (TrackedLane lane : lanes) {
+      long through = lane.report.answered();
+      if (mayHaveBids(lane) && through + Deadlines.SLACK < watermark) {
+        List<String> sales = salesOf(lane.gateway(), lanes);
+        sales.forEach(sale -> answered.merge(sale, through, Math::min));
+        if (!sales.isEmpty() && through + Deadlines.SLACK < at.wanted()) {
+          host.ask(lane.id());
+        }
+      }
+    }
+  }
+
+  /** A bidder's next connection may come to any of a gateway's lanes. */
+  private List<String> salesOf(String gateway, Collection<TrackedLane> lanes) {
+    return lanes.stream()
+        .filter(lane -> lane.gateway().equals(gateway) && mayHaveBids(lane))
+        .flatMap(lane -> lane.report.salesInUse().stream())
+        .toList();
+  }
+
+  private boolean mayHaveBids(TrackedLane lane) {
+    Stage stage = lane.report.stage();
+    return (stage == Stage.WAY_IN || stage == Stage.ASIDE)
+        && lane.isHeardWithin(Deadlines.LAST_WORD, reviewedAt);
+  }
+}
