@@ -95,7 +95,7 @@ public final class Agent {
     spread = new RevocationSpread(loop, copy, calls, book);
     houseAudit = new HouseAudit(copy, host, client);
     targets = new TargetCache(loop, copy, client, copier, calls);
-    mover = new Mover(settings.name(), host, loop::millis);
+    mover = new Mover(settings.name(), host, loop::millis, this::zoneOf);
     reporter = new Reporter(loop, copy, client, this::obey, copier::ownerHas);
     inquiry = new Inquiry(loop, settings, copy, calls, client, book);
     orientation = new Orientation(host, inquiry);
@@ -165,6 +165,11 @@ public final class Agent {
     Successors.of(status.getReplicasList()).forEach(host::nominate);
     reporter.tick(status);
     houseAudit.tick(status.getReplicasList());
+  }
+
+  private String zoneOf(String name) {
+    NodeRecord node = copy.node(name);
+    return node == null ? "" : node.getZone();
   }
 
   private void obey(Orders orders) {

@@ -4,12 +4,15 @@ import gavel.protocol.Epoch;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Orders;
 import gavel.protocol.directory.ReplicaStatus;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +29,10 @@ final class Mover {
   private final LongSupplier clock;
   private final String self;
   private final Host host;
+  private final UnaryOperator<String> zoneOf;
 
-  Mover(String self, Host host, LongSupplier clock) {
+  Mover(String self, Host host, LongSupplier clock, UnaryOperator<String> zoneOf) {
+    this.zoneOf = zoneOf;
     this.clock = clock;
     this.self = self;
     this.host = host;
@@ -70,7 +75,10 @@ final class Mover {
     return !successors.isEmpty();
   }
 
-  /** One change toward the wanted members. A voter goes only once every newcomer votes. */
+  /**
+   * One change toward the wanted members. Each newcomer takes one voter's place, and that voter
+   * goes before the next newcomer votes, so no step needs more nodes than the shard did before.
+   */
   private void step(ReplicaStatus replica, List<String> wanted) {
     int shard = replica.getShard();
     for (String learner : replica.getLearnersList()) {
@@ -79,29 +87,55 @@ final class Mover {
         return;
       }
     }
-    List<String> extras =
-        replica.getVotersList().stream().filter(voter -> !wanted.contains(voter)).toList();
+    if (replica.getVotersCount() > wanted.size()) {
+      shrink(replica, wanted);
+      return;
+    }
     for (String node : wanted) {
-      if (!replica.getVotersList().contains(node)) {
-        if (!replica.getLearnersList().contains(node)) {
-          host.addLearner(shard, node);
-        } else if (Shards.current(replica, node)) {
-          boolean swaps = extras.size() == 1 && replica.getVotersCount() == wanted.size();
-          host.promote(shard, node, swaps ? extras.getFirst() : "");
+      if (replica.getLearnersList().contains(node) && Shards.current(replica, node)) {
+        List<String> voters =
+            Stream.concat(replica.getVotersList().stream(), Stream.of(node)).toList();
+        host.promote(
+            shard,
+            node,
+            voters.size() > wanted.size() ? leavers(replica, voters, wanted).getFirst() : "");
+        return;
+      }
+    }
+    wanted.stream()
+        .filter(node -> !replica.getVotersList().contains(node))
+        .filter(node -> !replica.getLearnersList().contains(node))
+        .findFirst()
+        .ifPresent(node -> host.addLearner(shard, node));
+  }
+
+  private void shrink(ReplicaStatus replica, List<String> wanted) {
+    for (String leaver : leavers(replica, replica.getVotersList(), wanted)) {
+      List<String> rest =
+          replica.getVotersList().stream().filter(it -> !it.equals(leaver)).toList();
+      if (rest.stream().filter(node -> Shards.current(replica, node)).count() > rest.size() / 2) {
+        if (leaver.equals(self)) {
+          Successors.best(replica, rest, Map.of())
+              .ifPresent(successor -> offer(replica, successor));
+        } else {
+          host.remove(replica.getShard(), leaver);
         }
         return;
       }
     }
-    Optional<String> extra = extras.stream().min(Comparator.comparing(self::equals));
-    long healthy = wanted.stream().filter(node -> Shards.current(replica, node)).count();
-    if (extra.isEmpty() || healthy <= wanted.size() / 2) {
-      return;
-    }
-    if (extra.get().equals(self)) {
-      Successors.best(replica, wanted, Map.of()).ifPresent(successor -> offer(replica, successor));
-    } else {
-      host.remove(shard, extra.get());
-    }
+  }
+
+  /** The unwanted voters. Those that share a zone with another go first, then those that lag. */
+  private List<String> leavers(ReplicaStatus replica, List<String> voters, List<String> wanted) {
+    List<String> zones = voters.stream().map(zoneOf).toList();
+    return voters.stream()
+        .filter(voter -> !wanted.contains(voter))
+        .sorted(
+            Comparator.<String, Boolean>comparing(
+                    it -> Collections.frequency(zones, zoneOf.apply(it)) == 1)
+                .thenComparing(it -> Shards.current(replica, it))
+                .thenComparing(self::equals))
+        .toList();
   }
 
   private void offer(ReplicaStatus replica, String to) {
