@@ -110,6 +110,26 @@ class SlowDiskTest {
     assertThat(sale.world.poll(() -> owned(all.subList(1, 2)) == shards, 60_000)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5500, 8000})
+  void soDoesOneWhoseEverySyncTakesOverFiveSeconds(int syncMillis) {
+    var sale = new CalmSale(0, 5, true);
+    sale.bidding = false;
+    List<Machine> all = sale.cluster.machines;
+    long shards = owned(all);
+    all.forEach(machine -> machine.disk.delay(syncMillis));
+    all.get(0).disk.delay(1500);
+    sale.cluster.network.cut(new SimNetwork.Cut(List.of("ledger-1"), List.of("ledger-3")));
+    sale.cluster.network.cut(new SimNetwork.Cut(List.of("ledger-3"), List.of("ledger-1")));
+    all.subList(3, 5).forEach(machine -> machine.stop(false));
+
+    assertThat(sale.world.poll(() -> owned(all.subList(1, 2)) == shards, 30L * syncMillis))
+        .isTrue();
+    List<Long> tokens = sale.tokens();
+    sale.world.run(10L * syncMillis);
+    assertThat(sale.tokens()).isEqualTo(tokens);
+  }
+
   /** Of five, a second node is lost too, and one disk may be faster. */
   @ParameterizedTest
   @MethodSource("losses")

@@ -78,7 +78,10 @@ public final class Replica {
   private long commandTerm;
   private long commands;
   private long leaderlessTicks;
-  private boolean suspectWhenElected;
+
+  /** How far into a sync this leader takes the voters that it cannot hear to be faster. */
+  private long guessAfterTicks;
+
   private boolean wasProven;
   private boolean crammed;
   private boolean caughtUpInTick;
@@ -193,7 +196,13 @@ public final class Replica {
     int withGrace = (services.settings().electionMillis() + grace) / Replicas.TICK_MILLIS;
     raft.setElectionTicks(Math.max(electionTicks, withGrace));
     leaderlessTicks = raft.leader() == null ? leaderlessTicks + 1 : 0;
-    suspectWhenElected = raft.role() == RaftRole.LEADER ? suspectWhenElected : disk.isSuspect();
+    if (raft.role() != RaftRole.LEADER) {
+      // That a slow disk won shows that they may be gone, so only a far slower sync is news.
+      guessAfterTicks =
+          disk.isSuspect()
+              ? Math.max(DEFER_TICKS, 2 * disk.syncMillis() / Replicas.TICK_MILLIS)
+              : 0;
+    }
     raft.setStalled(disk.isInTrouble() && shouldGiveWay(disk));
     receiver.tick(!raft.isSurveying());
     raft.tick();
@@ -204,8 +213,7 @@ public final class Replica {
 
   private boolean shouldGiveWay(DiskHealth disk) {
     List<String> voters = raft.membership().getVotersList();
-    // That it won shows that the voters which it cannot hear may be gone.
-    boolean mayGuess = !suspectWhenElected || disk.hasBeenInOneSyncFor(DEFER_TICKS);
+    boolean mayGuess = disk.hasBeenInOneSyncFor(guessAfterTicks);
     return (disk.isAloneStalled(voters.size(), this::votersNotKnownUnproven)
             && leaderlessTicks < DEFER_TICKS)
         || disk.isAloneBehind(voters.size(), this::countingVoters)
