@@ -17,6 +17,7 @@ import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.ElectionTimeout;
 import gavel.ledger.houses.HouseWork;
 import gavel.ledger.houses.RehearsalGuard;
+import gavel.ledger.peers.Absences;
 import gavel.ledger.peers.Generations;
 import gavel.ledger.peers.Joining;
 import gavel.ledger.peers.LoneFounder;
@@ -175,7 +176,8 @@ public final class LedgerNode implements Link.Listener {
     agent.setFormat(format);
     agent.setReleases(peerReleases);
     var generations = new Generations(name, loop, random, walWriter, recovered);
-    vetting = new Vetting(name, loop, generations, agent);
+    var absences = new Absences(loop, disk.witness(), recovered.trusted());
+    vetting = new Vetting(name, absences, generations, agent);
     namesakes = new Namesakes(loop, peers, agent::addressOf);
     FolderId.pair(recovered, local, keyspaces, walWriter, random);
     boolean hasData = !recovered.shards().isEmpty() || agent.status().getRevision() > 0;

@@ -54,7 +54,9 @@ final class PeerMessages {
   }
 
   void received(Link link, Message message) {
-    checkForSleep();
+    if (vetting.hasBeenAway(this::isAlone)) {
+      distrustDisk();
+    }
     if (isBelieved(link, message)) {
       fromPeer(link, message);
     }
@@ -85,14 +87,7 @@ final class PeerMessages {
 
   /** Takes how late this node's own tick has come. */
   void ticked(long lateMillis) {
-    checkForSleep();
     stalled(lateMillis);
-  }
-
-  private void checkForSleep() {
-    if (vetting.hasSlept(this::isAlone)) {
-      distrustDisk();
-    }
   }
 
   private boolean isAlone() {

@@ -32,7 +32,10 @@ public final class MappedWitness implements Witness {
   /** 0 in a new file, and in one that a release before 0.6.0 wrote. */
   private static final int INODE = 24;
 
-  private static final int BYTES = 32;
+  /** Likewise. */
+  private static final int IN_TOUCH_AT = 32;
+
+  private static final int BYTES = 40;
 
   private final MappedByteBuffer words;
 
@@ -73,5 +76,15 @@ public final class MappedWitness implements Witness {
   @Override
   public void write(long batchId) {
     words.putLong(BATCH_ID, batchId);
+  }
+
+  @Override
+  public long inTouchAt() {
+    return words.getLong(IN_TOUCH_AT);
+  }
+
+  @Override
+  public void setInTouchAt(long wallMillis) {
+    words.putLong(IN_TOUCH_AT, wallMillis);
   }
 }

@@ -32,6 +32,7 @@ final class NodeWitness implements Witness {
       long batchId = new MappedWitness(left).read();
       Files.delete(left);
       write(batchId);
+      setInTouchAt(NONE);
     }
   }
 
@@ -77,5 +78,15 @@ final class NodeWitness implements Witness {
   public void write(long batchId) {
     byFolder.write(batchId);
     byNode.write(batchId);
+  }
+
+  @Override
+  public long inTouchAt() {
+    return byFolder.inTouchAt();
+  }
+
+  @Override
+  public void setInTouchAt(long wallMillis) {
+    byFolder.setInTouchAt(wallMillis);
   }
 }

@@ -19,6 +19,7 @@ final class SimDisk implements Witness {
   private SimWal.Contents log = new SimWal.Contents();
   private SimDatabase.Contents state = new SimDatabase.Contents();
   private long mark = NONE;
+  private long inTouchAt = NONE;
   private int stalls;
   private int throttles;
   private long delayNanos;
@@ -119,5 +120,15 @@ final class SimDisk implements Witness {
   @Override
   public void write(long newMark) {
     mark = newMark;
+  }
+
+  @Override
+  public long inTouchAt() {
+    return inTouchAt;
+  }
+
+  @Override
+  public void setInTouchAt(long wallMillis) {
+    inTouchAt = wallMillis;
   }
 }

@@ -204,6 +204,70 @@ class SecondHistoryTest {
     house.assertNothingIsLost();
   }
 
+  /** A's clock goes back with it, so only C can tell that time has passed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatWasLongAwayFormsNoQuorumWithOneThatWentBackUnawares(boolean keptRunning) {
+    var house = new House(0, 3).founded().bid();
+    List<SimNetwork.Cut> cuts = Disaster.isolate(house.cluster, house.c);
+    if (!keptRunning) {
+      house.c.stop(true);
+    }
+    house.a.stop(true);
+    SimDisk.Image snapshot = house.a.disk.backUp();
+    long witness = house.a.disk.read();
+    house.a.start();
+    house.bid().bid();
+
+    List.of(house.a, house.b).forEach(machine -> machine.stop(true));
+    house.a.disk.restore(snapshot);
+    house.a.disk.write(witness);
+    cuts.forEach(house.cluster.network::mend);
+    List.of(house.a, house.c).forEach(Machine::start);
+
+    house.assertNothingIsProvenOn(house.c);
+    house.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aStoppedMajorityThatAVouchNamedLostFormsNoSecondGroup(int seed) {
+    var house = new House(seed, 3).founded().bid();
+    List<Machine> lost = List.of(house.a, house.b);
+    lost.forEach(machine -> machine.stop(true));
+    SimDisk.Image left = house.a.disk.backUp();
+    long witness = house.a.disk.read();
+    long inTouchAt = house.a.disk.inTouchAt();
+    house.a.stop(false);
+    house.a.disk.wipe();
+    house.a.stopFounding();
+    house.a.start();
+    house.operator.vouch(List.of(house.a.name, house.b.name), () -> true);
+    house.await(() -> Cluster.replicasOn(house.c).stream().noneMatch(r -> r.getLeader().isEmpty()));
+    house.world.run(2 * A_WHILE_MILLIS);
+    assertThat(house.operator.hasVouched()).isTrue();
+
+    List.of(house.a, house.c).forEach(machine -> machine.stop(true));
+    house.a.disk.restore(left);
+    house.a.disk.write(witness);
+    house.a.disk.setInTouchAt(inTouchAt);
+    lost.forEach(Machine::start);
+
+    lost.forEach(house::assertNothingIsProvenOn);
+  }
+
+  @Test
+  void twoNodesThatAreRestartedPromptlyGoOnWithoutTheThird() {
+    var house = new House(0, 3).founded().bid();
+    house.c.stop(false);
+    house.world.run(2 * A_WHILE_MILLIS);
+    List.of(house.a, house.b).forEach(machine -> machine.stop(true));
+    house.world.run(A_WHILE_MILLIS / 2);
+    List.of(house.a, house.b).forEach(Machine::start);
+
+    house.await(() -> Cluster.replicasOn(house.a).stream().noneMatch(r -> r.getLeader().isEmpty()));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void oldDisksOfShardsThatHaveMovedAwayFormNoSecondGroup(int seed) {

@@ -11,4 +11,9 @@ public interface Witness {
   long read();
 
   void write(long batchId);
+
+  /** The wall time at which this node was last in touch with a quorum, or {@link #NONE}. */
+  long inTouchAt();
+
+  void setInTouchAt(long wallMillis);
 }

@@ -2,7 +2,6 @@ package gavel.ledger.peers;
 
 import gavel.directory.Agent;
 import gavel.ports.Link;
-import gavel.ports.Loop;
 import gavel.protocol.wire.PeerHeartbeat;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,7 +34,7 @@ public final class Vetting {
   private final String self;
   private final Generations generations;
   private final Agent agent;
-  private final Sleeps sleeps;
+  private final Absences absences;
   private final Map<Link, Long> generationOf = new HashMap<>();
 
   /**
@@ -49,26 +48,31 @@ public final class Vetting {
    */
   private final Map<String, String> untold = new HashMap<>();
 
-  public Vetting(String self, Loop loop, Generations generations, Agent agent) {
-    sleeps = new Sleeps(loop);
+  public Vetting(String self, Absences absences, Generations generations, Agent agent) {
+    this.absences = absences;
     this.self = self;
     this.generations = generations;
     this.agent = agent;
   }
 
   /**
-   * Call at each tick, and before each message. Returns whether this node has slept so long that it
-   * has begun a new generation, in which nothing is proven.
+   * Call before each peer's message. Returns whether this node has been out of touch for so long
+   * that it has begun a new generation, in which nothing is proven.
    *
    * @param isAlone whether no shard here has another voter, who could prove it again
    */
-  public boolean hasSlept(BooleanSupplier isAlone) {
-    if (!sleeps.hasSlept() || isAlone.getAsBoolean()) {
-      return false;
+  public boolean hasBeenAway(BooleanSupplier isAlone) {
+    if (absences.endsOne() && !isAlone.getAsBoolean()) {
+      generations.beginAfter(generations.of(self));
+      LOG.warn(
+          "this node has been out of touch, or its clock has jumped, so this disk must be proven again");
+      return true;
     }
-    generations.beginAfter(generations.of(self));
-    LOG.warn("this node has slept, or its clock has jumped, so this disk must be proven again");
-    return true;
+    // Until the disk has the new generation, a restart must find the absence again.
+    if (generations.isSynced(self)) {
+      absences.tellWitness();
+    }
+    return false;
   }
 
   /** Says who this node is, and what it knows of these others. */

@@ -110,4 +110,12 @@ public final class ScriptedDisk implements Wal, Database, Witness {
 
   @Override
   public void write(long batchId) {}
+
+  @Override
+  public long inTouchAt() {
+    return NONE;
+  }
+
+  @Override
+  public void setInTouchAt(long wallMillis) {}
 }
