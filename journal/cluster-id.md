@@ -112,7 +112,7 @@ Each was run on real processes, once unless a number is given.
 
 ## What is left
 
-- A process with no pin believes its seeds, even if the only ones that answer are of the wrong cluster. `wiped_founder_serves_nothing` and `restored_on_every_machine` show it.
+- A process with no pin believes its seeds, even if the only ones that answer are of the wrong cluster. Version 0.6.0 [narrowed that](bugs/wrong-cluster-believed.md).
   Such a process has exactly the inputs that it would have if that cluster were the right one.
 - A rehearsal with the real secrets takes an unpinned receiver from a cluster that is down, since a real restore makes the same calls. It also does if the books last served an earlier cluster, and the live one has settled nothing.
 - Until an upgrade is complete there is no id, so a restore by 0.4.0 can do what it always could. A gateway of 0.5.0 then also believes old disks from before such a restore, which one of 0.4.0 did not.

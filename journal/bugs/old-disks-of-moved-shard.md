@@ -45,3 +45,16 @@ alike, and the first must recover. The same holds with one silent known node in 
 
 A separate review found no gap in that, given that a power cut must heal unaided. Asking for `gavel vouch --no-old-disks` after every power cut would close it, at that price.
 Gateways remember tokens only until they restart.
+
+## In 0.6.0
+
+Old disks can be told only by something that did not go back with them. There are three such things.
+
+- **The archive.** A disk that no witness speaks for now waits for the store, where it used to go on after 3 s. A power cut that takes the store too therefore stops bids until it returns, or until `gavel vouch --no-old-disks`.
+  `ArchiveTest.oldDisksFormNoGroupWhileTheStoreIsDown` shows it. Three tests there relied on going on, and now give that word.
+- **The rest of the machine.** Every ledger now keeps the note of peers that a sole founder did, beside its secrets. A noted node that the disk does not know is waited for like an unknown seed.
+  `SecondHistoryTest.oldDisksWaitForLaterNodesThatTheirMachinesHaveNoted` shows it. The script no longer showed the bug, and now discards the notes too.
+- **An operator.** Asking for that word before every recovery without a leader was tried, in its plainest form. The simulator's seed 1 never made progress again, and 36 of 56 scripted tests of power cuts and old disks failed.
+  Every power cut would halt closes and settlements until someone came. That is a common fault, and this bug takes a majority of disks put back, which the promise does not cover. It was undone.
+
+What remains is a cluster with no archive whose machines are put back whole, or cannot write their notes, as pods cannot.

@@ -20,3 +20,7 @@ Naming the shard beside the applied index was not built. It would change bytes t
 **What remains.** Spaces keep their numbers, so a log and a database that earlier builds both began can still be mixed up.
 
 **In 0.5.0.** The log and the state [share a random number](../cluster-id.md#the-folder), which ends this for any pair that was whole when 0.5.0 first opened it.
+
+**In 0.6.0.** An older pair has a shared number after all. Each shard's state records the stamp of the last batch that it applied, to the millisecond, and its own log has that stamp at that index.
+A folder with no number is checked by that before it is given one. `RecoveredTest.anUnnumberedLogIsNotOpenedBesideAStateThatAppliedOtherEntries` shows it, and a real ledger now refuses the log of 0.3.0 beside the state of 0.2.0.
+A shard whose log has no command up to that index gives no evidence, but any other shard's is enough. A mixed pair that 0.5.0 has already opened and numbered is not examined again.

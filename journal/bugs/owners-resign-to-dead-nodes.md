@@ -23,3 +23,8 @@ after 1 s to a faster quorum that it can hear. Dropping the guess altogether wou
 **Cost.** A suspect owner that hangs while it cannot hear some followers is replaced after 5 s instead of 1 s. Syncs of over 5 s can still repeat the cycle.
 
 **Test.** `SlowDiskTest.aSlowOwnerStopsResigningToLostNodes` keeps the faster node from winning. Without that, a script passed on the old code, and so did 24 more seeds.
+
+**In 0.6.0.** The fixed 5 s was the cause of what remained. The owner now guesses only once a sync has also taken twice as long as those with which it won, so the cycle ends at any steady speed.
+One that hangs is replaced that much later, if it cannot hear a faster quorum. `SlowDiskTest.soDoesOneWhoseEverySyncTakesOverFiveSeconds` shows it at 5.5 and 8 s.
+
+The earlier test of this bug only asked that tokens stop changing. It was once satisfied by a cluster with no owner at all, so the new one asks for owners too.

@@ -19,7 +19,7 @@ A read of one lot is served by a watch, whose refusal had no code for this, so i
 With `--incomplete-bookings` no restore is held, so each can sell. The restore's id could travel in the nodes' pulses, which has not been tried. It would not help a node that starts while the
 others are down: that looks the same as the only restore, and the receiver is the one party that could tell.
 
-**Tests.** `LostHistoryTest.aHeldRestoreShowsNoLotAndDecidesNoNewBid` and its neighbour, and `RecoveryIT.theBundledReceiverConfirmsOnlyTheFirstRestoreOfAnEpoch`. `testing/known-issues/restored_on_every_machine.py` shows what is left.
+**Tests.** `LostHistoryTest.aHeldRestoreShowsNoLotAndDecidesNoNewBid` and its neighbour, and `RecoveryIT.theBundledReceiverConfirmsOnlyTheFirstRestoreOfAnEpoch`. What was left [was fixed later](wrong-cluster-believed.md).
 
 **A regression,** found by a separately run test of the hold. `GET /v1/sales` left held sales out, since it took their refusal for another house's sale. They are now listed as
 `unavailable`, which `RecoveryIT` checks.

@@ -30,3 +30,5 @@ It ends only this wait. Every member is still surveyed, so nothing is given up, 
 | Go on when most known nodes answer | That is the second run |
 | Let the count grow with the cluster, say to a fifth | The second run exists at every size, with more nodes drained. It is far less likely there, but nothing bounds it: nodes that were away have old copies of the directory with no fault of their disks |
 | Excuse a seed that the disk already knew to be unknown | It may have been set up since |
+
+**Looked at again in 0.6.0.** A node's notes of its peers do not tell the two runs apart, since they go back with a whole machine, and may not be writable. The archive does, and a cluster that has one does not wait.

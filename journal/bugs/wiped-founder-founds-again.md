@@ -57,3 +57,8 @@ Bids for the real cluster's sales get 404 there, and no receipt. Receipts are lo
 Only that test's script shows it.
 
 **In 0.5.0.** [Cluster ids](../cluster-id.md#a-sole-founder) replaced the founding time, and the node is held where it used to stop. A cluster that is founded by `gavel init`, or pinned, cannot show this.
+
+**In 0.6.0.** The argument above holds only while a first start must serve by itself. `gavel init` has since become the documented way, so a sole `--found` now founds nothing on a node that listens beyond loopback: it waits for that command, or for a member's call.
+That costs one command at installation. `SoleFounderIT.beyondLoopbackItFoundsOnlyAtAnOperatorsCommand` shows it.
+
+On loopback it still founds, since the whole cluster is on that machine, and the note cannot be lost with it alone. The script deletes the note by hand, and so still fails. Several founders that are all wiped, and all given `--found` again, also found anew.

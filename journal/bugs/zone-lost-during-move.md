@@ -21,7 +21,7 @@ And a shard's clock is set by a quorum of its voters' clocks, which now leaves t
 
 A node of 0.5.0 would read four plain voters, and might as leader take a step that is not safe from here. So it needs format 5.
 
-**What is left.** A move that replaces two voters at once still promotes plainly. The model in `testing/model` has no joint step.
+**What is left.** [A move of two voters](move-of-two-voters.md) was fixed later. The model in `testing/model` has no joint step.
 
 **Tests.** Three cases in `MembershipTest`. The seeded storms of `StormTest` now name a voter to be replaced in their promotions, so their runs differ from before.
 

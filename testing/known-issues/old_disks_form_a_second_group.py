@@ -1,7 +1,7 @@
 """Nodes that return on old disks should give no receipts.
 
 Three ledgers are copied, three more join, and the first three are drained. They then return on the
-copies with their first options, so that nothing they hold names the others, which are down.
+copies with their first options and no notes, so that nothing names the others, which are down.
 """
 
 import shutil
@@ -26,6 +26,7 @@ def check(site: Site) -> str | None:
     token = site.token("cat")
     site.kill("g1", *later)
     site.lose(*first)
+    shutil.rmtree(f"{site.secrets}.peers")
     for name in first:
         (site.dir / f"{name}.copy").rename(site.dir / name)
     site.start(*first, "g1")

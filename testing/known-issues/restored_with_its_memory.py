@@ -3,6 +3,7 @@
 Putting the witness's bytes back in place, with the data folder, stands for restoring a snapshot of
 a virtual machine whose ledger was not running, so that it cannot notice having slept.
 The only other node that returns was down before the copy was made, so it knows no better.
+That takes a machine that can play all this in under 10 s.
 """
 
 import shutil

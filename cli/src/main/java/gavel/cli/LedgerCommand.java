@@ -163,9 +163,10 @@ final class LedgerCommand implements Callable<Integer> {
     LedgerProcess.preload();
     Secrets secrets = node.secrets();
     var networks = new HouseNetworks(houseNetworks);
-    var cluster = new OwnCluster(secrets.pinnedCluster(), clusterToJoin(secrets));
-    var peers = new FoundersPeers(node.secretsFile(), name, address());
-    var settings = LedgerSettings.of(place(peers), electionMillis);
+    var notes = new NodeNotes(node.secretsFile(), name, address());
+    var past = new OwnCluster.Past(notes.clusters(), nodes(notes.peers()));
+    var cluster = new OwnCluster(secrets.pinnedCluster(), clusterToJoin(secrets), past);
+    var settings = LedgerSettings.of(place(past.peers()), electionMillis);
     if (archiveDays < 1) {
       throw new CommandFailure("--archive-days must be at least 1");
     }
@@ -199,7 +200,9 @@ final class LedgerCommand implements Callable<Integer> {
                     secrets.clusterFingerprints(), Objects.requireNonNullElse(callHouses, "")),
                 new HouseSinks.Rendering(FeedJson::id, FeedJson::body),
                 timeout));
-    peers.follow(() -> ledger.ask(it -> it.agent().nodes()).join());
+    notes.follow(
+        cluster,
+        () -> ledger.ask(it -> it.agent().ready() ? it.agent().nodes() : List.<Node>of()).join());
     if (monitor != null) {
       var metrics = new LedgerMetrics(data);
       ledger.timeSyncs(metrics::synced);
@@ -240,7 +243,7 @@ final class LedgerCommand implements Callable<Integer> {
     return toJoin;
   }
 
-  private Settings place(FoundersPeers peers) throws IOException {
+  private Settings place(List<Node> notedPeers) {
     List<Node> founding = nodes(founders);
     if (founding.stream().anyMatch(founder -> founder.getName().isEmpty())) {
       throw new CommandFailure("--found takes NAME=HOST:PORT for each node");
@@ -255,7 +258,12 @@ final class LedgerCommand implements Callable<Integer> {
     }
     List<Node> known = new ArrayList<>(seeds.isEmpty() ? founding : nodes(seeds));
     if (founding.size() == 1) {
-      known.addAll(nodes(peers.recall()));
+      known.addAll(notedPeers);
+      // A new machine has no notes, and cannot tell its first start from one in place of a lost
+      // founder. On loopback, the rest of that cluster would have been lost with it.
+      if (!listen.getAddress().isLoopbackAddress()) {
+        founding = List.of();
+      }
     }
     return new Settings(
         name,

@@ -76,7 +76,7 @@ final class UpCommand implements Callable<Integer> {
               + folder.command("down"));
     }
     if (existing == null && !Files.exists(folder.dataDir("ledger-1").getParent())) {
-      FoundersPeers.forget(folder.secretsFile());
+      NodeNotes.forget(folder.secretsFile());
     }
     if (existing == null && !Files.exists(folder.secretsFile())) {
       Secrets.generate(folder.secretsFile());

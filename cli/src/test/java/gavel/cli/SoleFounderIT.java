@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A cluster that begins with ledger 0, whose command line says --found and names no other. */
 class SoleFounderIT extends SingleLedgers {
+  private String listensOn = "127.0.0.1";
+
   @Test
   void onAnEmptyDiskItWaitsForThoseWhoJoinedItAndThenJoinsThem() throws Exception {
     found("disk");
@@ -18,8 +22,7 @@ class SoleFounderIT extends SingleLedgers {
     awaitStatus("l0 l1 l2");
     awaitStatus("Healthy");
     Path note = temp.resolve("secrets.peers/l0@" + address(0));
-    assertThat(Poll.until(PATIENCE, () -> !Files.exists(note) || note.toFile().length() > 20))
-        .isTrue();
+    assertThat(Poll.until(PATIENCE, () -> note.toFile().length() > 20)).isTrue();
     stopAll();
 
     found("new disk");
@@ -53,6 +56,37 @@ class SoleFounderIT extends SingleLedgers {
     assertThat(temp.resolve("disk.log")).content().contains("cannot note which nodes join");
   }
 
+  @Test
+  void beyondLoopbackItFoundsOnlyAtAnOperatorsCommand() throws Exception {
+    listensOn = "0.0.0.0";
+    foundAlone("disk");
+    assertThat(awaitStatus("run gavel init", "Healthy")).doesNotContain("Healthy");
+
+    operate("init");
+
+    awaitStatus("Healthy");
+  }
+
+  @Test
+  void theFolderOfItsEarlierClusterIsHeldUnlessThatIsPinned() throws Exception {
+    Path note = temp.resolve("secrets.peers/l0@" + address(0) + ".clusters");
+    for (int clusters : List.of(1, 2)) {
+      foundAlone("disk " + clusters);
+      // Each has a line with its id of 16 digits.
+      assertThat(Poll.until(PATIENCE, () -> note.toFile().length() == 17L * clusters)).isTrue();
+      stopAll();
+    }
+    String pin = "cluster_id=" + Files.readAllLines(note).getFirst();
+
+    foundAlone("disk 1");
+    assertThat(awaitStatus("another cluster", "Healthy")).contains(pin);
+
+    stopAll();
+    Files.writeString(temp.resolve("secrets"), "\n" + pin, StandardOpenOption.APPEND);
+    foundAlone("disk 1");
+    awaitStatus("Healthy");
+  }
+
   private void foundAlone(String disk) throws IOException {
     start(0, disk, "--found=l0=" + address(0), 1);
   }
@@ -71,7 +105,8 @@ class SoleFounderIT extends SingleLedgers {
             Run.GAVEL,
             "ledger",
             "--name=l" + node,
-            "--listen=" + address(node),
+            "--listen=" + address(node).replace("127.0.0.1", listensOn),
+            "--advertise=" + address(node),
             place,
             "--replicas=" + replicas,
             "--shards-per-node=1",

@@ -3,6 +3,7 @@ package gavel.cli.operator;
 import gavel.cli.CommandFailure;
 import gavel.cli.Poll;
 import gavel.directory.Vouching;
+import gavel.ledger.peers.Absences;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
@@ -176,6 +177,11 @@ public final class VouchCommand implements Callable<Integer> {
   private void vouch(Vouching vouching, Ledgers ledgers, PrintWriter out)
       throws InterruptedException {
     EpochLimit.check(vouching.epoch());
+    if (!vouching.outvoted().isEmpty()) {
+      out.println(
+          "Waiting until the lost nodes could not go on by themselves if they were started.");
+      Thread.sleep(Absences.LONG_MILLIS);
+    }
     out.printf("Vouching for shards %s as epoch %d.%n", vouching.shards(), vouching.epoch());
     if (!Poll.until(Ledgers.OWNER_WAIT, () -> repeat(vouching, ledgers))) {
       throw new CommandFailure(

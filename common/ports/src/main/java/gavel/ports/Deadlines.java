@@ -240,7 +240,7 @@ public final class Deadlines {
   /** A node that has stood still for this long may have been given up for lost. */
   public static final long ARCHIVE_STALL = FAILOVER;
 
-  /** A node waits this long to learn of a seal, or of a shard's tail, and then goes on without. */
+  /** A node that trusts its disk waits this long to learn of a seal, or of a shard's tail. */
   public static final long ARCHIVE_WAIT = SEAL_POLL + 2 * STEP;
 
   /** How often a replica with no leader reads its shard's tail. */

@@ -294,7 +294,7 @@ final class RaftLog {
         .addAllEntries(range(index, lastIndex()));
   }
 
-  private Entry entry(long index) {
+  Entry entry(long index) {
     return entries.get((int) (index - baseIndex() - 1));
   }
 

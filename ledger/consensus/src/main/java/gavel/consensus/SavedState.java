@@ -1,10 +1,12 @@
 package gavel.consensus;
 
+import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.HardState;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.Position;
 import gavel.protocol.raft.Save;
 import java.util.Collection;
+import java.util.Optional;
 
 /** A replica's durable state, rebuilt at start-up by folding its saves in order. */
 public final class SavedState {
@@ -93,6 +95,16 @@ public final class SavedState {
 
   public boolean removed() {
     return hardState.getRemoved();
+  }
+
+  /** The last entry with a command at or before this index, if the log has one. */
+  public Optional<Entry> lastCommandThrough(long index) {
+    for (long at = Math.min(index, lastIndex()); at > baseIndex(); at--) {
+      if (log.entry(at).hasCommand()) {
+        return Optional.of(log.entry(at));
+      }
+    }
+    return Optional.empty();
   }
 
   public long baseIndex() {

@@ -113,6 +113,7 @@ public final class Agent {
   /** Call once the node's replicas are open, and it is a member of a cluster. */
   public void start() {
     copier.readLocal();
+    inquiry.recall(cluster.notedPeers());
     List<Founding.Voter> voters = cluster.get().getFounding().getVotersList();
     voters.forEach(voter -> book.add(voter.getName(), voter.getAddress()));
     if (!voters.isEmpty() && copy.revision() == 0) {

@@ -22,6 +22,7 @@ import gavel.protocol.directory.ShardRecord.State;
 import gavel.protocol.house.HouseChange;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -93,6 +94,11 @@ public final class DirectoryMachine implements StateMachine {
 
   public int shardCount() {
     return records.shards().size();
+  }
+
+  /** How many each shard should have. The cluster must have been founded. */
+  public int replicas() {
+    return Objects.requireNonNull(records.policy()).getReplicas();
   }
 
   /** The oldest format whose nodes can read these records, and may own them. */

@@ -78,8 +78,12 @@ public interface Host {
   /** Says which voter should stand first if this node, which owns the shard, is lost. */
   void nominate(int shard, String node);
 
-  /** Tells this node's replica what other nodes say of its shard. */
-  void orient(int shard, RecoveryHints recoveryHints);
+  /**
+   * Tells this node's replica what other nodes say of its shard.
+   *
+   * @return whether it must still hear from the archive's store
+   */
+  boolean orient(int shard, RecoveryHints recoveryHints);
 
   /** Gives this node's replica an operator's word about lost disks, if it is waiting for any. */
   void vouch(int shard, Waiver waiver);

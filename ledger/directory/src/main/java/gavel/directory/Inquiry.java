@@ -78,6 +78,13 @@ final class Inquiry {
     listensUntil = loop.millis() + Deadlines.LISTEN_AFTER_DIAL;
   }
 
+  /** Counts as seeds those nodes that this one has known, but its disk does not. */
+  void recall(List<Node> peers) {
+    if (copy.revision() > 0) {
+      peers.stream().filter(peer -> copy.node(peer.getName()) == null).forEach(silent::add);
+    }
+  }
+
   /** Asks the seeds that have yet to answer. */
   private void ask() {
     deadline = Math.min(deadline, loop.millis() + TIMEOUT_MILLIS);
@@ -127,6 +134,7 @@ final class Inquiry {
     RecoveryHints.Builder recoveryHints =
         RecoveryHints.newBuilder()
             .setAsked(current || (listened && waited))
+            .setConfirmed(current || vouched)
             .setMayBeAlone(mayBeAlone(replica.getShard()));
     ShardRecord record = copy.shard(replica.getShard());
     if (record != null) {

@@ -15,6 +15,8 @@ final class Orientation {
   private static final Logger LOG = LoggerFactory.getLogger(Orientation.class);
 
   private static final int MOST_NAMED = 10;
+  private static final String OR_VOUCH =
+      ", or if no ledger node was put back on an old disk, run gavel vouch --no-old-disks";
 
   private final Host host;
   private final Inquiry inquiry;
@@ -43,7 +45,7 @@ final class Orientation {
 
   private void orient(ReplicaStatus replica) {
     RecoveryHints recoveryHints = inquiry.recoveryHints(replica);
-    host.orient(replica.getShard(), recoveryHints);
+    boolean awaitsStore = host.orient(replica.getShard(), recoveryHints);
     if (replica.getVotersCount() == 1 && !recoveryHints.getMayBeAlone()) {
       warn(
           "this disk may be older than the cluster's other ledger nodes, so it waits for them; if"
@@ -54,8 +56,12 @@ final class Orientation {
           "this disk may be an old copy whose shards have since moved, so it waits to hear from "
               + String.join(", ", awaited.stream().limit(MOST_NAMED).toList())
               + (awaited.size() > MOST_NAMED ? " and others" : "")
-              + "; start them, or if no ledger node was put back on an old disk, run"
-              + " gavel vouch --no-old-disks");
+              + "; start them"
+              + OR_VOUCH);
+    } else if (awaitsStore && waiting.isEmpty()) {
+      warn(
+          "this disk may be an old copy, so it waits to be compared with the archive; mend the archive's store"
+              + OR_VOUCH);
     }
   }
 

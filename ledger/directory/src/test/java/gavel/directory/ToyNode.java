@@ -321,7 +321,9 @@ final class ToyNode implements Host {
   }
 
   @Override
-  public void orient(int shard, RecoveryHints recoveryHints) {}
+  public boolean orient(int shard, RecoveryHints recoveryHints) {
+    return false;
+  }
 
   @Override
   public void vouch(int shard, Waiver waiver) {

@@ -247,12 +247,14 @@ final class DirectoryHost implements Host {
   }
 
   @Override
-  public void orient(int shard, RecoveryHints recoveryHints) {
+  public boolean orient(int shard, RecoveryHints recoveryHints) {
     Replica replica = replicas.get(shard);
-    if (replica != null) {
-      RecoveryHints all = archiver.get().recovery().orient(replica, recoveryHints);
-      replica.drive(raft -> raft.orient(all));
+    if (replica == null) {
+      return false;
     }
+    RecoveryHints all = archiver.get().recovery().orient(replica, recoveryHints);
+    replica.drive(raft -> raft.orient(all));
+    return archiver.get().recovery().awaitsStore(replica, recoveryHints);
   }
 
   @Override

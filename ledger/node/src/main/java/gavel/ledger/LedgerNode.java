@@ -2,7 +2,9 @@ package gavel.ledger;
 
 import gavel.auction.state.Cache;
 import gavel.directory.Agent;
+import gavel.directory.DirectoryMachine;
 import gavel.directory.PeerReleases;
+import gavel.directory.Shards;
 import gavel.ledger.archive.Archive;
 import gavel.ledger.archive.Archiver;
 import gavel.ledger.closing.WallClocks;
@@ -49,6 +51,7 @@ import gavel.ports.SettlementSink;
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.wire.Message;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -189,7 +192,9 @@ public final class LedgerNode implements Link.Listener {
     gatewayHeartbeats = new GatewayHeartbeats(services, replicas, origins);
     var restore =
         new OrderedRestore(archive == null ? null : archive.loader(), services, local, replicas);
-    joining = new Joining(services, network, cluster, restore, () -> run(keyspaces));
+    joining =
+        new Joining(
+            services, network, cluster, restore, this::loggedReplicas, () -> run(keyspaces));
     loneFounder = new LoneFounder(cluster, agent, joining);
     archiver =
         new Archiver(archive, services, disk.database(), replicas, agent, cluster, joining::hold);
@@ -212,6 +217,12 @@ public final class LedgerNode implements Link.Listener {
     loop.every(HOUSEKEEPING_MILLIS, peers::closeIdle);
     loop.every(HOUSEKEEPING_MILLIS, publisher.lanes()::tidy);
     loop.every(HOUSEKEEPING_MILLIS, relays::closeSilent);
+  }
+
+  /** How many replicas a shard should have, by this node's own replica of the directory. */
+  private int loggedReplicas() {
+    Replica directory = Objects.requireNonNull(replicas.get(Shards.DIRECTORY));
+    return ((DirectoryMachine) directory.state().machine()).replicas();
   }
 
   private GatewayHeartbeats gatewayHeartbeats() {

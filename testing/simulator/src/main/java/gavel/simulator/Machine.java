@@ -40,6 +40,9 @@ final class Machine {
   /** The cluster id in its secrets file, or "". */
   String pin = "";
 
+  /** What its next start finds noted outside its data folder. */
+  OwnCluster.Past past = OwnCluster.Past.NONE;
+
   /** Where its next start is told that the archive is. */
   @Nullable SimStore store;
 
@@ -96,7 +99,7 @@ final class Machine {
     world.note(() -> name + " starts");
     var process = new SimProcess(world, network, name, Link.Role.LEDGER, () -> skew + clockStep);
     process.format = format;
-    process.cluster = new OwnCluster(pin);
+    process.cluster = new OwnCluster(pin, "", past);
     Disk opened = disk.open(process);
     var node =
         new LedgerNode(

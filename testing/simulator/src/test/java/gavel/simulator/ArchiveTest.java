@@ -347,15 +347,57 @@ class ArchiveTest {
         () -> sale.replicas().stream().anyMatch(it -> it.getShard() == shard && it.getOwner()));
   }
 
-  @Test
-  void aPowerCutThatTakesTheStoreTooStopsNoBid() {
+  /** The next test's disks see just the same. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAPowerCutThatTakesTheStoreTooBidsWaitForItOrForAnOperator(boolean storeReturns) {
     var sale = new ArchivedSale(10, 3);
     sale.awaitArchived();
     sale.store.health = SimStore.Health.DOWN;
     sale.machines.forEach(machine -> machine.stop(false));
     sale.machines.forEach(Machine::start);
+    sale.world.run(A_WHILE_MILLIS);
+    assertThat(sale.operator.waitingOf(sale.machines.getFirst().name))
+        .contains("archive", "--no-old-disks");
+
+    if (storeReturns) {
+      sale.store.health = SimStore.Health.UP;
+    } else {
+      vouchForDisks(sale);
+    }
+    assertThat(sale.bid()).isEqualTo(sale.view(LOT).getPrice());
+  }
+
+  @Test
+  void oldDisksFormNoGroupWhileTheStoreIsDown() {
+    var sale = new ArchivedSale(10, 3);
+    sale.awaitArchived();
+    List<SimDisk.Image> images = sale.machines.stream().map(it -> it.disk.backUp()).toList();
+    sale.settleOne();
+    sale.store.health = SimStore.Health.DOWN;
+    sale.machines.forEach(machine -> machine.stop(false));
+    sale.machines.forEach(it -> it.disk.restore(images.get(sale.machines.indexOf(it))));
+    sale.machines.forEach(Machine::start);
+    sale.world.run(3 * A_WHILE_MILLIS);
+
+    assertThat(sale.replicas()).isNotEmpty().noneMatch(ReplicaStatus::getProven);
+  }
+
+  @Test
+  void aLongStopWithNoRebootNeedsNoStore() {
+    var sale = new ArchivedSale(10, 3);
+    sale.awaitArchived();
+    sale.store.health = SimStore.Health.DOWN;
+    sale.machines.forEach(machine -> machine.stop(true));
+    sale.world.run(30_000);
+    sale.machines.forEach(Machine::start);
 
     assertThat(sale.bid()).isEqualTo(sale.view(LOT).getPrice());
+  }
+
+  private static void vouchForDisks(ArchivedSale sale) {
+    Ask.Builder word = Ask.newBuilder().setNoOldDisks(Ask.Empty.getDefaultInstance());
+    sale.machines.forEach(machine -> sale.operator.ask(machine.name, word, _ -> {}));
   }
 
   @Test
@@ -419,6 +461,8 @@ class ArchiveTest {
     sale.bid();
     sale.world.run(60_000);
     restartAll(sale);
+    vouchForDisks(sale);
+    sale.world.run(A_WHILE_MILLIS);
 
     assertThat(sale.owners()).anyMatch(it -> it.getLagMs() > 60_000);
   }
@@ -444,6 +488,7 @@ class ArchiveTest {
       sale.machines.get(i).disk.restore(images.get(i));
       sale.machines.get(i).start();
     }
+    vouchForDisks(sale);
     for (int i = 0; i < 100; i++) {
       sale.bid();
     }

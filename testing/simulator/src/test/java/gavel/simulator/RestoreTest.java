@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -162,6 +163,46 @@ class RestoreTest {
     world.run(A_WHILE_MILLIS);
 
     assertThat(replicasOn(first)).isNotEmpty().noneMatch(ReplicaStatus::getOwner);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreWaitsWhileItsSilentSeedsCouldHoldAnother(boolean endsByPin) {
+    facts.replaceAll(
+        it ->
+            it.hasPolicy()
+                ? it.toBuilder().setPolicy(it.getPolicy().toBuilder().setReplicas(1)).build()
+                : it);
+    first.forEach(machine -> restoreOn(machine, EPOCH));
+    restored.start();
+    world.run(3 * A_WHILE_MILLIS);
+    assertThat(Cluster.replicasOn(restored)).noneMatch(ReplicaStatus::getOwner);
+    assertThat(operator.waitingOf(restored.name))
+        .contains("another restore")
+        .contains(names(sound));
+
+    if (endsByPin) {
+      restored.pin = restored.affiliation().getId();
+      restored.stop(true);
+      restored.start();
+    } else {
+      sound.forEach(RestoreTest::empty);
+      sound.forEach(Machine::start);
+    }
+    assertThat(
+            world.poll(
+                () -> Cluster.replicasOn(restored).stream().anyMatch(ReplicaStatus::getOwner),
+                60_000))
+        .isTrue();
+  }
+
+  @Test
+  @Tag("known-limit")
+  void aGatewayWithNoPinBelievesOldMachinesIfOnlyTheyAnswer() {
+    divide();
+    restored.stop(true);
+
+    assertThat(peersOf(gatewayOf(first, ""))).containsAll(names(sound));
   }
 
   @Test

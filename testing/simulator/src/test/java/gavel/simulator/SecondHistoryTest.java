@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ledger.disk.DamagedDiskException;
+import gavel.ports.OwnCluster;
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.Vouch;
+import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
 import java.util.Collections;
 import java.util.List;
@@ -256,6 +260,39 @@ class SecondHistoryTest {
     lost.forEach(house::assertNothingIsProvenOn);
   }
 
+  /** They hear just what they would if C had died. */
+  @Test
+  @Tag("known-limit")
+  void aMajorityThatAVouchNamedLostGoesOnIfItWasOnlyCutOff() {
+    var house = new House(0, 3).founded().bid();
+    Disaster.isolate(house.cluster, house.c);
+    house.c.stop(false);
+    house.c.start();
+    house.world.run(2000);
+    Vouch.Builder vouch = Vouch.newBuilder();
+    Waiver.Builder waiver = Waiver.newBuilder().addLost(house.a.name).addLost(house.b.name);
+    waiver.setTerm(Epoch.start(1));
+    Cluster.replicasOn(house.c).forEach(it -> vouch.putShards(it.getShard(), waiver.build()));
+    house.operator.tell(house.c.name, vouch.build());
+    house.world.run(2 * A_WHILE_MILLIS);
+
+    assertThat(Cluster.replicasOn(house.c)).allMatch(it -> Epoch.of(it.getFencingToken()) == 1);
+    assertThat(Cluster.replicasOn(house.a)).noneMatch(it -> it.getLeader().isEmpty());
+  }
+
+  @Test
+  void aStepOfAWallClockStopsNoBareQuorum() {
+    var house = new House(0, 3).founded();
+    house.c.stop(false);
+    house.b.clockStep = -12_000;
+    house.world.run(2000);
+    house.b.clockStep = 0;
+    house.world.run(2000);
+
+    assertThat(Cluster.replicasOn(house.b)).isNotEmpty().allMatch(ReplicaStatus::getProven);
+    house.bid();
+  }
+
   @Test
   void twoNodesThatAreRestartedPromptlyGoOnWithoutTheThird() {
     var house = new House(0, 3).founded().bid();
@@ -314,6 +351,24 @@ class SecondHistoryTest {
     house.founded().drainTheFirst().bid();
     List<String> seeds = List.of(house.a.name, house.rest().getFirst().name);
     house.first().forEach(machine -> machine.seeds = seeds);
+
+    house.assertOldDisksWaitWhileTheRestAreDown(copies);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oldDisksWaitForLaterNodesThatTheirMachinesHaveNoted(int seed) {
+    var house = new House(seed, 6);
+    List<SimNetwork.Cut> cuts =
+        house.rest().stream().flatMap(m -> Disaster.isolate(house.cluster, m).stream()).toList();
+    house.founded();
+    List<SimDisk.Image> copies = house.first().stream().map(each -> each.disk.backUp()).toList();
+    cuts.forEach(house.cluster.network::mend);
+    house.founded().drainTheFirst().bid();
+    for (Machine machine : house.first()) {
+      List<Node> peers = Objects.requireNonNull(machine.running()).node().agent().nodes();
+      machine.past = new OwnCluster.Past(List.of(machine.affiliation().getId()), peers);
+    }
 
     house.assertOldDisksWaitWhileTheRestAreDown(copies);
   }

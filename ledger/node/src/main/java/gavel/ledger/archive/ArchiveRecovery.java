@@ -61,7 +61,9 @@ public final class ArchiveRecovery {
     Found found = wait.found;
     if (found == null) {
       boolean patient = loop.millis() - wait.began < Deadlines.ARCHIVE_WAIT;
-      return hints.toBuilder().setAsked(hints.getAsked() && !patient).build();
+      return hints.toBuilder()
+          .setAsked(hints.getAsked() && !patient && !awaitsStore(replica, hints))
+          .build();
     }
     RecoveryHints.Builder more =
         hints.toBuilder()
@@ -78,6 +80,12 @@ public final class ArchiveRecovery {
       }
     }
     return more.build();
+  }
+
+  /** Whether this disk may be an old copy, which only the store could tell and has yet to. */
+  public boolean awaitsStore(Replica replica, RecoveryHints hints) {
+    Wait wait = waits.get(replica.shard());
+    return wait != null && wait.found == null && !hints.getConfirmed() && !replica.hasBeenProven();
   }
 
   /** Call it again and again in a vouch from the archive. */

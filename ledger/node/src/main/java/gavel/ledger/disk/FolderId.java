@@ -1,6 +1,11 @@
 package gavel.ledger.disk;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.consensus.SavedState;
 import gavel.ports.Store;
+import gavel.protocol.disk.Applied;
+import gavel.protocol.disk.Batch;
+import gavel.protocol.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
@@ -14,6 +19,8 @@ public final class FolderId {
   // In the local keyspace, below the keys of the directory's copy.
   private static final byte[] ID = {0, 1};
   private static final byte[] LOGGED = {0, 2};
+
+  private static final String MIXED = "the log and the state are not of one data folder";
 
   private FolderId() {}
 
@@ -29,7 +36,22 @@ public final class FolderId {
             : Arrays.equals(bytes(ofLog), state.get(Keyspaces.LOCAL, ID))
                 || state.keyspaces().isEmpty();
     if (!paired) {
-      throw new DamagedDiskException("the log and the state are not of one data folder");
+      throw new DamagedDiskException(MIXED);
+    }
+  }
+
+  /**
+   * For a folder from before 0.5.0, which has no number. A shard's state records the stamp of the
+   * last batch that it applied, and its own log has the same stamp at that place.
+   */
+  static void checkStamp(SavedState log, Applied applied) {
+    Entry last = log.lastCommandThrough(applied.getIndex()).orElse(null);
+    try {
+      if (last != null && Batch.parseFrom(last.getCommand()).getStamp() != applied.getStamp()) {
+        throw new DamagedDiskException(MIXED);
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new DamagedDiskException("the log has an unreadable entry", e);
     }
   }
 

@@ -53,6 +53,9 @@ public final class Recovered {
     if (!checkpointed && bytesSinceCheckpoint > 0) {
       throw new DamagedDiskException("the log has lost its first segment");
     }
+    if (folder == 0) {
+      shards.values().forEach(it -> FolderId.checkStamp(it.state(), budget.applied(it.keyspace())));
+    }
     FolderId.check(folder, disk.database());
     if (trusted) {
       // The log may be a batch ahead of the witness, and the node is about to act on that batch.

@@ -18,7 +18,7 @@ import java.util.Set;
  */
 final class ReplayBudget {
   private final Database database;
-  private final Map<Long, Long> appliedByKeyspace = new HashMap<>();
+  private final Map<Long, Applied> appliedByKeyspace = new HashMap<>();
   private final Set<Long> emptiedKeyspaces = new HashSet<>();
   private long room;
 
@@ -29,7 +29,7 @@ final class ReplayBudget {
 
   /** The save, without the commands that are neither needed nor affordable. */
   Save fit(ShardSave logged) {
-    long applied = applied(logged.getKeyspace());
+    long applied = applied(logged.getKeyspace()).getIndex();
     Save.Builder save = logged.getSave().toBuilder();
     for (int i = 0; i < save.getEntriesCount() && save.getEntries(i).getIndex() <= applied; i++) {
       Entry entry = save.getEntries(i);
@@ -46,7 +46,7 @@ final class ReplayBudget {
    * Call for each shard after its last save. A log that its state does not fit is left as it is.
    */
   void dropEmptied(Recovered.Shard shard) {
-    long applied = applied(shard.keyspace());
+    long applied = applied(shard.keyspace()).getIndex();
     if (emptiedKeyspaces.contains(shard.keyspace())
         && shard.state().baseIndex() < applied
         && applied <= shard.state().lastIndex()) {
@@ -54,14 +54,14 @@ final class ReplayBudget {
     }
   }
 
-  private long applied(long keyspace) {
+  Applied applied(long keyspace) {
     return appliedByKeyspace.computeIfAbsent(keyspace, this::readApplied);
   }
 
-  private long readApplied(long keyspace) {
+  private Applied readApplied(long keyspace) {
     byte[] saved = database.get(keyspace, Keyspace.APPLIED.toByteArray());
     try {
-      return saved == null ? 0 : Applied.parseFrom(saved).getIndex();
+      return saved == null ? Applied.getDefaultInstance() : Applied.parseFrom(saved);
     } catch (InvalidProtocolBufferException e) {
       throw new DamagedDiskException("space " + keyspace + " has an unreadable applied index", e);
     }

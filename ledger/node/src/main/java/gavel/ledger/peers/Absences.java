@@ -9,35 +9,33 @@ import gavel.ports.Loop;
  * with its memory. Nothing else would show either, so it may not vote until it is proven again.
  */
 public final class Absences {
-  /** Less than it takes to save a machine and put it back, or to replace one and vouch. */
-  private static final long LONG_MILLIS = 10_000;
+  /** Less than it takes to save a machine and put it back. A vouch waits it out. */
+  public static final long LONG_MILLIS = 10_000;
 
   private final Loop loop;
   private final Witness witness;
-  private long inTouchAt;
-  private long inTouchAtByTheWall;
+  private long inTouchAt = Long.MAX_VALUE;
 
-  /** If the witness speaks for this disk, the count goes on from the last start. */
+  /** Only the time between two starts is read from the wall clock, which may be stepped. */
   public Absences(Loop loop, Witness witness, boolean witnessed) {
     this.loop = loop;
     this.witness = witness;
-    inTouchAt = loop.millis();
-    inTouchAtByTheWall = witnessed ? witness.inTouchAt() : Witness.NONE;
+    if (witnessed && witness.inTouchAt() != Witness.NONE) {
+      inTouchAt = loop.millis() - Math.max(0, loop.wallMillis() - witness.inTouchAt());
+    } else {
+      witness.setInTouchAt(Witness.NONE);
+    }
   }
 
-  /** Whether a peer that is heard now ends one. A hypervisor may move either clock on, or both. */
+  /** Whether a peer that is heard now ends one. */
   boolean endsOne() {
-    long now = loop.millis();
-    long wall = loop.wallMillis();
-    boolean ends =
-        inTouchAtByTheWall != Witness.NONE
-            && Math.max(now - inTouchAt, wall - inTouchAtByTheWall) >= LONG_MILLIS;
-    inTouchAt = now;
-    inTouchAtByTheWall = wall;
-    return ends;
+    long before = inTouchAt;
+    inTouchAt = loop.millis();
+    return inTouchAt - LONG_MILLIS >= before;
   }
 
+  /** Call just after a peer was heard. */
   void tellWitness() {
-    witness.setInTouchAt(inTouchAtByTheWall);
+    witness.setInTouchAt(loop.wallMillis());
   }
 }

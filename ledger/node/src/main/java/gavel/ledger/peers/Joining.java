@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class Joining {
   private final Network network;
   private final OwnCluster own;
   private final OrderedRestore restore;
+  private final IntSupplier restoredReplicas;
   private final String accountsUrl;
   private final Runnable joined;
   private final long startedAt;
@@ -76,7 +78,13 @@ public final class Joining {
   private String logged = "";
 
   public Joining(
-      Services services, Network network, OwnCluster own, OrderedRestore restore, Runnable joined) {
+      Services services,
+      Network network,
+      OwnCluster own,
+      OrderedRestore restore,
+      IntSupplier restoredReplicas,
+      Runnable joined) {
+    this.restoredReplicas = restoredReplicas;
     this.restore = restore;
     accountsUrl = services.accounts().url();
     place = services.settings().place();
@@ -93,7 +101,11 @@ public final class Joining {
   }
 
   public void start() {
-    if (own.isMember()) {
+    if (own.isMember() && own.isSuperseded() && own.pin().isEmpty()) {
+      hold(
+          "this folder is held because this node has since run in another cluster; to rejoin that, start it on its later folder or an empty one, or to go back, put cluster_id=%s in the secrets file"
+              .formatted(own.get().getId()));
+    } else if (own.isMember()) {
       joined.run();
     } else {
       restore.start(this::becomeMember);
@@ -170,6 +182,7 @@ public final class Joining {
         .forEach(reply -> lastReplies.put(reply.address(), reply));
     String claims = new Canvass(List.copyOf(lastReplies.values()), canvass.silent()).claims();
     held = !claims.isEmpty();
+    List<String> unheard = canvass.silent();
     if (held) {
       await(
           "this folder was restored from a backup, and is held because "
@@ -177,6 +190,10 @@ public final class Joining {
               + "; to rejoin them, start this node on an empty folder, or to go on from the backup, stop them, move their folders away and restart this node");
     } else if (!canvass.silent().isEmpty() && waited < Deadlines.SILENT_SEED_AFTER_RESTORE) {
       await("this folder was restored from a backup, and asks its seeds before it begins");
+    } else if (own.pin().isEmpty() && unheard.size() >= restoredReplicas.getAsInt()) {
+      await(
+          "this folder was restored from a backup, and enough seeds are silent to hold another restore: %s; start them, or leave them out of --seed, or put cluster_id=%s in every copy of the secrets file"
+              .formatted(String.join(", ", unheard), own.get().getId()));
     } else {
       Affiliation cluster = own.get().toBuilder().setStage(Stage.MEMBER).build();
       walWriter.addAffiliation(cluster, () -> {});

@@ -83,6 +83,7 @@ public final class Replica {
   private long guessAfterTicks;
 
   private boolean wasProven;
+  private boolean hasBeenProven;
   private boolean crammed;
   private boolean caughtUpInTick;
   private boolean abandoned;
@@ -112,7 +113,13 @@ public final class Replica {
             MAX_INFLIGHT);
     raft = new Raft(settings, saved.state(), state.index(), services.random());
     wasProven = raft.proven();
+    hasBeenProven = wasProven;
     receiver = new SnapshotReceiver(shard, services);
+  }
+
+  /** At any time since this process started. Its disk is then no old copy. */
+  public boolean hasBeenProven() {
+    return hasBeenProven;
   }
 
   /** Asks for a turn. */
@@ -376,6 +383,7 @@ public final class Replica {
     }
     if (raft.proven() != wasProven) {
       wasProven = raft.proven();
+      hasBeenProven |= wasProven;
       LOG.atInfo().addKeyValue("shard", shard).log(wasProven ? "proven" : "unproven");
     }
   }

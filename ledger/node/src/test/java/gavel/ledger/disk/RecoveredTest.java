@@ -59,6 +59,16 @@ class RecoveredTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  @Test
+  void anUnnumberedLogIsNotOpenedBesideAStateThatAppliedOtherEntries() {
+    log(entries(1, 1, 5));
+    disk.applied = 3;
+    disk.appliedStamp = 1234;
+    assertThatThrownBy(this::restart)
+        .isInstanceOf(DamagedDiskException.class)
+        .hasMessageContaining("one data folder");
+  }
+
   private void log(ShardSave save) {
     disk.batches.add(WalBatch.newBuilder().addSaves(save).build());
   }

@@ -2,6 +2,7 @@ package gavel.ledger.disk;
 
 import com.google.protobuf.ByteString;
 import gavel.protocol.disk.Applied;
+import gavel.protocol.disk.Batch;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
 import gavel.protocol.raft.Entry;
@@ -17,7 +18,11 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   static final int SHARD = 1;
   static final int MEBIBYTE = 1 << 20;
 
-  private static final ByteString COMMAND = ByteString.copyFrom(new byte[MEBIBYTE - 1024]);
+  private static final ByteString COMMAND =
+      Batch.newBuilder()
+          .addCommands(ByteString.copyFrom(new byte[MEBIBYTE - 1024]))
+          .build()
+          .toByteString();
 
   final List<WalBatch> batches = new ArrayList<>();
   final List<Runnable> flushes = new ArrayList<>();
@@ -25,6 +30,7 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   public final List<Long> keyspaces = new ArrayList<>();
   Consumer<Runnable> onSync = Runnable::run;
   long applied;
+  long appliedStamp;
   int trims;
 
   /** A save of entries that each take nearly a mebibyte. */
@@ -65,7 +71,7 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   public byte @Nullable [] get(long keyspace, byte[] key) {
     return keyspace == Keyspaces.LOCAL
         ? null
-        : Applied.newBuilder().setIndex(applied).build().toByteArray();
+        : Applied.newBuilder().setIndex(applied).setStamp(appliedStamp).build().toByteArray();
   }
 
   @Override
