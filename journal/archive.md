@@ -77,7 +77,7 @@ At first the survivors wrote the fence, before they read. A simulator seed then 
 
 ## Expiry
 
-The directory's owner keeps each run of the last seven days, and the chain behind it back to an older snapshot. It deletes the runs that are left, and then whatever old object no kept run can reach.
+The directory's owner keeps each run of the last seven days, each shard's run before those, and the chain behind each back to an older snapshot. It deletes the runs that are left, and then whatever old object no kept run can reach.
 
 The simulator, with a retention of seconds, found two races in 500 seeds. A snapshot expired before its run was written, and a successor's stale note linked to an expired run. Now no run is written if what it rests on is older than half the retention.
 All these times are the shards' own, so one wrong clock deletes nothing.

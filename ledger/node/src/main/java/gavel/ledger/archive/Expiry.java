@@ -46,8 +46,17 @@ final class Expiry {
     long[] times =
         heads.values().stream().map(runs::get).mapToLong(Run::getTime).sorted().toArray();
     long cutoff = Math.min(now, times.length == 0 ? 0 : times[times.length / 2]) - keepMillis;
-    heads.values().forEach(head -> keep(head, cutoff));
-    runs.forEach((name, run) -> keep(run.getTime() >= cutoff ? name : "", cutoff));
+    Map<Integer, String> currentAtCutoff = new HashMap<>();
+    runs.forEach(
+        (name, run) -> {
+          if (run.getTime() >= cutoff) {
+            keep(name, cutoff);
+          } else {
+            currentAtCutoff.put(run.getShard(), name);
+          }
+        });
+    // The next run does not name it if that began afresh, as after a renewal or an outage.
+    currentAtCutoff.values().forEach(name -> keep(name, cutoff));
     Map<String, Long> firstNeeded = new HashMap<>();
     Set<String> snapshots = new HashSet<>();
     for (var each : runs.entrySet()) {
