@@ -1,6 +1,6 @@
 // A crowd of bidders at one gateway on loopback, for bench/overload.
 //
-//   crowd stream|http PORT SALE SECONDS:RATE... < tokens
+//   [WINNING_ONE_IN=N] crowd stream|http PORT SALE SECONDS:RATE... < tokens
 //
 // There is one bidder for each token. They make bids on lot 1 at the given rates, whatever the
 // answers. Each retries one failed bid at a time, a second after the failure, and gives a bid up after
@@ -116,10 +116,12 @@ static void answered(int bid, int error, double time) {
   if (by->retrying == bid) by->retrying = 0;
 }
 
+static int winning_one_in;
+
 static void send_bid(int bid, double time) {
   bids[bid].sent = time;
   char text[256];
-  int amount = bid % 19 ? 1 : bid;  // As in a storm, few can win, in whatever order they arrive.
+  int amount = bid % winning_one_in ? 1 : bid;
   if (!http) {
     int length = sprintf(text, "{\"type\":\"bid\",\"sale\":\"%s\",\"lot\":\"1\",\"key\":\"%d\",\"amount\":%d}", sale, bid, amount);
     add_frame(&connections[bid % bidder_count], 1, text, length);
@@ -228,6 +230,7 @@ int main(int argc, char **argv) {
   if (argc < 5) fail("usage: crowd stream|http PORT SALE SECONDS:RATE... < tokens");
   http = !strcmp(argv[1], "http");
   sale = argv[3];
+  winning_one_in = atoi(getenv("WINNING_ONE_IN") ?: "19");  // As in a storm.
   while (bidder_count < MAX_BIDDERS && scanf("%ms", &bidders[bidder_count].token) == 1) bidder_count++;
   double most = 0, elapsed = 0;
   for (int i = 4; i < argc; i++) most += atof(argv[i]) * atof(strchr(argv[i], ':') + 1) + 2;

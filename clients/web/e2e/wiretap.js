@@ -1,5 +1,7 @@
+import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, request } from "node:http";
+import { monitorEventLoopDelay } from "node:perf_hooks";
 import { buffer } from "node:stream/consumers";
 import { varint } from "./relay.js";
 import { until } from "./timing.js";
@@ -19,6 +21,10 @@ import { until } from "./timing.js";
 const TEXT = 1;
 const BINARY = 2;
 const CLOSE = 8;
+/** A freeze of the machine can cost a gateway its leases, and it then refuses streams for a while. */
+const FREEZE_NS = 250e6;
+const delays = monitorEventLoopDelay();
+delays.enable();
 /** @type {Record<string, string>} */
 const ANSWERS = { ping: "pong", join: "pong", read: "answer", bid: "receipt" };
 
@@ -197,7 +203,10 @@ export class Wiretap {
     /** @type {any[]} */
     const [given, server, early] = await until(() => {
       const upgrading = request(url + asked.url, { headers: asked.headers, agent: false }).end();
-      const refused = once(upgrading, "response").then(([refusal]) => void refusal.resume());
+      const refused = once(upgrading, "response").then(([refusal]) => {
+        refusal.resume();
+        assert(delays.max > FREEZE_NS, "a gateway refused a stream, though nothing was frozen");
+      });
       return Promise.race([once(upgrading, "upgrade"), refused]);
     });
     const lines = Object.entries(given.headers).map(([name, value]) => `${name}: ${value}\r\n`);

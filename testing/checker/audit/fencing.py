@@ -19,6 +19,10 @@ def deliveries_repeat(deliveries: list[Delivery]) -> Iterator[str]:
         first = firsts.setdefault((body["sale"], body["lot"], adjustment), delivery)
         if first.body != delivery.body:
             yield f"one lot was delivered as other bytes: {first}, then {delivery}"
+    for (sale, lot, adjustment), delivery in firsts.items():
+        settlement = firsts.get((sale, lot, ""))
+        if adjustment and (not settlement or json.loads(delivery.body)["adjusts"] != settlement.id):
+            yield f"an adjustment does not name its lot's settlement: {delivery}"
 
 
 def tokens_fence(deliveries: list[Delivery]) -> Iterator[str]:

@@ -181,12 +181,13 @@ def outages(record: SaleRecord) -> Iterator[Outage]:
 
 
 def _long_gap(
-    silence: Silence, moves: list[Move], single: bool, earliest: int, widest: Silence
+    silence: Silence, moves: list[Move], single: bool, earliest: int, widest: Silence, waited: int
 ) -> Iterator[str]:
     """Several gaps in one silence each have their own, shorter grace. Gaps next to the silence
-    add their lengths, from the `earliest` on, and all lie within `widest`."""
+    add their lengths, from the `earliest` on, and all lie within `widest`. The gap reaches back
+    over the time that a bid had already `waited`."""
     due = _due(silence, moves)
-    shortest = Silence(silence.began + SLACK_MS, silence.ended - RECONNECT_MS)
+    shortest = Silence(silence.began - waited + SLACK_MS, silence.ended - RECONNECT_MS)
     first = min(due, key=lambda move: move.old, default=None)
     if first is None or first.old > end_after(shortest, 0):
         return
@@ -229,8 +230,10 @@ def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
             # A gap reaches back to the last final end, which no waiting bid lets pass.
             final = max(_first_shed(record, silence) + FINAL_MS, silence.began - MAX_WAIT_MS)
             widest = Silence(min(silence.began - NOTICEABLE_MS - sum(before), final), ended)
-            near = _across(silence, slow, max(0, silence.began - final))
-            yield from _long_gap(silence, near, single, earliest, widest)
+            reach = max(0, silence.began - final)
+            near = _across(silence, slow, reach)
+            waited = reach if reach < MAX_WAIT_MS else 0
+            yield from _long_gap(silence, near, single, earliest, widest, waited)
         elif owners and not before and not followed:
             yield from _short_gap(shard, silence, near)
     moved = extensions(record)

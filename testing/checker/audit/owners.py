@@ -6,7 +6,7 @@ from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
-from .lost_time import LONG_MS, SLACK_MS, STAMP_MS, Outage, Silence, end_after, outages
+from .lost_time import LONG_MS, MAX_WAIT_MS, SLACK_MS, STAMP_MS, Outage, Silence, end_after, outages
 from .record import Json, SaleRecord, millis
 
 HAND_OVER_S = 2
@@ -44,20 +44,30 @@ def takeovers_under(folder: Path) -> list[Takeover]:
 
 def owners_and_ends(record: SaleRecord) -> Json:
     """What the checks below need of a sale. The logs may be on another machine."""
-    if record.pauses:  # No gap moves a sale while it is paused.
-        return {"owners": [], "ends": [], "outages": []}
     ends = [(record.close_of(lot) or {}).get("ends_at") for lot in record.lots]
     return {
         "owners": [(n.at, int(n.lot), n.who) for n in record.notes if n.what == "owner"],
         "ends": [millis(end) for end in ends if end],
         "outages": list(outages(record)),
+        "pauses": record.pauses,
     }
+
+
+def _may_be_paused(sale: Json, since_ms: float, until_ms: float) -> bool:
+    """No gap moves a paused sale. A pause may begin before its answer, and end after its resume
+    was sent."""
+    return any(
+        began * 1000 - MAX_WAIT_MS < until_ms and since_ms < ended * 1000 + MAX_WAIT_MS
+        for began, ended in sale["pauses"]
+    )
 
 
 def failovers_leave_time(sales: list[Json], changes: list[Takeover]) -> Iterator[str]:
     """No lot ends in the 2 s after a failover, however short it was or close to another."""
     for sale, change in product(sales, changes):
-        if not change.planned and any(
+        if change.planned or _may_be_paused(sale, change.at * 1000, change.at * 1000):
+            continue
+        if any(
             (shard, node) == (change.shard, change.node) and 0 <= at - change.at < SEEN_S
             for at, shard, node in sale["owners"]
         ):
@@ -85,6 +95,8 @@ def _single_gap(outage: Outage, sale: Json, changes: list[Takeover]) -> Silence 
 def outages_are_given_back_whole(sales: list[Json], changes: list[Takeover]) -> Iterator[str]:
     for sale in sales:
         for outage in map(Outage._make, sale["outages"]):
+            if _may_be_paused(sale, outage.since, outage.ended):
+                continue
             gap = _single_gap(outage, sale, changes)
             if gap and gap.length >= LONG_MS and outage.old <= end_after(gap, 0):
                 if (short := end_after(gap, outage.old) - outage.new) > 0:

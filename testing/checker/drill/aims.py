@@ -95,6 +95,8 @@ def of_a_storm(aims: list[Aim], figures: Json) -> Iterator[str]:
     for what, limit in limits.items():
         if (float("inf") if figures[what] is None else figures[what]) > limit:
             yield f"{what} {figures[what]}, over {limit}"
+    if any(aim.overloads for aim in aims) and not figures["errors"].get("overloaded"):
+        yield "no bid was refused as overloaded"
     allowed = {code for aim in aims for code in aim.errors}
     for code, count in figures["errors"].items():
         if STORM_NAMES.get(code, code) not in allowed:

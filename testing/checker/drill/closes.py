@@ -11,6 +11,7 @@ from .timetable import (
     GATEWAYS,
     LOST_GATEWAY,
     NO_QUORUM,
+    REGAIN_S,
     Aim,
     Names,
     Timetable,
@@ -49,7 +50,10 @@ def followers_frozen() -> Timetable:
 def gateway_frozen() -> Timetable:
     """It stays frozen for longer than a close may wait for it."""
     errors = ("silence", *LOST_GATEWAY, *without_lease(GATEWAYS[:1]))
-    return _frozen(GATEWAYS[:1], 0.27, 7, HEARD._replace(errors=errors))
+    t = _frozen(GATEWAYS[:1], 0.27, 7, HEARD._replace(errors=errors))
+    t.hold(REGAIN_S - 2, "it regains its leases", HEARD._replace(errors=errors))
+    t.hold(1, "it has them again", HEARD._replace(errors=("silence", *LOST_GATEWAY)))
+    return t
 
 
 def owner_unreachable() -> Timetable:
@@ -96,7 +100,7 @@ def overloaded() -> Timetable:
     t.hold(
         6,
         "an overloaded storm",
-        Aim(gap_ms=None, errors=errors, resumes=False, none_shut_out=False),
+        Aim(gap_ms=None, errors=errors, resumes=False, none_shut_out=False, overloads=True),
     )
     return t
 

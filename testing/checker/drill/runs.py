@@ -12,6 +12,7 @@ from .timetable import (
     GATEWAYS,
     LOST_GATEWAY,
     NO_QUORUM,
+    REGAIN_S,
     STRAY_S,
     Action,
     Aim,
@@ -124,9 +125,11 @@ def lossy_network(t: Timetable) -> None:
     t.do(GATEWAYS[:1], "kill")
     t.do(GATEWAYS[:1], "start", after=5)
     killed = lossy._replace(errors=LOST_GATEWAY + without_lease(GATEWAYS[:1]))
-    t.hold(12, "the same, and gateway-1 killed", killed)
+    t.hold(5 + REGAIN_S, "the same, and gateway-1 killed", killed)
+    back = lossy._replace(errors=LOST_GATEWAY)
+    t.hold(7 - REGAIN_S, "the same, and gateway-1 has its leases", back)
     t.inflict("lift_conditions", t.nodes)
-    t.hold(4, "network mended", killed)
+    t.hold(4, "network mended", back)
 
 
 def no_quorum(t: Timetable) -> None:

@@ -20,6 +20,8 @@ STORM_EARLY_S = 6
 STORM_LEAD_IN_S = 10
 # How far a fault from outside may stray from its time. No quorum is declared only within that.
 STRAY_S = 1
+# A gateway that runs again has 3 s to link, and must then be healthy for 2 s to regain a lease.
+REGAIN_S = 5
 
 Action = Literal[
     "start",
@@ -107,6 +109,7 @@ class Aim(NamedTuple):
     first_answer_ms: int | None = None
     hammer_ms: int | None = None
     ends_stay: bool = False
+    overloads: bool = False  # Its storm proves nothing unless some bids get `overloaded`.
 
 
 class Period(NamedTuple):

@@ -8,7 +8,7 @@ from audit.owners import takeovers
 from audit.record import Clock, Json, rfc3339
 from drill import aims
 from drill.actions import Actions
-from drill.closes import HEARD
+from drill.closes import HEARD, overloaded
 from drill.local import play
 from drill.pace import READINGS, Pace
 from drill.runs import HEALED, NO_ERRORS, OUTAGE, RUNS, TAKEOVER, faults
@@ -159,6 +159,16 @@ class Misses(unittest.TestCase):
             ["the storm got no_quorum", "the storm's gap_ms 1500, over 1000", lag],
             list(aims.of_a_storm_in_a_phase(NO_ERRORS, rows, rows)),
         )
+
+    def test_an_overload_that_overloads_nothing(self) -> None:
+        during = [period.aim for period in overloaded().periods]
+        figures: Json = {"violations": 0, "unanswered": 0, "errors": {}}
+        figures |= {"longest_gap_ms": 0, "slowest_error_ms": 0}
+        self.assertEqual(
+            ["no bid was refused as overloaded"], list(aims.of_a_storm(during, figures))
+        )
+        figures["errors"] = {"overloaded": 1}
+        self.assertEqual([], list(aims.of_a_storm(during, figures)))
 
     def test_a_storm_that_never_recovers(self) -> None:
         figures: Json = {"violations": 0, "unanswered": 7, "errors": {}}

@@ -43,6 +43,8 @@ class Fencing(unittest.TestCase):
 
         self.assertEqual("", found(delivery("a", 1), second(adjusts="st_a")))
         self.assertIn("other bytes", found(delivery("a", 1), second(adjusts=None)))
+        self.assertIn("does not name", found(delivery("a", 1), second(adjusts="st_c")))
+        self.assertIn("does not name", found(second(adjusts="st_a")))
         self.assertIn("other bytes", found(second(adjusts="st_a"), second(adjusts="st_a", tax=1)))
 
     def test_two_owners_with_one_token(self) -> None:

@@ -71,6 +71,7 @@ class LostTime(unittest.TestCase):
     def test_a_long_gap_reaches_back_to_a_bid_that_was_already_waiting(self) -> None:
         self.assertEqual("", found(20, 31.9, 33.9, failed=(8, 11, 503)))
         self.assertIn("the end should be", found(20, 32, 34, failed=(8, 11, 503)))
+        self.assertIn("the end should be", found(20, 28, 30, failed=(8, 11, 503)))
 
     def test_a_bid_that_lay_in_a_frozen_gateway_excuses_only_the_longest_wait(self) -> None:
         self.assertEqual("", found(20, 33, 35, failed=(2, 11, 503)))
@@ -133,6 +134,20 @@ class LostTime(unittest.TestCase):
         self.assertEqual([False, True, True, False], list(map(ended_after, (-0.95, -0.85, 1, 1.1))))
         self.assertFalse(ended_after(0, planned=True))
         self.assertFalse(ended_after(0, seen=5), "the log's clock was wrong")
+
+    def test_only_a_failover_in_a_pause_owes_no_time(self) -> None:
+        def alarms(paused: float, resumed: float) -> bool:
+            record = faultless()
+            record.notes = [
+                Note("owner", T + 0.2, "7", "ledger-2", 2),
+                Note("pause", T + paused, "", value=T + resumed),
+            ]
+            changes = [Takeover(T, 7, "ledger-2", False)]
+            return bool(list(failovers_leave_time([owners_and_ends(record)], changes)))
+
+        self.assertFalse(alarms(-1, 0.5))
+        self.assertTrue(alarms(-9, -4))
+        self.assertTrue(alarms(4, 9))
 
     def test_a_planned_hand_over_owes_no_time(self) -> None:
         alarm = [found(11, 11.5, 13.5, due=11.5)]

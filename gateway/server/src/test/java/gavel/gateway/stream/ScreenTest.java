@@ -211,6 +211,24 @@ class ScreenTest implements Pressure {
     assertThat(sweep(behind, 32)).containsAll(crowd).containsAll(earlier);
   }
 
+  @Test
+  void aCloseWaitsForFewWritesIfFewScreensCameBeforeTheCrowd() {
+    var behind = new Behind();
+    List<Screen> earlier = Stream.generate(this::screen).limit(4).toList();
+    List<Screen> crowd = Stream.generate(this::screen).limit(20).toList();
+    earlier.forEach(behind::welcome);
+    behind.setCrowdArriving(true);
+    crowd.forEach(behind::welcome);
+    Stream.concat(crowd.stream(), earlier.stream())
+        .forEach(screen -> behind.add(screen, Turn.UPDATE));
+
+    assertThat(sweep(behind, 60)).filteredOn(crowd::contains).containsAll(crowd);
+    behind.add(crowd.getLast(), Turn.IN_ORDER);
+    assertThat(sweep(behind, 8)).contains(crowd.getLast());
+    behind.setCrowdArriving(false);
+    assertThat(sweep(behind, 24)).containsAll(crowd).containsAll(earlier);
+  }
+
   /** Of a lot that changes all the time. */
   private static List<Screen> sweep(Behind behind, int writes) {
     List<Screen> written = new ArrayList<>();
