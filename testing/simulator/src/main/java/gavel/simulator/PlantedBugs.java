@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Finds a seed that catches each planted bug. Each bug gets a class loader in one JVM, so that the
@@ -19,7 +20,10 @@ public final class PlantedBugs {
 
   private PlantedBugs() {}
 
-  /** Takes a folder for each bug, with its classes and a file {@code faults} of fault kinds. */
+  /**
+   * Takes a folder for each bug, with its classes, its kinds of {@code faults} and the checks that
+   * it {@code breaks}.
+   */
   public static void main(String[] folders) throws Exception {
     boolean allCaught = true;
     for (String name : folders) {
@@ -34,9 +38,13 @@ public final class PlantedBugs {
     System.exit(allCaught ? 0 : 1);
   }
 
-  /** The first seed that fails with the bug and passes without it, and what it broke. */
+  /** The first seed that breaks a named check with the bug, and passes without it. */
   private static Optional<String> catchingSeed(Path folder) throws Exception {
     String faults = Files.readString(folder.resolve("faults")).strip();
+    List<Check> named =
+        Stream.of(Files.readString(folder.resolve("breaks")).strip().split(","))
+            .map(Check::valueOf)
+            .toList();
     Method withBug =
         new Patched(folder)
             .loadClass(PlantedBugs.class.getName())
@@ -48,10 +56,19 @@ public final class PlantedBugs {
       if (failure.isEmpty()) {
         return failure;
       }
-      long seed = Long.parseLong(failure.get().split(" ", 2)[0]);
-      if (firstFailure(seed, 1, faults).isEmpty()) {
+      String[] words = failure.get().split(" ", 3);
+      long seed = Long.parseLong(words[0]);
+      // Any change draws the seeds afresh, so faults that fail by themselves would catch anything.
+      firstFailure(seed, 1, faults)
+          .ifPresent(
+              unpatched -> {
+                throw new IllegalStateException(
+                    "without " + folder.getFileName() + ", seed " + unpatched);
+              });
+      if (named.contains(Check.valueOf(words[2]))) {
         return failure;
       }
+      System.out.printf("%-28s passing over seed %s%n", folder.getFileName(), failure.get());
       first = seed + 1;
     }
   }
