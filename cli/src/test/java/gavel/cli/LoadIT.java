@@ -113,7 +113,7 @@ class LoadIT {
         crowd.get();
       }
 
-      JsonNode figures = figures(crowd.get(), 40_000);
+      JsonNode figures = LoadFigures.ofSoundRun(crowd.get(), 40_000);
       assertThat(figures.required("errors").required("no_quorum").intValue()).isPositive();
       for (int i = 0; i < bids.size(); i++) {
         assertThat(client.bid(tokens.get(i % 2), bids.get(i))).isEqualTo(receipts.get(i));
@@ -242,20 +242,6 @@ class LoadIT {
   }
 
   private static JsonNode figures(Run run) {
-    return figures(run, 900);
-  }
-
-  /** The figures of a run that did its work and found nothing wrong. */
-  private static JsonNode figures(Run run, int bids) {
-    JsonNode figures = Json.MAPPER.readTree(run.succeeded());
-    assertThat(figures.required("violations").intValue()).isZero();
-    assertThat(figures.required("unanswered").intValue()).isZero();
-    // The checks of times allow this much, so a vast one would switch them off.
-    assertThat(figures.required("clock_uncertainty_ms").doubleValue()).isLessThan(60_000);
-    assertThat(figures.required("bids").intValue()).isEqualTo(bids);
-    assertThat(figures.required("accepted").intValue()).isPositive();
-    assertThat(figures.required("bid_to_screen_pairs").intValue()).isPositive();
-    assertThat(figures.required("bid_to_screen_pairs_never").intValue()).isZero();
-    return figures;
+    return LoadFigures.ofSoundRun(run, 900);
   }
 }

@@ -3,7 +3,6 @@ package gavel.cli;
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import gavel.cli.operator.Ledgers;
 import gavel.cli.operator.Survey;
@@ -95,8 +94,7 @@ class RollingUpgradeIT {
   void startThePreviousRelease() throws Exception {
     Run build = Run.of(Run.command(Path.of("src/test/previous-release")));
     if (build.status() == NOT_IN_THE_HISTORY) {
-      System.err.println("Skipping the rolling upgrade. " + build.err());
-      abort(build.err());
+      Gate.skipOutside(build.err());
     }
     previous = Path.of(build.succeeded().strip());
     folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());

@@ -45,6 +45,11 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(names = "--lose-witness", description = "With a replica-* fault, remove its witness too.")
   private boolean loseWitness;
 
+  @Option(
+      names = "--any-speed",
+      description = "With a fault, allow the errors and elections that a slow machine causes.")
+  private boolean anySpeed;
+
   @Option(names = "--dir", paramLabel = "D", description = "The local cluster's folder.")
   private Path dir = Path.of(".gavel");
 
@@ -146,7 +151,7 @@ public final class LoadCommand implements Callable<Integer> {
             timers,
             notBefore == null ? Instant.EPOCH : notBefore,
             gateways == null ? local().processes("gateway") : List.of(),
-            fault == null ? null : fault.on(local(), loseWitness));
+            fault == null ? null : fault.on(local(), loseWitness, anySpeed));
       }
       if (merge) {
         return run.merge(startAt);

@@ -96,6 +96,9 @@ final class Run implements AutoCloseable {
       }
       workers.awaitDone();
       settled = settling.get();
+      if (fault != null) {
+        fault.requireNoOtherStop();
+      }
       workers.finish();
     } catch (ExecutionException e) {
       throw new IOException("cannot follow the settlements: " + e.getCause(), e);

@@ -53,8 +53,8 @@ public enum Fault {
     this.preparation = preparation;
   }
 
-  public Injection on(LocalCluster cluster, boolean loseWitness) {
-    return new Injection(this, cluster, loseWitness);
+  public Injection on(LocalCluster cluster, boolean loseWitness, boolean anySpeed) {
+    return new Injection(this, cluster, loseWitness, new Musts(anySpeed));
   }
 
   /** The name on the command line. */

@@ -9,6 +9,7 @@ import gavel.load.staff.Staff;
 import gavel.load.trace.Recording;
 import gavel.load.wire.RunClock;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One fault in one run. Closing it, or interrupting the command, makes the cluster whole again. */
@@ -16,21 +17,23 @@ public final class Injection implements AutoCloseable {
   private final Fault fault;
   private final LocalCluster cluster;
   private final boolean loseWitness;
+  private final Musts musts;
   private final Thread onInterrupt = new Thread(this::mendQuietly);
   private @Nullable Stage stage;
   private Fault.@Nullable Script script;
 
-  Injection(Fault fault, LocalCluster cluster, boolean loseWitness) {
+  Injection(Fault fault, LocalCluster cluster, boolean loseWitness, Musts musts) {
     this.fault = fault;
     this.cluster = cluster;
     this.loseWitness = loseWitness;
+    this.musts = musts;
   }
 
   /** Called once the sales exist, and before the clients connect. */
   public void prepare(Staff staff, Workload workload, RunClock clock)
       throws IOException, InterruptedException {
     cluster.awaitHealthy();
-    stage = new Stage(cluster, staff, workload, clock, loseWitness);
+    stage = new Stage(cluster, staff, workload, clock, loseWitness, musts);
     Runtime.getRuntime().addShutdownHook(onInterrupt);
     script = fault.preparation.prepare(stage);
   }
@@ -41,10 +44,16 @@ public final class Injection implements AutoCloseable {
     requireNonNull(script).play(stage);
   }
 
+  /** Called when the clients are done. */
+  public void requireNoOtherStop() throws IOException {
+    List<String> stopped = cluster.stoppedUnasked();
+    musts.require(stopped.isEmpty(), stopped + " stopped unasked");
+  }
+
   /** Adds the fault's own figures and checks. */
   public void judge(Recording recording, Report report) {
     report.figures().put("fault", fault.toString());
-    requireNonNull(stage).musts().judge(recording, report);
+    musts.judge(recording, report);
   }
 
   private void mend() throws IOException, InterruptedException {

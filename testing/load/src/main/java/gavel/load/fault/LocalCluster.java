@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The processes of a cluster that {@code gavel up} started, as its cluster.json names them. */
@@ -32,6 +34,7 @@ public final class LocalCluster {
 
   private final Path dir;
   private final @Nullable Path launcher;
+  private final Set<Long> killed = ConcurrentHashMap.newKeySet();
 
   /** With no {@code launcher}, the cluster is of this build. */
   public LocalCluster(Path dir, @Nullable Path launcher) {
@@ -104,12 +107,24 @@ public final class LocalCluster {
     for (String name : names) {
       processes.add(running(name));
     }
+    processes.forEach(process -> killed.add(process.pid()));
     processes.forEach(ProcessHandle::destroyForcibly);
     for (String name : names) {
       while (process(name).isPresent()) {
         Thread.sleep(5);
       }
     }
+  }
+
+  /** The nodes whose process has ended, though nothing here killed it. */
+  List<String> stoppedUnasked() throws IOException {
+    List<String> stopped = new ArrayList<>();
+    for (Node node : nodes()) {
+      if (process(node.name()).isEmpty() && !killed.contains(node.pid())) {
+        stopped.add(node.name());
+      }
+    }
+    return stopped;
   }
 
   void pause(String name) throws IOException, InterruptedException {

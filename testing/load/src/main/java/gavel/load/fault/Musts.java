@@ -23,7 +23,16 @@ import java.util.stream.Stream;
 
 /** What a fault demands beyond the promises, and its own figures, kept until the run is over. */
 final class Musts {
+  /** What a sound cluster may answer, or a client may do, when the machine is slow. */
+  private static final Set<String> SLOWNESS =
+      Set.of("no_quorum", "outcome_unknown", "overloaded", "overtaken");
+
+  private final boolean anySpeed;
   private final List<BiConsumer<Recording, Report>> checks = new ArrayList<>();
+
+  Musts(boolean anySpeed) {
+    this.anySpeed = anySpeed;
+  }
 
   void judge(Recording recording, Report report) {
     checks.forEach(check -> check.accept(recording, report));
@@ -39,6 +48,11 @@ final class Musts {
     }
   }
 
+  /** For what holds only on a machine that keeps up. */
+  void requireAtSpeed(boolean held, String otherwise) {
+    require(held || anySpeed, otherwise);
+  }
+
   /** Gateways answer every attempt, and with no error but those that have these codes. */
   void errorsOnly(String... codes) {
     Set<String> allowed = Set.of(codes);
@@ -48,6 +62,7 @@ final class Musts {
                 .flatMap(Musts::attempts)
                 .filter(Attempt::failed)
                 .filter(attempt -> !allowed.contains(attempt.code()))
+                .filter(attempt -> !(anySpeed && SLOWNESS.contains(attempt.code())))
                 .forEach(
                     attempt ->
                         report.verdict().findings().add(RIGHT_ANSWERS, "a bidder got " + attempt)));

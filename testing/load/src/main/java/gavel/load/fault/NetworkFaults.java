@@ -43,6 +43,7 @@ final class NetworkFaults {
     stage.musts().require(during.token() > before.token(), "nobody took over from " + before);
     stage
         .musts()
-        .require(after.token() == during.token(), "healing turned " + during + " into " + after);
+        .requireAtSpeed(
+            after.token() == during.token(), "healing turned " + during + " into " + after);
   }
 }

@@ -24,16 +24,23 @@ final class Stage {
   final Workload workload;
   final RunClock clock;
   final boolean loseWitness;
-  private final Musts musts = new Musts();
+  private final Musts musts;
   private final Firewall firewall = new Firewall();
   private long start;
 
-  Stage(LocalCluster cluster, Staff staff, Workload workload, RunClock clock, boolean loseWitness) {
+  Stage(
+      LocalCluster cluster,
+      Staff staff,
+      Workload workload,
+      RunClock clock,
+      boolean loseWitness,
+      Musts musts) {
     this.cluster = cluster;
     this.staff = staff;
     this.workload = workload;
     this.clock = clock;
     this.loseWitness = loseWitness;
+    this.musts = musts;
   }
 
   void begin(long start) {
