@@ -161,6 +161,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Sick gateways, checked from outside](sick-gateway-drills.md)
 - [Two rare alarms from separate checkers](two-false-alarms.md)
 - [What the loosened checks had hidden](loosened-checks.md)
+- [A stricter gate](stricter-gate.md)
 - [What became of each known bug and lead](known-bugs-of-0.3.0.md)
 - [Reading the code against the promises](review.md)
 - [Taking chance out of the tests](steady-tests.md)

@@ -1,0 +1,43 @@
+# A stricter gate
+
+A separately run review of 0.5.0 listed checks that had been loosened after they failed, and faults that the gate never played on real processes. This is what became of each.
+
+## Planted bugs
+
+Any seed that failed with a patch and passed without it counted as a catch. But every change draws the seeds afresh. If a kind of fault fails now and then by itself, a harmless patch is "caught" too: the review showed that by changing an interval from 1,000 to 900 ms.
+
+Each patch now names the checks that its bug should break. I wrote those names from the patches' descriptions, having seen the results of 12 of the 35. A failure of another check is passed over, and a seed that also fails without the patch stops the run.
+
+Three bugs had been caught by a check that says little about them:
+
+| Bug | Was caught by | Now |
+|---|---|---|
+| A follower acknowledges before it syncs | `EVERY_EVENT`, seed 14 | `SAME_ANSWER`, seed 109 |
+| A coalesced heartbeat confirms reads | `EVERY_EVENT`, seed 8 | `FRESH_READ`, seed 16 |
+| A snapshot forgets the keys | `NO_CRASH` | `EQUAL_REPLICAS`, seed 5 |
+
+## Loosened checks
+
+| Check | Now |
+|---|---|
+| A killed restore could fail in any way once two nodes had joined | Only "a cluster already exists" passes, also for the last attempt, whose result had been ignored |
+| A gap could reach back to a waiting bid, but need not | It must. A bid that waited over 3 s may have lain in a frozen gateway, and still sets only the upper bound |
+| A sale that was ever paused owed no time after a failover | Only failovers and outages within 3 s of a pause are skipped. The record knows when a pause was answered, not when it was logged |
+| A gateway could lack its lease for the rest of the phase | It has 5 s from when it runs again |
+| Any `adjusts` excused a second charge | It must name the lot's settlement |
+| `close-overloaded` passed on a machine that it did not overload | It fails unless bids get `overloaded` |
+| Only one bid in 19 of the overload benchmark could win | `WINNING_ONE_IN=1` gives the old load |
+| The browser tests' proxy retried any refused stream | Only once its own process has been frozen |
+| A close could wait 18 writes behind a crowd | The old case, with 8, is back beside it |
+| The rolling upgrade skipped itself without the git history | In the gate it fails |
+
+For the lease I first added a figure, the time into a phase of the last such answer, with a limit. Ending the phase and starting another that does not allow those answers does the same with no new code.
+
+**Not done.** Four lanes 150 ms away still need only keep an owner 85% busy, since more is a matter of speed. Eleven planted bugs are still caught only by a scripted test.
+
+## Faults on real processes
+
+`LoadIT` demands that bidders see no error, which needs a failover within 2 s, and so cores of its own. That is why it played so few faults.
+The promises themselves do not depend on speed: an honest 503 is a right answer. So `gavel load --any-speed` drops the two demands that do, and `FaultsUnderBidsIT` runs beside the other fault tests.
+
+After a fault, the tool used to start whatever was dead, without asking who had killed it. A ledger that crashed on waking from a pause would have passed. It now remembers the processes that it killed, and any other that has ended is a violation.
