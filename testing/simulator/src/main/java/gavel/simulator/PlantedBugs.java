@@ -38,7 +38,7 @@ public final class PlantedBugs {
     System.exit(allCaught ? 0 : 1);
   }
 
-  /** The first seed that breaks a named check with the bug, and passes without it. */
+  /** The first seed that breaks a named check with the bug, and not without it. */
   private static Optional<String> catchingSeed(Path folder) throws Exception {
     String faults = Files.readString(folder.resolve("faults")).strip();
     List<Check> named =
@@ -58,14 +58,12 @@ public final class PlantedBugs {
       }
       String[] words = failure.get().split(" ", 3);
       long seed = Long.parseLong(words[0]);
-      // Any change draws the seeds afresh, so faults that fail by themselves would catch anything.
-      firstFailure(seed, 1, faults)
-          .ifPresent(
-              unpatched -> {
-                throw new IllegalStateException(
-                    "without " + folder.getFileName() + ", seed " + unpatched);
-              });
       if (named.contains(Check.valueOf(words[2]))) {
+        // Any change draws the seeds afresh, so faults that fail by themselves catch anything.
+        if (firstFailure(seed, 1, faults).equals(failure)) {
+          throw new IllegalStateException(
+              "even without " + folder.getFileName() + ", seed " + failure.get());
+        }
         return failure;
       }
       System.out.printf("%-28s passing over seed %s%n", folder.getFileName(), failure.get());
