@@ -7,7 +7,7 @@ A separately run review of 0.5.0 listed checks that had been loosened after they
 Any seed that failed with a patch and passed without it counted as a catch. But every change draws the seeds afresh. If a kind of fault fails now and then by itself, a harmless patch is "caught" too: the review showed that by changing an interval from 1,000 to 900 ms.
 
 Each patch now names the checks that its bug should break. I wrote those names from the patches' descriptions, having seen the results of 12 of the 35. A failure of another check is passed over, and a seed that breaks the named one without the patch too stops the run.
-One name was added afterwards. A confirmation that serves later readers broke `ALL_OR_NONE` four times in 558 seeds and `FRESH_READ` never, so that patch names both.
+Two names were added afterwards. A confirmation that serves later readers broke `ALL_OR_NONE` four times in 558 seeds and `FRESH_READ` never, so that patch names both. A vote for an older log loses receipts, which `SAME_ANSWER` sees before `RECEIPT_KEPT` can.
 
 Three bugs had been caught by a check that says little about them:
 
