@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { Http } from "../src/client/http.js";
-import { expectedToFail } from "../test/expected-failure.js";
 import { fits, press, sees } from "./browser.js";
 import { desk, soldLot } from "./desk.js";
 import { liveSale } from "./live-sale.js";
@@ -141,16 +140,12 @@ export const CONFIRMATIONS = {
     await sees(await desk(world, "sales/one-void/lots"), ".eyebrow", "3 lots, and 1 void");
   },
 
-  "so does the list of sales": expectedToFail(
-    "a sale's own count includes void lots",
-    async (world) => {
-      const { api } = await liveSale(world, "void-listed");
-      await world.cluster.staff.write("POST", `${api}/lots/1/reoffer`);
-      const row = (await desk(world, "")).locator("tr", { hasText: "void-listed" });
-      const lots = await row.locator("[data-label=Lots]").innerText();
-      return () => assert.equal(lots, "3");
-    },
-  ),
+  async "so does the list of sales"(world) {
+    const { api } = await liveSale(world, "void-listed");
+    await world.cluster.staff.write("POST", `${api}/lots/1/reoffer`);
+    const row = (await desk(world, "")).locator("tr", { hasText: "void-listed" });
+    assert.equal(await row.locator("[data-label=Lots]").innerText(), "3");
+  },
 
   async "a renumbered lot is not called deleted, and its trail is its own"(world) {
     const { staff } = world.cluster;
