@@ -34,8 +34,26 @@ public final class Clearance {
 
   public boolean mustWait(Settlement pending) {
     return shard.awaitsBooksOf(pending.getHouse())
-        || disputes.holdUp(pending)
+        || (disputes.holdUp(pending) && !precedesARefusedCharge(pending))
         || awaitsItsSettlement(pending);
+  }
+
+  /**
+   * Whether a retry that could end the hold waits for this: the close that a refused adjustment
+   * replaces, or the cancelled sale of a refused re-offer's goods.
+   */
+  private boolean precedesARefusedCharge(Settlement pending) {
+    String sale = pending.getSale();
+    Lot lot = reoffers.find(sale, pending.getLot());
+    return disputes
+            .refusedOf(sale, pending.getLot())
+            .anyMatch(it -> it.getAdjusts().equals(pending.getId()))
+        || (lot != null
+            && lot.isCancelled()
+            && reoffers.chain(sale, lot.id()).stream()
+                .dropWhile(id -> !id.equals(lot.id()))
+                .skip(1)
+                .anyMatch(id -> disputes.refusedOf(sale, id).findAny().isPresent()));
   }
 
   /**

@@ -13,6 +13,7 @@ import gavel.protocol.auction.store.ShardRecord;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,13 @@ public final class Disputes {
     return pending.getOutcome() == LotStatus.SOLD
         && hold(pending.getSale())
         && !has(Keys.disputes(), refusalOf(pending));
+  }
+
+  /** The lot's charges that are being tried again after a 422. */
+  Stream<Settlement> refusedOf(String sale, String lot) {
+    return open(Keys.disputes().text(sale).text(lot), Integer.MAX_VALUE).stream()
+        .filter(it -> it.getKind() == Dispute.Kind.REFUSED)
+        .map(Dispute::getLedgers);
   }
 
   /** One that is open, or that staff have decided, is not raised again. */

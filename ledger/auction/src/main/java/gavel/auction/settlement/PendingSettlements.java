@@ -206,7 +206,13 @@ public final class PendingSettlements {
   boolean hasCancellationOf(Lot lot) {
     return lot.isCancelled()
         && (!isDelivered(lot.state.getAdjustmentsList().getLast().getSequence())
-            || !isDelivered(lot.state.getAdjustmentResentAs()));
+            || isPendingOf(lot, lot.state.getAdjustmentResentAs()));
+  }
+
+  /** A resend that had no copy to queue has noted the sequence of another lot's charge. */
+  private boolean isPendingOf(Lot lot, long sequence) {
+    Settlement pending = records.find(key(sequence), Settlement.parser());
+    return pending != null && pending.getAdjusts().equals(lot.state.getSettlement().getId());
   }
 
   /** The same of a lot that may be known only from its booking. */

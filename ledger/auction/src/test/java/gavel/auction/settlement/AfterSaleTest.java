@@ -49,6 +49,22 @@ class AfterSaleTest {
   }
 
   @Test
+  void aResendWhileACancellationIsPendingDoesNotMakeTheReofferWaitForItself() {
+    Saleroom room = history();
+    accepted(room.max("bob", "1", 150));
+    sell(room, "1", "ann");
+    accepted(cancel(room));
+    accepted(offerAgain(room));
+    room.runUntil(room.end("1-R"));
+
+    room.entry(OwnerCommands.resend(SALE, ""));
+
+    assertThat(books(room))
+        .extracting(it -> it.getLot() + " " + Outcomes.word(it))
+        .containsExactly("1 sold", "1 cancelled", "1-R sold");
+  }
+
+  @Test
   void aRecoveryTakesAfterSalesAndCancellationsFromTheBooks() {
     Saleroom lost = passed();
     accepted(sellTo(lost, "ann"));

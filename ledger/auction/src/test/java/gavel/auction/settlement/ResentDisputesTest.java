@@ -84,6 +84,17 @@ class ResentDisputesTest extends ResendScenarios {
   }
 
   @Test
+  void aResendDoesNotStopTheRetryOfARefusedAdjustment() {
+    room = history();
+    books(sell(room, "1", "ann"));
+    Histories.adjust(room, 90);
+    room.entry(SettlementCommands.refused(sendable().getFirst().getSequence()));
+    resend();
+
+    assertThat(books(room)).map(it -> it.getAdjusts().isEmpty()).containsExactly(true, false);
+  }
+
+  @Test
   void aChargeThatWasNeverConfirmedMayBeBookedAllTheSame() {
     room = Saleroom.of(terms(), Saleroom.lot("1"), Saleroom.lot("2"));
     accepted(room.max("ben", "2", 200));
