@@ -8,6 +8,7 @@ import gavel.protocol.auction.FeedEvent;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.concurrent.Future;
 import java.net.URI;
 import java.time.Duration;
@@ -60,6 +61,9 @@ final class EventPoster implements HouseCalls.EventSink {
 
   private static Delivery judge(HttpResponse answer) {
     int status = answer.status().code();
+    if (answer.status().equals(HttpResponseStatus.GONE)) {
+      return Delivery.GONE;
+    }
     return status / 100 == 2
         ? Delivery.TAKEN
         : new Delivery("HTTP " + status, RetryAfter.millis(answer));

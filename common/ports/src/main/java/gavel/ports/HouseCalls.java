@@ -65,5 +65,8 @@ public interface HouseCalls {
    */
   record Delivery(String failure, long retryAfterMillis) {
     public static final Delivery TAKEN = new Delivery("", 0);
+    public static final Delivery GONE =
+        new Delivery(
+            "HTTP 410; it is not called again until its PUT is repeated", Long.MAX_VALUE / 2);
   }
 }

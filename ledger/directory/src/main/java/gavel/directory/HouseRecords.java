@@ -186,7 +186,7 @@ public final class HouseRecords {
     return last == null || last.getWebhook().getDeleted() ? null : last;
   }
 
-  List<HouseChange> webhooks(String house) {
+  public List<HouseChange> webhooks(String house) {
     return scan(after(house, WEBHOOK, ""), end(house, WEBHOOK), Integer.MAX_VALUE).stream()
         .filter(last -> !last.getWebhook().getDeleted())
         .toList();

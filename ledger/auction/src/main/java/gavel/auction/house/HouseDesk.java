@@ -23,6 +23,7 @@ import gavel.protocol.house.HouseCommand;
 import gavel.protocol.house.HouseProgress;
 import gavel.protocol.house.HouseState;
 import gavel.protocol.house.Subscription;
+import gavel.protocol.house.Webhook;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -97,6 +98,15 @@ public final class HouseDesk {
   public boolean hasEventsBefore(String house, long time) {
     LoggedEvent first = workingSet.history.at(house, 1);
     return first != null && first.getEvent().getAt() < time;
+  }
+
+  public boolean wasVouchedFor() {
+    return workingSet.shard.state.getVouchedAt() > 0;
+  }
+
+  /** See {@link Houses#predatesVouch}. */
+  public boolean predatesVouch(Webhook webhook) {
+    return houses.predatesVouch(webhook);
   }
 
   public boolean isErasing() {

@@ -18,6 +18,7 @@ import gavel.protocol.house.FeedPosition;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ public final class EventFeed {
   private final WorkingSet workingSet;
   private final History history;
   private final Maximums maximums;
-  private final Map<HouseEpoch, Long> epochStarts = new HashMap<>();
+  private final Map<HouseEpoch, FeedPosition> lineages = new HashMap<>();
 
   public EventFeed(WorkingSet workingSet) {
     this.workingSet = workingSet;
@@ -154,11 +155,10 @@ public final class EventFeed {
     if (after.getEpoch() == shard.getEpoch()) {
       return null;
     }
-    long kept = lastOfEpoch(house, after.getEpoch());
-    if (after.hasEpochBegan() && kept == lastOfEpoch(house, after.getEpoch() - 1)) {
-      // The reader's epoch may have branched off before events that only this history has.
-      kept = Math.clamp(after.getEpochBegan(), 0, kept);
-    }
+    long kept =
+        after.hasEpochBegan()
+            ? lastWhere(house, (position, epoch) -> epoch == epochAt(after, position))
+            : lastOfEpoch(house, after.getEpoch());
     // A shard or a sale that was lost whole may have been made again, with no recovery of its own.
     boolean madeAgain =
         kept < after.getPosition()
@@ -181,11 +181,27 @@ public final class EventFeed {
 
   /** The last position that was written in this epoch or before it, or 0. */
   private long lastOfEpoch(String house, long epoch) {
+    return lastWhere(house, (_, its) -> its <= epoch);
+  }
+
+  /** In the reader's history. Two that have one epoch at a position share all up to there. */
+  private static long epochAt(FeedPosition reader, long position) {
+    return position > reader.getEpochBegan()
+        ? reader.getEpoch()
+        : reader.getEarlierEpochsList().stream()
+            .filter(it -> position > it.getBegan())
+            .mapToLong(FeedPosition.EarlierEpoch::getEpoch)
+            .findFirst()
+            .orElse(0);
+  }
+
+  /** The test takes a position and its epoch, and holds up to some position and no further. */
+  private long lastWhere(String house, BiPredicate<Long, Long> test) {
     long low = 0;
     long high = history.end(house);
     while (low < high) {
       long middle = (low + high + 1) / 2;
-      if (Objects.requireNonNull(history.at(house, middle)).getEpoch() <= epoch) {
+      if (test.test(middle, epochOf(house, middle))) {
         low = middle;
       } else {
         high = middle - 1;
@@ -209,12 +225,25 @@ public final class EventFeed {
 
   private FeedPosition at(String house, long position) {
     long epoch = workingSet.shard.state.getEpoch();
-    var at = FeedPosition.newBuilder().setPosition(position).setEpoch(epoch);
-    if (epoch > 0 && workingSet.shard.rules().tracesFeedEpochs()) {
-      at.setEpochBegan(
-          epochStarts.computeIfAbsent(
-              new HouseEpoch(house, epoch), _ -> lastOfEpoch(house, epoch - 1)));
+    FeedPosition lineage =
+        epoch > 0 && workingSet.shard.rules().tracesFeedEpochs()
+            ? lineages.computeIfAbsent(new HouseEpoch(house, epoch), _ -> lineage(house, epoch))
+            : FeedPosition.getDefaultInstance();
+    return lineage.toBuilder().setPosition(position).setEpoch(epoch).build();
+  }
+
+  private FeedPosition lineage(String house, long epoch) {
+    long began = lastOfEpoch(house, epoch - 1);
+    var lineage = FeedPosition.newBuilder().setEpochBegan(began);
+    while (began > 0 && epochOf(house, began) > 0) {
+      long earlier = epochOf(house, began);
+      began = lastOfEpoch(house, earlier - 1);
+      lineage.addEarlierEpochsBuilder().setEpoch(earlier).setBegan(began);
     }
-    return at.build();
+    return lineage.build();
+  }
+
+  private long epochOf(String house, long position) {
+    return Objects.requireNonNull(history.at(house, position)).getEpoch();
   }
 }

@@ -255,8 +255,22 @@ public final class Houses {
           .setWebhook(webhook)
           .getDeliveredBuilder()
           .setPosition(cameLater ? 0 : workingSet.history.end(house))
-          .setEpoch(webhook.getOwedLoss() ? 0 : shard.state.getEpoch());
+          .setEpoch(firstEpochOf(webhook));
     }
+  }
+
+  /** A webhook that begins in an earlier epoch is first told of lost history. */
+  private long firstEpochOf(Webhook webhook) {
+    if (webhook.getOwedLoss()) {
+      return 0;
+    }
+    return predatesVouch(webhook) ? shard.state.getRecovered() - 1 : shard.state.getEpoch();
+  }
+
+  /** Whether a history that a vouch has lost may have posted to it. */
+  public boolean predatesVouch(Webhook webhook) {
+    return shard.state.getVouchedAt() > 0
+        && webhook.getEndpoint().getSince() < shard.state.getVouchedAt();
   }
 
   private void copyBidder(String house, HouseState.Builder state, HouseBidder bidder) {

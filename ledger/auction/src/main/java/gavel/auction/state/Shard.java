@@ -31,6 +31,7 @@ public final class Shard {
   private long previousStamp;
   private long previousHeard;
   private boolean gapInEntry;
+  private boolean vouchInEntry;
 
   /** How far {@link #now} is put back for the command being applied. */
   private long backdated;
@@ -134,6 +135,10 @@ public final class Shard {
   }
 
   public void beginEntry(long stamp, long heard) {
+    if (vouchInEntry) {
+      vouchInEntry = false;
+      state.setVouchedAt(stamp);
+    }
     if (stamp < now()) {
       throw new IllegalStateException("time went back from " + now() + " to " + stamp);
     }
@@ -211,7 +216,7 @@ public final class Shard {
     pauseAll(rules().datesRecoveries() && !gapInEntry ? previousHeard : 0);
     enterEpoch(epoch);
     if (rules().datesRecoveries()) {
-      state.setRecovered(epoch);
+      state.setRecovered(epoch).clearVouchedAt();
     }
   }
 
@@ -233,6 +238,7 @@ public final class Shard {
         state.setHeldRestore(restore.toBuilder().setByMark(given.getByMark()));
       }
       state.setRecovered(epoch).setAwaitsBooks(true).clearBooksGiven();
+      vouchInEntry = rules().tracesFeedEpochs();
     }
     boolean later = rules().followsEpochs() && epoch > state.getEpoch();
     if (later) {

@@ -52,6 +52,21 @@ class EventFeedTest {
   }
 
   @Test
+  void aReaderThatWentThroughTwoAbandonedEpochsPassesOverNothing() {
+    accepted(lost.exact("bob", "1", 200));
+    accepted(lost.exact("cy", "1", 300));
+    restoreAndBidThrice();
+    restored.entry(OwnerCommands.restored(8));
+    FeedPosition between = read(restored, null).getNext();
+    lost.entry(OwnerCommands.restored(9));
+
+    FeedPage notice = read(lost, between);
+    assertThat(read(lost, notice.getNext()).getEventsList())
+        .extracting(event -> event.getEvent().getBidder())
+        .contains("bob", "cy");
+  }
+
+  @Test
   void aReaderThatWasBehindIsToldTooAndOneThatBeginsLaterIsNot() {
     FeedPosition start = FeedPosition.getDefaultInstance();
     restoreAndBidThrice();

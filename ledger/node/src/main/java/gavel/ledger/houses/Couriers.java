@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -22,6 +23,10 @@ import java.util.function.Predicate;
 
 /** Keeps a {@link Courier} for each webhook of a shard's houses, while it has one owner. */
 final class Couriers {
+  private static final Delivery AWAITS_ARCHIVE =
+      new Delivery(
+          "not called until the archive shows that no restore has replaced this cluster", 0);
+
   private record Name(String house, String id) {}
 
   private record Running(Webhook webhook, Courier courier) {}
@@ -30,10 +35,17 @@ final class Couriers {
   private final Services services;
   private final LongSupplier wallTime;
   private final Predicate<String> mayCall;
+  private final BooleanSupplier seesArchive;
   private Map<Name, Running> running = new LinkedHashMap<>();
   private long followed = -1;
 
-  Couriers(HouseDesk desk, Services services, LongSupplier wallTime, Predicate<String> mayCall) {
+  Couriers(
+      HouseDesk desk,
+      Services services,
+      LongSupplier wallTime,
+      Predicate<String> mayCall,
+      BooleanSupplier seesArchive) {
+    this.seesArchive = seesArchive;
     this.desk = desk;
     this.services = services;
     this.wallTime = wallTime;
@@ -136,6 +148,10 @@ final class Couriers {
     return (event, done) -> {
       if (webhook.getSkipCount() > 0 && webhook.getSkipList().contains(calls.idOf(event))) {
         services.loop().execute(() -> done.accept(Delivery.TAKEN));
+        return;
+      }
+      if (!seesArchive.getAsBoolean()) {
+        services.loop().execute(() -> done.accept(AWAITS_ARCHIVE));
         return;
       }
       long time = wallTime.getAsLong();

@@ -8,6 +8,9 @@ import gavel.ledger.requests.Owner;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.wire.Reply.Status;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Logs in one shard the changes that its houses have made in the directory, and then the steps of
@@ -23,6 +26,10 @@ final class HouseCopier {
   private final HouseDesk desk;
   private final Services services;
   private final Couriers couriers;
+
+  /** By house, its revision then. It spares a scan at every tick. */
+  private final Map<String, Long> foundNoWebhook = new HashMap<>();
+
   private int unlogged;
   private long nextReportAt = Long.MIN_VALUE;
 
@@ -62,16 +69,36 @@ final class HouseCopier {
     }
   }
 
-  /** A house that has lost all its sales has no shard of its own to tell its webhooks so. */
+  /**
+   * A recovery may have lost every sign that the house had a sale, which its webhooks must hear.
+   */
   private boolean concerns(String house, HouseRecords directory) {
     return directory.hasSaleIn(house, owner.shard())
-        || (owner.shard() == Shards.DIRECTORY + 1 && directory.hasOnlyRestoredWebhooks(house));
+        || (owner.shard() == Shards.DIRECTORY + 1 && directory.hasOnlyRestoredWebhooks(house))
+        || (desk.wasVouchedFor() && hadWebhookAtVouch(house, directory));
+  }
+
+  private boolean hadWebhookAtVouch(String house, HouseRecords directory) {
+    Long revision = directory.revisions().get(house);
+    if (Objects.equals(revision, foundNoWebhook.get(house))) {
+      return false;
+    }
+    boolean had =
+        directory.webhooks(house).stream().anyMatch(it -> desk.predatesVouch(it.getWebhook()));
+    if (!had) {
+      foundNoWebhook.put(house, revision);
+    }
+    return had;
   }
 
   private HouseChange.Builder forShard(HouseChange change, HouseRecords directory) {
     var copy = change.toBuilder().clearBy().clearKey().clearDigest().clearReason();
     if (change.hasAccounts()) {
       copy.getAccountsBuilder().setRevision(change.getRevision());
+    }
+    if (change.getWebhook().hasEndpoint()) {
+      // So that a PUT which changes nothing still ends the webhook's rest.
+      copy.getWebhookBuilder().getEndpointBuilder().setRevision(change.getRevision());
     }
     if (directory.isRestored(change.getWebhook())
         && !directory.hasSaleIn(change.getHouse(), owner.shard())) {

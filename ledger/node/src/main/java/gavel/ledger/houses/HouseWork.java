@@ -17,6 +17,7 @@ import gavel.protocol.house.HouseChange;
 import gavel.protocol.wire.Message;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -92,12 +93,10 @@ public final class HouseWork {
   /** A recovered shard sends no event until its history has been settled with the books. */
   private Owned begin(Replica replica, Owner owner, AuctionMachine auction) {
     Predicate<String> mayCall =
-        house ->
-            isCurrent(owner)
-                && !auction.holdsHouse(house)
-                && hasPresentState(auction, house)
-                && services.mayCallReceiver().test(replica);
-    var couriers = new Couriers(auction.houses(), services, replica::wallTime, mayCall);
+        house -> isCurrent(owner) && !auction.holdsHouse(house) && hasPresentState(auction, house);
+    BooleanSupplier seesArchive = () -> services.mayCallReceiver().test(replica);
+    var couriers =
+        new Couriers(auction.houses(), services, replica::wallTime, mayCall, seesArchive);
     return new Owned(owner, new HouseCopier(owner, auction.houses(), services, couriers));
   }
 

@@ -4,6 +4,7 @@ import gavel.protocol.archive.LoadReport.HouseCopy;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseChange;
+import gavel.protocol.house.Webhook;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -70,10 +71,16 @@ final class LostHouseChanges {
     return change.getAccounts().toBuilder().clearRevision().build();
   }
 
+  private static Webhook webhook(HouseChange change) {
+    var webhook = change.getWebhook().toBuilder().clearOwedLoss();
+    webhook.getEndpointBuilder().clearRevision();
+    return webhook.build();
+  }
+
   private static boolean agree(HouseChange recorded, HouseChange copied) {
     return address(recorded).equals(address(copied))
         && recorded.getRevision() >= copied.getAccounts().getRevision()
-        && recorded.getWebhook().equals(copied.getWebhook())
+        && webhook(recorded).equals(webhook(copied))
         && recorded.getBidder().getStatus() == copied.getBidder().getStatus();
   }
 }
