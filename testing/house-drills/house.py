@@ -53,7 +53,7 @@ class Cluster:
         self.run("down")
         for ledger in ledgers:
             shutil.rmtree(ledger)
-        self.run("restore", "--archive", self.folder / "archive")
+        self.run("restore", "--archive", self.folder / "archive", "--whole-archive")
         self.up()
 
     def admin(self, house: str, gavel: str = GAVEL) -> "Api":

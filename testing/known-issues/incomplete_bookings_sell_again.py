@@ -13,8 +13,7 @@ def check(site: Site) -> str | None:
     site.lose("l1", "books")
     site.kill("g1")
     (site.dir / "none").touch()
-    into = ("--name", "l1", "--data", str(site.dir / "l1"), "--incomplete-bookings")
-    site.run("restore", site.dir / "backup", *into, "--bookings", site.dir / "none")
+    site.restore_backup("--incomplete-bookings", "--bookings", site.dir / "none")
     site.start("l1", "books", "g1")
     return None if site.state(1)["status"] == "sold" else "a lot that ann paid for is on offer"
 

@@ -171,6 +171,11 @@ class Site:
         )
         need(vouched, "the vouch was refused")
 
+    def restore_backup(self, *words: str | Path) -> None:
+        """Restores the file `backup` onto l1, as the real cluster."""
+        into = ("--name", "l1", "--data", self.dir / "l1", "--take-over")
+        self.run("restore", self.dir / "backup", *into, "--secrets", self.secrets, *words)
+
     def says(self, *words: str) -> bool:
         """Whether the status comes to have all of these."""
 

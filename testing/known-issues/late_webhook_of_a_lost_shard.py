@@ -33,8 +33,7 @@ def check(site: Site) -> str | None:
     site.lose("l1", "l2")
     site.kill("g1")
     export = site.dir / "export"
-    into = ("--name", "l1", "--data", str(site.dir / "l1"))
-    site.run("restore", site.dir / "backup", *into, "--bookings", books.export(export))
+    site.restore_backup("--bookings", books.export(export))
     site.start("l1")
     cluster = ("--ledger", site.seeds, "--secrets", str(site.secrets))
 

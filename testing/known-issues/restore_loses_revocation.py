@@ -14,8 +14,7 @@ def check(site: Site) -> str | None:
     need(eventually(lambda: status() == 401), "the token was not revoked")
     site.lose("l1")
     site.kill("g1", "books")  # Whatever outlives the ledgers can give revocations back.
-    into = ("--name", "l1", "--data", str(site.dir / "l1"), "--take-over")
-    site.run("restore", site.dir / "backup", *into, "--bookings", site.dir / "books")
+    site.restore_backup("--bookings", site.dir / "books")
     site.start("l1", "g1", "books")
     site.do("GET", "/v1/sales/s")
     return "a revoked token works again" if status() == 200 else None

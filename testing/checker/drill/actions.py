@@ -164,7 +164,8 @@ class Actions:
         return _run(self._site.operator("backup", self._backup))
 
     def restore(self) -> str:
-        where = ["--name", self._node, "--data", self._data]
+        where = ["--name", self._node, "--data", self._data, "--take-over"]
+        where += ["--secrets", self._site.secrets]
         books = self._site.disk / ACCOUNTS
         return _run([self._site.gavel, "restore", self._backup, *where, "--bookings", books])
 

@@ -27,6 +27,10 @@ final class Bookkeeper implements AutoCloseable {
   private final Books books;
   private final Runs runs;
   private final ServedCluster served;
+
+  /** Whether a ledger had announced itself before this start. */
+  final boolean knowsOfLedgers;
+
   private volatile Position position;
   private final Thread thread = Thread.ofPlatform().name("bookkeeper").unstarted(this::run);
 
@@ -34,7 +38,8 @@ final class Bookkeeper implements AutoCloseable {
     this.database = database;
     this.books = new Books(database);
     runs = new Runs(database);
-    served = new ServedCluster(database, pinnedCluster, () -> System.nanoTime() / 1_000_000);
+    served = new ServedCluster(database, pinnedCluster);
+    knowsOfLedgers = database.first("SELECT 1 FROM announced", _ -> true) != null;
     position = runs.position();
   }
 
@@ -76,7 +81,12 @@ final class Bookkeeper implements AutoCloseable {
   }
 
   CompletableFuture<Verdict> hear(String cluster) {
-    return submit(() -> served.hears(cluster) ? Verdict.WHOLE : Verdict.OTHER_CLUSTER);
+    return submit(
+        cluster,
+        () -> {
+          database.update("INSERT OR IGNORE INTO announced VALUES (?)", cluster);
+          return Verdict.WHOLE;
+        });
   }
 
   private CompletableFuture<Verdict> submit(String cluster, SqliteDatabase.Work<Verdict> work) {

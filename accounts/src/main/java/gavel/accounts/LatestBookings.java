@@ -72,35 +72,40 @@ public final class LatestBookings {
   public static Optional<Map<Integer, Instant>> ask(
       URI url, List<String> secrets, Supplier<List<X509Certificate>> authorities)
       throws IOException {
-    if (!Announcer.mayBeBundled(url)) {
-      return Optional.empty();
-    }
     var dialling = new Dialling("books", InetAddress::getAllByName, authorities);
     try {
-      var poster = new Poster("", url, dialling, TIMEOUT);
-      var latest = new TreeMap<Integer, Instant>();
-      List<String> page;
-      do {
-        FullHttpRequest request =
-            request(poster, new Signatures(secrets), latest.isEmpty() ? 0 : latest.lastKey() + 1);
-        HttpResponse answer = await(await(dialling.loop.submit(() -> poster.post(request))));
-        int status = answer.status().code();
-        if (!answer.headers().contains(Announcer.HEADER) && !Announcer.NO_ANSWER.contains(status)) {
-          return Optional.empty();
-        }
-        if (status != 200) {
-          throw new IOException("HTTP " + status);
-        }
-        page = answer.headers().getAll(HEADER);
-        for (String value : page) {
-          String[] shardAndTime = value.split(" ", 2);
-          latest.put(Integer.parseInt(shardAndTime[0]), Instant.parse(shardAndTime[1]));
-        }
-      } while (page.size() == PAGE);
-      return Optional.of(latest);
+      return ask(url, new Signatures(secrets), dialling);
     } finally {
       dialling.close();
     }
+  }
+
+  static Optional<Map<Integer, Instant>> ask(URI url, Signatures signatures, Dialling dialling)
+      throws IOException {
+    if (!Announcer.mayBeBundled(url)) {
+      return Optional.empty();
+    }
+    var poster = new Poster("", url, dialling, TIMEOUT);
+    var latest = new TreeMap<Integer, Instant>();
+    List<String> page;
+    do {
+      FullHttpRequest request =
+          request(poster, signatures, latest.isEmpty() ? 0 : latest.lastKey() + 1);
+      HttpResponse answer = await(await(dialling.loop.submit(() -> poster.post(request))));
+      int status = answer.status().code();
+      if (!answer.headers().contains(Announcer.HEADER) && !Announcer.NO_ANSWER.contains(status)) {
+        return Optional.empty();
+      }
+      if (status != 200) {
+        throw new IOException("HTTP " + status);
+      }
+      page = answer.headers().getAll(HEADER);
+      for (String value : page) {
+        String[] shardAndTime = value.split(" ", 2);
+        latest.put(Integer.parseInt(shardAndTime[0]), Instant.parse(shardAndTime[1]));
+      }
+    } while (page.size() == PAGE);
+    return Optional.of(latest);
   }
 
   private static FullHttpRequest request(Poster poster, Signatures signatures, int firstShard) {

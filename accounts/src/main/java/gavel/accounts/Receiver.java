@@ -46,6 +46,9 @@ public final class Receiver implements AutoCloseable {
 
     /** Hears where a ledger of the served cluster is, which knows the revoked tokens. */
     default void ledgerIsAt(String address) {}
+
+    /** Hears, before any request, that a ledger has said so in an earlier run. */
+    default void expectLedger() {}
   }
 
   private record Problem(int status, String code, String detail) {}
@@ -73,6 +76,9 @@ public final class Receiver implements AutoCloseable {
     this.staff = staff;
     this.signatures = signatures;
     this.bookkeeper = Bookkeeper.start(writing, pinnedCluster);
+    if (bookkeeper.knowsOfLedgers) {
+      staff.expectLedger();
+    }
     this.deliveries = new Deliveries(signatures, bookkeeper);
     this.port = new HttpPort(listen, tls, maxConnections, this::handle);
   }

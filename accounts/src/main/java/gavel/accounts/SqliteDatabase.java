@@ -36,6 +36,10 @@ final class SqliteDatabase implements AutoCloseable {
       "CREATE TABLE IF NOT EXISTS recoveries (shard INTEGER, first_token INTEGER,"
           + " recovery INTEGER NOT NULL, PRIMARY KEY (shard, first_token)) STRICT";
 
+  /** The clusters whose ledgers have said where they are. A house's own receiver has none. */
+  private static final String ANNOUNCED =
+      "CREATE TABLE IF NOT EXISTS announced (cluster TEXT PRIMARY KEY) STRICT";
+
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
 
@@ -109,6 +113,7 @@ final class SqliteDatabase implements AutoCloseable {
     }
     script(SENDERS);
     script(RECOVERIES);
+    script(ANNOUNCED);
     script(Runs.TABLE);
     script(ServedCluster.TABLE);
     // A crash can leave a commit written but not synced, and a repeat would be told it is booked.

@@ -10,10 +10,12 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.util.concurrent.Future;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
@@ -36,6 +38,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   private final Signatures signatures;
   private final Supplier<String> clusterId;
   private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
+  private final Dialling dialling;
   private final EventLoop loop;
   private final Poster poster;
   private final Announcer announcer;
@@ -92,6 +95,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     this.url = url;
     signatures = new Signatures(secrets);
     this.clusterId = clusterId;
+    this.dialling = dialling;
     loop = dialling.loop;
     poster = new Poster(house, url, dialling, timeout);
     announcer = new Announcer(url, poster, signatures, ledgerAddress);
@@ -144,6 +148,14 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
         () ->
             request(Deliveries.CHECK_ID, positions, new Fence(shard, token), time)
                 .setMethod(HttpMethod.PUT));
+  }
+
+  @Override
+  public long latestBooking(int shard) throws IOException {
+    return LatestBookings.ask(url, signatures, dialling)
+        .map(latest -> latest.get(shard))
+        .map(Instant::toEpochMilli)
+        .orElse(0L);
   }
 
   @Override

@@ -5,9 +5,7 @@ import static gavel.accounts.Samples.SECRET;
 import static gavel.accounts.Samples.deliver;
 import static gavel.accounts.Samples.sold;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gavel.ports.Deadlines;
 import gavel.ports.SettlementSink.BooksRead;
 import gavel.ports.SettlementSink.Outcome;
 import java.nio.file.Path;
@@ -17,7 +15,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +24,6 @@ class ServedClusterTest {
   @TempDir Path data;
   private SqliteDatabase database;
   private ServedCluster served;
-  private long now;
 
   @BeforeEach
   void serveTheLiveCluster() throws Exception {
@@ -58,37 +54,21 @@ class ServedClusterTest {
     }
   }
 
-  /** Pins a limit: with no pin, nothing tells the receiver that the silent one will return. */
   @Test
-  @Tag("known-limit")
-  void aRehearsalStillDisplacesAClusterThatIsDown() throws Exception {
-    boolean displaced = keepsAsking("rehearsal");
-    assertThatThrownBy(() -> assertThat(displaced).isFalse()).isInstanceOf(AssertionError.class);
-  }
-
-  @Test
-  void aRestoreTakesOverFromAClusterThatStaysSilentAndThatOneCannotReturn() throws Exception {
-    assertThat(served.admits("restored")).isFalse();
-    assertThat(keepsAsking("restored")).isTrue();
-
-    assertThat(keepsAsking("live")).isFalse();
-  }
-
-  @Test
-  void oneThatRanBesideTheServedClusterStaysBarredWhenThatFallsSilent() throws Exception {
-    served.admits("rehearsal");
-    served.admits("live");
-    restart("");
-
-    assertThat(keepsAsking("rehearsal")).isFalse();
-  }
-
-  @Test
-  void aPauseOfTheReceiverIsNotSilence() throws Exception {
-    served.admits("rehearsal");
-    now += 100 * Deadlines.BOOKS_SILENCE;
-
+  void aRehearsalDoesNotDisplaceAClusterThatIsDown() throws Exception {
     assertThat(served.admits("rehearsal")).isFalse();
+    restart("");
+    assertThat(served.admits("rehearsal")).isFalse();
+    assertThat(served.admits("live")).isTrue();
+  }
+
+  @Test
+  void aLostClusterThatStillCallsCannotBarTheOneThatWasGivenTheBooks() throws Exception {
+    assertThat(served.admits("restored")).isFalse();
+    assertThat(served.admits("live")).isTrue();
+    ServedCluster.handOver(data, "restored");
+    assertThat(served.admits("live")).isFalse();
+    assertThat(served.admits("restored")).isTrue();
   }
 
   @Test
@@ -97,7 +77,7 @@ class ServedClusterTest {
     served.admits("live");
 
     restart("restored");
-    assertThat(keepsAsking("live")).isFalse();
+    assertThat(served.admits("live")).isFalse();
     assertThat(served.admits("restored")).isTrue();
 
     restart("");
@@ -106,11 +86,11 @@ class ServedClusterTest {
 
   @Test
   void aLedgerWithNoIdIsServedOnlyUntilAnIdIsKnown(@TempDir Path other) throws Exception {
-    assertThat(keepsAsking("")).isFalse();
+    assertThat(served.admits("")).isFalse();
 
     try (var fresh = SqliteDatabase.open(other)) {
-      assertThat(new ServedCluster(fresh, "", () -> now).admits("")).isTrue();
-      assertThat(new ServedCluster(fresh, "live", () -> now).admits("")).isFalse();
+      assertThat(new ServedCluster(fresh, "").admits("")).isTrue();
+      assertThat(new ServedCluster(fresh, "live").admits("")).isFalse();
     }
   }
 
@@ -139,26 +119,8 @@ class ServedClusterTest {
     }
   }
 
-  @Test
-  void anAnnouncementBarsARivalButDisplacesNobody() throws Exception {
-    for (; now < 2 * Deadlines.BOOKS_SILENCE; now += 500) {
-      assertThat(served.hears("founded by mistake")).isFalse();
-    }
-    served.admits("rehearsal");
-    assertThat(served.hears("live")).isTrue();
-
-    assertThat(keepsAsking("rehearsal")).isFalse();
-  }
-
   private void restart(String pin) {
-    served = new ServedCluster(database, pin, () -> now);
-  }
-
-  private boolean keepsAsking(String id) throws SQLException {
-    for (long end = now + 2 * Deadlines.BOOKS_SILENCE; now < end; now += 500) {
-      served.admits(id);
-    }
-    return served.admits(id);
+    served = new ServedCluster(database, pin);
   }
 
   private static WebhookSink sinkOf(String cluster, Receiver receiver) {

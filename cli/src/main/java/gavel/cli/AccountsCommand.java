@@ -84,6 +84,11 @@ final class AccountsCommand implements Callable<Integer> {
               public void ledgerIsAt(String address) {
                 link.announced(address);
               }
+
+              @Override
+              public void expectLedger() {
+                link.expectAnnouncement();
+              }
             });
     Future<?> review =
         ForkJoinPool.commonPool()

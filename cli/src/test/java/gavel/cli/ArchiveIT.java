@@ -3,10 +3,13 @@ package gavel.cli;
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.ports.ObjectStore;
+import gavel.storage.archive.Stores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +101,7 @@ class ArchiveIT {
     for (ClusterFile.Node node : folder.read().nodes(ClusterFile.Role.LEDGER)) {
       Files.move(folder.dataDir(node.name()), temp.resolve(node.name()));
     }
+    refusesDamageBeforeItSeals(dir, archive);
     gavel("restore", "--archive", archive, "--dir", dir).succeeded();
     gavel(rival).failedWithOneLine("another restore claimed");
 
@@ -114,6 +118,31 @@ class ArchiveIT {
     assertThat(Poll.until(PATIENCE, () -> isSettled(staff, 2))).isTrue();
 
     vouchForADiskThatLacksAClose(dir, folder, staff);
+  }
+
+  /** The old disks may be the last good copy, and a seal would shut them out. */
+  private void refusesDamageBeforeItSeals(Path dir, Path archive) throws Exception {
+    ObjectStore store =
+        Stores.open(archive.toString(), Secrets.read(dir.resolve("secrets")).archive());
+    List<String> snapshots = new ArrayList<>();
+    for (Path object : objectsIn(archive)) {
+      if (object.toString().contains("/runs/%016x/".formatted(1))) {
+        var run = gavel.protocol.archive.Run.parseFrom(store.get(object.toString()));
+        if (run.hasSnapshot()) {
+          snapshots.add(run.getSnapshot().getPrefix());
+        }
+      }
+    }
+    Path damaged = temp.resolve("damaged");
+    for (Path object : objectsIn(archive)) {
+      if (snapshots.stream().noneMatch(object.toString()::contains)) {
+        Files.createDirectories(damaged.resolve(object).getParent());
+        Files.copy(archive.resolve(object), damaged.resolve(object));
+      }
+    }
+    assertThat(gavel("restore", "--archive", damaged, "--dir", dir).err())
+        .contains("cannot be restored");
+    assertThat(objectsIn(damaged)).noneMatch(it -> it.endsWith("sealed"));
   }
 
   private void vouchForADiskThatLacksAClose(Path dir, ClusterFolder folder, PatientApi staff)

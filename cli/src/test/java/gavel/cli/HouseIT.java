@@ -154,16 +154,14 @@ class HouseIT {
     LocalCluster.stop(folder, "gateway-1");
     LocalCluster.stop(folder, "ledger-1");
     Files.move(folder.dataDir("ledger-1"), temp.resolve("lost-again"));
-    gavel("restore", "--archive", dir.resolve("archive"), "--dir", dir).succeeded();
+    String archive = "--archive=" + dir.resolve("archive");
+    gavel("restore", archive, "--dir", dir).failedWithOneLine("may lack settled lots");
+    gavel("restore", archive, "--whole-archive", "--dir", dir).succeeded();
     gavel("up", "--dir", dir, "--detach").succeeded();
     assertThat(north.api().get("/v1/sales/n/lots/2").status()).isEqualTo(503);
     settleWith(north, norths);
     // One mark is for shard 0, and one for each other.
-    int marks =
-        JsonMapper.shared()
-            .readTree(gavel("status", "--dir", dir, "--json").out())
-            .get("shards")
-            .size();
+    int marks = shards();
     await(
         () ->
             norths.bodies().stream().filter(it -> it.matches(".*\"rcv_[0-9].*")).count() == marks);
@@ -204,13 +202,57 @@ class HouseIT {
     Path secrets = dir.resolve("secrets");
     String other = "cluster=" + "a rehearsal has another cluster secret".replace(' ', '-');
     Files.writeString(secrets, Files.readString(secrets).replaceFirst("(?m)^cluster=.*", other));
-    gavel("restore", "--archive", dir.resolve("archive"), "--dir", dir).succeeded();
+    gavel("restore", "--archive", dir.resolve("archive"), "--whole-archive", "--dir", dir)
+        .succeeded();
     gavel("up", "--dir", dir, "--detach").succeeded();
     withdraw(north, "n", 3);
     await(() -> lotsOf(norths).size() > 2 || failure("/v1/house").contains("rehearsal"));
     assertThat(lotsOf(norths)).hasSize(2);
     await(() -> failure("/v1/webhooks/crm").contains("rehearsal"));
     assertThat(crm.bodies()).hasSize(1);
+  }
+
+  @Test
+  void aWebhookThatIsGoneIsNotCalledUntilItIsGivenAgain() throws Exception {
+    open(north, "n", 1);
+    crm.refusal = 410;
+    for (HouseSystem each : List.of(crm, norths)) {
+      each.refuses = "";
+      var hook = north.sendJson("PUT", "/v1/webhooks/" + each.refusal, Map.of("url", each.url()));
+      each.secret = hook.body().get("secret").asString();
+    }
+    withdraw(north, "n", 1);
+    await(() -> norths.refused.get() > 4 && failure("/v1/webhooks/410").contains("HTTP 410"));
+    assertThat(crm.refused).hasValue(1);
+
+    crm.refuses = "\0";
+    assertThat(north.sendJson("PUT", "/v1/webhooks/410", Map.of("url", crm.url())).ok()).isTrue();
+    await(() -> !crm.bodies().isEmpty());
+  }
+
+  @Test
+  void aVouchThatReleasesOneHouseSucceedsThoughAnothersReceiverIsDown() throws Exception {
+    settleWith(north, norths);
+    settleWith(south, souths);
+    open(south, "s", 1);
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    Run.discardCluster(dir);
+    Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
+    gavel("restore", backup, "--dir", dir).succeeded();
+    norths.refuses = "";
+    gavel("up", "--dir", dir, "--detach").succeeded();
+    int marks = shards();
+    await(() -> souths.bodies().size() == marks);
+
+    assertThat(gavel("vouch", "--dir", dir, export("south", souths)).succeeded())
+        .contains("The sales of north are still held");
+    assertThat(south.get("/v1/sales/s").ok()).isTrue();
+  }
+
+  private int shards() throws Exception {
+    String status = gavel("status", "--dir", dir, "--json").out();
+    return JsonMapper.shared().readTree(status).get("shards").size();
   }
 
   /** Opens sales for South until one is in the shard of North's. */

@@ -20,7 +20,10 @@ final class HouseSystem implements AutoCloseable {
   volatile String secret = "";
   volatile boolean hangs;
 
-  /** It answers 400 to bodies that have this. */
+  volatile int refusal = 400;
+  final AtomicInteger refused = new AtomicInteger();
+
+  /** It answers {@link #refusal} to bodies that have this. */
   volatile String refuses = "\0";
 
   final AtomicInteger hung = new AtomicInteger();
@@ -63,10 +66,13 @@ final class HouseSystem implements AutoCloseable {
     String body = new String(call.getRequestBody().readAllBytes(), UTF_8);
     try {
       new Webhook(secret).verify(body, call.getRequestHeaders());
-      if (!body.contains(refuses)) {
+      boolean takes = !body.contains(refuses);
+      if (takes) {
         bodies.add(body);
+      } else {
+        refused.incrementAndGet();
       }
-      call.sendResponseHeaders(body.contains(refuses) ? 400 : 204, -1);
+      call.sendResponseHeaders(takes ? 204 : refusal, -1);
     } catch (WebhookVerificationException | EmptyWebhookSecretException e) {
       call.sendResponseHeaders(401, -1);
     }

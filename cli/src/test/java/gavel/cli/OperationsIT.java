@@ -3,8 +3,10 @@ package gavel.cli;
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import gavel.cli.operator.Ledgers;
 import gavel.cli.operator.Survey;
+import gavel.protocol.directory.BackupPart;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -14,6 +16,8 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -98,6 +102,8 @@ class OperationsIT {
     Path cut = Files.write(temp.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 4));
     gavel("restore", cut, "--dir", dir).failedWithOneLine("damaged");
     gavel("restore", altered(backup), "--dir", dir).failedWithOneLine("not what was backed up");
+    gavel("restore", forged(backup), "--dir", dir).failedWithOneLine("may have been altered");
+    gavel("restore", backup, "--digest=00", "--dir", dir).failedWithOneLine("that digest");
     long triedEpoch = epochIn(gavel("restore", backup, "--dir", dir).succeeded());
     Files.move(folder.dataDir("ledger-1"), temp.resolve("first try"));
     String restored = gavel("restore", backup, "--dir", dir).succeeded();
@@ -176,6 +182,25 @@ class OperationsIT {
       out.write(content.replace("Vase", "Fake").getBytes(StandardCharsets.ISO_8859_1));
     }
     return altered;
+  }
+
+  /** It has a fresh digest, and the signature of the old one. */
+  private Path forged(Path backup) throws Exception {
+    Path forged = temp.resolve("forged");
+    var sha256 = MessageDigest.getInstance("SHA-256");
+    try (var in = new GZIPInputStream(Files.newInputStream(altered(backup)));
+        var out =
+            new DigestOutputStream(new GZIPOutputStream(Files.newOutputStream(forged)), sha256)) {
+      BackupPart part;
+      while (!(part = BackupPart.parseDelimitedFrom(in)).hasDigest()) {
+        part.writeDelimitedTo(out);
+      }
+      part.toBuilder()
+          .setDigest(ByteString.copyFrom(sha256.digest()))
+          .build()
+          .writeDelimitedTo(out);
+    }
+    return forged;
   }
 
   private static long epochIn(String printed) {
@@ -269,7 +294,8 @@ class OperationsIT {
     }
 
     Path data = folder.dataDir("ledger-1");
-    gavel("restore", backup, "--name", "ledger-1", "--data", data, "--bookings", early).succeeded();
+    gavel("restore", backup, "--name=ledger-1", "--data", data, "--bookings", early, "--dir", dir)
+        .givesReceiverOf(folder);
     gavel("up", "--dir", dir, "--detach").succeeded();
 
     await(

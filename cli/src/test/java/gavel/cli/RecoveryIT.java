@@ -189,6 +189,30 @@ class RecoveryIT {
   }
 
   @Test
+  void aWebhookIsToldOfAVouchThatLostItsHousesOnlySale() throws Exception {
+    String token = gavel("token", "--dir", dir, "--house=south", "ann", "--role=admin").succeeded();
+    var south = new PatientApi(folder.read().gateways().getFirst(), token.strip());
+    try (var crm = new HouseSystem()) {
+      var hook = south.sendJson("PUT", "/v1/webhooks/crm", Map.of("url", crm.url()));
+      crm.secret = hook.body().get("secret").asString();
+      await(Survey::healthy);
+      down();
+      List<Path> disks = copyDisks();
+      startAll();
+      var terms = Map.of("title", "Lost", "currency", "GBP");
+      assertThat(south.sendJson("PUT", "/v1/sales/lost", terms).ok()).isTrue();
+      assertThat(Poll.until(PATIENCE, () -> !crm.bodies().isEmpty())).isTrue();
+      down();
+      loseAllButTheFirstOf(disks);
+
+      gavel("vouch", "--lost", "ledger-2,ledger-3", "--dir", dir).succeeded();
+
+      assertThat(Poll.until(PATIENCE, () -> crm.bodies().toString().contains("history_lost")))
+          .isTrue();
+    }
+  }
+
+  @Test
   void aRestoreIsHeldIfAnotherHasSoldInItsEpoch() throws Exception {
     Path backup = temp.resolve("backup");
     gavel("backup", backup, "--dir", dir).succeeded();
@@ -279,9 +303,9 @@ class RecoveryIT {
     putBack(List.of());
     List<Object> words = new ArrayList<>(List.of("restore", copy(backup), "--name=ledger-1"));
     words.addAll(List.of("--data", folder.dataDir("ledger-1"), "--bookings", bookings));
-    words.add("--after-epoch=2000000");
+    words.addAll(List.of("--after-epoch=2000000", "--secrets", folder.secretsFile()));
     words.addAll(List.of(options));
-    gavel(words.toArray()).succeeded();
+    gavel(words.toArray()).givesReceiverOf(folder);
     startAll();
     await(
         survey ->

@@ -59,21 +59,33 @@ class RevocationIT {
   void aReceiverThatIsToldOfNoLedgerHearsThemToo() throws Exception {
     String token = revokedToken("ann");
     LocalCluster.stop(folder, "accounts");
-    Process receiver =
-        Run.command(
-                Run.GAVEL,
-                "accounts",
-                "--listen=" + cluster.node("accounts").address(),
-                "--data=" + folder.dataDir("accounts"),
-                "--secrets=" + folder.secretsFile())
-            .redirectErrorStream(true)
-            .redirectOutput(temp.resolve("receiver.log").toFile())
-            .start();
+    Process receiver = receiverWithNoLedgerOption();
     try {
+      awaitRefusal(token);
+      receiver.destroyForcibly().waitFor();
+      LocalCluster.stop(folder, "ledger-1");
+      receiver = receiverWithNoLedgerOption();
+
+      var books = new ApiClient(cluster.accounts(), token);
+      assertThat(Poll.until(PATIENCE, () -> books.get("/healthz").ok())).isTrue();
+      assertThat(books.get("/v1/balances?sale=s").ok()).as("with no ledger up").isFalse();
+      gavel("start", "ledger-1", "--dir", dir).succeeded();
       awaitRefusal(token);
     } finally {
       receiver.destroyForcibly().waitFor();
     }
+  }
+
+  private Process receiverWithNoLedgerOption() throws Exception {
+    return Run.command(
+            Run.GAVEL,
+            "accounts",
+            "--listen=" + cluster.node("accounts").address(),
+            "--data=" + folder.dataDir("accounts"),
+            "--secrets=" + folder.secretsFile())
+        .redirectErrorStream(true)
+        .redirectOutput(temp.resolve("receiver.log").toFile())
+        .start();
   }
 
   private String revokedToken(String name) throws Exception {

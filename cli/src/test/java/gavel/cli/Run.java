@@ -2,6 +2,7 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.accounts.ServedCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +70,12 @@ record Run(int status, String out, String err) {
   String succeeded() {
     assertThat(status).as(err).isZero();
     return out;
+  }
+
+  /** Stands for pinning the id that a restore has printed. */
+  void givesReceiverOf(ClusterFolder folder) throws IOException {
+    String id = succeeded().replaceAll("(?s).*cluster_id=(\\w+).*", "$1");
+    ServedCluster.handOver(folder.dataDir("accounts"), id);
   }
 
   void failedWithOneLine(String containing) {

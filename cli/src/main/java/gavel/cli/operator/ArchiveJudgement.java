@@ -43,7 +43,12 @@ final class ArchiveJudgement {
     this.holdings = holdings;
     gaps = holdings.gaps();
     unarchived = holdings.unarchived(word.latest());
-    unasked = word.unasked();
+    boolean housesBook =
+        holdings.facts().stream().anyMatch(it -> it.getHouseChange().hasAccounts());
+    unasked =
+        word.unasked().isEmpty() && housesBook
+            ? "a house's own receiver cannot say how far it has booked"
+            : word.unasked();
   }
 
   boolean needsBookings() {
@@ -71,6 +76,20 @@ final class ArchiveJudgement {
     }
   }
 
+  /** An archive that has lost its end looks like a whole one of an earlier moment. */
+  void requireKnownEnd() {
+    if (isUncompared() && !options.wholeArchive && !options.shortfall.accepted) {
+      throw new CommandFailure(
+          ("the archive may lack settled lots, since %s. If it is the store that the ledgers wrote"
+                  + " to, and has lost nothing, give --whole-archive. Otherwise give --bookings")
+              .formatted(unasked));
+    }
+  }
+
+  private boolean isUncompared() {
+    return !unasked.isEmpty() && !needsBookings() && options.bookings == null;
+  }
+
   private List<String> missing() {
     return holdings.missing().isEmpty()
         ? List.of()
@@ -92,9 +111,9 @@ final class ArchiveJudgement {
     Stream.of(gaps, missing(), unarchived)
         .flatMap(List::stream)
         .forEach(it -> lines.add("Lost: " + it + "."));
-    if (!unasked.isEmpty() && !needsBookings()) {
+    if (isUncompared() && options.check) {
       lines.add(
-          "The archive was not compared with the books, since %s. If it may lack its newest objects, give --bookings."
+          "The archive was not compared with the books, since %s. A restore from it needs --whole-archive or --bookings."
               .formatted(unasked));
     }
     return lines;

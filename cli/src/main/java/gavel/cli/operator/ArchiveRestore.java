@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import gavel.accounts.ServedCluster;
 import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
 import gavel.ledger.archive.ClusterLineage;
@@ -148,6 +149,9 @@ final class ArchiveRestore {
       out.flush();
       nodes.load(claim, store);
     }
+    if (options.isLocal()) {
+      ServedCluster.handOver(ExportedBooks.in(options.target.folder), claim.plan().getClusterId());
+    }
     lineage.remarks(claim.plan()).forEach(out::println);
     report(claim.plan());
   }
@@ -170,9 +174,11 @@ final class ArchiveRestore {
     }
     var judgement = new ArchiveJudgement(options, store, before, word);
     judgement.requireAccepted();
+    judgement.requireKnownEnd();
     ExportedBooks books =
         judgement.needsBookings() || options.bookings != null ? books(judgement) : null;
     EpochLimit.check(plan(before, books, nodes, last).getEpoch());
+    judgement.trial();
     lineage.seal(cluster, last);
     Holdings sealed = holdings(cluster);
     if (books == null && sealed.needsBookings()) {

@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "backup", description = "Copies a running cluster into one file.")
 public final class BackupCommand implements Callable<Integer> {
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   /** At reading one shard from any of its replicas. */
   private static final int ATTEMPTS = 10;
@@ -89,7 +89,7 @@ public final class BackupCommand implements Callable<Integer> {
       }
     }
     long sales = copyDirectory(ledgers, out);
-    return new Written(sales, out.finish());
+    return new Written(sales, out.finish(target.secrets().cluster().getFirst()));
   }
 
   /** Returns the survey by which the shard was found. It may have moved, or changed its owner. */

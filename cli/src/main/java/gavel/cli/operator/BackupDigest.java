@@ -2,6 +2,7 @@ package gavel.cli.operator;
 
 import com.google.protobuf.ByteString;
 import gavel.protocol.directory.BackupPart;
+import gavel.transport.Derivation;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.security.DigestInputStream;
@@ -14,6 +15,8 @@ import java.util.HexFormat;
  * The SHA-256 of a backup's parts, with which the file ends. Packing it again does not renew it.
  */
 final class BackupDigest {
+  private static final int SIGNATURE_BYTES = 32;
+
   private final MessageDigest sha256;
 
   BackupDigest() {
@@ -53,8 +56,17 @@ final class BackupDigest {
     return BackupPart.newBuilder().setDigest(ByteString.copyFrom(digest)).build();
   }
 
-  /** For the operator to keep apart from the file, since a forger can write a new one. */
+  static BackupPart signed(BackupPart last, String clusterSecret) {
+    byte[] signature = Derivation.of(clusterSecret, "gavel backup " + hex(last), SIGNATURE_BYTES);
+    return last.toBuilder().setSignature(ByteString.copyFrom(signature)).build();
+  }
+
+  /** For the operator to keep apart from the file, for a restore that lacks the secret. */
   static String describe(BackupPart last) {
-    return "Digest: " + HexFormat.of().formatHex(last.getDigest().toByteArray());
+    return "Digest: " + hex(last);
+  }
+
+  static String hex(BackupPart last) {
+    return HexFormat.of().formatHex(last.getDigest().toByteArray());
   }
 }

@@ -42,9 +42,9 @@ final class BackupFile implements AutoCloseable {
     member = new Member(file);
   }
 
-  /** Ends the file with its digest, and returns that. */
-  BackupPart finish() throws IOException {
-    BackupPart last = digest.last();
+  /** Ends the file with its signed digest, and returns that. */
+  BackupPart finish(String clusterSecret) throws IOException {
+    BackupPart last = BackupDigest.signed(digest.last(), clusterSecret);
     last.writeDelimitedTo(member);
     member.end();
     return last;

@@ -1,6 +1,7 @@
 package gavel.cli.operator;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.accounts.ServedCluster;
 import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
 import gavel.directory.Recoveries;
@@ -45,6 +46,8 @@ final class FileRestore {
   private record Contents(Instant takenAt, List<Fact> facts, BackupPart digest) {}
 
   private final Path file;
+  private final TargetCluster target;
+  private final @Nullable String expectedDigest;
   private final Shortfall shortfall;
   private final HouseBookings houses;
   private final Set<String> localLedgers;
@@ -58,6 +61,8 @@ final class FileRestore {
     this.localLedgers = localLedgers;
     takeOver = options.takeOver;
     this.file = file;
+    target = options.target;
+    expectedDigest = options.digest;
     shortfall = options.shortfall;
     houses = options.houses;
     afterEpoch = options.afterEpoch;
@@ -113,6 +118,9 @@ final class FileRestore {
       note(epoch);
       workspace.await(workspace.keyspaces()::makeDurable);
       disk.finish(restore.finish(0));
+      if (!copy) {
+        ServedCluster.handOver(bookedAt, clusterId);
+      }
       out.println(BackupDigest.describe(backup.digest));
       out.printf(
           "Restored the backup of %s into %s as epoch %d. Bookings reconciled: %d.%n"
@@ -194,15 +202,41 @@ final class FileRestore {
         complete = part.hasFacts() && !part.getFacts().getMore();
       }
       // Format 1 had no digest. Reading to the end has gzip check its own sum.
-      if (part == null ? format > 1 : !part.equals(last) || in.read() >= 0) {
+      if (part == null
+          ? format > 1
+          : !part.getDigest().equals(last.getDigest()) || in.read() >= 0) {
         throw new ZipException("its content is not what was backed up");
       }
       if (!complete || facts.isEmpty()) {
         throw new EOFException();
       }
+      requireUnaltered(part == null ? last : part);
       return new Contents(Instant.ofEpochMilli(first.getHeader().getTakenAt()), facts, last);
     } catch (ZipException | EOFException | InvalidProtocolBufferException e) {
       throw damaged(e);
+    }
+  }
+
+  /** Whoever can write the file can also renew its digest, or make it look like an old one. */
+  private void requireUnaltered(BackupPart last) throws IOException {
+    String found = BackupDigest.hex(last);
+    if (expectedDigest != null) {
+      if (!expectedDigest.equalsIgnoreCase(found)) {
+        throw new CommandFailure(file + " does not have that digest; nothing was restored");
+      }
+      return;
+    }
+    List<String> secrets = target.hasSecrets() ? target.secrets().cluster() : List.of();
+    if (secrets.stream().noneMatch(it -> BackupDigest.signed(last, it).equals(last))) {
+      throw new CommandFailure(
+          ("%s may have been altered, since %s. If 'gavel backup' printed this digest for it, or"
+                  + " nobody else can have written it, give --digest %s")
+              .formatted(
+                  file,
+                  last.getSignature().isEmpty()
+                      ? "it has no signature, as before 0.6.0"
+                      : "no cluster secret in --secrets has signed it",
+                  found));
     }
   }
 

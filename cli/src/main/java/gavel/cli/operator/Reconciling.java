@@ -1,6 +1,7 @@
 package gavel.cli.operator;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 
 import gavel.cli.CommandFailure;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 
 /** Gives a running cluster the accounts system's bookings. Doing so again changes nothing. */
@@ -57,13 +59,17 @@ final class Reconciling {
   }
 
   /**
-   * Returns the books once no shard is held. They are read and given again if the receiver books
-   * more before it has been fenced.
+   * Returns the books once no shard is held, or they have released all the houses that they can.
+   * They are read and given again if the receiver books more before it has been fenced.
    */
   ExportedBooks finish(Path source) throws IOException, InterruptedException {
     ExportedBooks books = houses.readWith(source);
     Map<Integer, List<String>> told = give(books);
     long deadline = System.nanoTime() + Ledgers.OWNER_WAIT.toNanos();
+    Set<String> wereHeld = housesIn(told);
+    if (told.containsValue(List.of())) {
+      houses.sources.forEach(it -> wereHeld.add(it.house()));
+    }
     while (true) {
       Survey survey = ledgers.survey();
       Set<Integer> held = survey.holds().keySet();
@@ -76,6 +82,19 @@ final class Reconciling {
         throw new CommandFailure(obstacle(survey, held.isEmpty() ? told.keySet() : held));
       }
       boolean isLastWord = allTold && !(books.bundled() && houses.areFolders());
+      Set<String> left = housesIn(survey.holds());
+      if (allTold
+          && !survey.holds().containsValue(List.of())
+          && told.keySet().stream().allMatch(survey::hasOwner)
+          && !left.containsAll(wereHeld)
+          && held.stream()
+              .map(survey::settlementTrouble)
+              .noneMatch(it -> it.isEmpty() || it.contains(Marks.AWAITS_EXPORT))) {
+        out.printf(
+            "The sales of %s are still held: %s. Then vouch again, with no --lost.%n",
+            String.join(" and ", left), obstacle(survey, held));
+        return books;
+      }
       if (isLastWord && allSay(survey, held, LostAddress.ADVICE)) {
         throw new CommandFailure(obstacle(survey, held));
       }
@@ -93,6 +112,10 @@ final class Reconciling {
         told = give(books);
       }
     }
+  }
+
+  private static Set<String> housesIn(Map<Integer, List<String>> holds) {
+    return holds.values().stream().flatMap(List::stream).collect(toCollection(TreeSet::new));
   }
 
   private static boolean allSay(Survey survey, Set<Integer> held, String trouble) {

@@ -97,6 +97,19 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin Shortfall shortfall;
 
   @Option(
+      names = "--digest",
+      paramLabel = "HEX",
+      description =
+          "With FILE: what 'gavel backup' printed, if the backup is from before 0.6.0 or --secrets lacks the secret that signed it.")
+  @Nullable String digest;
+
+  @Option(
+      names = "--whole-archive",
+      description =
+          "With --archive: your word that it has its newest objects, if no receiver can show that. A lot that it lacks can be sold again.")
+  boolean wholeArchive;
+
+  @Option(
       names = "--after-epoch",
       paramLabel = "N",
       description =

@@ -36,6 +36,7 @@ public final class RevocationLink implements AutoCloseable {
   private volatile CompletableFuture<Void> firstRead = CompletableFuture.completedFuture(null);
   private volatile List<String> seeds;
   private @Nullable Ledgers ledgers;
+  private boolean following;
   private int turn;
   private int unanswered;
 
@@ -59,11 +60,16 @@ public final class RevocationLink implements AutoCloseable {
   /** Any thread may call it. */
   public synchronized void announced(String address) {
     if (learnsSeeds && !seeds.contains(address)) {
-      boolean isFirst = seeds.isEmpty();
       seeds = Stream.concat(Stream.of(address), seeds.stream()).limit(MOST_LEARNT_SEEDS).toList();
-      if (isFirst) {
-        follow();
-      }
+      expectAnnouncement();
+    }
+  }
+
+  /** From now on no token is taken until a ledger has given the list. */
+  public synchronized void expectAnnouncement() {
+    if (learnsSeeds && !following) {
+      following = true;
+      follow();
     }
   }
 
@@ -97,6 +103,9 @@ public final class RevocationLink implements AutoCloseable {
   }
 
   private CompletableFuture<Answer> askNextSeed(Ask ask) {
+    if (seeds.isEmpty()) {
+      return CompletableFuture.completedFuture(Ledgers.SILENCE);
+    }
     // A restore gives the seeds a new cluster's id, and this process runs through it.
     if (unanswered >= seeds.size()) {
       unanswered = 0;

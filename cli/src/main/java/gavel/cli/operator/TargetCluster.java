@@ -23,7 +23,7 @@ final class TargetCluster {
       description = "Instead of --dir: any ledger nodes of a cluster on other machines.")
   List<String> ledgers = new ArrayList<>();
 
-  @Option(names = "--secrets", paramLabel = "FILE", description = "With --ledger: its secrets.")
+  @Option(names = "--secrets", paramLabel = "FILE", description = "Instead of --dir: its secrets.")
   @Nullable Path secrets;
 
   /** The processes of a local cluster. Of any other, only the directory knows. */
@@ -33,6 +33,10 @@ final class TargetCluster {
 
   Secrets secrets() throws IOException {
     return secrets == null ? folder.secrets() : Secrets.read(secrets);
+  }
+
+  boolean hasSecrets() throws IOException {
+    return secrets != null || folder.exists();
   }
 
   Ledgers connect() throws IOException {

@@ -82,7 +82,7 @@ class BackupCommandTest {
     for (BackupPart part : parts.subList(0, parts.size() - 1)) {
       part.writeDelimitedTo(digest.watching(OutputStream.nullOutputStream()));
     }
-    assertThat(parts.getLast()).isEqualTo(digest.last());
+    assertThat(parts.getLast().getDigest()).isEqualTo(digest.last().getDigest());
   }
 
   /** The follower hangs up when it is asked for its second piece. */

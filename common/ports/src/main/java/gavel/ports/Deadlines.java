@@ -149,9 +149,6 @@ public final class Deadlines {
   /** By now a ledger that is at work has called its receiver. */
   public static final long BOOKS_CALLED = BOOKS_POLL + STEP;
 
-  /** A receiver that has had no call for this long is no longer serving its cluster. */
-  public static final long BOOKS_SILENCE = 2 * BOOKS_CALLED;
-
   // Leases
 
   /** A lane whose round trip takes longer than this is lagging. */
@@ -252,11 +249,14 @@ public final class Deadlines {
   /** A call to S3 fails after this much silence. */
   public static final long STORE_CALL = 10_000;
 
-  /** A store is reported silent. A folder on a server that has gone may never fail a call. */
+  /** A store is reported silent. */
   public static final long STORE_SILENCE = STORE_CALL * 3 / 2;
 
   /** A snapshot's upload is given up, since its cursor keeps old files on the disk. */
   public static final long STUCK_UPLOAD = 2 * STORE_SILENCE;
+
+  /** A call to a folder fails. A sync shows no progress, so it has longer than a call to S3. */
+  public static final long FOLDER_CALL = 6 * STORE_CALL;
 
   // Stopping
 

@@ -1,6 +1,7 @@
 package gavel.ports;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,14 @@ public interface SettlementSink {
   default void check(
       int shard, long fencingToken, long time, List<Position> positions, Consumer<Outcome> done) {
     done.accept(Outcome.FAILED);
+  }
+
+  /**
+   * The time of the latest close or adjustment that the shard has had booked, or 0 if there is none
+   * or the receiver is not one that can say. It blocks.
+   */
+  default long latestBooking(int shard) throws IOException {
+    return 0;
   }
 
   /** Tells the bundled receiver that this cluster is at work. It does not block. */

@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import com.google.protobuf.ByteString;
 import gavel.ledger.settlement.Marks;
 import gavel.ports.HouseCalls;
 import gavel.ports.HouseCalls.Delivery;
@@ -7,6 +8,7 @@ import gavel.ports.HouseCalls.Target;
 import gavel.ports.SettlementSink;
 import gavel.protocol.auction.FeedEvent;
 import gavel.protocol.auction.Settlement;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -36,7 +38,7 @@ final class HouseSystems {
   }
 
   /** The cluster's receiver or the house's own, as one node calls it. */
-  SettlementSink accounts(String node, boolean own) {
+  private SettlementSink accounts(String node, boolean own) {
     return (shard, token, _, body, done) -> {
       Settlement sent = Messages.parse(Settlement.parser(), body);
       if (Marks.isMark(sent)) {
@@ -64,6 +66,21 @@ final class HouseSystems {
           sentToOwn.computeIfAbsent(charge, _ -> own) == own,
           () -> "sent to both receivers: " + sent);
       receiver.deliver(node, shard, token, body, done);
+    };
+  }
+
+  SettlementSink clustersReceiver(String node) {
+    return new SettlementSink() {
+      @Override
+      public void deliver(
+          int shard, long token, long time, ByteString body, Consumer<Outcome> done) {
+        accounts(node, false).deliver(shard, token, time, body, done);
+      }
+
+      @Override
+      public long latestBooking(int shard) throws IOException {
+        return receiver.latestBooking(shard);
+      }
     };
   }
 

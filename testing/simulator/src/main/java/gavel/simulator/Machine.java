@@ -109,7 +109,7 @@ final class Machine {
             process,
             process.cluster,
             opened,
-            systems.accounts(name, false),
+            systems.clustersReceiver(name),
             systems.calledBy(name),
             store == null ? null : store.archiveOf(process, opened.database(), scenario));
     process.acceptor = node;

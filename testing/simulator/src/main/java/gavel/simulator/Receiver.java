@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.ledger.settlement.Marks;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.Settlement;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ final class Receiver {
   }
 
   Health health = Health.UP;
+  boolean isBundled = true;
 
   /** Hears which node's call has just made a booking, before that node does. */
   Consumer<String> onBooking = node -> {};
@@ -31,6 +33,7 @@ final class Receiver {
   private final Map<String, Settlement> marks = new HashMap<>();
   private final Map<Lot, Settlement> standing = new HashMap<>();
   private final Map<Lot, Settlement> byLot = new LinkedHashMap<>();
+  private final Map<Integer, Long> latest = new HashMap<>();
   private final Map<Integer, Long> tokens = new HashMap<>();
 
   Receiver(World world, Evidence evidence) {
@@ -40,6 +43,13 @@ final class Receiver {
 
   @Nullable Settlement bookingFor(Lot lot) {
     return byLot.get(lot);
+  }
+
+  long latestBooking(int shard) throws IOException {
+    if (health == Health.DOWN) {
+      throw new IOException("no answer");
+    }
+    return isBundled ? latest.getOrDefault(shard, 0L) : 0;
   }
 
   List<Settlement> export() {
@@ -91,6 +101,7 @@ final class Receiver {
       return Outcome.FENCED;
     }
     booked.put(settlement.getId(), settlement);
+    latest.merge(shard, settlement.getClosedAt(), Math::max);
     Check.ONE_SETTLEMENT.require(
         !isClose || byLot.put(lot, settlement) == null, () -> lot + " booked twice");
     standing.merge(

@@ -4,14 +4,17 @@ import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.archive.ShardLoader;
+import gavel.ports.Deadlines;
 import gavel.ports.ObjectStore;
 import gavel.protocol.archive.RestorePlan;
 import gavel.protocol.auction.Query;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
@@ -25,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,9 +103,7 @@ class ArchiveRestoreTest {
   void aFrozenClusterThatWakesSealedCallsNoReceiverOrWebhook(int seed) throws IOException {
     var sale = new ArchivedSale(seed, 3);
     sale.cluster.receiver.health = Receiver.Health.DOWN;
-    var endpoint = Endpoint.newBuilder().setUrl("https://house.example").setSecret("s");
-    var webhook = Webhook.newBuilder().setId("w").setEndpoint(endpoint);
-    change(sale, HouseChange.newBuilder().setWebhook(webhook));
+    addWebhook(sale);
     Lot closed = sale.closeOne();
     sale.awaitArchived();
     List<SimProcess> frozen =
@@ -158,6 +158,33 @@ class ArchiveRestoreTest {
 
     assertThat(sale.view(LOT).getPrice()).isEqualTo(price);
     assertThat(sale.store.objects).containsAllEntriesOf(parents);
+  }
+
+  @Test
+  void anAbandonedShardNeedsNothingOfTheClusterBefore() throws IOException {
+    var sale =
+        new ArchivedSale(
+            7, 4, it -> it.network.world.after(301, () -> it.machines.getLast().stop(false)));
+    int shards = sale.owners().size();
+    Machine newcomer = sale.machines.getLast();
+    newcomer.start();
+    for (int i = 0;
+        i < 60_000 && sale.replicas().stream().allMatch(it -> it.getShard() < shards);
+        i++) {
+      sale.world.run(1);
+    }
+    newcomer.stop(false);
+    sale.world.run(200_000);
+    assertThat(sale.holdings(0).facts())
+        .anyMatch(it -> it.getShard().getState() == ShardRecord.State.ABANDONED);
+    String lost = new ClusterLineage(sale.store).latest("");
+    sale.loseEverythingAndRestore();
+    sale.awaitArchived();
+
+    sale.store.objects.replaceAll(
+        (name, content) -> name.startsWith(lost) ? ByteString.copyFromUtf8("?") : content);
+
+    assertThat(sale.holdings(0).needsBookings()).isFalse();
   }
 
   @Test
@@ -285,21 +312,45 @@ class ArchiveRestoreTest {
     }
   }
 
-  /** Pins a limit: it cannot tell a seal that it does not see from an outage of the store. */
   @Test
-  @Tag("known-limit")
-  void aLostClusterThatCannotReachTheStoreStillCallsTheReceiver() throws IOException {
+  void aLostClusterThatCannotReachTheStoreCallsNoReceiverOrWebhook() throws IOException {
     var sale = new ArchivedSale(1, 3);
     sale.cluster.receiver.health = Receiver.Health.DOWN;
+    addWebhook(sale);
     Lot closed = sale.closeOne();
     sale.awaitArchived();
     sale.store.health = SimStore.Health.DOWN;
     sale.claim(sale.machines, 0);
+    sale.world.run(Deadlines.ARCHIVE_WAIT);
     sale.cluster.receiver.health = Receiver.Health.UP;
     sale.world.run(60_000);
 
-    assertThatThrownBy(() -> assertThat(sale.isBooked(closed)).isFalse())
-        .isInstanceOf(AssertionError.class);
+    assertThat(sale.isBooked(closed)).isFalse();
+    assertThat(sale.cluster.houseSystems.posted(LOT.sale())).isEmpty();
+  }
+
+  @Test
+  void aLiveClusterCallsThemAgainOnceTheStoreAnswers() {
+    var sale = new ArchivedSale(1, 3);
+    sale.cluster.receiver.health = Receiver.Health.DOWN;
+    addWebhook(sale);
+    Lot closed = sale.closeOne();
+    sale.awaitArchived();
+    sale.store.health = SimStore.Health.DOWN;
+    sale.world.run(20_000);
+    sale.cluster.receiver.health = Receiver.Health.UP;
+    sale.store.health = SimStore.Health.UP;
+    sale.world.run(20_000);
+
+    assertThat(sale.isBooked(closed)).isTrue();
+    assertThat(sale.cluster.houseSystems.posted(LOT.sale())).isNotEmpty();
+  }
+
+  private static void addWebhook(ArchivedSale sale) {
+    var endpoint = Endpoint.newBuilder().setUrl("https://house.example").setSecret("s");
+    change(
+        sale,
+        HouseChange.newBuilder().setWebhook(Webhook.newBuilder().setId("w").setEndpoint(endpoint)));
   }
 
   /** Damage to one object at a time either does no harm or is reported. */

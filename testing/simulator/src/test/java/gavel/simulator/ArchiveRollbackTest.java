@@ -4,8 +4,12 @@ import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.archive.ClusterLineage;
+import gavel.ports.Deadlines;
+import gavel.protocol.directory.ReplicaStatus;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +51,22 @@ class ArchiveRollbackTest {
     sale.world.run(15_000);
     sale.cluster.receiver.health = Receiver.Health.UP;
     sale.world.run(60_000);
+
+    assertThat(sale.isBooked(closed)).isFalse();
+  }
+
+  @Test
+  void anIdleNodeSoonSeesThatTheStoreHasLostAPendingClose() {
+    var sale = new ArchivedSale(3, 3);
+    Set<String> copy = copyOf(sale);
+    sale.cluster.receiver.health = Receiver.Health.DOWN;
+    Lot closed = sale.closeOne();
+    sale.awaitArchived();
+    sale.store.objects.keySet().retainAll(copy);
+    sale.store.unwritable = name -> name.contains("/snapshots/");
+    sale.world.run(Deadlines.ARCHIVE_WAIT);
+    sale.cluster.receiver.health = Receiver.Health.UP;
+    sale.world.run(10_000);
 
     assertThat(sale.isBooked(closed)).isFalse();
   }
@@ -95,6 +115,61 @@ class ArchiveRollbackTest {
         .isEqualTo(within);
     sale.finish(sale.machines, sale.claim(sale.machines, until));
     assertThat(sale.view(LOT).getPrice()).isEqualTo(within ? lastKept : early);
+  }
+
+  @Test
+  void aVouchStaysHeldIfTheBooksShowThatTheArchiveLags() {
+    var sale = new ArchivedSale(5, 3);
+    vouchWithALaggingStore(sale);
+
+    assertThat(sale.replicas()).anyMatch(it -> it.getOwner() && it.getAwaitsBooks());
+    assertThat(sale.owners()).anyMatch(it -> it.getTrouble().contains("--bookings"));
+  }
+
+  /** Pins a limit: only the bundled receiver can be asked. */
+  @Test
+  @Tag("known-limit")
+  void withAnotherReceiverAVouchStillTrustsALaggingArchive() {
+    var sale = new ArchivedSale(5, 3);
+    sale.cluster.receiver.isBundled = false;
+    vouchWithALaggingStore(sale);
+
+    assertThat(sale.replicas()).noneMatch(ReplicaStatus::getAwaitsBooks);
+  }
+
+  private static void vouchWithALaggingStore(ArchivedSale sale) {
+    Set<String> copy = copyOf(sale);
+    Machine survivor = sale.machines.getFirst();
+    List<SimNetwork.Cut> cuts = Disaster.isolate(sale.cluster, survivor);
+    sale.settleOne();
+    List<Machine> lost = sale.machines.subList(1, 3);
+    lost.forEach(machine -> machine.stop(false));
+    sale.world.run(100);
+    sale.store.objects.keySet().retainAll(copy);
+    cuts.forEach(sale.cluster.network::mend);
+    lost.forEach(machine -> machine.seeds = List.of(survivor.name));
+    lost.forEach(sale::empty);
+    sale.world.run(3000);
+    sale.operator.vouch(lost.stream().map(it -> it.name).toList(), () -> true);
+    sale.world.run(30_000);
+  }
+
+  @Test
+  void aTimeBeforeARestoredClustersFirstSnapshotsIsAGap() throws IOException {
+    var sale = new ArchivedSale(6, 3);
+    sale.awaitArchived();
+    sale.store.unwritable = name -> name.contains("/snapshots/");
+    sale.loseEverythingAndRestore();
+    sale.resume();
+    sale.bid();
+    long until = sale.world.time();
+    sale.world.run(40_000);
+    sale.bid();
+    sale.world.run(40_000);
+    sale.store.unwritable = _ -> false;
+    sale.awaitArchived();
+
+    assertThat(sale.holdings(until).gaps()).isNotEmpty();
   }
 
   private static Set<String> copyOf(ArchivedSale sale) {

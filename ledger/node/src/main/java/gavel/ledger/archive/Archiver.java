@@ -97,11 +97,11 @@ public final class Archiver {
     return shard == null || !shard.isCurrent() ? Archived.NOTHING : shard.archived();
   }
 
-  /** A lost cluster's call would make the receiver take the restored one for a rehearsal. */
+  /** A node that cannot read the store may be of a cluster that a restore has replaced. */
   public boolean mayCallReceiver(Replica replica) {
     return archive == null
         || policyOf(replica).getId().isEmpty()
-        || (stream != null && !stream.mayBeSealed());
+        || (stream != null && stream.isSurelyOpen());
   }
 
   private boolean isRequired(Replica replica) {
@@ -242,7 +242,8 @@ public final class Archiver {
       }
       if (stream != null && stream.policy.equals(policy)) {
         shards.put(
-            replica.shard(), new ShardArchiver(replica, owner, note, stream, database, loop));
+            replica.shard(),
+            new ShardArchiver(replica, owner, note, stream, database, loop, services.accounts()));
       }
     }
   }

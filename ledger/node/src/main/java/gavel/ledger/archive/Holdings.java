@@ -33,10 +33,13 @@ public final class Holdings {
   private final String cluster;
   private final long until;
   private final NavigableMap<Integer, RestorePlan.Source> sources = new TreeMap<>();
-  private final List<Fact> facts;
+  private List<Fact> facts = List.of();
 
   /** By shard, its first run that is too late for the time. */
   private final Map<Integer, RestorePlan.Source> tooLate = new TreeMap<>();
+
+  /** Times in which a restored shard was served, before its first snapshot. */
+  private final List<String> firstGaps = new ArrayList<>();
 
   private int shards;
   private long lastEpoch;
@@ -48,19 +51,18 @@ public final class Holdings {
     this.lineage = new ClusterLineage(store);
     this.cluster = cluster;
     this.until = until;
-    gather(cluster, until, false);
-    RestorePlan.Source directory = sources.get(Shards.DIRECTORY);
-    if (directory == null) {
+    gather(workspace, cluster, until, false);
+    if (!sources.containsKey(Shards.DIRECTORY)) {
       throw new ClusterLineage.Refusal(
           "the archive has no snapshot of cluster %s's directory%s"
               .formatted(cluster, until == 0 ? "" : " from before " + Instant.ofEpochMilli(until)));
     }
-    facts = new ShardLoader(store, workspace).facts(directory);
     shards = Math.max(shards, Recoveries.shards(facts).size());
   }
 
   /** A restored shard settles nothing before its first run, so until then its parent's will do. */
-  private void gather(String id, long before, boolean needsBookings) throws IOException {
+  private void gather(Workspace workspace, String id, long before, boolean needsBookings)
+      throws IOException {
     var names = new ObjectNames(id);
     Controls controls = Controls.read(store, names);
     lastEpoch = Math.max(lastEpoch, Epoch.of(controls.highestFence()));
@@ -78,7 +80,7 @@ public final class Holdings {
             : lineage.originOf(id).filter(it -> before < it.getTime());
     if (later.isPresent()) {
       lastEpoch = Math.max(lastEpoch, later.get().getEpoch());
-      gather(later.get().getParentId(), before, true);
+      gather(workspace, later.get().getParentId(), before, true);
       return;
     }
     for (var each : runs.entrySet()) {
@@ -107,15 +109,43 @@ public final class Holdings {
             each.getKey(), RestorePlan.Source.newBuilder().setCluster(id).setRun(name).build());
       }
     }
+    RestorePlan.Source directory = sources.get(Shards.DIRECTORY);
+    if (directory != null && directory.getCluster().equals(id)) {
+      facts = new ShardLoader(store, workspace).facts(directory);
+    }
+    List<Integer> abandoned =
+        Recoveries.shards(facts).stream()
+            .filter(it -> it.getState() == ShardRecord.State.ABANDONED)
+            .map(ShardRecord::getShard)
+            .toList();
     int restored = controls.oldest().getEarlierShards();
-    boolean whole = IntStream.range(0, restored).allMatch(sources::containsKey);
+    boolean whole =
+        IntStream.range(0, restored)
+            .allMatch(it -> sources.containsKey(it) || abandoned.contains(it));
     Optional<RestorePlan> origin = whole ? Optional.empty() : lineage.originOf(id);
     if (origin.isPresent()) {
       RestorePlan plan = origin.get();
       lastEpoch = Math.max(lastEpoch, plan.getEpoch());
+      for (var each : tooLate.entrySet()) {
+        RestorePlan.Source first = each.getValue();
+        if (before == until
+            && first.getCluster().equals(id)
+            && !sources.containsKey(each.getKey())) {
+          long stamp = history(each.getKey(), first).run(first.getRun()).getSnapshot().getStamp();
+          firstGaps.add(
+              gap(
+                  each.getKey(),
+                  Instant.ofEpochMilli(plan.getTime()),
+                  Instant.ofEpochMilli(stamp)));
+        }
+      }
       long earlier = LongStream.of(before, plan.getUntil()).filter(it -> it != 0).min().orElse(0);
       boolean renewed = controls.newest().getGeneration() > plan.getArchive().getGeneration();
-      gather(plan.getParentId(), earlier, needsBookings || renewed || plan.getBookingsCount() > 0);
+      gather(
+          workspace,
+          plan.getParentId(),
+          earlier,
+          needsBookings || renewed || plan.getBookingsCount() > 0);
     }
   }
 
@@ -160,7 +190,7 @@ public final class Holdings {
 
   /** Says of each shard what it may lack from before the time, though the archive goes on later. */
   public List<String> gaps() throws IOException {
-    List<String> gaps = new ArrayList<>();
+    List<String> gaps = new ArrayList<>(firstGaps);
     for (var each : tooLate.entrySet()) {
       int shard = each.getKey();
       Run next = history(shard, each.getValue()).run(each.getValue().getRun());
@@ -172,14 +202,14 @@ public final class Holdings {
         }
       } else if (source.getCluster().equals(each.getValue().getCluster())) {
         endBefore(history(shard, source), source, next)
-            .ifPresent(
-                end ->
-                    gaps.add(
-                        "the archive has nothing of shard %d between %s and %s"
-                            .formatted(shard, end, resumed)));
+            .ifPresent(end -> gaps.add(gap(shard, end, resumed)));
       }
     }
     return gaps;
+  }
+
+  private static String gap(int shard, Instant from, Instant to) {
+    return "the archive has nothing of shard %d between %s and %s".formatted(shard, from, to);
   }
 
   private static Optional<Instant> endBefore(

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class LogStream {
   private static final Logger LOG = LoggerFactory.getLogger(LogStream.class);
 
-  /** How often a node with nothing to write looks for its newest objects. */
+  /** How often a node with nothing to write or settle looks for its newest objects. */
   private static final long WATCH_MILLIS = 30_000;
 
   private record Write(
@@ -85,12 +85,9 @@ final class LogStream {
     return controls != null && controls.isSealed();
   }
 
-  /** Whether it is sealed, or was away and has yet to look. A silent store is soon given up on. */
-  boolean mayBeSealed() {
-    long now = loop.millis();
-    return isSealed()
-        || now - tickedAt > Deadlines.ARCHIVE_STALL
-        || (!listedSinceWaking && now - wokeAt < Deadlines.ARCHIVE_WAIT);
+  /** Whether it is open, and has not stood still since it saw that. */
+  boolean isSurelyOpen() {
+    return isOpen() && listedSinceWaking && loop.millis() - tickedAt <= Deadlines.ARCHIVE_STALL;
   }
 
   long fenceOf(int shard) {
@@ -156,7 +153,8 @@ final class LogStream {
               });
     } else if (now >= nextCheck) {
       busy = true;
-      check(!isOpen() || now - watchedAt >= WATCH_MILLIS, () -> {});
+      boolean settling = shards.stream().anyMatch(ShardArchiver::hasUnsettledLots);
+      check(!isOpen() || settling || now - watchedAt >= WATCH_MILLIS, () -> {});
     }
   }
 

@@ -9,6 +9,7 @@ import gavel.ledger.requests.Owner;
 import gavel.ports.Background;
 import gavel.ports.Loop;
 import gavel.ports.ObjectStore;
+import gavel.ports.SettlementSink;
 import gavel.protocol.archive.ArchiveNote;
 import gavel.protocol.archive.Run;
 import gavel.protocol.archive.Segment;
@@ -84,14 +85,15 @@ final class ShardArchiver {
       ArchiveNote logged,
       LogStream stream,
       Database database,
-      Loop loop) {
+      Loop loop,
+      SettlementSink receiver) {
     this.replica = replica;
     this.raft = replica.raft();
     this.stream = stream;
     this.database = database;
     this.loop = loop;
     tenures = Tenures.after(logged, raft, owner.fencingToken(), stream.id);
-    succession = new Succession(replica, owner, stream, logged, tenures);
+    succession = new Succession(replica, owner, stream, logged, tenures, receiver);
     note = logged.toBuilder().clearRun().clearTenures().addAllTenures(tenures.latest());
     currentAt = loop.millis() - inheritedLag(logged);
     notedAt = loop.millis() - NOTE_MILLIS;
@@ -296,6 +298,11 @@ final class ShardArchiver {
     return replica.state().machine() instanceof AuctionMachine auction
         ? auction.lastSettlement()
         : 0;
+  }
+
+  boolean hasUnsettledLots() {
+    return replica.state().machine() instanceof AuctionMachine auction
+        && auction.unsettledLots() > 0;
   }
 
   long unsentEntries() {

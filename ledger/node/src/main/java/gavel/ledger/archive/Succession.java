@@ -1,13 +1,13 @@
 package gavel.ledger.archive;
 
 import gavel.auction.AuctionMachine;
-import gavel.auction.OwnerCommands;
 import gavel.consensus.Raft;
 import gavel.directory.Shards;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.requests.Owner;
 import gavel.ports.Deadlines;
 import gavel.ports.ObjectStore;
+import gavel.ports.SettlementSink;
 import gavel.protocol.Epoch;
 import gavel.protocol.archive.ArchiveNote;
 import gavel.protocol.archive.Run;
@@ -41,6 +41,8 @@ final class Succession {
   private final ArchiveNote logged;
 
   private final Tenures tenures;
+  private final SettlementSink receiver;
+  private @Nullable VouchEnd vouchEnd;
   private boolean asking;
   private boolean checked;
   private boolean contradicted;
@@ -49,7 +51,14 @@ final class Succession {
   private String unreadable = "";
   private long nextAttempt;
 
-  Succession(Replica replica, Owner owner, LogStream stream, ArchiveNote logged, Tenures tenures) {
+  Succession(
+      Replica replica,
+      Owner owner,
+      LogStream stream,
+      ArchiveNote logged,
+      Tenures tenures,
+      SettlementSink receiver) {
+    this.receiver = receiver;
     this.logged = logged;
     this.tenures = tenures;
     this.replica = replica;
@@ -78,6 +87,9 @@ final class Succession {
     if (token() < stream.fenceOf(replica.shard())) {
       return "a vouch has shut this owner out of the archive; stop the nodes that were named as lost";
     }
+    if (vouchEnd != null && awaitsBooks() && !contradicted) {
+      return vouchEnd.trouble();
+    }
     return contradicted
         ? "the archive has a history that this owner lacks, so its nodes are on old disks"
         : unreadable;
@@ -93,6 +105,9 @@ final class Succession {
   }
 
   void advance() {
+    if (vouchEnd != null && awaitsBooks()) {
+      vouchEnd.advance();
+    }
     if (checked || asking || !stream.isOpen() || replica.clock().now() < nextAttempt) {
       return;
     }
@@ -205,7 +220,13 @@ final class Succession {
     boolean fenced =
         Epoch.of(found.controls().fenceOf(stream.policy.getGeneration(), replica.shard())) == epoch;
     if (held && !rolledBack && fenced && epoch > Epoch.of(writer) && awaitsBooks()) {
-      finishVouch(epoch);
+      vouchEnd =
+          new VouchEnd(
+              replica,
+              owner,
+              stream.archive.background(),
+              receiver,
+              () -> history.lastStamp(found.last()));
     }
   }
 
@@ -223,14 +244,5 @@ final class Succession {
 
   private boolean awaitsBooks() {
     return replica.state().machine() instanceof AuctionMachine auction && auction.awaitsBooks();
-  }
-
-  /** The lost owners settled only what this log holds, so the books have nothing to add. */
-  private void finishVouch(long epoch) {
-    var auction = (AuctionMachine) replica.state().machine();
-    for (String sale : auction.houses("", Integer.MAX_VALUE).keySet()) {
-      owner.enqueue(OwnerCommands.reconciled(sale), (_, _) -> {});
-    }
-    owner.enqueue(OwnerCommands.booksRead(epoch), (_, _) -> {});
   }
 }

@@ -94,9 +94,6 @@ public final class Settler {
   }
 
   public void drive(Owner owner) {
-    if (!services.mayCallReceiver().test(replica)) {
-      return;
-    }
     followHouses();
     if (auction.lastSettlement() > settleable) {
       long archived =
@@ -132,9 +129,7 @@ public final class Settler {
           () -> ByteString.EMPTY,
           (status, _) -> {
             confirming = false;
-            if (status == Status.OK
-                && services.mayCallReceiver().test(replica)
-                && isStillArchived()) {
+            if (status == Status.OK && isStillArchived()) {
               long time = replica.wallTime();
               for (Destination destination : destinations) {
                 destination.window().take().forEach(it -> deliver(owner, destination, it, time));
@@ -146,7 +141,8 @@ public final class Settler {
 
   /** An archive that is lost or replaced no longer has what it had. */
   private boolean isStillArchived() {
-    return services.archived().apply(replica).settlements() >= settleable;
+    return services.mayCallReceiver().test(replica)
+        && services.archived().apply(replica).settlements() >= settleable;
   }
 
   private void followHouses() {

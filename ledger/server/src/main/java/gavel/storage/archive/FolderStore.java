@@ -11,6 +11,7 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -19,14 +20,16 @@ import java.util.TreeSet;
 /** Objects as files under a folder, which several machines may share. */
 final class FolderStore implements ObjectStore {
   private final Path root;
+  private final FolderCalls calls;
 
-  FolderStore(Path root) {
+  FolderStore(Path root, Duration silence) {
+    calls = new FolderCalls(silence);
     this.root = root;
   }
 
   @Override
   public void prepare() throws IOException {
-    Folders.create(root);
+    calls.make(() -> Folders.create(root));
   }
 
   /** A folder that has gone may only be unmounted, so it is not made again. */
@@ -38,6 +41,10 @@ final class FolderStore implements ObjectStore {
 
   @Override
   public boolean create(String name, ByteString content) throws IOException {
+    return calls.make(() -> write(name, content));
+  }
+
+  private boolean write(String name, ByteString content) throws IOException {
     requireRoot();
     Path file = root.resolve(name);
     Folders.create(Objects.requireNonNull(file.getParent()));
@@ -51,6 +58,10 @@ final class FolderStore implements ObjectStore {
 
   @Override
   public ByteString get(String name) throws IOException {
+    return calls.make(() -> read(name));
+  }
+
+  private ByteString read(String name) throws IOException {
     try {
       return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(root.resolve(name)));
     } catch (NoSuchFileException _) {
@@ -61,30 +72,38 @@ final class FolderStore implements ObjectStore {
 
   @Override
   public boolean has(String name) throws IOException {
-    boolean found = Files.exists(root.resolve(name));
-    requireRoot();
-    return found;
+    return calls.make(
+        () -> {
+          boolean found = Files.exists(root.resolve(name));
+          requireRoot();
+          return found;
+        });
   }
 
   @Override
   public List<String> list(String prefix, String after, int most) throws IOException {
-    NavigableSet<String> names = new TreeSet<>();
-    collect(prefix, after, most, names);
-    requireRoot();
-    return List.copyOf(names);
+    return calls.makeLong(
+        progress -> {
+          NavigableSet<String> names = new TreeSet<>();
+          collect(prefix, after, most, names, progress);
+          requireRoot();
+          return List.copyOf(names);
+        });
   }
 
-  private void collect(String folder, String after, int most, NavigableSet<String> into)
+  private void collect(
+      String folder, String after, int most, NavigableSet<String> into, Runnable progress)
       throws IOException {
     try (var entries = Files.newDirectoryStream(root.resolve(folder), "[!.]*")) {
       for (Path entry : entries) {
+        progress.run();
         String name = folder + entry.getFileName();
         boolean early = (name + "/").compareTo(after) < 0 && !after.startsWith(name + "/");
         if (early || (into.size() == most && name.compareTo(into.last()) > 0)) {
           continue;
         }
         if (Files.isDirectory(entry)) {
-          collect(name + "/", after, most, into);
+          collect(name + "/", after, most, into, progress);
         } else if (name.compareTo(after) > 0) {
           into.add(name);
           if (into.size() > most) {
@@ -101,12 +120,22 @@ final class FolderStore implements ObjectStore {
 
   @Override
   public void deleteUnfinished(String prefix, long beforeMillis) throws IOException {
+    calls.makeLong(
+        progress -> {
+          removeDrafts(prefix, beforeMillis, progress);
+          return prefix;
+        });
+  }
+
+  private void removeDrafts(String prefix, long beforeMillis, Runnable progress)
+      throws IOException {
     try (var folders = Files.newDirectoryStream(root.resolve(prefix), Files::isDirectory)) {
       for (Path folder : folders) {
+        progress.run();
         try (var drafts = Files.newDirectoryStream(folder, ".*")) {
           for (Path draft : drafts) {
             if (Files.getLastModifiedTime(draft).toMillis() < beforeMillis) {
-              delete(root.relativize(draft).toString());
+              remove(draft);
             }
           }
         } catch (NoSuchFileException _) {
@@ -122,7 +151,14 @@ final class FolderStore implements ObjectStore {
 
   @Override
   public void delete(String name) throws IOException {
-    Path file = root.resolve(name);
+    calls.make(
+        () -> {
+          remove(root.resolve(name));
+          return name;
+        });
+  }
+
+  private static void remove(Path file) throws IOException {
     Files.deleteIfExists(file);
     try {
       Files.deleteIfExists(Objects.requireNonNull(file.getParent()));

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /** Blocking jobs on threads of their own. */
 public final class SideBySide {
-  private static final ExecutorService THREADS =
+  static final ExecutorService THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("archive-", 0).daemon().factory());
 
   private SideBySide() {}
@@ -57,12 +57,17 @@ public final class SideBySide {
     } catch (InterruptedException _) {
       throw interrupted();
     } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case IOException failure -> throw failure;
-        case RuntimeException failure -> throw failure;
-        case null, default -> throw new IllegalStateException(e);
-      }
+      throw causeOf(e);
     }
+  }
+
+  /** Throws any other kind of failure. */
+  static IOException causeOf(ExecutionException e) {
+    return switch (e.getCause()) {
+      case IOException failure -> failure;
+      case RuntimeException failure -> throw failure;
+      case null, default -> throw new IllegalStateException(e);
+    };
   }
 
   public static void rest(Duration time) throws InterruptedIOException {
@@ -73,7 +78,7 @@ public final class SideBySide {
     }
   }
 
-  private static InterruptedIOException interrupted() {
+  static InterruptedIOException interrupted() {
     Thread.currentThread().interrupt();
     return new InterruptedIOException("it was interrupted");
   }

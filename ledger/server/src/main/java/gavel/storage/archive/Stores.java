@@ -1,6 +1,7 @@
 package gavel.storage.archive;
 
 import gavel.files.Draft;
+import gavel.ports.Deadlines;
 import gavel.ports.ObjectStore;
 import java.io.IOException;
 import java.net.URI;
@@ -9,6 +10,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -34,7 +36,10 @@ public final class Stores {
 
   /** It makes no request. The first secret encrypts, and all decrypt. */
   public static ObjectStore open(String url, List<String> secrets) throws IOException {
-    ObjectStore store = url.startsWith(S3) ? s3(url) : new FolderStore(Path.of(canonical(url)));
+    ObjectStore store =
+        url.startsWith(S3)
+            ? s3(url)
+            : new FolderStore(Path.of(canonical(url)), Duration.ofMillis(Deadlines.FOLDER_CALL));
     return new EncryptedStore(store, secrets);
   }
 

@@ -12,10 +12,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class StoresTest {
@@ -35,6 +37,18 @@ class StoresTest {
     assertThat(SideBySide.run(Collections.nCopies(8, create))).containsOnlyOnce(true);
     assertThat(store.get("a/b")).isEqualTo(CONTENT);
     assertThat(store.list("a/")).containsExactly("a/b");
+  }
+
+  /** Opening a pipe that nobody writes hangs as a dead file server does. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aCallToAFolderThatHangsFails() throws Exception {
+    Path pipe = root.resolve("hung");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    assertThatThrownBy(() -> new FolderStore(root, Duration.ofMillis(100)).get("hung"))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("has not answered");
   }
 
   @Test
@@ -97,7 +111,7 @@ class StoresTest {
       Files.setLastModifiedTime(Files.createFile(stream.resolve(name)), FileTime.fromMillis(1000));
     }
     Files.createFile(stream.resolve(".new"));
-    new FolderStore(root).deleteUnfinished("log/", 2000);
+    new FolderStore(root, Duration.ofMinutes(1)).deleteUnfinished("log/", 2000);
 
     assertThat(stream.toFile().list()).containsExactlyInAnyOrder(".new", "object");
   }
