@@ -43,7 +43,7 @@ Each setting aside makes a new `damaged/N/`. In 0.4.0 a second one deleted the f
 ## The receiver
 
 Webhooks name their cluster. The plan was that the bundled receiver serves one id until an operator gives it another. That would have added a step to every restore, and stopped those that follow the guide of 0.4.0.
-So [a newcomer takes over](../docs/settlement.md#one-cluster-at-a-time) if the served cluster stays silent for 5 s, and a pin gives the strict rule.
+So at first a newcomer took over if the served cluster stayed silent for 5 s. That [was wrong both ways](bugs/rehearsal-took-the-receiver.md), and the rule is now strict.
 
 At first a cluster called only once it had settled a lot, so a rehearsal captured the receiver of one that had not. We had thought that ledgers could not introduce themselves, since a house's own receiver expects only settlements.
 Owners now announce their cluster every 2 s, by a request that cannot pass for a webhook: an `OPTIONS` with no body, sent only to the bundled receiver's path, and not repeated to a stranger. Having the receiver ask the ledgers

@@ -56,6 +56,4 @@ each had every history once and in order: one that read throughout, one that sle
 The `upgrade` drill replaces the nodes of 0.4.0 one at a time. A sale's feed answered 400 while its owner was of 0.4.0, which a reader would take as final, and the house's feed said `no_quorum`. Both now say 503 `upgrading`.
 The lists of sales were right or 503 at each step. Afterwards the old sales were in the right lists, and took bars and erasures.
 
-**A limit.** A lost cluster that wakes and cannot see a seal can still post events, which may come after the `history_lost` that covers them. [No sender can prevent it](recoveries-that-stay-open.md).
-
 **Tests.** `FeedApiTest`, `EventFeedTest`, `CourierTest` and `HouseIT`.

@@ -88,7 +88,6 @@ The owner adds it when it logs the hold, so old logs replay as before. It is sen
 ## Limits
 
 - Another house may take the id of a held house's lost sale, if the first export has no booking of it. The second export's bookings of that sale are then reported as not restored.
-- While any held house's receiver is down, `gavel vouch` waits 30 s and fails, even if it has released another house.
 - `--incomplete-bookings` releases all held houses, and not one alone.
 
 **Tests.** `HouseIT` has the refusals and one whole restore, in which another house settles meanwhile and the hold outlasts a restore from the archive. `HeldHouseTest` has the rules. `testing/house-drills/run` plays both rows above by a backup, by `--until` and by a vouch. The simulator's `ONE_SETTLEMENT` checks the order of the calls.

@@ -10,6 +10,4 @@
 
 **Cost.** A real restore that forgets the option calls no house until its ledgers get `--call-houses`. The command and each house's record say so.
 
-**Still open.** With no pin, a rehearsal that is given the real receiver's address and secret takes it from a cluster that is down. The option cannot gate that call: a rehearsal must call its spare receiver, and a ledger cannot tell the two apart. The word has to be given at the receiver, where the pin is, and making that compulsory stops the settlements of every restore that has not pinned.
-
-**Tests.** `RehearsalGuardTest.aBackupsCopyCallsOnlyOnItsOperatorsWordEvenWithTheSameSecret` and `ArchiveRefusalTest.aClusterThatIsNamedIsNotMistakenForACopyOfItsBackup`. `ServedClusterTest.aRehearsalStillDisplacesAClusterThatIsDown` pins what is open.
+**Tests.** `RehearsalGuardTest.aBackupsCopyCallsOnlyOnItsOperatorsWordEvenWithTheSameSecret` and `ArchiveRefusalTest.aClusterThatIsNamedIsNotMistakenForACopyOfItsBackup`.

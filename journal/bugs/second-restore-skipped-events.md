@@ -9,6 +9,6 @@
 **Fix.** From format 5 a position says where its epoch began. A history with no event of that epoch takes the reader back to there.
 A list of each history's epochs would show that the cursor is foreign, but not where it branched off.
 
-**What is left.** A reader that has passed through two abandoned epochs, one after the other, goes back only to where the second began.
+That was not enough for [two abandoned epochs](feed-skipped-after-two-recoveries.md).
 
 **Test.** `EventFeedTest.aSecondRestoreFromANewerBackupPassesOverNoneOfItsEvents`.

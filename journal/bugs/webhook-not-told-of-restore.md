@@ -9,6 +9,6 @@
 **Fix.** After a restore, shard 1 copies each house that has a webhook and no sale, and starts that webhook in the epoch before.
 Telling every restored webhook from each new shard would have raised the alarm again years later.
 
-**What is left.** A vouch that loses a house's first sale in a shard does not tell its webhooks from that shard.
+A vouch had [the same fault](webhook-not-told-of-vouch.md).
 
 **Test.** `HouseIT.aWebhookIsToldOfARestoreThatLostItsHousesOnlySale`.
