@@ -110,10 +110,22 @@ public final class VouchCommand implements Callable<Integer> {
         out.println(
             "They have all that the archive has, so no bookings are needed. Now resume each paused sale.");
       } else {
+        if (!needsBooks) {
+          printArchivesTroubles(ledgers, out);
+        }
         reconcile(source(), ledgers, out);
       }
       return 0;
     }
+  }
+
+  private static void printArchivesTroubles(Ledgers ledgers, PrintWriter out) {
+    ledgers.survey().statuses().values().stream()
+        .flatMap(node -> node.getReplicasList().stream())
+        .map(replica -> replica.getArchive().getTrouble())
+        .filter(trouble -> !trouble.isEmpty())
+        .distinct()
+        .forEach(trouble -> out.printf("The archive is not enough: %s.%n", trouble));
   }
 
   private Path source() throws IOException {
