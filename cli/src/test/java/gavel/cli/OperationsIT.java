@@ -191,8 +191,8 @@ class OperationsIT {
     try (var in = new GZIPInputStream(Files.newInputStream(altered(backup)));
         var out =
             new DigestOutputStream(new GZIPOutputStream(Files.newOutputStream(forged)), sha256)) {
-      BackupPart part;
-      while (!(part = BackupPart.parseDelimitedFrom(in)).hasDigest()) {
+      BackupPart part = BackupPart.parseDelimitedFrom(in);
+      for (; !part.hasDigest(); part = BackupPart.parseDelimitedFrom(in)) {
         part.writeDelimitedTo(out);
       }
       part.toBuilder()

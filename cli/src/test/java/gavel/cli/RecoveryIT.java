@@ -282,7 +282,7 @@ class RecoveryIT {
     gavel("backup", backup, "--dir", dir).succeeded();
     down();
     Path unmarked = copy(folder.dataDir("accounts"));
-    restore(backup, export());
+    Run restored = restore(backup, export());
     awaitTrouble("has shut the lost owners out");
     List<String> marks = Files.readAllLines(export());
     assertThat(marks).isNotEmpty();
@@ -290,6 +290,7 @@ class RecoveryIT {
     LocalCluster.stop(folder, "accounts");
     delete(folder.dataDir("accounts"));
     Files.move(unmarked, folder.dataDir("accounts"));
+    restored.givesReceiverOf(folder);
     gavel("start", "accounts", "--dir", dir).succeeded();
 
     awaitExport(bodies -> bodies.containsAll(marks));
@@ -298,20 +299,22 @@ class RecoveryIT {
   }
 
   /** From a copy with no note beside it, and in an epoch that the clock has no say in. */
-  private void restore(Path backup, Path bookings, String... options) throws Exception {
+  private Run restore(Path backup, Path bookings, String... options) throws Exception {
     down();
     putBack(List.of());
     List<Object> words = new ArrayList<>(List.of("restore", copy(backup), "--name=ledger-1"));
     words.addAll(List.of("--data", folder.dataDir("ledger-1"), "--bookings", bookings));
     words.addAll(List.of("--after-epoch=2000000", "--secrets", folder.secretsFile()));
     words.addAll(List.of(options));
-    gavel(words.toArray()).givesReceiverOf(folder);
+    Run restored = gavel(words.toArray());
+    restored.givesReceiverOf(folder);
     startAll();
     await(
         survey ->
             survey.serving()
                 && survey.cluster().getShardsList().stream()
                     .allMatch(shard -> shard.getRecord().getVotersCount() > 1));
+    return restored;
   }
 
   private void loseAllButTheFirstOf(List<Path> disks) throws Exception {
