@@ -8,6 +8,7 @@ import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,11 @@ public interface Host {
 
   /** Gives this node's replica an operator's word about lost disks, if it is waiting for any. */
   void vouch(int shard, Waiver waiver);
+
+  /** It tells whether a restore would have all that the directory's owner has applied by now. */
+  default BooleanSupplier directoryArchived() {
+    return () -> true;
+  }
 
   default boolean lacksArchive() {
     return false;

@@ -16,9 +16,15 @@ final class HouseRequests {
   private final ListTurns lists;
   private final DirectoryRecords records;
   private final RevocationSpread spread;
+  private final ArchivedRevisions archived;
 
   HouseRequests(
-      DirectoryLog log, ListTurns lists, DirectoryRecords records, RevocationSpread spread) {
+      DirectoryLog log,
+      ListTurns lists,
+      DirectoryRecords records,
+      RevocationSpread spread,
+      ArchivedRevisions archived) {
+    this.archived = archived;
     this.spread = spread;
     this.log = log;
     this.lists = lists;
@@ -51,7 +57,7 @@ final class HouseRequests {
   void revoke(Revocation asked, Consumer<Answer> reply) {
     log.change(
         Change.newBuilder().setRevoke(asked).build(),
-        answer -> spread.await(answer, reply),
+        answer -> spread.await(answer, archived, reply),
         () -> {
           Revocation first = records.underKeyOf(asked);
           return first == null

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 /**
  * Holds back the answer to a revocation until most nodes of each shard with the house's sales have
  * it in their copies. A shard that is then cut off from the directory takes commands only while it
- * has one of those nodes, from which its gateways read the list.
+ * has one of those nodes, from which its gateways read the list. The archive must have it too.
  */
 final class RevocationSpread {
   private static final long LOOK_NANOS = 40_000_000;
@@ -32,7 +32,8 @@ final class RevocationSpread {
   private static final Ask REVISION =
       Ask.newBuilder().setPull(Pull.newBuilder().setSince(Long.MAX_VALUE)).build();
 
-  private record Wait(Fact fact, Answer answer, Consumer<Answer> reply, long until) {}
+  private record Wait(
+      Fact fact, ArchivedRevisions archived, Answer answer, Consumer<Answer> reply, long until) {}
 
   private final Loop loop;
   private final DirectoryRecords copy;
@@ -51,13 +52,13 @@ final class RevocationSpread {
     this.book = book;
   }
 
-  void await(Answer answer, Consumer<Answer> reply) {
+  void await(Answer answer, ArchivedRevisions archived, Consumer<Answer> reply) {
     Fact fact = answer.hasRevocation() ? copy.factUnderKeyOf(answer.getRevocation()) : null;
     if (fact == null) {
       reply.accept(answer);
       return;
     }
-    waits.add(new Wait(fact, answer, reply, loop.millis() + WAIT_MILLIS));
+    waits.add(new Wait(fact, archived, answer, reply, loop.millis() + WAIT_MILLIS));
     if (waits.size() == 1) {
       loop.execute(this::look);
     }
@@ -71,8 +72,9 @@ final class RevocationSpread {
     for (Wait wait : all) {
       List<String> laggards = laggards(wait.fact);
       laggards.forEach(this::ask);
-      if (laggards.isEmpty() || loop.millis() >= wait.until) {
-        Answer answer = wait.answer.toBuilder().setSpreading(!laggards.isEmpty()).build();
+      boolean holds = wait.archived.has(wait.fact.getRevision()) && laggards.isEmpty();
+      if (holds || loop.millis() >= wait.until) {
+        Answer answer = wait.answer.toBuilder().setSpreading(!holds).build();
         replies.add(() -> wait.reply.accept(answer));
       } else {
         waits.add(wait);

@@ -26,6 +26,7 @@ import gavel.protocol.wire.PeerHeartbeat;
 import gavel.protocol.wire.Reply.Status;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -56,6 +57,16 @@ final class DirectoryHost implements Host {
     this.accountsUrl = accountsUrl;
     this.lacksArchive = lacksArchive;
     this.archiver = archiver;
+  }
+
+  @Override
+  public BooleanSupplier directoryArchived() {
+    Replica replica = replicas.get(Shards.DIRECTORY);
+    if (replica == null) {
+      return () -> false;
+    }
+    long index = replica.state().index();
+    return () -> archiver.get().archived(replica).index() >= index;
   }
 
   @Override

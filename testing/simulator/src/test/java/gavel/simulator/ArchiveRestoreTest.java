@@ -14,6 +14,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Revocation;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseBidder;
@@ -344,6 +345,29 @@ class ArchiveRestoreTest {
 
     assertThat(sale.isBooked(closed)).isTrue();
     assertThat(sale.cluster.houseSystems.posted(LOT.sale())).isNotEmpty();
+  }
+
+  @Test
+  void aRevocationIsConfirmedOnlyOnceARestoreWouldHaveIt() throws IOException {
+    var sale = new ArchivedSale(1, 3);
+    sale.awaitArchived();
+    sale.store.health = SimStore.Health.DOWN;
+    for (int i = 0; i < 10; i++) {
+      assertThat(confirmsRevocation(sale)).isFalse();
+    }
+    sale.store.health = SimStore.Health.UP;
+    sale.await(() -> confirmsRevocation(sale));
+
+    assertThat(sale.holdings(0).facts()).anyMatch(Fact::hasRevocation);
+  }
+
+  private static boolean confirmsRevocation(ArchivedSale sale) {
+    var revocation = Revocation.newBuilder().setHouse(Messages.HOUSE).setName("ann").setKey("k");
+    List<Answer> answers = new ArrayList<>();
+    sale.operator.ask(
+        sale.machines.getFirst().name, Ask.newBuilder().setRevoke(revocation), answers::add);
+    sale.await(() -> !answers.isEmpty());
+    return answers.getFirst().hasRevocation() && !answers.getFirst().getSpreading();
   }
 
   private static void addWebhook(ArchivedSale sale) {

@@ -104,7 +104,7 @@ final class HouseShards {
     return new Problem(
         503,
         "outcome_unknown",
-        "it is recorded, but does not hold in every sale yet; retry with the same key");
+        "it is recorded, but is not in every sale or the archive yet; retry with the same key");
   }
 
   static Query.Builder query(ApiCall call, String sale, Query.Kind kind) {
