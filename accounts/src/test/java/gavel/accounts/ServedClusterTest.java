@@ -56,9 +56,11 @@ class ServedClusterTest {
 
   @Test
   void aRehearsalDoesNotDisplaceAClusterThatIsDown() throws Exception {
-    assertThat(served.admits("rehearsal")).isFalse();
-    restart("");
-    assertThat(served.admits("rehearsal")).isFalse();
+    // Version 0.5.0 gave way after 5 s.
+    for (int second = 0; second <= 6; second++) {
+      assertThat(served.admits("rehearsal")).isFalse();
+      Thread.sleep(1000);
+    }
     assertThat(served.admits("live")).isTrue();
   }
 
