@@ -156,7 +156,9 @@ public final class Gateway implements AutoCloseable {
         new RollCall(timing.forStreams(new NettyLoop(loops.next())), places, ask)::request);
     shareVisits();
     awaitLanes(Router::isLinking, timing.longestLinking());
-    TokenClock.start(lanes.values().iterator().next().api());
+    var first = lanes.entrySet().iterator().next();
+    TokenClock.start(
+        timing.forTokenClock(new NettyLoop((EventLoop) first.getKey())), first.getValue().api());
     readAccess(tokens);
     // An owner waits only for lanes that hold its lease, so no bid is read before they do.
     tellLanes(router -> router.setStarting(false));

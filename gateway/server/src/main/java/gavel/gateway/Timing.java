@@ -34,6 +34,11 @@ interface Timing {
     return lane;
   }
 
+  /** A lane as the check on the tokens' clock sees it. */
+  default Loop forTokenClock(NettyLoop lane) {
+    return lane;
+  }
+
   default SocketTimes ofSocket(Channel channel) {
     return SocketTimes.of(channel);
   }

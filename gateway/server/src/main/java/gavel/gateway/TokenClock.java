@@ -2,23 +2,80 @@ package gavel.gateway;
 
 import gavel.gateway.api.Api;
 import gavel.gateway.auth.Tokens;
+import gavel.ports.Deadlines;
+import gavel.ports.Loop;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has tokens dated and checked by most machines' time while this one's clock is wrong. */
+/**
+ * Has tokens dated and checked by most machines' time while this one's clock is wrong. A jump of
+ * that clock may have mended it, spoilt it or followed a suspend, so the time is then in doubt
+ * until the ledger nodes have been heard again.
+ */
 final class TokenClock {
   private static final Logger LOG = LoggerFactory.getLogger(TokenClock.class);
   private static final long REVIEW_MILLIS = 50;
 
-  private TokenClock() {}
+  /** No smaller error is ever corrected. */
+  private static final long JUMP_MILLIS = Deadlines.RELINK;
 
-  static void start(Api.Lane lane) {
-    lane.loop().execute(() -> lane.loop().every(REVIEW_MILLIS, () -> review(lane)));
+  /** Twice as long as a new correction takes, and shorter than a bid can wait. */
+  private static final long DOUBT_MILLIS = Deadlines.SILENCE;
+
+  private final Loop loop;
+  private final Tokens tokens;
+  private final LongSupplier measuredCorrection;
+  private final LongSupplier ledgersSilentFor;
+
+  /** How far the wall clock was ahead of the loop's at the last review. */
+  private volatile long wallAhead;
+
+  /** The total of the jumps that the correction may not allow for yet. */
+  private volatile long jumped;
+
+  /** For how much longer ledger nodes must be heard. */
+  private long doubtMillis;
+
+  TokenClock(
+      Loop loop, Tokens tokens, LongSupplier measuredCorrection, LongSupplier ledgersSilentFor) {
+    this.loop = loop;
+    this.tokens = tokens;
+    this.measuredCorrection = measuredCorrection;
+    this.ledgersSilentFor = ledgersSilentFor;
+    wallAhead = loop.wallMillis() - loop.millis();
+    tokens.setClockDoubt(() -> jump(loop.wallMillis() - loop.millis()) + jumped);
   }
 
-  private static void review(Api.Lane lane) {
-    Tokens tokens = lane.tokens();
-    long correction = lane.router().clockCorrection();
+  static void start(Loop loop, Api.Lane lane) {
+    var clock =
+        new TokenClock(
+            loop,
+            lane.tokens(),
+            lane.router()::clockCorrection,
+            () -> lane.loop().millis() - lane.router().serverTimeHeardAt());
+    loop.execute(() -> loop.every(REVIEW_MILLIS, clock::review));
+  }
+
+  void review() {
+    long ahead = loop.wallMillis() - loop.millis();
+    correct(measuredCorrection.getAsLong());
+    if (jump(ahead) > 0) {
+      jumped += jump(ahead);
+      doubtMillis = DOUBT_MILLIS;
+    } else if (ledgersSilentFor.getAsLong() < Deadlines.LATE_HEARTBEAT) {
+      doubtMillis = Math.max(0, doubtMillis - REVIEW_MILLIS);
+      jumped = doubtMillis == 0 ? 0 : jumped;
+    }
+    wallAhead = ahead;
+  }
+
+  private long jump(long ahead) {
+    long millis = Math.abs(ahead - wallAhead);
+    return millis > JUMP_MILLIS ? millis : 0;
+  }
+
+  private void correct(long correction) {
     if (correction != tokens.clockCorrection()) {
       tokens.setClockCorrection(correction);
       if (correction == 0) {

@@ -43,6 +43,7 @@ final class ScriptedTiming implements Timing {
       new PriorityBlockingQueue<>(1, Comparator.comparingLong(Timer::due));
   private final AtomicLong inputNanos = new AtomicLong();
   private final AtomicLong suspendedMillis = new AtomicLong();
+  private final AtomicLong steppedMillis = new AtomicLong();
   private volatile CompletableFuture<Boolean> turnstileOpen =
       CompletableFuture.completedFuture(true);
 
@@ -82,8 +83,13 @@ final class ScriptedTiming implements Timing {
     suspendedMillis.addAndGet(time.toMillis());
   }
 
+  /** Moves only the wall clock that tokens go by. */
+  void stepClock(Duration time) {
+    steppedMillis.addAndGet(time.toMillis());
+  }
+
   Instant now() {
-    return start.plusNanos(streams.nanoTime());
+    return start.plusNanos(streams.nanoTime()).plusMillis(steppedMillis.get());
   }
 
   @Override
@@ -175,6 +181,26 @@ final class ScriptedTiming implements Timing {
 
       private void hold(long delayNanos, Runnable task) {
         streamTimers.add(new Timer(streams.nanoTime() + delayNanos, eventLoop(), task));
+      }
+    };
+  }
+
+  @Override
+  public Loop forTokenClock(NettyLoop lane) {
+    return new NettyLoop(lane.eventLoop()) {
+      @Override
+      public long nanos() {
+        return 0;
+      }
+
+      @Override
+      public long wallMillis() {
+        return steppedMillis.get();
+      }
+
+      @Override
+      public void schedule(long delayNanos, Runnable task) {
+        inRealTime(lane, delayNanos, task);
       }
     };
   }

@@ -190,6 +190,7 @@ final class TokenRoutes {
   }
 
   private static long now(ApiCall call) {
+    call.lane().tokens().requireClock();
     return call.lane().loop().wallMillis() + call.lane().tokens().clockCorrection();
   }
 }

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class Tokens {
   private final Revocations revocations = new Revocations();
   private final InstantSource clock;
   private volatile long clockCorrection;
+  private volatile LongSupplier clockDoubt = () -> 0;
 
   /** By house, why none of its providers' tokens is taken just now. */
   private final Map<String, String> doubts = new ConcurrentHashMap<>();
@@ -135,6 +137,27 @@ public final class Tokens {
     clockCorrection = millis;
   }
 
+  /** Sets what says by how many milliseconds the corrected clock may be out just now. */
+  public void setClockDoubt(LongSupplier millis) {
+    clockDoubt = millis;
+  }
+
+  /** Whether this machine's clock has just jumped, so that its correction may be out of date. */
+  public boolean isClockInDoubt() {
+    return clockDoubt.getAsLong() > 0;
+  }
+
+  /**
+   * Call before dating a token, or refusing one for its dates.
+   *
+   * @throws Problem 503 while the clock is in doubt
+   */
+  public void requireClock() {
+    if (isClockInDoubt()) {
+      throw KeyWait.problem("this gateway's clock has just jumped, and is being checked");
+    }
+  }
+
   /** A token that nobody issued, dated by this machine's clock. */
   public String issue(String house, String name, Role role, @Nullable String sale, Duration life) {
     long now = clock.millis();
@@ -179,6 +202,17 @@ public final class Tokens {
    * @throws Problem 401 if the token is malformed, forged, expired or revoked
    */
   public Caller verify(String token) {
+    try {
+      return verifyByClock(token);
+    } catch (Problem refused) {
+      if (refused.status() == 401) {
+        requireClock();
+      }
+      throw refused;
+    }
+  }
+
+  private Caller verifyByClock(String token) {
     Verified known = verified.getIfPresent(token);
     if (known == null || !known.holds()) {
       known = check(token);
@@ -186,6 +220,9 @@ public final class Tokens {
     }
     refreshKeys();
     long now = clock.millis();
+    if (now + clockDoubt.getAsLong() >= known.caller().expiresAt()) {
+      requireClock();
+    }
     known.caller().requireCurrent(now);
     revocations.check(known.caller());
     if (known.latestDate() > now) {

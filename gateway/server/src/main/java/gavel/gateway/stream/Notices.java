@@ -59,7 +59,7 @@ final class Notices {
 
   /** A client that has been told so gets nothing private until it signs in again. */
   private boolean hasLapsed(Consumer<byte[]> tell) {
-    Problem lapse = pass == null || toldLapse ? null : pass.lapse();
+    Problem lapse = pass == null || toldLapse || pass.isInDoubt() ? null : pass.lapse();
     if (lapse != null) {
       toldLapse = true;
       tell.accept(Messages.error(lapse));

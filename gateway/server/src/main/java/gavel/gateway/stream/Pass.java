@@ -29,6 +29,11 @@ final class Pass {
     return lane.tokens.revocations().cover(caller);
   }
 
+  /** Whether it seems to have lapsed, but by a clock that has just jumped. */
+  boolean isInDoubt() {
+    return lane.tokens.isClockInDoubt() && !isRevoked() && lapse() != null;
+  }
+
   /** Why the token cannot be used now, if it cannot. */
   @Nullable Problem lapse() {
     long now = now();

@@ -89,7 +89,12 @@ final class Session {
 
   /** Whether a bid that came now would be placed at once. */
   boolean takesPlainBids() {
-    return isSignedIn() && hasTimeForBid() && !lane.tokens.revocations().isInDoubt();
+    return isSignedIn() && hasTimeForBid() && !isInDoubt();
+  }
+
+  /** Whether the token cannot be judged just now. */
+  private boolean isInDoubt() {
+    return lane.tokens.revocations().isInDoubt() || (pass != null && pass.isInDoubt());
   }
 
   /** Acts on a plain bid just as on its message. Call it only if {@link #takesPlainBids}. */
@@ -291,7 +296,7 @@ final class Session {
       awaitKeys(unchecked, message.id("sale"), json);
     } else if (pass == null) {
       throw Problem.unauthorized("send auth with a bidder's token before bidding");
-    } else if (lane.tokens.revocations().isInDoubt()) {
+    } else if (isInDoubt()) {
       awaitKeys(pass.token, message.id("sale"), json);
     } else {
       place(pass, bidder, message);
