@@ -8,6 +8,6 @@
 
 **Fix.** A jump of the wall clock against the monotonic one, of over 100 ms, is a stall of that length, up to 2 s. The span that dates its bids is widened at both ends, since the lane may or may not have heard a ledger's clock since it woke.
 
-**Cost.** A forward step of a gateway's wall clock looks the same. It delays closes by about 150 ms, and moves an end only if a bid comes just after that end in that time. A machine whose wall clock stops too is still not noticed.
+**Cost.** A forward step of a gateway's wall clock looks the same. It delays closes by about 150 ms, and moves an end only if a bid comes just after that end in that time. A machine whose wall clock stops too is [noticed by the ledgers' clocks](suspended-gateway-took-late-bid.md).
 
 **Tests.** `WatermarksTest.aSuspendThatStopsTheLanesClockIsAStall`.

@@ -282,6 +282,12 @@ public final class Intake {
     holds.removeIf(hold -> hold.isOver() && !hold.keepsSaleOpen);
   }
 
+  /** Call when a ledger's clock shows that the loop's has just stood still for so long. */
+  void wasSuspended(long millis) {
+    unreadInput.wasSuspended(millis);
+    unaccepted.wasSuspended(millis);
+  }
+
   /** How long the machine stood still just now, unseen by the loop's clock. Usually 0. */
   long suspendedFor() {
     return unreadInput.suspendedFor();

@@ -1,40 +1,102 @@
 package gavel.routing;
 
 import gavel.protocol.wire.Echo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds on a ledger node's monotonic clock, as one link shows it. A heartbeat was sent before it
  * came, and a watermark came after it was sent. The tightest bounds are kept while the link is
- * slow, and loosen only as fast as two clocks drift, or when a newer message contradicts them.
+ * slow. But either clock can be slewed or suspended, so whatever tightens one bound may instead
+ * show that both have moved, and the other is then measured again.
  */
 final class NodeClock {
   private static final double DRIFT = 100e-6;
+
+  /** The most by which Linux slews a clock. */
+  private static final double SLEW = 0.1;
+
+  /** A smaller change of a bound is not taken for a move. */
+  private static final long JITTER_MILLIS = 5;
+
+  /** So many echoes in a row that are each quicker than the last are taken for a slew. */
+  private static final int FALLS_OF_A_SLEW = 4;
 
   // What to add to this lane's clock.
   private double least = Double.NEGATIVE_INFINITY;
   private double most = Double.POSITIVE_INFINITY;
 
+  /** A lower bound that holds even if a slow link hides a slew. */
+  private double leastIfSlewed = Double.NEGATIVE_INFINITY;
+
+  private int falls;
+  private boolean seemsSlewed;
+
+  // The bounds from the quickest round trip since the last move.
+  private double measuredLeast = Double.NEGATIVE_INFINITY;
+  private double measuredMost = Double.POSITIVE_INFINITY;
+
+  /** The echo of an earlier watermark may be from before a move. */
+  private long roseAt = Long.MIN_VALUE;
+
   private long boundedAt;
+  private @Nullable Echo lastEcho;
+  private @Nullable Echo newEcho;
 
   NodeClock(long now) {
     boundedAt = now;
   }
 
-  void heartbeat(long clock, long now) {
-    drift(now);
-    least = Math.max(least, (double) (clock - now));
-    most = Math.max(most, least);
+  /** It counts together with the heartbeat that follows it. */
+  void echo(Echo echo) {
+    newEcho = echo;
   }
 
-  void echo(Echo echo, long now) {
+  /** Returns for at least how long this shows the lane's clock to have just stood still, or 0. */
+  long heartbeat(long clock, long now) {
     drift(now);
-    most = Math.min(most, (double) (echo.getReceivedAt() - echo.getSentAt()));
-    least = Math.min(least, most);
+    long low = clock - now;
+    long stood = 0;
+    if (low > measuredLeast + JITTER_MILLIS) {
+      stood = lastEcho == null ? 0 : Math.max(0, low - mostIfSlewed(lastEcho, now));
+      rise(low, now);
+    }
+    least = Math.max(least, (double) low);
+    leastIfSlewed = Math.max(leastIfSlewed, (double) low);
+    if (newEcho != null) {
+      if (newEcho.getSentAt() >= roseAt || !isEchoed()) {
+        roundTrip(low, Math.max(low, offset(newEcho)));
+      }
+      falls = lastEcho != null && offset(newEcho) < offset(lastEcho) ? falls + 1 : 0;
+      seemsSlewed = falls >= FALLS_OF_A_SLEW || (seemsSlewed && low < least - JITTER_MILLIS);
+      lastEcho = newEcho;
+      newEcho = null;
+    }
+    most = Math.max(most, least);
+    return stood;
+  }
+
+  private void rise(long low, long now) {
+    measuredMost += low - measuredLeast;
+    measuredLeast = low;
+    most = Math.max(most, measuredMost);
+    roseAt = now;
+  }
+
+  private void roundTrip(long low, long high) {
+    boolean fell = high < measuredMost - JITTER_MILLIS;
+    if (fell || high - low <= measuredMost - measuredLeast) {
+      measuredLeast = low;
+      measuredMost = high;
+      least = low;
+      most = high;
+    }
+    most = Math.min(most, (double) high);
   }
 
   /** The earliest that the node's clock can have been at this time of the lane's. */
   long earliest(long local) {
-    return local + Math.round(least);
+    double bound = seemsSlewed ? Math.min(least, leastIfSlewed + Watermarks.DOUBT_MILLIS) : least;
+    return local + Math.round(bound);
   }
 
   /** The latest. Before the first echo it lacks a round trip, which only the node has measured. */
@@ -46,9 +108,18 @@ final class NodeClock {
     return Double.isFinite(most);
   }
 
+  private static long offset(Echo echo) {
+    return echo.getReceivedAt() - echo.getSentAt();
+  }
+
+  private static long mostIfSlewed(Echo echo, long now) {
+    return offset(echo) + Math.round((now - echo.getSentAt()) * SLEW);
+  }
+
   private void drift(long now) {
     least -= (now - boundedAt) * DRIFT;
     most += (now - boundedAt) * DRIFT;
+    leastIfSlewed -= (now - boundedAt) * SLEW;
     boundedAt = now;
   }
 }

@@ -117,8 +117,19 @@ final class Unread {
   private void noticeAnySuspend(long now) {
     long before = wallAhead;
     wallAhead = loop.wallMillis() - now;
-    long slept = Math.min(wallAhead - before, Deadlines.GAP);
-    if (slept > LAG_MILLIS) {
+    if (wallAhead - before > LAG_MILLIS) {
+      addSuspend(Math.min(wallAhead - before, Deadlines.GAP), now);
+    }
+  }
+
+  /** A ledger's clock shows a suspend, which the wall clock or another ledger's may have shown. */
+  void wasSuspended(long millis) {
+    noticeAnyStall();
+    addSuspend(Math.min(millis, Deadlines.GAP) - suspendedFor, loop.millis());
+  }
+
+  private void addSuspend(long slept, long now) {
+    if (slept > 0) {
       suspendedFor += slept;
       readThrough -= slept;
       for (int i = 0; i < CATCH_UP_TICKS; i++) {

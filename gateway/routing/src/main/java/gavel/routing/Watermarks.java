@@ -19,7 +19,10 @@ import java.util.stream.Stream;
  */
 final class Watermarks {
   /** A date that is known this well is given in the bidder's favour, and a vaguer one as a span. */
-  private static final long DOUBT_MILLIS = 100;
+  static final long DOUBT_MILLIS = 100;
+
+  /** A node's clock understates a suspend, so one that it shows as longer can matter. */
+  private static final long SUSPEND_MILLIS = DOUBT_MILLIS / 2;
 
   private static final class Listener {
     final NodeClock clock;
@@ -29,6 +32,9 @@ final class Watermarks {
 
     /** About when the oldest watermark that has had no echo was sent. */
     long unechoedSince;
+
+    /** When each sale last had a bid dated, unless the node's clock has since borne that out. */
+    final Map<String, Long> dated = new LinkedHashMap<>();
 
     Listener(long now) {
       unechoedSince = now;
@@ -74,14 +80,21 @@ final class Watermarks {
     }
     Listener node = nodes.computeIfAbsent(link, _ -> new Listener(loop.millis()));
     node.heartbeat = heartbeat;
-    node.clock.heartbeat(heartbeat.getClock(), loop.millis());
+    long now = loop.millis();
+    long stood = node.clock.heartbeat(heartbeat.getClock(), now);
+    if (stood > SUSPEND_MILLIS) {
+      intake.wasSuspended(stood);
+      // These may have been late, and were dated early, so their rivals get time to answer.
+      node.dated.keySet().forEach(sale -> intake.keptOpen.add(sale, now));
+    }
+    node.dated.values().removeIf(at -> at < node.echoed);
     send(link, node);
   }
 
   void echoed(Link link, Echo echo) {
     Listener node = nodes.get(link);
     if (node != null) {
-      node.clock.echo(echo, loop.millis());
+      node.clock.echo(echo);
       node.echoed = echo.getSentAt();
       node.unechoedSince = node.echoed + Deadlines.GATEWAY_HEARTBEAT;
     }
@@ -183,6 +196,7 @@ final class Watermarks {
     if (node == null) {
       return BidDate.UNKNOWN;
     }
+    node.dated.put(bid.sale, loop.millis());
     long earliest = node.clock.earliest(bid.reading.from());
     // The bounds on the node's clock may not show a suspend yet.
     long latest = node.clock.latest(bid.reading.by()) + intake.suspendedFor();

@@ -209,6 +209,18 @@ class WatermarksTest extends RouterFixture {
   }
 
   @Test
+  void aSuspendThatOnlyTheLedgersClocksShowIsOneStall() {
+    b.uptime = 70_000L;
+    cluster.pass(1000);
+    a.uptime = 5900L;
+    b.uptime = 70_900L;
+    b.heartbeat();
+    assertThat(watermark().getLocating()).isBetween(6950L, 7050L);
+    assertThat(bid().getPerhapsFrom()).isBetween(6950L, 7050L);
+    assertThat(watermark().getKeptOpenList()).isEmpty();
+  }
+
+  @Test
   void aStallIsNotOverUntilItsCrowdHasBeenAccepted() {
     List<Runnable> markers = new ArrayList<>();
     router.intake().readsWith(markers::add);

@@ -41,7 +41,7 @@ final class SimProcess implements Loop, Network {
   private final World world;
   private final SimNetwork network;
   private final LongSupplier clockError;
-  private final long origin;
+  private long origin;
   private final Queue<Runnable> postponed = new ArrayDeque<>();
   private boolean alive = true;
   private boolean paused;
@@ -111,6 +111,19 @@ final class SimProcess implements Loop, Network {
   void pause() {
     become(alive, true);
     pauses++;
+  }
+
+  /** A pause in which the monotonic clock stands still. */
+  void suspend(long millis, Runnable onWaking) {
+    pause();
+    long stoppedAt = nanos();
+    world.after(
+        millis,
+        () -> {
+          origin -= nanos() - stoppedAt;
+          onWaking.run();
+          resume();
+        });
   }
 
   void resume() {

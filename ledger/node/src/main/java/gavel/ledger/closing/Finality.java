@@ -188,7 +188,7 @@ public final class Finality implements Leases.Host {
   public void drive(long hammerAt, boolean hammerWaits) {
     long now = loop.millis();
     hammerWaitedAt = hammerWaits ? now : hammerWaitedAt;
-    long wanted = Math.max(hammerAt, isUrgent() ? auction.nextDeadline() - offset() : NEVER);
+    long wanted = Math.max(hammerAt, isUrgent() ? latestDate(auction.nextDeadline()) : NEVER);
     long changes = publisher.lanes().changes();
     boolean isNews = changes != reviewedChanges || wanted != reviewedWanted;
     long period = wanted == NEVER ? REVIEW_MILLIS : isNews ? 1 : Replicas.TICK_MILLIS;
@@ -231,7 +231,7 @@ public final class Finality implements Leases.Host {
     long watermark = isGathering() ? NEVER : timedWatermark();
     if (watermark > followed) {
       followed = watermark;
-      through = disputed ? through : Math.max(through, followed + offset());
+      through = disputed ? through : Math.max(through, earliestTime(followed));
     }
   }
 
@@ -252,7 +252,7 @@ public final class Finality implements Leases.Host {
     followWatermark();
     List<ByteString> commands = new ArrayList<>();
     for (Gap gap : gaps) {
-      long from = Math.max(through, gap.from() + offset());
+      long from = Math.max(through, earliestTime(gap.from()));
       String sale = logsLeases ? gap.sale() : Gap.EVERY_SALE;
       commands.add(LeaseCommands.gap(sale, from, gap.since() + offset()));
     }
@@ -318,6 +318,17 @@ public final class Finality implements Leases.Host {
   /** Whether the log names no lanes, and this node is so new that some may be yet to reach it. */
   private boolean isGathering() {
     return mayLackLanes && loop.millis() - Deadlines.GAP < publisher.lanes().firstHeardAt();
+  }
+
+  /** The earliest time of the shard's that a lane's date can stand for. */
+  private long earliestTime(long date) {
+    return date + offset() - clock.lateness(date);
+  }
+
+  /** The latest date that a lane can give to a time of the shard's. */
+  private long latestDate(long time) {
+    long date = time - offset();
+    return date + clock.lateness(date);
   }
 
   /** What to add to a time of the loop's, to get the shard's. */

@@ -25,6 +25,7 @@ public final class ShardClock {
   private static final long WRONG_MILLIS = WallClocks.WRONG_MILLIS;
 
   private final Loop loop;
+  private final ClockSteps steps = new ClockSteps();
   private boolean set;
   private long offset;
 
@@ -58,6 +59,11 @@ public final class ShardClock {
     return latest;
   }
 
+  /** The most by which a lane's date comes out late, if it is converted by the present offset. */
+  public long lateness(long date) {
+    return steps.lateness(date);
+  }
+
   /** Whether the time is in doubt. No end may then become final, and the wait is given back. */
   public boolean isDisputed() {
     return standing || disputedLead != 0;
@@ -84,6 +90,7 @@ public final class ShardClock {
     long now = loop.millis();
     long elapsed = Math.min(now - adjustedAt, 1000);
     adjustedAt = now;
+    steps.forgetOld(now);
     int quorum = voters / 2 + 1;
     if (offsets.length < quorum) {
       return;
@@ -99,6 +106,7 @@ public final class ShardClock {
       offset = vetoed ? majority.orElseThrow() : atLeast;
       set = true;
     } else if (offset < atLeast - TOLERANCE_MILLIS && !vetoed) {
+      steps.add(atLeast - offset, now);
       offset = atLeast;
     }
     boolean ahead = offset > atMost + TOLERANCE_MILLIS;

@@ -242,6 +242,10 @@ public final class Owner {
     } else if (hammers != null && readAt == Long.MAX_VALUE && hammers.offer(command, answer)) {
       replica.wake();
     } else if (!isLogSlow() || !answerAsARead(command, answer)) {
+      long now = services.loop().millis();
+      if (undecided != null && readAt > now && readAt != Long.MAX_VALUE) {
+        undecided.datedAhead(new CommandQueue.Waiting(command, answer, now, readAt, sender));
+      }
       waiting.offer(command, readAt, sender, answer);
       if (!waiting.mayGather() || !services.groupCommit().willWake(wake)) {
         replica.wake();

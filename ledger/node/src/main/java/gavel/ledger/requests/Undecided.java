@@ -80,7 +80,8 @@ public final class Undecided {
   void add(CommandQueue.Waiting command, ByteString result) {
     // Its end came before it was read. The timers may have lost that end, to a pause in the same
     // entry, and no later time can become final while a bid holds back its lane's watermark.
-    long readAt = command.readAt() + clock.now() - loop.millis();
+    long lateness = clock.lateness(command.readAt());
+    long readAt = command.readAt() - lateness + clock.now() - loop.millis();
     long awaited = Math.max(Math.min(auction.nextDeadline(), readAt), auction.heard() + 1);
     if (held.isEmpty()) {
       until = awaited;
@@ -93,6 +94,11 @@ public final class Undecided {
       // Nobody can know whether it was in time, so it is neither refused nor let win unanswered.
       finality.oweShortGap(commandOf(command).getSale());
       finality.movedAnEnd(vague.lane());
+    } else if (lateness > Deadlines.SLACK
+        && !command.sender().barred()
+        && endsAfter(command, command.readAt())) {
+      // Likewise if this node's clock lost time. The watermark's slack covers a smaller loss.
+      finality.oweShortGap(commandOf(command).getSale());
     } else if (auction.format() < 5
         && isForAClient(command)
         && !command.sender().barred()
@@ -118,6 +124,19 @@ public final class Undecided {
       if (endsBetween(waiting, waiting.readAt(), retryBy)) {
         finality.oweShortGap(commandOf(waiting).getSale());
       }
+    }
+  }
+
+  /**
+   * Call for a bid whose date has yet to come. This node's clock has then lost time, which the
+   * shard's may not have made up. A late bid would count, so its rivals get time to answer.
+   */
+  void datedAhead(CommandQueue.Waiting bid) {
+    long from = bid.answer() instanceof Vague vague ? vague.from() : bid.readAt();
+    if (from - Deadlines.SLACK > bid.since()
+        && !bid.sender().barred()
+        && endsBetween(bid, bid.since(), from - Deadlines.SLACK)) {
+      finality.oweShortGap(commandOf(bid).getSale());
     }
   }
 
@@ -224,13 +243,14 @@ public final class Undecided {
     return endsBetween(waiting, time, Long.MAX_VALUE);
   }
 
-  /** Whether it bids on a lot that ends between these times on the loop's clock. */
+  /** Whether it bids on a lot that may end between these dates on the loop's clock. */
   private boolean endsBetween(CommandQueue.Waiting waiting, long after, long before) {
     Command command = commandOf(waiting);
     long offset = clock.now() - loop.millis();
+    long earliest = after - clock.lateness(after);
     return lotsBidOn(command)
         .mapToLong(lot -> endOf(command.getSale(), lot) - offset)
-        .anyMatch(end -> end > after && end < before);
+        .anyMatch(end -> end > earliest && end < before);
   }
 
   private static Stream<String> lotsBidOn(Command command) {
