@@ -4,6 +4,7 @@ import gavel.gateway.api.Api;
 import gavel.gateway.auth.Tokens;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,7 @@ final class TokenClock {
   private volatile long wallAhead;
 
   /** The total of the jumps that the correction may not allow for yet. */
-  private volatile long jumped;
+  private final AtomicLong jumped = new AtomicLong();
 
   /** For how much longer ledger nodes must be heard. */
   private long doubtMillis;
@@ -44,7 +45,7 @@ final class TokenClock {
     this.measuredCorrection = measuredCorrection;
     this.ledgersSilentFor = ledgersSilentFor;
     wallAhead = loop.wallMillis() - loop.millis();
-    tokens.setClockDoubt(() -> jump(loop.wallMillis() - loop.millis()) + jumped);
+    tokens.setClockDoubt(() -> jump(loop.wallMillis() - loop.millis()) + jumped.get());
   }
 
   static void start(Loop loop, Api.Lane lane) {
@@ -61,11 +62,13 @@ final class TokenClock {
     long ahead = loop.wallMillis() - loop.millis();
     correct(measuredCorrection.getAsLong());
     if (jump(ahead) > 0) {
-      jumped += jump(ahead);
+      jumped.addAndGet(jump(ahead));
       doubtMillis = DOUBT_MILLIS;
     } else if (ledgersSilentFor.getAsLong() < Deadlines.LATE_HEARTBEAT) {
       doubtMillis = Math.max(0, doubtMillis - REVIEW_MILLIS);
-      jumped = doubtMillis == 0 ? 0 : jumped;
+      if (doubtMillis == 0) {
+        jumped.set(0);
+      }
     }
     wallAhead = ahead;
   }
