@@ -17,6 +17,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -151,11 +152,10 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   }
 
   @Override
-  public long latestBooking(int shard) throws IOException {
+  public OptionalLong latestBooking(int shard) throws IOException {
     return LatestBookings.ask(url, signatures, dialling)
-        .map(latest -> latest.get(shard))
-        .map(Instant::toEpochMilli)
-        .orElse(0L);
+        .map(latest -> OptionalLong.of(latest.getOrDefault(shard, Instant.EPOCH).toEpochMilli()))
+        .orElse(OptionalLong.empty());
   }
 
   @Override

@@ -102,7 +102,10 @@ class ArchiveIT {
       Files.move(folder.dataDir(node.name()), temp.resolve(node.name()));
     }
     refusesDamageBeforeItSeals(dir, archive);
-    gavel("restore", "--archive", archive, "--dir", dir).succeeded();
+    gavel("restore", "--archive", lagging, "--dir", dir)
+        .failedWithOneLine("the books have a close");
+    assertThat(gavel("restore", "--archive", archive, "--dir", dir).succeeded())
+        .contains("The last entry is of 2");
     gavel(rival).failedWithOneLine("another restore claimed");
 
     // As if the command had been killed with one folder still to finish.
@@ -147,6 +150,16 @@ class ArchiveIT {
 
   private void vouchForADiskThatLacksAClose(Path dir, ClusterFolder folder, PatientApi staff)
       throws Exception {
+    try (var books = new HouseSystem()) {
+      String token =
+          gavel("token", "--dir", dir, "--house=south", "ann", "--role=admin").succeeded();
+      var south = new PatientApi(folder.read().gateways().getFirst(), token.strip());
+      assertThat(
+              south
+                  .sendJson("PUT", "/v1/house", Map.of("accounts", Map.of("url", books.url())))
+                  .ok())
+          .isTrue();
+    }
     LocalCluster.stop(folder, "ledger-3");
     assertThat(staff.sendJson("PUT", SALE + "/lots/4", SPEC).ok()).isTrue();
     assertThat(staff.sendJson("POST", SALE + "/lots/3/withdraw", WHY).ok()).isTrue();
@@ -160,7 +173,14 @@ class ArchiveIT {
     }
     awaitStatus(dir, "lacks entries that the archive has");
 
-    gavel("vouch", "--lost", "ledger-1,ledger-2", "--dir", dir).succeeded();
+    String survivor = folder.read().nodes(ClusterFile.Role.LEDGER).getLast().address();
+    String[] cluster = {"--ledger=" + survivor, "--secrets=" + dir.resolve("secrets")};
+    Run refused = gavel("vouch", "--lost", "ledger-1,ledger-2", cluster[0], cluster[1]);
+    assertThat(refused.out()).contains("--whole-archive");
+    assertThat(refused.err()).contains("give --bookings");
+    assertThat(gavel("vouch", "--whole-archive", cluster[0], cluster[1]).succeeded())
+        .contains("no bookings are needed");
+    assertThat(staff.sendJson("POST", SALE + "/resume", WHY).ok()).isTrue();
     assertThat(Poll.until(PATIENCE, () -> isSettled(staff, 3))).isTrue();
     assertThat(staff.get(SALE + "/lots/4").ok()).as("a lot that only the archive had").isTrue();
   }

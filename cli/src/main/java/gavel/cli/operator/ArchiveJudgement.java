@@ -67,8 +67,7 @@ final class ArchiveJudgement {
           "%s; restore a backup, or give --bookings to go on with those lost"
               .formatted(missing().getFirst()));
     }
-    // A restore in a local cluster's folder reads that one's books by itself.
-    if (!unarchived.isEmpty() && (options.check || !options.isLocal())) {
+    if (!unarchived.isEmpty()) {
       throw new CommandFailure(
           ("%s. Put its newest objects back from a copy, or give"
                   + " --bookings to go on with only the booked closes of that time")

@@ -185,6 +185,9 @@ final class ArchiveRestore {
       throw new CommandFailure("the cluster changed its archive as it was sealed; restore again");
     }
     judgement.remarks().forEach(out::println);
+    out.printf(
+        "The last entry%s is of %s. Whatever the lost cluster confirmed later may be gone.%n",
+        until == 0 ? "" : " up to that time", Instant.ofEpochMilli(judgement.trial().lastStamp()));
     RestorePlan plan = plan(sealed, books, nodes, last).setTarget(destination.describe()).build();
     return lineage.claim(plan, last);
   }

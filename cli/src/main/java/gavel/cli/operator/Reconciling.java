@@ -114,6 +114,19 @@ final class Reconciling {
     }
   }
 
+  /** Ends these shards' holds with no bookings, since their archive has every settled close. */
+  void release(Set<Integer> shards, long epoch) throws InterruptedException {
+    for (SalePlacement sale : owners.sales()) {
+      if (shards.contains(sale.getShard())) {
+        tell(Reconcile.newBuilder().setShard(sale.getShard()).setSale(sale.getSale()));
+      }
+    }
+    for (int shard : shards) {
+      tell(Reconcile.newBuilder().setShard(shard).setEpoch(epoch));
+    }
+    requireAllTold();
+  }
+
   private static Set<String> housesIn(Map<Integer, List<String>> holds) {
     return holds.values().stream().flatMap(List::stream).collect(toCollection(TreeSet::new));
   }
@@ -171,10 +184,14 @@ final class Reconciling {
         tell(Reconcile.newBuilder().setShard(shard).setReceiverDrained(true));
       }
     }
+    requireAllTold();
+    return holds;
+  }
+
+  private void requireAllTold() {
     if (!failures.isEmpty()) {
       throw new CommandFailure(String.join("; ", failures.values()));
     }
-    return holds;
   }
 
   /**

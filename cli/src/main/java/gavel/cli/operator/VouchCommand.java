@@ -3,10 +3,12 @@ package gavel.cli.operator;
 import gavel.cli.CommandFailure;
 import gavel.cli.Poll;
 import gavel.directory.Vouching;
+import gavel.ledger.archive.VouchEnd;
 import gavel.ledger.peers.Absences;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.ReplicaStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -16,8 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,6 +68,12 @@ public final class VouchCommand implements Callable<Integer> {
   boolean withoutArchive;
 
   @Option(
+      names = "--whole-archive",
+      description =
+          "Your word that the archive has its newest objects, if no receiver can show that. A lot that it lacks can be sold again.")
+  boolean wholeArchive;
+
+  @Option(
       names = "--receiver-drained",
       description =
           "After a restore: your word that the lost cluster was off, and the receiver had none of its calls in hand, when the bookings were exported."
@@ -103,10 +113,9 @@ public final class VouchCommand implements Callable<Integer> {
       if (!vouching.shards().isEmpty()) {
         vouch(vouching, ledgers, out);
       }
-      if (!vouching.shards().isEmpty()
+      if ((!vouching.shards().isEmpty() || wholeArchive)
           && !needsBooks
-          && Poll.until(
-              RELEASE_WAIT, () -> Vouching.awaitingBooks(ledgers.survey().statuses()).isEmpty())) {
+          && releaseOnTheArchive(ledgers, out)) {
         out.println(
             "They have all that the archive has, so no bookings are needed. Now resume each paused sale.");
       } else {
@@ -117,6 +126,32 @@ public final class VouchCommand implements Callable<Integer> {
       }
       return 0;
     }
+  }
+
+  /** Returns whether no shard is held any longer. */
+  private boolean releaseOnTheArchive(Ledgers ledgers, PrintWriter out)
+      throws InterruptedException {
+    Poll.until(
+        RELEASE_WAIT,
+        () -> {
+          Map<String, NodeStatus> now = ledgers.survey().statuses();
+          return uncompared(now).containsAll(Vouching.awaitingBooks(now));
+        });
+    Map<String, NodeStatus> statuses = ledgers.survey().statuses();
+    Set<Integer> released = wholeArchive ? uncompared(statuses) : Set.of();
+    if (!released.isEmpty()) {
+      new Reconciling(ledgers, out, shortfall, houses, receiverDrained)
+          .release(released, Vouching.lastEpoch(statuses));
+    }
+    return released.containsAll(Vouching.awaitingBooks(statuses));
+  }
+
+  private static Set<Integer> uncompared(Map<String, NodeStatus> statuses) {
+    return statuses.values().stream()
+        .flatMap(node -> node.getReplicasList().stream())
+        .filter(replica -> replica.getArchive().getTrouble().equals(VouchEnd.UNCOMPARED))
+        .map(ReplicaStatus::getShard)
+        .collect(Collectors.toSet());
   }
 
   private static void printArchivesTroubles(Ledgers ledgers, PrintWriter out) {

@@ -3,6 +3,7 @@ package gavel.ports;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,11 +81,11 @@ public interface SettlementSink {
   }
 
   /**
-   * The time of the latest close or adjustment that the shard has had booked, or 0 if there is none
-   * or the receiver is not one that can say. It blocks.
+   * The time of the latest close or adjustment that the shard has had booked, or 0 if there is
+   * none. Empty if the receiver is not one that can say. It blocks.
    */
-  default long latestBooking(int shard) throws IOException {
-    return 0;
+  default OptionalLong latestBooking(int shard) throws IOException {
+    return OptionalLong.empty();
   }
 
   /** Tells the bundled receiver that this cluster is at work. It does not block. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -78,7 +79,7 @@ final class HouseSystems {
       }
 
       @Override
-      public long latestBooking(int shard) throws IOException {
+      public OptionalLong latestBooking(int shard) throws IOException {
         return receiver.latestBooking(shard);
       }
     };

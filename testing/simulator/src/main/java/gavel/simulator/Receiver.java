@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +46,11 @@ final class Receiver {
     return byLot.get(lot);
   }
 
-  long latestBooking(int shard) throws IOException {
+  OptionalLong latestBooking(int shard) throws IOException {
     if (health == Health.DOWN) {
       throw new IOException("no answer");
     }
-    return isBundled ? latest.getOrDefault(shard, 0L) : 0;
+    return isBundled ? OptionalLong.of(latest.getOrDefault(shard, 0L)) : OptionalLong.empty();
   }
 
   List<Settlement> export() {

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.archive.ClusterLineage;
 import gavel.ports.Deadlines;
+import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.house.HouseChange;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,15 +127,33 @@ class ArchiveRollbackTest {
     assertThat(sale.owners()).anyMatch(it -> it.getTrouble().contains("--bookings"));
   }
 
-  /** Pins a limit: only the bundled receiver can be asked. */
   @Test
-  @Tag("known-limit")
-  void withAnotherReceiverAVouchStillTrustsALaggingArchive() {
+  void aVouchStaysHeldIfTheReceiverIsNotTheBundledOne() {
     var sale = new ArchivedSale(5, 3);
     sale.cluster.receiver.isBundled = false;
     vouchWithALaggingStore(sale);
 
-    assertThat(sale.replicas()).noneMatch(ReplicaStatus::getAwaitsBooks);
+    assertAwaitsTheOperator(sale);
+  }
+
+  @Test
+  void aVouchStaysHeldIfAHouseHasItsOwnReceiver() {
+    var sale = new ArchivedSale(5, 3);
+    var change = HouseChange.newBuilder().setHouse(Messages.HOUSE).setBy("staff").setKey("k");
+    change.getAccountsBuilder().setUrl("https://house.example").setSecret("s");
+    sale.operator.ask(sale.owner().name, Ask.newBuilder().setChangeHouse(change), _ -> {});
+    sale.world.run(3000);
+    vouchWithALaggingStore(sale);
+
+    assertAwaitsTheOperator(sale);
+  }
+
+  private static void assertAwaitsTheOperator(ArchivedSale sale) {
+    assertThat(sale.replicas())
+        .filteredOn(it -> it.getOwner() && it.getShard() > 0)
+        .hasSize(3)
+        .allMatch(ReplicaStatus::getAwaitsBooks);
+    assertThat(sale.owners()).anyMatch(it -> it.getTrouble().contains("--whole-archive"));
   }
 
   private static void vouchWithALaggingStore(ArchivedSale sale) {

@@ -242,8 +242,7 @@ public final class Archiver {
       }
       if (stream != null && stream.policy.equals(policy)) {
         shards.put(
-            replica.shard(),
-            new ShardArchiver(replica, owner, note, stream, database, loop, services.accounts()));
+            replica.shard(), new ShardArchiver(replica, owner, note, stream, database, services));
       }
     }
   }

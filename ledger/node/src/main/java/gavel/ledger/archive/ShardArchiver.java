@@ -2,6 +2,7 @@ package gavel.ledger.archive;
 
 import gavel.auction.AuctionMachine;
 import gavel.consensus.Raft;
+import gavel.ledger.Services;
 import gavel.ledger.disk.Database;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.ShardState;
@@ -9,7 +10,6 @@ import gavel.ledger.requests.Owner;
 import gavel.ports.Background;
 import gavel.ports.Loop;
 import gavel.ports.ObjectStore;
-import gavel.ports.SettlementSink;
 import gavel.protocol.archive.ArchiveNote;
 import gavel.protocol.archive.Run;
 import gavel.protocol.archive.Segment;
@@ -85,15 +85,14 @@ final class ShardArchiver {
       ArchiveNote logged,
       LogStream stream,
       Database database,
-      Loop loop,
-      SettlementSink receiver) {
+      Services services) {
     this.replica = replica;
     this.raft = replica.raft();
     this.stream = stream;
     this.database = database;
-    this.loop = loop;
+    loop = services.loop();
     tenures = Tenures.after(logged, raft, owner.fencingToken(), stream.id);
-    succession = new Succession(replica, owner, stream, logged, tenures, receiver);
+    succession = new Succession(replica, owner, stream, logged, tenures, services);
     note = logged.toBuilder().clearRun().clearTenures().addAllTenures(tenures.latest());
     currentAt = loop.millis() - inheritedLag(logged);
     notedAt = loop.millis() - NOTE_MILLIS;

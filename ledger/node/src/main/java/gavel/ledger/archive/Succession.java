@@ -3,11 +3,11 @@ package gavel.ledger.archive;
 import gavel.auction.AuctionMachine;
 import gavel.consensus.Raft;
 import gavel.directory.Shards;
+import gavel.ledger.Services;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.requests.Owner;
 import gavel.ports.Deadlines;
 import gavel.ports.ObjectStore;
-import gavel.ports.SettlementSink;
 import gavel.protocol.Epoch;
 import gavel.protocol.archive.ArchiveNote;
 import gavel.protocol.archive.Run;
@@ -41,7 +41,7 @@ final class Succession {
   private final ArchiveNote logged;
 
   private final Tenures tenures;
-  private final SettlementSink receiver;
+  private final Services services;
   private @Nullable VouchEnd vouchEnd;
   private boolean asking;
   private boolean checked;
@@ -57,8 +57,8 @@ final class Succession {
       LogStream stream,
       ArchiveNote logged,
       Tenures tenures,
-      SettlementSink receiver) {
-    this.receiver = receiver;
+      Services services) {
+    this.services = services;
     this.logged = logged;
     this.tenures = tenures;
     this.replica = replica;
@@ -225,7 +225,7 @@ final class Succession {
               replica,
               owner,
               stream.archive.background(),
-              receiver,
+              services,
               () -> history.lastStamp(found.last()));
     }
   }

@@ -2,22 +2,31 @@ package gavel.ledger.archive;
 
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
+import gavel.ledger.Services;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.requests.Owner;
 import gavel.ports.Background;
 import gavel.ports.Deadlines;
-import gavel.ports.SettlementSink;
 import gavel.protocol.Epoch;
+import gavel.protocol.house.HouseState;
+import java.io.IOException;
+import java.util.OptionalLong;
 
 /**
  * Ends the hold of a shard whose log has all of its archive. The lost owners settled only what they
- * had archived, so the books have nothing to add, unless they show that the store has lost its end.
+ * had archived, so the books have nothing to add, once they show that the store has kept its end.
  */
-final class VouchEnd {
+public final class VouchEnd {
+  /** The trouble of a shard that needs only the operator's word that the store has lost nothing. */
+  public static final String UNCOMPARED =
+      "a receiver cannot say how far it has booked, so the vouch needs --bookings, or"
+          + " --whole-archive if the store has lost nothing";
+
   private final Replica replica;
   private final Owner owner;
   private final Background background;
-  private final Background.Job<Boolean> isWhole;
+  private final Services services;
+  private final Background.Job<Long> archivesEnd;
   private long nextAttempt = Long.MIN_VALUE;
   private String trouble = "";
 
@@ -25,12 +34,13 @@ final class VouchEnd {
       Replica replica,
       Owner owner,
       Background background,
-      SettlementSink receiver,
+      Services services,
       Background.Job<Long> archivesEnd) {
     this.replica = replica;
     this.owner = owner;
     this.background = background;
-    isWhole = () -> receiver.latestBooking(replica.shard()) <= archivesEnd.run();
+    this.services = services;
+    this.archivesEnd = archivesEnd;
   }
 
   /** Why the hold goes on, or "". */
@@ -44,13 +54,10 @@ final class VouchEnd {
     }
     nextAttempt = Long.MAX_VALUE;
     background.run(
-        isWhole,
-        whole -> {
-          trouble =
-              whole
-                  ? ""
-                  : "the books have a close that the archive lacks, so the vouch needs --bookings";
-          if (whole && owner.equals(replica.owner())) {
+        this::compareWithBooks,
+        found -> {
+          trouble = found.isEmpty() && housesBook() ? UNCOMPARED : found;
+          if (trouble.isEmpty() && owner.equals(replica.owner())) {
             release();
           }
         },
@@ -62,9 +69,28 @@ final class VouchEnd {
         });
   }
 
+  private String compareWithBooks() throws IOException {
+    OptionalLong booked = services.accounts().latestBooking(replica.shard());
+    if (booked.isEmpty()) {
+      return UNCOMPARED;
+    }
+    return booked.getAsLong() <= archivesEnd.run()
+        ? ""
+        : "the books have a close that the archive lacks, so the vouch needs --bookings";
+  }
+
+  /** Either the shard or the directory may have lost a house's address. */
+  private boolean housesBook() {
+    return auction().houses().all().values().stream().anyMatch(HouseState::hasAccounts)
+        || !services.houseRecords().get().accounts().isEmpty();
+  }
+
+  private AuctionMachine auction() {
+    return (AuctionMachine) replica.state().machine();
+  }
+
   private void release() {
-    var auction = (AuctionMachine) replica.state().machine();
-    for (String sale : auction.houses("", Integer.MAX_VALUE).keySet()) {
+    for (String sale : auction().houses("", Integer.MAX_VALUE).keySet()) {
       owner.enqueue(OwnerCommands.reconciled(sale), (_, _) -> {});
     }
     owner.enqueue(OwnerCommands.booksRead(Epoch.of(owner.fencingToken())), (_, _) -> {});
