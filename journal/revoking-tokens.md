@@ -126,6 +126,17 @@ What remains:
 **A receiver with no `--ledger` took revoked tokens for good,** and that is how 0.4.0's guide starts it. Demanding the option would have broken those command lines. It now reads the list from the ledgers that
 [announce themselves](cluster-id.md#the-receiver). If none does within 2.5 s of its start, it answers staff anyway, since they need the bookings in order to restore a lost cluster.
 
+## What no revocation can know
+
+In each case Gavel gets the same bytes in two histories that need opposite answers.
+
+| Case | The two histories | What a house can do |
+|---|---|---|
+| An admin of 0.4.0 is revoked | The token names no issuer, so it is the same whether she or a colleague issued it. Ending all such tokens would sign out a saleroom, and the house's other admins, whenever a clerk leaves | [Replace the token secret](../docs/security.md#replacing-secrets) |
+| An account is closed at a provider | The provider tells Gavel nothing, so a session looks the same either way | Revoke the person too |
+| A name is mistyped | `gavel token` and providers sign without Gavel, so "alcie" may hold a token that she has not yet used. Refusing the name would leave that token alive | Use the staff page, which looks for the name first |
+| [A token from a fast clock](bugs/fast-clock-outlived-a-revocation.md) was never shown | It is the same as a later one from a right clock | Revoke again |
+
 ## Costs and limits
 
 - A bid costs a hash look-up for its bidder, and one for each issuer, of whom there is usually one. Verified signatures stay cached. Noticing a freeze or an old list adds three readings of the clock, whose cost in a storm was not measured.

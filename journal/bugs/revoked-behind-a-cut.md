@@ -17,7 +17,9 @@ A shard that takes commands then has one of them, and its gateways read the list
 
 **Cost.** A revocation takes a few tenths of a second longer, and gets 503 while a shard of the house has no majority.
 
-**What is left.** A gateway that reaches the directory's nodes not at all, and of a shard only an owner that lacks the revocation, goes on without it.
-A sale's nodes save their copies a moment after they answer, so a crash of all of them in that moment loses it until they reach the directory.
+**A second cut,** found by reading. A gateway reached neither the directory nor any of a shard's nodes but its owner, and that owner reached only a fellow of the shard. It pulled from nodes at random,
+so in a large cluster it long lacked the revocation. A node that has not heard the directory's owner for two reports now also asks its shards' other nodes, in turn. An owner reaches a majority, and so one that has it.
 
-**Test.** `RevokingTest.aRevocationIsSpreadingUntilMostNodesOfEachOfTheHousesShardsHaveIt`.
+**What is left.** A sale's nodes save their copies a moment after they answer, so a crash of all of them in that moment loses it until they reach the directory.
+
+**Tests.** `RevokingTest.aRevocationIsSpreadingUntilMostNodesOfEachOfTheHousesShardsHaveIt`, and the next.

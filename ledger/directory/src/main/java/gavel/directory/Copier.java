@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,8 @@ final class Copier {
   private long awaited;
 
   private long awaitedSince;
+  private long ownerHeardAt;
+  private int fellowPulls;
 
   Copier(
       DirectoryRecords copy,
@@ -62,6 +65,7 @@ final class Copier {
     this.calls = calls;
     this.book = book;
     this.random = random;
+    ownerHeardAt = clock.getAsLong();
   }
 
   /** Merges a page that the directory's state machine gave, and returns whether there is more. */
@@ -99,6 +103,9 @@ final class Copier {
 
   /** A node with a hung disk, or with a wrong address for its parent, answers from an old copy. */
   void ownerHas(long revision) {
+    if (revision > 0) {
+      ownerHeardAt = clock.getAsLong();
+    }
     if (copy.revision() >= awaited) {
       awaited = revision;
       awaitedSince = clock.getAsLong();
@@ -120,6 +127,9 @@ final class Copier {
 
   /** Copies from another node, unless that is already under way. */
   void pull() {
+    if (clock.getAsLong() - ownerHeardAt > 2 * NodeReports.reportPeriodMillis(copy)) {
+      pullFromNextFellow();
+    }
     if (pulling) {
       return;
     }
@@ -134,6 +144,32 @@ final class Copier {
     }
     pulling = true;
     calls.ask(source, Ask.newBuilder().setPull(copy.request()).build(), this::pulled);
+  }
+
+  /**
+   * A node that is cut off from the directory may still own a shard. Most of that shard's nodes
+   * have each confirmed revocation, and it must be able to reach one of those.
+   */
+  private void pullFromNextFellow() {
+    List<Node> fellows =
+        copy.shardsOn(book.self().getName()).stream()
+            .flatMap(shard -> shard.getVotersList().stream())
+            .distinct()
+            .flatMap(name -> Stream.ofNullable(book.node(name)))
+            .filter(node -> !book.isSelf(node))
+            .toList();
+    if (fellows.isEmpty()) {
+      return;
+    }
+    long revision = copy.revision();
+    calls.ask(
+        fellows.get(Math.floorMod(fellowPulls++, fellows.size())),
+        Ask.newBuilder().setPull(copy.request()).build(),
+        answer -> {
+          if (answer.hasFacts() && copy.revision() == revision) {
+            copy.receive(answer.getFacts());
+          }
+        });
   }
 
   private void pulled(Answer answer) {

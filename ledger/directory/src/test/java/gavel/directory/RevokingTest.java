@@ -84,6 +84,32 @@ class RevokingTest {
   }
 
   @Test
+  void aNodeThatReachesOnlyOneFellowOfItsShardGetsARevocation() {
+    ToyCluster cluster = cluster(Release.FORMAT);
+    cluster.setFormat(Release.FORMAT);
+    cluster.add(27);
+    cluster.run(120_000);
+    var directory = cluster.group(0).voters;
+    List<String> pair =
+        cluster.nodes.values().stream()
+            .flatMap(node -> node.held.stream())
+            .map(
+                shard ->
+                    cluster.group(shard).voters.stream()
+                        .filter(it -> !directory.contains(it))
+                        .toList())
+            .filter(outsiders -> outsiders.size() > 1)
+            .findFirst()
+            .orElseThrow();
+    ToyNode cutOff = cluster.node(pair.getFirst());
+    cutOff.hears = pair.getLast()::equals;
+
+    revoke(cluster, "one");
+    cluster.run(5_000);
+    assertThat(cutOff.agent.revocationsSince(0).getFactsCount()).isOne();
+  }
+
+  @Test
   void aReceiverOfThePreviousReleaseHoldsTheUpgradeBackAsAGatewayDoes() {
     ToyCluster cluster = cluster(Release.PREVIOUS_FORMAT);
     Agent agent = cluster.node(0).agent;

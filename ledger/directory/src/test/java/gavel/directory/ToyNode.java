@@ -21,6 +21,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ final class ToyNode implements Host {
 
   /** It answers pulls from a copy that gets nothing more, as if its disk hung. */
   boolean frozen;
+
+  /** Whose messages reach it. */
+  Predicate<String> hears = _ -> true;
 
   long catchUpMillis = CATCH_UP_MILLIS;
   long asksReceived;
@@ -152,7 +156,9 @@ final class ToyNode implements Host {
     cluster.after(
         2,
         () -> {
-          if (up && !(frozen && control.getAnswer().getFacts().getFactsCount() > 0)) {
+          if (up
+              && hears.test(from.name)
+              && !(frozen && control.getAnswer().getFacts().getFactsCount() > 0)) {
             asksReceived += control.hasAsk() ? 1 : 0;
             if (control.getAsk().hasSteer()) {
               askedToSteerBy.add(from.name);
