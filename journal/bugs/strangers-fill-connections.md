@@ -19,7 +19,7 @@ operations for each connection, and none for a bid on one that is known. The mon
 anything. An HTTP connection that loses its place now also keeps its one bid. And the monitor port stopped answering checks that half close or have an absolute target.
 
 **What is left.** A browser cannot send a token with a stream's handshake, nor when it loads a page. So a new bidder's stream is still refused if the strangers
-seem to have the bidder's own address, as behind a TCP balancer, or have one address each. Staff's and bidders' HTTP requests get in even then.
+seem to have the bidder's own address, as behind a TCP balancer, or have one address each. Staff's and bidders' HTTP requests get in even then, and so does the Java client's stream, whose handshake bears its token (`LotStreamTest.aHandshakeBearsTheToken`).
 
 | Rejected | Why |
 |---|---|

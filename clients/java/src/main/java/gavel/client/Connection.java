@@ -82,9 +82,14 @@ final class Connection implements WebSocket.Listener {
     this.events = events;
   }
 
-  void open(HttpClient http, URI gateway) {
+  /** A full gateway finds a place for a handshake that bears a token, whatever strangers do. */
+  void open(HttpClient http, URI gateway, @Nullable String token) {
     URI uri = URI.create(gateway.resolve("/v1/stream").toString().replaceFirst("http", "ws"));
-    http.newWebSocketBuilder()
+    WebSocket.Builder handshake = http.newWebSocketBuilder();
+    if (token != null && token.matches("[\\w.-]{1,8192}")) {
+      handshake.header("Authorization", "Bearer " + token);
+    }
+    handshake
         .connectTimeout(TIMEOUT)
         .buildAsync(uri, this)
         .exceptionally(

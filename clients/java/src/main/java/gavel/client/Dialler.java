@@ -22,6 +22,8 @@ import tools.jackson.databind.JsonNode;
  */
 final class Dialler implements Connection.Events {
   interface Listener {
+    @Nullable String token();
+
     /** A new connection is about to be chosen. */
     void greet(Connection fresh);
 
@@ -146,7 +148,7 @@ final class Dialler implements Connection.Events {
     gateway = (gateway + 1) % gateways.size();
     var fresh = new Connection(gateway, thread, this);
     opening.add(fresh);
-    fresh.open(http, gateways.get(gateway));
+    fresh.open(http, gateways.get(gateway), listener.token());
     connectAfter(LotStream.HEAD_START);
   }
 
@@ -210,7 +212,7 @@ final class Dialler implements Connection.Events {
       // A lone address may be a balancer's, with other gateways behind it.
       int other = (gateway + 1 + scouts++ % Math.max(1, gateways.size() - 1)) % gateways.size();
       scout = new Connection(other, thread, this);
-      scout.open(http, gateways.get(other));
+      scout.open(http, gateways.get(other), listener.token());
       scout.send(watch);
       planScout();
     }

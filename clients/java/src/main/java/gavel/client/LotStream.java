@@ -223,6 +223,11 @@ public final class LotStream implements AutoCloseable {
 
   private final class Conversation implements Dialler.Listener {
     @Override
+    public @Nullable String token() {
+      return token;
+    }
+
+    @Override
     public void greet(Connection fresh) {
       sendToken(fresh);
     }

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -219,6 +221,18 @@ class LotStreamTest extends LotStreamFixture {
     }
     // One at the start, one at the first state, and one for the silence.
     assertThat(sent).filteredOn("ping"::equals).hasSize(3);
+  }
+
+  @Test
+  void aHandshakeBearsTheToken() throws Exception {
+    signIn();
+    send(first, json("{'type':'reconnect'}"));
+    first.getInputStream().readAllBytes();
+    try (Socket second = acceptAfter(Backoff.DEFAULT.first())) {
+      var head = new BufferedReader(new InputStreamReader(second.getInputStream(), UTF_8));
+      assertThat(head.lines().takeWhile(line -> !line.isEmpty()))
+          .contains("Authorization: Bearer token");
+    }
   }
 
   @Test

@@ -72,6 +72,9 @@ final class Call {
   /** Some forwarding before the latest may have been appended. */
   boolean earlierInDoubt;
 
+  /** Of a watch: only clients with no token want it. */
+  boolean isForStrangers;
+
   Call(Kind kind, String sale, ByteString bytes, Ending ending) {
     this(kind, sale, bytes, Topic.getDefaultInstance(), ending);
   }
@@ -126,7 +129,7 @@ final class Call {
           Request.newBuilder()
               .setCommand(isFlat() ? FlatBid.read(bytes).toCommand().toByteString() : bytes);
       case QUERY -> Request.newBuilder().setQuery(bytes);
-      case WATCH -> Request.newBuilder().setWatch(topic);
+      case WATCH -> Request.newBuilder().setWatch(topic).setForStrangers(isForStrangers);
     };
   }
 

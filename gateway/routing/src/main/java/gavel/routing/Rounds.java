@@ -73,6 +73,13 @@ final class Rounds {
     }
   }
 
+  /** Likewise if the owner is refusing rounds, as it does strangers' when it is nearly full. */
+  void hurryPastRefusals(Subscription subscription) {
+    if (resting.contains(subscription.topic.getSale())) {
+      hurry(subscription);
+    }
+  }
+
   /** Whether its round has yet to start only because of others, which the owner is answering. */
   boolean isCrowdedOut(Subscription subscription) {
     Sale sale = sales.get(subscription.topic.getSale());

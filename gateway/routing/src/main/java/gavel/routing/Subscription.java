@@ -62,6 +62,10 @@ final class Subscription {
     this.topic = topic;
   }
 
+  boolean isForStrangers() {
+    return watcher != null && watcher.isForStrangers();
+  }
+
   /** Its round has been queued for long. */
   void overdue() {
     if (!subscribed) {

@@ -87,6 +87,9 @@ final class Subscriptions {
       rounds.hurry(subscription);
     }
     ask(subscription);
+    if (!subscription.isForStrangers()) {
+      rounds.hurryPastRefusals(subscription);
+    }
   }
 
   void updated(Link link, Update update) {
@@ -143,8 +146,10 @@ final class Subscriptions {
 
   private void start(Subscription subscription) {
     subscription.rounds++;
-    calls.start(
-        new Call(subscription.topic, (call, outcome) -> answered(subscription, call, outcome)));
+    var round =
+        new Call(subscription.topic, (call, outcome) -> answered(subscription, call, outcome));
+    round.isForStrangers = subscription.isForStrangers();
+    calls.start(round);
   }
 
   private void answered(Subscription subscription, Call call, Outcome<ByteString> outcome) {

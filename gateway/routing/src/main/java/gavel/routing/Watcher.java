@@ -16,6 +16,11 @@ public interface Watcher {
    */
   default void missing() {}
 
+  /** Whether only clients with no token want it, for whom an owner has less room. */
+  default boolean isForStrangers() {
+    return false;
+  }
+
   /** The owner has gone quiet, so the last view may be out of date. */
   void stale();
 

@@ -55,6 +55,9 @@ final class ScriptedOwner extends StandInOwner {
   /** If set, the answer to every query, which is then never held. */
   volatile @Nullable Result queryResult;
 
+  /** Whether watches that only strangers want are refused. */
+  volatile boolean fullForStrangers;
+
   volatile ByteString lastCommand = ByteString.EMPTY;
 
   /** When each bid says that it was read. */
@@ -256,7 +259,10 @@ final class ScriptedOwner extends StandInOwner {
     if (request.hasQuery() && queryResult != null) {
       scripted = queryResult;
     }
-    if (scripted != null) {
+    if (fullForStrangers && request.getForStrangers()) {
+      var reply = Reply.newBuilder().setId(request.getId()).setFencingToken(1);
+      link.send(Message.newBuilder().setReply(reply.setStatus(Reply.Status.OVERLOADED)).build());
+    } else if (scripted != null) {
       var reply = Reply.newBuilder().setId(request.getId()).setFencingToken(1);
       link.send(Message.newBuilder().setReply(reply.setResult(scripted.toByteString())).build());
     } else if (holding) {

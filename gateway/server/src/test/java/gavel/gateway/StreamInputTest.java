@@ -69,6 +69,24 @@ class StreamInputTest extends GatewayFixture {
   }
 
   @Test
+  void aBiddersWatchGetsRoomThatAStrangersDoesNot() throws IOException {
+    owner.fullForStrangers = true;
+    BlockingStream stranger = stream();
+    stranger.send(watch("1"));
+    expect(stranger, "stale 1");
+    for (int lot = 100; lot < 400; lot++) {
+      stranger.send(watch("" + lot));
+    }
+    expectNothing(stranger);
+
+    BlockingStream bidder = bidder("a");
+    bidder.send(watch("2"));
+    expectNothing(bidder);
+    time.passForRequests(Duration.ofMillis(300));
+    expect(bidder, "lot 2 v1");
+  }
+
+  @Test
   void aKeyThatAHeaderWouldChangeGetsItsStoredAnswer() throws IOException {
     BlockingStream stream = bidder("a");
     var receipt = Receipt.newBuilder().setSale("s").setLot("1").setKey("k ").setVersion(7);

@@ -37,6 +37,9 @@ final class Feed implements Watcher {
 
   private static final int STATE_COPIES = 4;
 
+  /** A state that has yet to come counts as a large one, or a crowd could overdraw the budget. */
+  private static final int AWAITED_VIEW_BYTES = 2_000;
+
   final Topic topic;
   final Renderings renderings;
   private final Streams lane;
@@ -72,12 +75,15 @@ final class Feed implements Watcher {
   int watches;
   long unusedSince;
 
+  /** Whether any client with a token has watched it. */
+  boolean hadSignedInWatch;
+
   Feed(Streams lane, Topic topic) {
     this.lane = lane;
     this.topic = topic;
     renderings = new Renderings(lane, this);
     askedAt = lane.loop.nanos() - NANOS_BETWEEN_CONFIRMATIONS;
-    charge(0);
+    charge(AWAITED_VIEW_BYTES);
   }
 
   /** Sizes are rounded, so that a storm of updates leaves the shared budget alone. */
@@ -220,6 +226,11 @@ final class Feed implements Watcher {
   }
 
   @Override
+  public boolean isForStrangers() {
+    return !hadSignedInWatch;
+  }
+
+  @Override
   public void missing() {
     if (view != null) {
       doubted |= stale;
@@ -321,6 +332,9 @@ final class Feed implements Watcher {
     confirmed = asked;
     if (absent) {
       missing = asked;
+    }
+    if (view == null && !ended) {
+      charge(0);
     }
     unreachable = false;
     unconfirmed.wake(unconfirmed.size() < CROWD_OF_NEWCOMERS ? Turn.FIRST : Turn.IN_ORDER);

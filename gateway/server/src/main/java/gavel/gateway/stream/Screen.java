@@ -97,6 +97,7 @@ final class Screen extends Swept {
       if (!same) {
         watch.forgetBidder();
       }
+      watch.feed.hadSignedInWatch |= signedIn;
       watch.stated = null;
       if (joined != null && id != null && !watch.feed.followsEditions()) {
         // Silence about a standing means something only beside a state.
@@ -538,6 +539,7 @@ final class Screen extends Swept {
       dropEndedDue();
     }
     var watch = new Watch(this, lane.feeds.acquire(topic));
+    watch.feed.hadSignedInWatch |= signedIn;
     watches.put(watch.feed.topic, watch);
     sales = null;
     if (watch.feed.followsSale()) {

@@ -288,9 +288,10 @@ public final class Publisher {
    * Whether a sale whose watches take this much may have another. Anyone can name lots that do not
    * exist, so those are followed only while there is plenty of room.
    */
-  boolean hasRoomForWatches(long saleBytes, boolean lotIsMissing) {
-    return watchBytes < (lotIsMissing ? WATCH_BYTES / 16 : WATCH_BYTES)
-        && saleBytes < WATCH_BYTES / 4 * 3;
+  boolean hasRoomForWatches(long saleBytes, boolean lotIsMissing, boolean forStrangers) {
+    long keptForBidders = forStrangers ? WATCH_BYTES / 8 : 0;
+    return watchBytes < (lotIsMissing ? WATCH_BYTES / 16 : WATCH_BYTES - keptForBidders)
+        && saleBytes < WATCH_BYTES / 4 * 3 - keptForBidders;
   }
 
   void chargeWatches(long bytes) {

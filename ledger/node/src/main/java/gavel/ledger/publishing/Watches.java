@@ -122,12 +122,14 @@ public final class Watches implements AuctionMachine.Listener {
   }
 
   /** Returns false if the node, or the sale's share of it, has no room for another watch. */
-  public boolean add(Topic topic, Publisher.Gateway gateway, boolean missing) {
+  public boolean add(
+      Topic topic, Publisher.Gateway gateway, boolean missing, boolean forStrangers) {
     Watch watch = lotsOf(topic.getSale()).get(topic.getLot());
     if (gateway.isClosed() || (watch != null && watch.gateways.contains(gateway))) {
       return true;
     }
-    if (!publisher.hasRoomForWatches(bytesBySale.getOrDefault(topic.getSale(), 0L), missing)) {
+    if (!publisher.hasRoomForWatches(
+        bytesBySale.getOrDefault(topic.getSale(), 0L), missing, forStrangers)) {
       return false;
     }
     if (watch == null) {

@@ -103,7 +103,7 @@ public final class GatewayRequests {
             .submit(command, BidDate.of(request), timeout, answer);
       }
       case QUERY, BODY_NOT_SET -> query(replica, owner, request.getQuery(), answer);
-      case WATCH -> watch(replica.watches(), owner, request.getWatch(), gateway, answer);
+      case WATCH -> watch(replica.watches(), owner, request, gateway, answer);
     }
     return 1;
   }
@@ -237,7 +237,8 @@ public final class GatewayRequests {
 
   /** Only a watch that is confirmed takes up room. That a lot is missing is said even with none. */
   private static void watch(
-      Watches watches, Owner owner, Topic topic, Publisher.Gateway gateway, Completion answer) {
+      Watches watches, Owner owner, Request request, Publisher.Gateway gateway, Completion answer) {
+    Topic topic = request.getWatch();
     owner.read(
         ConfirmedReads.Reader.of(topic.getSale(), Actor.getDefaultInstance(), false),
         topic.getSerializedSize(),
@@ -248,7 +249,7 @@ public final class GatewayRequests {
           } else if (watches.areWithheld(topic.getSale())) {
             // An older gateway reads only the status, and must try again.
             answer.give(Status.OVERLOADED, AuctionMachine.AWAITING_BOOKS);
-          } else if (watches.add(topic, gateway, isMissing(topic, view))
+          } else if (watches.add(topic, gateway, isMissing(topic, view), request.getForStrangers())
               || isMissing(topic, view)) {
             answer.give(status, view);
           } else {

@@ -2,7 +2,6 @@ package gavel.ledger.publishing;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
@@ -21,7 +20,6 @@ import gavel.protocol.wire.Topic;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,7 +48,7 @@ class WatchesTest {
                     .setKind(SaleTerms.Kind.LIVE)));
     for (int lot = 0; lot < lots; lot++) {
       name(lot, "new");
-      watches.add(Topic.newBuilder().setSale("s").setLot("" + lot).build(), gateway, false);
+      watches.add(Topic.newBuilder().setSale("s").setLot("" + lot).build(), gateway, false, false);
     }
     for (int change = 0; change < 2 * Publisher.ENCODED_UPDATES + 10; change++) {
       sent.clear();
@@ -61,18 +59,15 @@ class WatchesTest {
     }
   }
 
-  /** Expected to fail: a lane asks once for all who watch a lot, so a watch names nobody. */
   @Test
-  @Tag("known-limit")
-  void strangersCanStillTakeAllOfOneSalesRoom() {
+  void strangersLeaveSomeOfASalesRoomForBidders() {
     Publisher.Gateway strangers = gateway();
     var topic = Topic.newBuilder().setSale("s");
     int lot = 0;
-    while (watches.add(topic.setLot("x".repeat(100) + lot).build(), strangers, false)) {
+    while (watches.add(topic.setLot("x".repeat(100) + lot).build(), strangers, false, true)) {
       lot++;
     }
-    boolean room = watches.add(topic.setLot("1").build(), gateway(), false);
-    assertThatThrownBy(() -> assertThat(room).isTrue()).isInstanceOf(AssertionError.class);
+    assertThat(watches.add(topic.setLot("1").build(), gateway(), false, false)).isTrue();
   }
 
   @Test
@@ -81,17 +76,17 @@ class WatchesTest {
     Publisher.Gateway gateway = requireNonNull(publisher.gateway(link));
     var topic = Topic.newBuilder().setSale("s");
     int lot = 0;
-    while (watches.add(topic.setLot("" + lot).build(), gateway, false)) {
+    while (watches.add(topic.setLot("" + lot).build(), gateway, false, false)) {
       lot++;
     }
     publisher.closed(link);
-    assertThat(publisher.hasRoomForWatches(0, true)).isFalse();
+    assertThat(publisher.hasRoomForWatches(0, true, false)).isFalse();
     for (int turn = 0; turn < 1000; turn++) {
       loop.lastScheduled.run();
     }
     Publisher.Gateway next = gateway();
     for (int again = 0; again < lot; again++) {
-      assertThat(watches.add(topic.setLot("" + again).build(), next, false)).isTrue();
+      assertThat(watches.add(topic.setLot("" + again).build(), next, false, false)).isTrue();
     }
   }
 
@@ -109,7 +104,8 @@ class WatchesTest {
 
   private int fill(Publisher.Gateway gateway) {
     int lot = 0;
-    while (watches.add(Topic.newBuilder().setSale("s").setLot("" + lot).build(), gateway, false)) {
+    while (watches.add(
+        Topic.newBuilder().setSale("s").setLot("" + lot).build(), gateway, false, false)) {
       lot++;
     }
     return lot;
