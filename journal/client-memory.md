@@ -14,4 +14,4 @@ A bidder with many watches ranks above a stranger with few, because a token can 
 **Not taken: leaving pipelined requests undecoded.** A bid behind a slow read must be decoded to go ahead of it, or it could miss the end.
 
 **Outside the budget.** The sizes are estimates. A connection's own objects and TLS buffers are bounded by the number of places, and bids and reads in flight by each lane's router.
-Staff's lists that are being decoded have their own room, of over half the heap, so the largest imports during a flood could still exhaust it.
+Staff's lists that are being decoded have [room of their own for one of the largest](bugs/imports-outside-the-budget.md), and borrow the rest.

@@ -38,4 +38,4 @@ One admin saves lots of 210 KB on 1,200 connections for 20 s, while somebody bid
 | 0.4.0, with up to three beside it | 3 of 3 | 2.3, 2.3, 2.2 | 1,654, 1,794, 2,202 |
 
 "Stored" counts the saves that were confirmed. No node died. The machine's load was not controlled, so this suggests a regression without proving one.
-In thread dumps, the ledgers were mostly hashing commands and answers, or encoding and decoding the lots' text. 0.4.0 was not profiled, so the cause of the difference is unknown, and no fix was tried.
+In thread dumps, the ledgers were mostly hashing commands and answers, or encoding and decoding the lots' text. 0.4.0 was not profiled, so the cause of the difference is unknown, and no fix was tried. It was [mended in 0.6.0](bugs/large-saves-queued-at-the-ledgers.md).

@@ -44,6 +44,11 @@ public final class ClientMemory {
     return used.get() < eighth * (5 + (signedIn ? 2 : 0) + (holdsLittle ? 1 : 0));
   }
 
+  /** Whether so much more could be charged, and nobody be refused for it. */
+  public boolean canSpare(long bytes) {
+    return used.get() + bytes < eighth * 5;
+  }
+
   /** Whether such a client must give up what it holds, since that has grown after it was let in. */
   public boolean isOverdrawn(boolean signedIn) {
     return used.get() > eighth * (signedIn ? 9 : 7);

@@ -100,7 +100,7 @@ public final class Gateway implements AutoCloseable {
             config.openMetrics() ? null : new MetricsToken(config.clusterSecrets()));
     var bodyRoom = new BodyRoom(limits.bufferedBodyBytes());
     var bidRates = new BidRates(limits.bidsPerSecond(), timing::nanosForBidRates);
-    api = new Api(config, tokens, bidRates);
+    api = new Api(config, tokens, bidRates, memory);
     loops = timing.lanes(config.lanes());
     ClusterFinder.start(new NettyLoop(loops.next()), self, config.ledgers());
     long id = new SecureRandom().nextLong();

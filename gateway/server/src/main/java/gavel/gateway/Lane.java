@@ -140,7 +140,7 @@ final class Lane {
       }
       case "/metrics" -> reply.accept(metrics.scrape(request));
       // A balancer's checks must not fail for what its clients do.
-      case "/healthz", "/readyz" -> api.handle(request, channel::isOpen, metrics.timed(reply));
+      case "/healthz", "/readyz" -> callApi(channel, request, metrics.timed(reply));
       default -> handleWithinRate(channel, request, metrics.timed(reply));
     }
   }
@@ -152,7 +152,7 @@ final class Lane {
       throw Problem.notFound("this port serves only /healthz and /readyz");
     }
     failIfDraining(path);
-    api.handle(request, channel::isOpen, reply);
+    api.handle(request, channel::remoteAddress, channel::isOpen, reply);
   }
 
   private void failIfDraining(String path) {
@@ -178,13 +178,22 @@ final class Lane {
       reply.accept(Api.response(rates.refusal()));
       return;
     }
-    api.handle(
+    callApi(
+        channel,
         request,
-        channel::isOpen,
         response -> {
           RequestRates.chargeAnswer(bucket, response.content().readableBytes(), now);
           reply.accept(response);
         });
+  }
+
+  private void callApi(
+      SocketChannel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
+    api.handle(
+        request,
+        () -> Client.of(request.headers(), channel.remoteAddress().getAddress(), api.tokens()),
+        channel::isOpen,
+        reply);
   }
 
   /** The caller, if their bid in this sale is plain. If not, {@link #handle} says what is amiss. */

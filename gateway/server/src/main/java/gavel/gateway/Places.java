@@ -138,6 +138,12 @@ public final class Places {
       return holder != null;
     }
 
+    /** Whom it counts against. All that are not held count as one. */
+    public Object sender() {
+      Holder now = holder;
+      return now == null ? Places.this : now.client;
+    }
+
     /** Whether it is held, and is known to be a person's. */
     boolean isPersonal() {
       Holder now = holder;

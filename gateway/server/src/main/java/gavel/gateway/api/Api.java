@@ -1,8 +1,10 @@
 package gavel.gateway.api;
 
+import gavel.gateway.ClientMemory;
 import gavel.gateway.GatewayConfig;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.KeyWait;
+import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Problem;
@@ -22,12 +24,12 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's HTTP interface. One instance serves every lane. */
@@ -39,17 +41,17 @@ public final class Api implements AutoCloseable {
   private static final int WAITING_JOBS = 256;
   private static final long GATHERED_BYTES = 256L << 20;
 
-  /** Holds a browser's bid from each of a full gateway's connections. */
-  static final int KEY_WAIT_BYTES = 128 << 20;
+  /** One sender's share holds a browser's bid from each of a full gateway's connections. */
+  static final int KEY_WAIT_BYTES = 160 << 20;
 
   private final GatewayConfig config;
   private final Tokens tokens;
   private final BidRates bidRates;
-  private final Uploads uploads = new Uploads();
+  private final Uploads uploads;
+  private final SaveTurns saveTurns = new SaveTurns();
   private final Gatherings gatherings = new Gatherings(GATHERED_BYTES);
 
-  /** For bids that wait for an identity provider's keys. Anyone can send those, and then leave. */
-  private final Semaphore keyWaitRoom = new Semaphore(KEY_WAIT_BYTES);
+  private final KeyWaitRoom keyWaitRoom = new KeyWaitRoom(KEY_WAIT_BYTES);
 
   /** Runs whatever would hold up a lane: large bodies, long pages and exports. */
   private final ExecutorService workers = pool("api-worker-");
@@ -57,7 +59,8 @@ public final class Api implements AutoCloseable {
   /** Reads spreadsheets, each of which could keep a worker from everyone else for many seconds. */
   private final ExecutorService fileReaders = pool("file-reader-");
 
-  public Api(GatewayConfig config, Tokens tokens, BidRates bidRates) {
+  public Api(GatewayConfig config, Tokens tokens, BidRates bidRates, ClientMemory memory) {
+    uploads = new Uploads(config.limits().clientBytes(), memory);
     this.bidRates = bidRates;
     this.config = config;
     this.tokens = tokens;
@@ -108,6 +111,7 @@ public final class Api implements AutoCloseable {
         workers,
         fileReaders,
         uploads,
+        saveTurns,
         gatherings,
         keyWaitRoom,
         router,
@@ -129,8 +133,9 @@ public final class Api implements AutoCloseable {
       Executor workers,
       Executor fileReaders,
       Uploads uploads,
+      SaveTurns saveTurns,
       Gatherings gatherings,
-      Semaphore keyWaitRoom,
+      KeyWaitRoom keyWaitRoom,
       Router router,
       Steering steering,
       Loop loop) {
@@ -211,11 +216,15 @@ public final class Api implements AutoCloseable {
     /**
      * Replies exactly once, now or later. The request may be released when this returns.
      *
+     * @param sender gives whom it counts against
      * @param awaited whether its client is still there
      */
     public void handle(
-        FullHttpRequest request, BooleanSupplier awaited, Consumer<FullHttpResponse> reply) {
-      ApiCall.start(this, request, new ApiCall.Client(awaited, reply));
+        FullHttpRequest request,
+        Supplier<Object> sender,
+        BooleanSupplier awaited,
+        Consumer<FullHttpResponse> reply) {
+      ApiCall.start(this, request, sender, new ApiCall.Client(awaited, reply));
     }
   }
 }

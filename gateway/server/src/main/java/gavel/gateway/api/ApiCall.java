@@ -55,6 +55,7 @@ final class ApiCall {
   private final Request request;
   private final Client client;
   private long gathered;
+  private Runnable endTurn = () -> {};
 
   /** Keeps closes waiting for a file of bids, until that is routed or refused. */
   private Intake.@Nullable Hold bidFile;
@@ -69,35 +70,43 @@ final class ApiCall {
     cameAt = lane.router().cameAt();
   }
 
-  static void start(Api.Lane lane, FullHttpRequest http, Client client) {
+  static void start(Api.Lane lane, FullHttpRequest http, Supplier<Object> sender, Client client) {
     if (http.method().equals(HttpMethod.OPTIONS)) {
       client.reply().accept(Responses.preflight());
       return;
     }
-    start(lane, http, ByteBufUtil.getBytes(http.content()), client, true);
+    start(lane, http, ByteBufUtil.getBytes(http.content()), client, sender);
   }
 
+  /** With no {@code sender}, a bid has had its wait for keys. */
   private static void start(
-      Api.Lane lane, HttpRequest http, byte[] body, Client client, boolean mayWait) {
+      Api.Lane lane,
+      HttpRequest http,
+      byte[] body,
+      Client client,
+      @Nullable Supplier<Object> sender) {
     try {
       var request = new Request(http, body, lane.tokens());
       Client told = meetBidder(lane.router(), request, client);
       if (request.route().maxBody() == Route.LARGE_BODY) {
         startInTurn(lane, request, told);
+      } else if (request.isLongSave()) {
+        saveInTurn(lane, request, told);
       } else {
         request.route().handler().accept(new ApiCall(lane, request, told));
       }
     } catch (Problem problem) {
-      if (mayWait && KeyWait.helps(problem) && Api.isBid(http)) {
+      if (sender != null && KeyWait.helps(problem) && Api.isBid(http)) {
         int bytes = HttpHeads.heapBytes(http.uri(), http.headers()) + body.length;
-        if (lane.keyWaitRoom().tryAcquire(bytes)) {
+        Object from = sender.get();
+        if (lane.keyWaitRoom().take(from, bytes)) {
           KeyWait.outlast(
               lane.loop(),
               lane.router().intake().hold(Api.saleOfBid(http)),
               () -> new Request(http, body, lane.tokens()),
               () -> {
-                lane.keyWaitRoom().release(bytes);
-                start(lane, http, body, client, false);
+                lane.keyWaitRoom().giveBack(from, bytes);
+                start(lane, http, body, client, null);
               });
           return;
         }
@@ -131,6 +140,20 @@ final class ApiCall {
           }
         };
     return new Client(client.awaited(), mark.andThen(client.reply()));
+  }
+
+  private static void saveInTurn(Api.Lane lane, Request request, Client client) {
+    var call = new ApiCall(lane, request, client);
+    lane.saveTurns()
+        .take(
+            lane.loop(),
+            request.caller().house(),
+            request.body().length,
+            endTurn -> {
+              call.endTurn = endTurn;
+              call.step(() -> request.route().handler().accept(call));
+            },
+            () -> call.reply(Api.response(Problem.of(Failure.OVERLOADED))));
   }
 
   private static void startInTurn(Api.Lane lane, Request request, Client client) {
@@ -169,6 +192,7 @@ final class ApiCall {
 
   void reply(FullHttpResponse response) {
     releaseCloses(StaffHold.earnsTime(response));
+    endTurn.run();
     if (gathered > 0) {
       lane.gatherings().giveBack(gathered, isStaff());
       gathered = 0;

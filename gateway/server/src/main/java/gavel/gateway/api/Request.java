@@ -13,6 +13,7 @@ import gavel.gateway.json.BidderJson;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
+import gavel.ports.StateMachine;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.SaleView;
@@ -91,6 +92,14 @@ final class Request {
     } catch (Problem _) {
       return false;
     }
+  }
+
+  /** Whether it is a save by staff that costs the ledgers as much as many bids. */
+  boolean isLongSave() {
+    return body.length >= StateMachine.BULK_COMMAND_BYTES
+        && route.method().equals(HttpMethod.PUT)
+        && caller != null
+        && caller.role() != Role.BIDDER;
   }
 
   /** Whether its answer may show terms or lots, on which a bid may then be made. */

@@ -1,5 +1,6 @@
 package gavel.gateway.api;
 
+import gavel.gateway.ClientMemory;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -8,12 +9,14 @@ import java.util.Objects;
 /**
  * Has lists of lots and bidders take turns at the heap. A list is held, decoded, until its sale has
  * taken it all, and then needs up to a hundred times the room of its body. All lanes share this.
+ *
+ * <p>Lists have room of their own for the largest and some small ones. Beyond that they borrow from
+ * the {@link ClientMemory}, while it has room to spare.
  */
 final class Uploads {
   /** What the most rows and cells that a file may have come to. */
   private static final long LARGEST = 512L << 20;
 
-  private static final long ROOM = 2 * LARGEST + (128L << 20);
   private static final int TEXT_GROWTH = 100;
   private static final int ZIP_GROWTH = 2_000;
 
@@ -25,6 +28,9 @@ final class Uploads {
 
   private record Waiting(long share, int bodyBytes, Runnable start) {}
 
+  private final ClientMemory memory;
+  private final long ownRoom;
+  private final long mostBorrowed;
   private final List<Waiting> waiting = new ArrayList<>();
 
   /** What lists took beyond their shares, once they had been read. */
@@ -32,6 +38,13 @@ final class Uploads {
 
   private long waitingBytes;
   private long taken;
+
+  /** {@code clientBytes} is the size of that memory, which is half the heap. */
+  Uploads(long clientBytes, ClientMemory memory) {
+    this.memory = memory;
+    ownRoom = Math.max(LARGEST, clientBytes / 8 * 5);
+    mostBorrowed = clientBytes / 2;
+  }
 
   /**
    * Runs {@code start}, on any thread, once there is room, and {@link #leave} must then follow.
@@ -56,16 +69,16 @@ final class Uploads {
     if (more <= 0) {
       return true;
     }
-    if (taken + more > ROOM) {
+    if (!fits(more)) {
       return false;
     }
     grown.put(body, more);
-    taken += more;
+    take(more);
     return true;
   }
 
   synchronized void leave(byte[] body) {
-    taken -= share(body) + Objects.requireNonNullElse(grown.remove(body), 0L);
+    take(-share(body) - Objects.requireNonNullElse(grown.remove(body), 0L));
     startWhatFits();
   }
 
@@ -73,15 +86,30 @@ final class Uploads {
     boolean first = true;
     for (var each = waiting.iterator(); each.hasNext(); ) {
       Waiting next = each.next();
-      if (taken + next.share() <= ROOM && (first || next.share() <= SMALL)) {
+      if (fits(next.share()) && (first || next.share() <= SMALL)) {
         each.remove();
         waitingBytes -= next.bodyBytes();
-        taken += next.share();
+        take(next.share());
         next.start().run();
       } else {
         first = false;
       }
     }
+  }
+
+  private boolean fits(long more) {
+    long borrowed = borrowedAt(taken + more);
+    return borrowed == 0
+        || (borrowed <= mostBorrowed && memory.canSpare(borrowed - borrowedAt(taken)));
+  }
+
+  private void take(long more) {
+    memory.charge(borrowedAt(taken + more) - borrowedAt(taken));
+    taken += more;
+  }
+
+  private long borrowedAt(long total) {
+    return Math.max(0, total - ownRoom);
   }
 
   private static long share(byte[] body) {

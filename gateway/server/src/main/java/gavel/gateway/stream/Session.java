@@ -310,7 +310,8 @@ final class Session {
   private void awaitKeys(String token, String sale, byte[] json) {
     socket.charge(AUTH_UNITS);
     int bytes = json.length + token.length() + WAITING_BID_BYTES;
-    if (!lane.keyWaitRoom.tryAcquire(bytes)) {
+    Object sender = socket.place.sender();
+    if (!lane.keyWaitRoom.take(sender, bytes)) {
       throw KeyWait.problem("too many bids are waiting for the identity provider's keys");
     }
     bidsInFlight++;
@@ -320,7 +321,7 @@ final class Session {
         () -> lane.tokens.verify(token),
         () -> {
           bidsInFlight--;
-          lane.keyWaitRoom.release(bytes);
+          lane.keyWaitRoom.giveBack(sender, bytes);
           Fields message = Fields.parse(json);
           try {
             var checked = new Pass(lane, token);

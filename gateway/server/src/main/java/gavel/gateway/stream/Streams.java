@@ -4,6 +4,7 @@ import gavel.gateway.ClientMemory;
 import gavel.gateway.Limits;
 import gavel.gateway.Places;
 import gavel.gateway.RollCall;
+import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.input.Pressure;
 import gavel.gateway.json.PlainBids;
@@ -28,7 +29,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.concurrent.Semaphore;
 
 /** One lane's WebSockets, and all that they share. Used only on the lane's loop. */
 public final class Streams {
@@ -66,8 +66,7 @@ public final class Streams {
 
   final Bidders bidders = new Bidders();
 
-  /** For the bytes of bids that wait for an identity provider's keys. Anyone can send those. */
-  final Semaphore keyWaitRoom = new Semaphore(4 << 20);
+  final KeyWaitRoom keyWaitRoom = new KeyWaitRoom(5 << 20);
 
   final WebSocketDecoderConfig decoding;
 

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.Balancer;
+import gavel.gateway.ClientMemory;
 import gavel.gateway.GatewayConfig;
 import gavel.gateway.Limits;
+import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.stream.BidRates;
@@ -23,7 +25,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -33,6 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 class ApiFixture {
   static final long GATHERED_BYTES = 64 << 20;
+  static final long CLIENT_BYTES = 1 << 30;
 
   final Gatherings gatherings = new Gatherings(GATHERED_BYTES);
   boolean awaited = true;
@@ -107,9 +109,10 @@ class ApiFixture {
         new BidRates(config.limits().bidsPerSecond(), ledger::nanos),
         ledger::execute,
         job -> fileReaders.execute(job),
-        new Uploads(),
+        new Uploads(CLIENT_BYTES, new ClientMemory(CLIENT_BYTES)),
+        new SaveTurns(),
         gatherings,
-        new Semaphore(Api.KEY_WAIT_BYTES),
+        new KeyWaitRoom(Api.KEY_WAIT_BYTES),
         router,
         new Steering(ledger, router, ""),
         ledger);
@@ -162,7 +165,7 @@ class ApiFixture {
       request.headers().add(headers[i], headers[i + 1]);
     }
     List<FullHttpResponse> responses = new ArrayList<>();
-    gateway.handle(request, () -> awaited, responses::add);
+    gateway.handle(request, () -> this, () -> awaited, responses::add);
     request.release();
     ledger.runUntil(() -> !responses.isEmpty());
     assertThat(responses).hasSize(1);

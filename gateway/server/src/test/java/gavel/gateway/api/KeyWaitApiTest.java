@@ -24,6 +24,7 @@ import java.net.ServerSocket;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -34,6 +35,7 @@ class KeyWaitApiTest extends ApiFixture {
   private final List<String> answers = new ArrayList<>();
   private ServerSocket silent;
   private String token;
+  private Supplier<Object> sender = () -> "one address";
 
   @BeforeEach
   void trustASilentProvider() throws Exception {
@@ -58,6 +60,7 @@ class KeyWaitApiTest extends ApiFixture {
 
   @Test
   void bidsBeyondTheRoomAreRefusedAtOnceAndTheRoomComesBack() {
+    sender = Object::new;
     int fitting = Api.KEY_WAIT_BYTES / Route.SMALL_BODY;
     for (int round = 0; round < 2; round++) {
       answers.clear();
@@ -104,10 +107,25 @@ class KeyWaitApiTest extends ApiFixture {
         .isInstanceOf(AssertionError.class);
   }
 
+  @Test
+  void forgersLeaveRoomForABidFromAnotherAddress() {
+    for (int address = 0; address < 3; address++) {
+      Object forger = address;
+      sender = () -> forger;
+      offer(Api.KEY_WAIT_BYTES / Route.SMALL_BODY, Route.SMALL_BODY);
+      offer(100, 100);
+    }
+    answers.clear();
+    sender = Object::new;
+    offer(10, 100);
+    assertThat(answers).isEmpty();
+  }
+
   /** An open bug. Nothing tells the tokens apart, so forged ones can leave a true bid no room. */
   @Test
   @Tag("known-limit")
-  void tokensThatMayBeForgedCanStillFillTheRoom() {
+  void forgersWithManyAddressesCanStillFillTheRoom() {
+    sender = Object::new;
     offer(Api.KEY_WAIT_BYTES / Route.SMALL_BODY, Route.SMALL_BODY);
     offer(100, 100);
     answers.clear();
@@ -129,7 +147,8 @@ class KeyWaitApiTest extends ApiFixture {
       for (int line = 0; line < 20; line++) {
         request.headers().add("Some-Header", "x".repeat(40));
       }
-      gateway.handle(request, () -> true, answer -> answers.add(answer.content().toString(UTF_8)));
+      gateway.handle(
+          request, sender, () -> true, answer -> answers.add(answer.content().toString(UTF_8)));
       request.release();
     }
   }

@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.ClientMemory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,7 +11,8 @@ class UploadsTest extends ApiFixture {
   private static final byte[] LARGE = new byte[8 << 20];
   private static final String FILE = "Lot,Title,Opening\n1,Vase,100\n";
 
-  private final Uploads uploads = new Uploads();
+  private final ClientMemory memory = new ClientMemory(CLIENT_BYTES);
+  private final Uploads uploads = new Uploads(CLIENT_BYTES, memory);
   private final List<String> started = new ArrayList<>();
 
   private boolean enter(String name, byte[] body) {
@@ -26,6 +28,26 @@ class UploadsTest extends ApiFixture {
 
     uploads.leave(LARGE);
     assertThat(started).containsExactly("a", "b", "small", "c", "middling");
+  }
+
+  @Test
+  void duringAFloodLargeFilesGoOneAtATimeAndSmallOnesStillGo() {
+    memory.charge(CLIENT_BYTES);
+    List.of("a", "b").forEach(name -> enter(name, LARGE));
+    enter("small", new byte[100_000]);
+    assertThat(started).containsExactly("a", "small");
+    uploads.leave(LARGE);
+    assertThat(started).contains("b");
+  }
+
+  @Test
+  void aFloodCannotHaveWhatASecondLargeFileHolds() {
+    List.of("a", "b").forEach(name -> enter(name, LARGE));
+    assertThat(memory.hasRoom(false, false)).isTrue();
+    memory.charge(CLIENT_BYTES / 2);
+    assertThat(memory.hasRoom(false, true)).isFalse();
+    uploads.leave(LARGE);
+    assertThat(memory.hasRoom(false, false)).isTrue();
   }
 
   @Test

@@ -1,0 +1,15 @@
+# One forger could fill the room for bids that await a provider's keys
+
+**Found by** reading, as the cost of [giving them a room](bids-awaiting-keys-had-no-room.md).
+
+**How it showed.** After 128 MiB of bids under forged tokens, a true bid under a new key got 503 at once, with no time back.
+
+**Cause.** The room was first come, first served.
+
+**Fix.** No sender may hold more than four times what is left (`KeyWaitRoom`), over HTTP or on streams. A sender is an address, or a person whose stream has signed in before.
+
+**Cost.** The rooms are a quarter larger, so that one address has as much as before. A smaller share was tried, and did not hold a browser's bid from each connection behind one address.
+
+**What is left.** Forgers who share the bidder's address, or have many addresses, can still keep her out. Until the keys come, nothing else tells her token from theirs.
+
+**Test.** `KeyWaitApiTest.forgersLeaveRoomForABidFromAnotherAddress`.
