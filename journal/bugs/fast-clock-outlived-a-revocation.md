@@ -12,6 +12,9 @@ and gives the directory the new date, as it would give back a revocation that a 
 
 **Cost.** Until that date has passed, a new token for the person from a right clock counts as revoked. One from `POST /v1/tokens` works at once. The list of revocations gets a second entry, with no `by`.
 
+**Two regressions,** found by a separately run test. A token that was issued between the revocation and its raising bore the first date, and was ended in ten tries of ten. The second entry now names that date, and spares it (`Revoked`).
+And an `iat` in milliseconds raised a revocation to the year 58993. A date over a day ahead now raises none.
+
 | Not chosen | Why |
 |---|---|
 | Refuse a token until its date | It then starts to work after the revocation. A provider that is two seconds fast would also fail every sign-in |
@@ -21,4 +24,4 @@ and gives the directory the new date, as it would give back a revocation that a 
 **No fix exists for a token that was never shown.** One made at noon on a clock a minute fast has the same bytes as one made at 12:01 on a right clock. If the revocation is at 12:00:30, and the token
 first comes at 12:02, one must be refused and the other taken. The same holds if every gateway that saw it has restarted before the revocation.
 
-**Tests.** `RevocationApiTest.aTokenFromAFastClockEndsEverywhereIfAnyGatewayHasSeenIt`, and the two after it.
+**Tests.** `RevocationApiTest.aTokenFromAFastClockEndsEverywhereIfAnyGatewayHasSeenIt`, and the four after it.

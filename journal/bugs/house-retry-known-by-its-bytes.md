@@ -10,6 +10,6 @@
 
 **Not chosen.** A digest of the parsed request would not match those already stored, and a gateway of 0.5.0 would then refuse an exact copy.
 
-**Cost.** None.
+**A regression,** found by a separately run test. `replaces` was added at the same time and was not compared, so adding it under a used key got 200 and did nothing. Each new field must join the comparison.
 
 **Tests.** `HouseApiTest.aRetryWithItsFieldsInAnotherOrderGetsTheFirstAnswer` and `aWriteThatWouldDoSomethingElseIsNoRetry`.

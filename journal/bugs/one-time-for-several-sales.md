@@ -10,6 +10,8 @@
 
 **Not chosen.** Naming the sale in the `ping`, which an older gateway would refuse.
 
-**Cost.** A ping costs a unit for each watched sale. A healthy cluster's pongs are as they were.
+**A regression,** found by a separately run test. The client pinged for each sale, and each ping cost a unit for each sale, so 400 sales left the stream unread for a minute. Sales now share a ping (`manySalesShareOnePing`).
+
+**Cost.** A ping costs a unit for each 16 watched sales. A healthy cluster's pongs are as they were.
 
 **Tests.** `StreamInputTest.aPongGivesTheTimeOfEachWatchedSaleThatDiffers` and `LotStreamTest.eachSaleHasItsOwnClock`.

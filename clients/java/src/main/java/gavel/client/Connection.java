@@ -65,6 +65,9 @@ final class Connection implements WebSocket.Listener {
   private CompletableFuture<WebSocket> sending = opened;
   private long nextPing;
 
+  /** Whether sales await a ping, which they share at the next check. */
+  private boolean owesPing;
+
   // Counted in checks, so that a pause of this process does not pass for the gateway's.
   private int quietChecks;
   private int checksSincePing;
@@ -112,6 +115,7 @@ final class Connection implements WebSocket.Listener {
   }
 
   void ping() {
+    owesPing = false;
     checksSincePing = 0;
     checksToPing = QUIET;
     pings.put(++nextPing, new Ping(Instant.now(), checks));
@@ -124,8 +128,12 @@ final class Connection implements WebSocket.Listener {
 
   /** Call it at a sale's first state. Until then, pongs may bear another shard's time. */
   void pingForSale(String sale) {
-    ping();
-    firstPings.put(sale, nextPing);
+    firstPings.put(sale, nextPing + 1);
+    if (firstPings.size() == 1) {
+      ping();
+    } else {
+      owesPing = true;
+    }
   }
 
   void forgetSale(String sale) {
@@ -165,7 +173,7 @@ final class Connection implements WebSocket.Listener {
   boolean isSilent() {
     checks++;
     checksSincePing++;
-    if (--checksToPing <= 0) {
+    if (--checksToPing <= 0 || owesPing) {
       ping();
     }
     return ++quietChecks >= LotStream.SILENCE.dividedBy(CHECK_EVERY);

@@ -236,10 +236,27 @@ class LotStreamTest extends LotStreamFixture {
   }
 
   @Test
+  void manySalesShareOnePing() throws Exception {
+    for (int sale = 0; sale < 50; sale++) {
+      stream.watch("t" + sale, "1");
+      send(first, state("1", 7).replace(json("'sale':'s'"), json("'sale':'t" + sale + "'")));
+    }
+    take(50);
+    thread.advance(Connection.CHECK_EVERY);
+    stream.signIn("token");
+    int pings = 0;
+    for (String type = ""; !type.equals("auth"); type = next(first, "type")) {
+      pings += type.equals("ping") ? 1 : 0;
+    }
+    assertThat(pings).isEqualTo(4);
+  }
+
+  @Test
   void eachSaleHasItsOwnClock() throws Exception {
     stream.watch("t", "1");
     send(first, state("1", 7).replace(json("'sale':'s'"), json("'sale':'t'")));
     assertThat(take(1)).containsExactly("version 7");
+    thread.advance(Connection.CHECK_EVERY);
     Instant now = Instant.now();
     String pong = json("{'type':'pong','id':%d,'server_time':'%s','sale_times':{'t':'%s'}}");
     send(first, pong.formatted(4, now, now.plus(Duration.ofDays(1))));

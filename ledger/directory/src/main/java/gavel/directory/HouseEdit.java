@@ -72,7 +72,9 @@ public record HouseEdit(HouseRecords records, HouseChange asked) {
 
   private static boolean asksFor(HouseChange asked, HouseChange first) {
     return switch (asked.getSubjectCase()) {
-      case ACCOUNTS -> asksFor(asked.getAccounts(), first.getAccounts(), first.getAt());
+      case ACCOUNTS ->
+          asksFor(asked.getAccounts(), first.getAccounts(), first.getAt())
+              && asked.getReplaced().equals(first.getReplaced());
       case WEBHOOK -> {
         Webhook made = first.getWebhook();
         yield asksFor(asked.getWebhook().getEndpoint(), made.getEndpoint(), first.getAt())

@@ -9,7 +9,6 @@ import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.ListRevocations;
-import gavel.protocol.directory.Revocation;
 import gavel.routing.Outcome;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -139,7 +138,7 @@ final class RevocationFeed {
       list.add(fact.getRevocation());
       if (Epoch.of(fact.getRevision()) < Epoch.of(revision)) {
         missing.add(person);
-      } else if (fact.getRevocation().getAt() == list.dateOf(person)) {
+      } else if (Revoked.of(fact.getRevocation()).equals(list.of(person))) {
         missing.remove(person);
       }
     }
@@ -152,20 +151,13 @@ final class RevocationFeed {
       return;
     }
     Person person = missing.getFirst();
-    long at = list.dateOf(person);
-    var lost =
-        Revocation.newBuilder()
-            .setHouse(person.house())
-            .setName(person.name())
-            .setStaff(person.staff())
-            .setAt(at)
-            .setKey(at + (person.staff() ? " staff " : " bidder ") + person.name());
+    Revoked held = list.of(person);
     directory.ask(
-        Ask.newBuilder().setRevoke(lost).build(),
+        Ask.newBuilder().setRevoke(held.recordFor(person)).build(),
         outcome -> {
           boolean recorded =
               outcome instanceof Outcome.Done<Answer>(Answer answer) && answer.hasRevocation();
-          if (recorded && at == list.dateOf(person)) {
+          if (recorded && held.equals(list.of(person))) {
             missing.remove(person);
           }
           returnMissing(recorded);

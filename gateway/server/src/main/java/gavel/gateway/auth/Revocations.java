@@ -46,13 +46,16 @@ public final class Revocations {
 
   private static final int MOST_DATED_AHEAD = 100_000;
 
-  private final Map<Person, Long> dates = new ConcurrentHashMap<>();
+  /** A date further ahead is no clock's, and would lock its holder out for as long. */
+  private static final Duration FASTEST_CLOCK = Duration.ofDays(1);
+
+  private final Map<Person, Revoked> dates = new ConcurrentHashMap<>();
 
   /** For each person, the latest date that was still to come when a token showed it here. */
   private final Cache<Person, Long> datedAhead =
       Caffeine.newBuilder()
           .maximumSize(MOST_DATED_AHEAD)
-          .expireAfterWrite(Duration.ofDays(1))
+          .expireAfterWrite(FASTEST_CLOCK)
           .executor(Runnable::run)
           .build();
 
@@ -140,11 +143,11 @@ public final class Revocations {
 
   public boolean cover(Caller caller) {
     Lineage lineage = caller.lineage();
-    if (dateOf(person(caller.house(), caller.name(), caller.role())) > lineage.asOf()) {
+    if (of(person(caller.house(), caller.name(), caller.role())).ends(lineage.asOf())) {
       return true;
     }
     for (var issuer : lineage.issuers().entrySet()) {
-      if (dateOf(new Person(caller.house(), issuer.getKey(), true)) > issuer.getValue()) {
+      if (of(new Person(caller.house(), issuer.getKey(), true)).ends(issuer.getValue())) {
         return true;
       }
     }
@@ -156,14 +159,16 @@ public final class Revocations {
    * which the next one exceeds whatever any clock says.
    */
   public Lineage lineageFor(Caller issuer, String name, Role role) {
-    return issuer.lineage().through(issuer.name(), dateOf(person(issuer.house(), name, role)));
+    return issuer
+        .lineage()
+        .through(issuer.name(), of(person(issuer.house(), name, role)).askedAt());
   }
 
   /** Call it for a good token with a date that is still to come, as a fast clock gives. */
   void noteDatesAhead(Caller caller, long now) {
     BiConsumer<Person, Long> note =
         (person, date) -> {
-          if (date > now) {
+          if (date > now && date - now <= FASTEST_CLOCK.toMillis()) {
             datedAhead.asMap().merge(person, date, Math::max);
           }
         };
@@ -180,13 +185,13 @@ public final class Revocations {
    */
   public synchronized void add(Revocation revocation) {
     Person person = Person.of(revocation);
-    long at = revocation.getAt();
-    if (at <= dateOf(person)) {
-      return;
-    }
-    long shown = revocation.getBy().isEmpty() ? 0 : datedAhead.asMap().getOrDefault(person, 0L);
-    dates.put(person, Math.max(at, shown + 1));
-    if (shown >= at) {
+    Revoked before = of(person);
+    Revoked after = before.with(Revoked.of(revocation));
+    boolean isNews = after.askedAt() > before.askedAt() && !revocation.getBy().isEmpty();
+    long shown = datedAhead.asMap().getOrDefault(person, 0L);
+    boolean raises = isNews && shown >= after.at();
+    dates.put(person, raises ? new Revoked(after.askedAt(), shown + 1) : after);
+    if (raises) {
       postdated.add(person);
     }
     version.incrementAndGet();
@@ -204,8 +209,8 @@ public final class Revocations {
     return version.get();
   }
 
-  long dateOf(Person person) {
-    return dates.getOrDefault(person, 0L);
+  Revoked of(Person person) {
+    return dates.getOrDefault(person, Revoked.NEVER);
   }
 
   Set<Person> people() {

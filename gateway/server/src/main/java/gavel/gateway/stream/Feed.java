@@ -37,9 +37,6 @@ final class Feed implements Watcher {
 
   private static final int STATE_COPIES = 4;
 
-  /** A state that has yet to come counts as a large one, or a crowd could overdraw the budget. */
-  private static final int AWAITED_VIEW_BYTES = 2_000;
-
   final Topic topic;
   final Renderings renderings;
   private final Streams lane;
@@ -83,7 +80,7 @@ final class Feed implements Watcher {
     this.topic = topic;
     renderings = new Renderings(lane, this);
     askedAt = lane.loop.nanos() - NANOS_BETWEEN_CONFIRMATIONS;
-    charge(AWAITED_VIEW_BYTES);
+    charge(0);
   }
 
   /** Sizes are rounded, so that a storm of updates leaves the shared budget alone. */
@@ -332,9 +329,6 @@ final class Feed implements Watcher {
     confirmed = asked;
     if (absent) {
       missing = asked;
-    }
-    if (view == null && !ended) {
-      charge(0);
     }
     unreachable = false;
     unconfirmed.wake(unconfirmed.size() < CROWD_OF_NEWCOMERS ? Turn.FIRST : Turn.IN_ORDER);

@@ -28,6 +28,7 @@ final class Session {
   private static final int AUTH_UNITS = 50;
   private static final int WATCH_UNITS = 4;
   private static final int MISTAKE_UNITS = 20;
+  private static final int SALES_A_UNIT = 16;
 
   /** The heap that a bid takes while it waits for keys, beside its text and its token. */
   private static final int WAITING_BID_BYTES = 300;
@@ -217,7 +218,7 @@ final class Session {
         screen.beExplicit();
       }
       case "ping" -> {
-        socket.charge(Math.max(0, screen.sales().size() - 1));
+        socket.charge(screen.sales().size() / SALES_A_UNIT);
         screen.notices.checkPass();
         screen.pong(message.only("type", "id").raw("id"));
       }

@@ -100,6 +100,10 @@ class HouseApiTest extends ApiFixture {
     keyed("PUT", BEN + "2", admin, "{'status':'barred'}", "bar").is(422);
     keyed("POST", BEN + "/erase", admin, "", "bar").is(422);
 
+    keyed("PUT", "/v1/house", admin, ACCOUNTS, "move").is(200);
+    String replacing = ACCOUNTS.replace("}}", ",'replaces':'https://old.example/'}}");
+    keyed("PUT", "/v1/house", admin, replacing, "move").is(422);
+
     String hook = "/v1/webhooks/crm";
     String plain = "{'url':'https://crm.example/'}";
     String renewing = "{'url':'https://crm.example/','new_secret':true}";

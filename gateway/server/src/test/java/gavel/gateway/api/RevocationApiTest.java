@@ -66,6 +66,33 @@ class RevocationApiTest extends ApiFixture {
   }
 
   @Test
+  void raisingItsDateSparesATokenThatWasIssuedMeanwhile() {
+    gateway = behind;
+    String fast = madeOnAFastClock("alice", Role.BIDDER);
+    get("/v1/me", fast).is(200);
+    gateway = ahead;
+    revoke(ALICE).is(200);
+    String later = issue(admin, ALICE);
+    ledger.pass(2_000);
+    areRevoked(fast);
+    for (Api.Lane each : List.of(ahead, behind, following(Duration.ZERO))) {
+      gateway = each;
+      get("/v1/me", later).is(200);
+    }
+    revoke(ALICE).is(200);
+    areRevoked(later);
+  }
+
+  @Test
+  void aDateThatNoClockGaveLocksNobodyOut() {
+    var muddled = new Tokens(SECRETS, List.of(), () -> Instant.ofEpochSecond(ledger.wallMillis()));
+    get("/v1/me", muddled.issue("h", "alice", Role.BIDDER, Duration.ofHours(1))).is(200);
+    revoke(ALICE).is(200);
+    ledger.pass(2_000);
+    get("/v1/me", bidder("alice")).is(200);
+  }
+
+  @Test
   void aRetryEndsNoLaterTokenFromAFastClock() {
     gateway = behind;
     keyed("alice").is(200);
