@@ -42,6 +42,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Leases: which gateways an end waits for](leases.md)
 - [A lease that expires where no word can reach its lane](lapsed-leases.md)
 - [A brief wait for a gateway that has no lease](stragglers.md)
+- [Why each exception to promise 7 is left](limits-of-promise-7.md)
 - [Binding a bid to what its bidder saw](bids-bound-to-what-was-seen.md)
 - [Striking a bid](striking-a-bid.md)
 - [After the hammer](after-the-hammer.md)

@@ -139,7 +139,12 @@ final class Calls implements Locator.Listener {
 
   /** The bid goes on. No end waits for it, but it may arrive before its bidder's retry can. */
   private void sendElsewhere(Call bid) {
-    loop.execute(() -> bid.end(new Outcome.Failed<>(Failure.NO_LEASE)));
+    loop.execute(
+        () -> {
+          if (bid.shard != null && bid.shard.lease.isLost()) {
+            bid.end(new Outcome.Failed<>(Failure.NO_LEASE));
+          }
+        });
   }
 
   void granted(Link link, Credit credit) {

@@ -317,6 +317,18 @@ class WatermarksTest extends RouterFixture {
   }
 
   @Test
+  void noBidIsSentAwayOnceTheLeaseIsBack() {
+    Request request = bid();
+    a.lease = GatewayHeartbeat.Lease.LOST;
+    a.heartbeat();
+    a.lease = GatewayHeartbeat.Lease.HELD;
+    a.heartbeat();
+    cluster.pass(0);
+    a.answer(request, "receipt");
+    assertThat(heard).containsExactly("receipt");
+  }
+
+  @Test
   void onlyALaterWordRestoresALease() {
     a.lease = GatewayHeartbeat.Lease.LOST;
     a.heartbeat();

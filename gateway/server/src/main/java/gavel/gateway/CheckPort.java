@@ -38,7 +38,8 @@ final class CheckPort extends SimpleChannelInboundHandler<FullHttpRequest> {
     this.lane = lane;
   }
 
-  static ServerBootstrap bootstrap(EventLoopGroup loops, Map<EventExecutor, Lane> lanes) {
+  static ServerBootstrap bootstrap(
+      EventLoopGroup loops, Map<EventExecutor, Lane> lanes, WayIn wayIn) {
     return new ServerBootstrap()
         .group(loops)
         .channelFactory(Sockets.servers(loops))
@@ -48,6 +49,7 @@ final class CheckPort extends SimpleChannelInboundHandler<FullHttpRequest> {
             new ChannelInitializer<SocketChannel>() {
               @Override
               protected void initChannel(SocketChannel channel) {
+                wayIn.checkedFrom(channel.remoteAddress());
                 Lane lane = Objects.requireNonNull(lanes.get(channel.eventLoop()));
                 channel
                     .eventLoop()

@@ -166,7 +166,7 @@ public final class Gateway implements AutoCloseable {
     var admissions = new Admissions(tls != null, System::nanoTime);
     listener = listen(bootstrap(admissions), config.listen());
     if (balancer.checks() != null) {
-      listen(CheckPort.bootstrap(loops, lanes), balancer.checks());
+      listen(CheckPort.bootstrap(loops, lanes, wayIn), balancer.checks());
     }
     address = (InetSocketAddress) listener.localAddress();
     lanes.forEach(

@@ -1,12 +1,16 @@
 package gavel.gateway;
 
 import gavel.gateway.api.Api;
+import gavel.ports.Loop;
 import gavel.routing.Router;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Whether a gateway tells owners that bidders can reach it. Lots close only while some gateway
@@ -14,12 +18,16 @@ import java.util.concurrent.atomic.AtomicReference;
  * Any thread may call it.
  */
 final class WayIn {
+  private static final Logger log = LoggerFactory.getLogger(WayIn.class);
   private static final long REVIEW_MILLIS = 100;
 
   /** A balancer may have dropped a gateway that was not ready for so many reviews in a row. */
   private static final int NOTICED_REVIEWS = 10;
 
-  /** A gateway serves in all of them. It joins again after it has been unready. */
+  /**
+   * A gateway serves in all of them. It joins again after it has been unready, or its balancer
+   * down.
+   */
   private enum Stage {
     UNREADY,
     JOINING,
@@ -31,7 +39,13 @@ final class WayIn {
   private final List<Api.Lane> lanes = new CopyOnWriteArrayList<>();
   private final Balancer balancer;
 
+  // The requests since the last review, which are noted only while the balancer is down.
+  private final AtomicBoolean visited = new AtomicBoolean();
+  private final AtomicBoolean bypassed = new AtomicBoolean();
+  private volatile boolean balancerIsDown;
+
   // Only the first lane uses these.
+  private final BalancerChecks checks = new BalancerChecks();
   private long opensAt = Long.MAX_VALUE;
   private int failedReviews;
   private boolean wasOpen;
@@ -48,9 +62,23 @@ final class WayIn {
 
   /** Call on a client's request. One that came round the balancer says nothing of that. */
   void visitedFrom(InetSocketAddress peer) {
-    if (stage.get() == Stage.JOINING && (balancer.networks().isEmpty() || balancer.isAt(peer))) {
+    if (balancerIsDown) {
+      (mayBeBalancer(peer) ? visited : bypassed).set(true);
+    } else if (stage.get() == Stage.JOINING && mayBeBalancer(peer)) {
       move(Stage.JOINING, Stage.OPEN);
     }
+  }
+
+  /** Call on a connection to the {@link CheckPort}. */
+  void checkedFrom(InetSocketAddress peer) {
+    if (mayBeBalancer(peer)) {
+      Loop loop = lanes.getFirst().loop();
+      loop.execute(() -> checks.checked(loop.millis()));
+    }
+  }
+
+  private boolean mayBeBalancer(InetSocketAddress peer) {
+    return balancer.networks().isEmpty() || balancer.isAt(peer);
   }
 
   /** Call once the gateway listens. */
@@ -76,20 +104,40 @@ final class WayIn {
   private void review(Api.Lane lane) {
     long now = lane.loop().millis();
     Router router = lane.router();
-    if (router.reachesItsCell() && !router.leases().areMostLost()) {
+    reviewBalancer(now);
+    if (balancerIsDown) {
+      shut();
+    } else if (router.reachesItsCell() && !router.leases().areMostLost()) {
       failedReviews = 0;
       move(Stage.UNREADY, Stage.JOINING);
       Duration wait = wasOpen ? balancer.draining() : balancer.joining();
       opensAt = Math.min(opensAt, now + wait.toMillis());
     } else if (++failedReviews >= NOTICED_REVIEWS) {
-      opensAt = Long.MAX_VALUE;
-      move(Stage.JOINING, Stage.UNREADY);
-      move(Stage.OPEN, Stage.UNREADY);
+      shut();
     }
     if (now >= opensAt) {
       move(Stage.JOINING, Stage.OPEN);
     }
     wasOpen |= stage.get() == Stage.OPEN;
+  }
+
+  /** Clients that go round a balancer which has long been down may have been sent another way. */
+  private void reviewBalancer(long now) {
+    boolean isReplaced =
+        bypassed.getAndSet(false) && checks.silentFor(now) > balancer.joining().toMillis();
+    if ((visited.getAndSet(false) || isReplaced) && checks.haveStopped(now)) {
+      checks.forget();
+    }
+    if (checks.haveStopped(now) && !balancerIsDown) {
+      log.warn("The balancer's checks have stopped. No lot closes unless another gateway has them");
+    }
+    balancerIsDown = checks.haveStopped(now);
+  }
+
+  private void shut() {
+    opensAt = Long.MAX_VALUE;
+    move(Stage.JOINING, Stage.UNREADY);
+    move(Stage.OPEN, Stage.UNREADY);
   }
 
   private void move(Stage from, Stage to) {

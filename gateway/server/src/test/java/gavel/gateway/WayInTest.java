@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a gateway behind a balancer tells owners that bidders can reach it. */
 class WayInTest extends GatewayFixture {
@@ -67,7 +69,45 @@ class WayInTest extends GatewayFixture {
     } while (!owner.hasAWayIn());
   }
 
-  /** An open bug: to a gateway, a balancer that has failed looks like a sale that is quiet. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneWhoseChecksStopCountsAgainOnlyWhenTheyOrClientsReturn(boolean checksReturn)
+      throws Exception {
+    time.drained.complete(null);
+    InetSocketAddress checks = gateway.address();
+    balancer = balancer.checking(checks);
+    restart(config(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null));
+    get("/v1/gateways");
+    for (int step = 0; step < 12; step++) {
+      checkAfterASecond(checks);
+    }
+    awaitWayIn(true);
+
+    for (int step = 0; step < 10; step++) {
+      passASecond();
+    }
+    awaitWayIn(false);
+
+    do {
+      if (checksReturn) {
+        checkAfterASecond(checks);
+      } else {
+        get("/v1/gateways");
+      }
+    } while (!owner.hasAWayIn());
+  }
+
+  private void checkAfterASecond(InetSocketAddress checks) throws Exception {
+    passASecond();
+    assertThat(get(new Socket(checks.getAddress(), checks.getPort()), "/readyz")).isEqualTo("200");
+  }
+
+  private void passASecond() throws InterruptedException {
+    time.passForRequests(Duration.ofSeconds(1));
+    owner.watermark();
+  }
+
+  /** An open bug: a failed balancer that makes no checks looks like a sale that is quiet. */
   @Test
   @Tag("known-limit")
   void oneWhoseBalancerHasStoppedSendingAnythingStillCounts() throws Exception {
@@ -120,7 +160,11 @@ class WayInTest extends GatewayFixture {
 
   /** The status of the answer, on a new connection. */
   private String get(String path) throws IOException {
-    try (Socket socket = socket()) {
+    return get(socket(), path);
+  }
+
+  private static String get(Socket socket, String path) throws IOException {
+    try (socket) {
       String request = "GET " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8).substring(9, 12);

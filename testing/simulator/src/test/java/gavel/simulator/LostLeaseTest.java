@@ -123,6 +123,18 @@ class LostLeaseTest extends ClosingLot {
     assertClosesOnTime(10);
   }
 
+  @Test
+  @Tag("known-limit")
+  void aBidThatLagsByMoreThanThatWaitIsKnownToLose() {
+    lag(3000, -12_900, true);
+    at(-5000, () -> sick.visit(LOT.sale()));
+    retryAtGateway = 0;
+    List<Result> answers = bidAt(-110, 1);
+
+    world.run(end + 8000 - world.time());
+    assertThat(answers.getFirst().getRefusal().getCode()).isEqualTo("closed");
+  }
+
   /** A bidder with no stream, and no balancer, hears of the loss only by bidding. */
   @Test
   @Tag("known-limit")

@@ -1,5 +1,9 @@
 package gavel.ledger.leases;
 
+import static java.util.stream.Collectors.flatMapping;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import gavel.ledger.leases.LaneReport.Stage;
 import gavel.ports.Deadlines;
 import java.util.Collection;
@@ -43,24 +47,33 @@ final class Stragglers {
     reviewedAt = at.now();
     // A report that earns a gap must not let the end pass before that is logged.
     answered.keySet().removeIf(sale -> !owed.owesPiece(sale));
-    for (TrackedLane lane : lanes) {
+    List<TrackedLane> passed =
+        lanes.stream()
+            .filter(
+                lane -> mayHaveBids(lane) && lane.report.answered() + Deadlines.SLACK < watermark)
+            .toList();
+    if (passed.isEmpty() || !at.hasOpenLots()) {
+      return;
+    }
+    Map<String, List<String>> salesByGateway = salesByGateway(lanes);
+    for (TrackedLane lane : passed) {
       long through = lane.report.answered();
-      if (mayHaveBids(lane) && through + Deadlines.SLACK < watermark) {
-        List<String> sales = salesOf(lane.gateway(), lanes);
-        sales.forEach(sale -> answered.merge(sale, through, Math::min));
-        if (!sales.isEmpty() && through + Deadlines.SLACK < at.wanted()) {
-          host.ask(lane.id());
-        }
+      List<String> sales = salesByGateway.getOrDefault(lane.gateway(), List.of());
+      sales.forEach(sale -> answered.merge(sale, through, Math::min));
+      if (!sales.isEmpty() && through + Deadlines.SLACK < at.wanted()) {
+        host.ask(lane.id());
       }
     }
   }
 
   /** A bidder's next connection may come to any of a gateway's lanes. */
-  private List<String> salesOf(String gateway, Collection<TrackedLane> lanes) {
+  private Map<String, List<String>> salesByGateway(Collection<TrackedLane> lanes) {
     return lanes.stream()
-        .filter(lane -> lane.gateway().equals(gateway) && mayHaveBids(lane))
-        .flatMap(lane -> lane.report.salesInUse().stream())
-        .toList();
+        .filter(this::mayHaveBids)
+        .collect(
+            groupingBy(
+                TrackedLane::gateway,
+                flatMapping(lane -> lane.report.salesInUse().stream(), toList())));
   }
 
   private boolean mayHaveBids(TrackedLane lane) {

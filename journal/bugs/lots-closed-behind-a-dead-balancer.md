@@ -1,0 +1,24 @@
+# Lots closed while the balancer was down
+
+**Found by** a review, and [listed as a limit](lots-closed-before-a-balancer-returned.md).
+
+**How it showed.** A gateway whose balancer had died went on telling owners that it was a way in, so lots closed while nobody could bid.
+
+**Cause.** We looked only at clients' requests, and a quiet sale has none. But a live balancer also checks `/readyz`, whether or not anybody bids.
+
+**Fix.** A gateway learns the interval of the checks on its `--checks` port, once they have gone on for 10 s. After two intervals and a second without one it is no way in, and logs a warning.
+When they return it joins as after failing `/readyz`, and the time is given back. A client's request by way of the balancer shows that only the checks were turned off. After a minute so does any other, since the operator may have sent bidders round it.
+
+**Not chosen.** Checks on the clients' port are not counted, since scripts and people make them too, and stop when they like.
+
+**Cost.** If checks are turned off for good, lots stay open until the next client's request. A gateway that stalls for 3 s counts again only from its next request, or after its drain time.
+
+**What remains.** In each of these a gateway receives exactly what it would in a quiet sale behind a sound balancer, where lots must close:
+
+- The first 3 s of a failure, with the bundled HAProxy settings.
+- A balancer that goes on checking and passes no clients, or one whose checks another makes, as Kubernetes does.
+- One that takes over a minute to use a new gateway, or longer than the drain time to take one back.
+
+Likewise, a request that bypasses a balancer cannot be told from one that came through it, unless `--balancer` names it.
+
+**Tests.** `BalancerChecksTest`, and the gateway's `WayInTest`, which also pins what remains.
