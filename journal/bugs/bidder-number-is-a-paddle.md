@@ -11,3 +11,5 @@
 **Cost.** A house whose ids are under that heading must map it once.
 
 **Test.** `FilesAndEditsApiTest.aBiddersNumberMayBeAPaddle`.
+
+A separately run attempt to break it found that `Bidder №`, `Bidder (#)` and the like still passed. Any number sign after the word now counts. It also found [a denied retry](bid-file-retry-denied.md).

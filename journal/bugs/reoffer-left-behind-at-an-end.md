@@ -10,3 +10,6 @@
 An ordinary open lot there shows that the file is for a part of the sale, such as its second day, and then nothing is refused.
 
 **Tests.** `TimetableApiTest.theReofferOfTheFirstOrLastLotIsNotLeftBehind` and `aFileForPartOfASaleLeavesTheOtherPartsReoffers`.
+
+**A second round.** A separately run attempt to break this left a re-offer behind in two more ways: under a new number after the last lot, and by a wider gap with no new first close.
+A file for the whole sale now answers for every re-offer beyond its rows, and a row that moves past a re-offer counts as putting it off. The test is `norIsOneThatHasANewNumberOrThatAWiderGapPasses`.

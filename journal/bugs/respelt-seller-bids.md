@@ -13,3 +13,9 @@ does not depend on the order of the files, and covers bidders who register thems
 **Cost.** Bidder `042` is refused on the lots of an unrelated, unregistered seller `42`, until staff give the bidder a consignor's code of their own. A bid on a lot that has a consignor compares two more pairs of strings.
 
 **Tests.** `FilesAfterUpgradeTest.aSellerIsKnownWithOrWithoutAnApostropheOrZeros`, and `FilesAndEditsApiTest.aLaterBidderWhoseIdALotHasRespeltIsItsSeller`.
+
+## The fix passed an innocent bidder's lot
+
+A separately run attempt to break it had `042` lead a lot of an unrelated `42` under 0.5.0. After the upgrade the lot was passed, as one led by its seller is.
+Other zeros in an id are only a suspicion. It now refuses a new bid, in `Eligibility.checkNew`, and neither passes a lot, cuts a maximum nor drops a bid from a replay.
+`aBidThatWasAcceptedStandsThoughItsBidderMayBeTheSeller` shows it.

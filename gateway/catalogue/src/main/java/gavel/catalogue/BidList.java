@@ -54,7 +54,7 @@ public final class BidList {
           "a file may have " + SizeLimits.MAX_CLIENT_BIDS + " bids; split it here");
     }
     if (!table.has(PADDLE)
-        && table.cell(table.header(), BIDDER).word().matches("bidder ?#")
+        && table.cell(table.header(), BIDDER).word().matches("(?s)\\P{L}*bidder\\P{L}*[#№].*")
         && table.cells(List.of(BIDDER)).allMatch(cell -> cell.bare().matches("\\d*"))) {
       table.columns().doubt(BIDDER, "may hold paddles or ids; map it to Paddle or to Bidder");
     }

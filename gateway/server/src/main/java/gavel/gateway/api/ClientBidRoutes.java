@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.bidding.BidRequest;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.catalogue.BadFile;
 import gavel.catalogue.BidList;
 import gavel.catalogue.Hints;
@@ -19,6 +20,7 @@ import gavel.protocol.auction.BookLine;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
@@ -100,9 +102,24 @@ final class ClientBidRoutes {
               whole,
               call.then(answer -> call.reply(ImportAnswers.ofBids(listing, Bids.result(answer)))));
     } catch (BadFile bad) {
+      if (request.key() != null && placesFile(request)) {
+        return recalling(call, sale, bad);
+      }
       FullHttpResponse refusal = ImportAnswers.of(bad);
       return () -> call.reply(refusal);
     }
+  }
+
+  /** An earlier release may have placed a file that this one refuses, so its key is asked first. */
+  private static Runnable recalling(ApiCall call, SaleView sale, BadFile bad) {
+    ByteString recall = ImportSteps.recall(call.request().readBy(sale, call.request().command()));
+    Consumer<ByteString> answer =
+        bytes -> {
+          Result first = Bids.result(bytes);
+          boolean unplaced = first.hasProgress() || first.getRefusal().getProblemsCount() > 0;
+          call.reply(unplaced ? ImportAnswers.of(bad) : ImportAnswers.ofPlaced(first, null));
+        };
+    return () -> call.send(recall, call.then(answer));
   }
 
   static void book(ApiCall call) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Words the answers to an uploaded file. */
 final class ImportAnswers {
@@ -58,6 +59,11 @@ final class ImportAnswers {
     if (result.getRefusal().getProblemsCount() > 0) {
       return refusedBySale(listing, result.getRefusal());
     }
+    return ofPlaced(result, listing);
+  }
+
+  /** Only a dry run needs its listing. */
+  static FullHttpResponse ofPlaced(Result result, @Nullable Listing<?> listing) {
     PlacedBids placed = ApiCall.unrefused(result).getPlaced();
     return Responses.ok(
         out -> {
@@ -67,7 +73,7 @@ final class ImportAnswers {
               .flag("dry_run", placed.getDryRun())
               .texts("ignored_columns", placed.getReading().getIgnoredColumnsList());
           reading(out, placed.getReading());
-          if (placed.getDryRun()) {
+          if (placed.getDryRun() && listing != null) {
             out.objects("preview", listing.preview(), ImportAnswers::line);
           }
         });

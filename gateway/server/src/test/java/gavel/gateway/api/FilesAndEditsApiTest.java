@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -320,6 +321,9 @@ class FilesAndEditsApiTest extends ApiFixture {
     publish();
     String file = "Lot,Bidder #,Amount\n1,7,200";
     bids("", file).is(422, "questions/0/name=Bidder #");
+    for (String sign : List.of("№", "#:", "(#)", "_#", " #")) {
+      bids("", file.replace("#", sign)).is(422);
+    }
     bids("?map=Bidder%20%23:Paddle", file).is(200, "accepted=1");
     get(LOT + "/entry", admin).is(200, "leader=8");
     bids("?map=Bidder%20%23:Bidder", file.replace("1,7", "2,7")).is(200, "accepted=1");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.catalogue.ImportSteps;
+import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.PutBidders;
@@ -77,6 +78,27 @@ class ImportFileApiTest extends ApiFixture {
     log(ImportSteps.of(oldCommand("read otherwise").setAsSent(digest).build()));
     assertThat(keyed("", ON_STOP).text()).isEqualTo(OLD_ANSWER);
     keyed("", ON_STOP + "tom,no\n").is(422, "code=key_reused");
+  }
+
+  @Test
+  void soIsAFileOfBids() throws Exception {
+    String file = "Lot,Bidder #,Amount\n1,7,200\n";
+    String path = SALE + "/bids/import";
+    post(SALE + "/catalogue", admin, "Lot,Title,Opening\n1,Vase,100").is(200);
+    post(SALE + "/bidders/import", admin, "Bidder\n7").is(200);
+    send("POST", path, admin, file, "Idempotency-Key", "k").is(422, "code=invalid_file");
+
+    byte[] sent = ("v1\0sales\0s\0bids\0import\0{}\0" + file).getBytes(UTF_8);
+    var old = oldCommand("");
+    old.setAsSent(ByteString.copyFrom(MessageDigest.getInstance("SHA-256").digest(sent)));
+    old.getClientBidsBuilder()
+        .addBidsBuilder()
+        .setLot("1")
+        .setBidder("7")
+        .setKind(BidKind.MAX)
+        .setAmount(20_000);
+    log(List.of(old.build().toByteString()));
+    send("POST", path, admin, file, "Idempotency-Key", "k").is(200, "accepted=1");
   }
 
   @Test

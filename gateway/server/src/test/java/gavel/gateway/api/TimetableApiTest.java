@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ends that files give a sale with groups, withdrawn lots and re-offers. */
@@ -128,6 +129,16 @@ class TimetableApiTest extends ApiFixture {
     post(SALE + "/lots/" + lot + "/reoffer", admin, "{}").is(200);
     lots(PUT_OFF, THREE.replaceAll("(?m)^" + lot + ",.*\n", "")).is(422, "errors/0/row=3");
     lots(PUT_OFF, THREE).is(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,6," + PUT_OFF, "3,3-R,?gap=10m", "3,2A,?gap=10m"})
+  void norIsOneThatHasANewNumberOrThatAWiderGapPasses(String lot, String id, String options) {
+    String all = THREE + (id.equals("2A") ? "4,d,5,\n" : "");
+    lots(FIRST, all).is(200);
+    post(SALE + "/lots/" + lot + "/reoffer", admin, "{'new_lot':'" + id + "'}").is(200);
+    lots(options, all.replaceAll("(?m)^" + lot + ",.*\n", "")).is(422);
+    lots(options, all).is(200);
   }
 
   @Test

@@ -132,7 +132,7 @@ public final class Bidding {
     }
     if (refusal == null && bidder != null) {
       refusal =
-          eligibility.check(sale, lot, bidder, amount - (leading ? lot.state.getMaximum() : 0));
+          eligibility.checkNew(sale, lot, bidder, amount - (leading ? lot.state.getMaximum() : 0));
     }
     // Or bids that cannot be placed would find the reserve by how they are refused.
     if (refusal == null && leading && workingSet.shard.rules().hidesReserves()) {

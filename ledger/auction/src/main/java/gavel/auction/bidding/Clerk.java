@@ -218,7 +218,7 @@ public final class Clerk {
         return Code.BUYER_NEEDED.refusal("the leading bid is the room's; name its paddle");
       }
       long price = lot.state.getPrice();
-      var refusal = eligibility.check(sale, lot, buyer, price);
+      var refusal = eligibility.checkNew(sale, lot, buyer, price);
       if (refusal != null) {
         return refusal;
       }

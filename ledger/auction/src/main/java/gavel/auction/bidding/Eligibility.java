@@ -88,26 +88,40 @@ public final class Eligibility {
     // An id may begin or end with a space.
     boolean byExactId = bidder.state.getConsignor().isEmpty() && bidder.id.equals(consignor);
     return bidder.isConsignor(consignor)
-        || isRespeltSeller(sale, bidder, consignor)
+        || isRespeltSeller(bidder, consignor)
         || (byExactId && workingSet.shard.rules().matchesSellersExactly());
   }
 
-  /**
-   * A spreadsheet may have respelt the consignor, in the catalogue or in the list of bidders. An id
-   * with other zeros is somebody else's only if the sale has both.
-   */
-  private boolean isRespeltSeller(Sale sale, Bidder bidder, String consignor) {
+  /** A spreadsheet may have respelt the consignor, in the catalogue or in the list of bidders. */
+  private boolean isRespeltSeller(Bidder bidder, String consignor) {
     if (consignor.isEmpty() || !workingSet.shard.rules().weighsCells()) {
       return false;
     }
-    String seller = Respellings.unguarded(consignor.strip());
     String code = bidder.state.getConsignor();
-    if (!code.isEmpty()) {
-      return Respellings.plain(code).equalsIgnoreCase(Respellings.plain(seller));
+    return code.isEmpty()
+        ? Respellings.unguarded(bidder.id).equals(Respellings.unguarded(consignor.strip()))
+        : Respellings.plain(code).equalsIgnoreCase(Respellings.plain(consignor.strip()));
+  }
+
+  /**
+   * As {@link #check}, for a bid that has yet to be accepted. An id that is the consignor's but for
+   * its zeros may be the seller's, which is reason to refuse a bid but not to undo one.
+   */
+  Refusal.@Nullable Builder checkNew(Sale sale, Lot lot, Bidder bidder, long more) {
+    var refusal = check(sale, lot, bidder, more);
+    return refusal == null && maySell(sale, lot, bidder)
+        ? Code.OWN_LOT.refusal("this bidder may be the lot's seller; staff can say otherwise")
+        : refusal;
+  }
+
+  private boolean maySell(Sale sale, Lot lot, Bidder bidder) {
+    if (!workingSet.shard.rules().weighsCells() || !bidder.state.getConsignor().isEmpty()) {
+      return false;
     }
-    return Respellings.unguarded(bidder.id).equals(seller)
-        || (Respellings.plain(bidder.id).equals(Respellings.plain(seller))
-            && !(SizeLimits.isId(seller) && workingSet.bidder(sale, seller).isRegistered()));
+    String seller = Respellings.unguarded(consignor(sale, lot).strip());
+    return !seller.isEmpty()
+        && Respellings.plain(bidder.id).equals(Respellings.plain(seller))
+        && !(SizeLimits.isId(seller) && workingSet.bidder(sale, seller).isRegistered());
   }
 
   /** It happens only if staff name the seller after the bid. */

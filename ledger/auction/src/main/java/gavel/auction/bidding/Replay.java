@@ -151,7 +151,7 @@ final class Replay {
       }
       long held =
           bidder.id.equals(old.state.getLeader()) && !old.isClosed() ? old.state.getMaximum() : 0;
-      var barred = new Eligibility(workingSet).check(sale, old, bidder, bid.getAmount() - held);
+      var barred = new Eligibility(workingSet).checkNew(sale, old, bidder, bid.getAmount() - held);
       if (barred != null) {
         return barred;
       }

@@ -207,7 +207,7 @@ public final class Staging {
       }
     }
     if (before + done == open.getRows()) {
-      new Turns(workingSet).checkBeyondRows(sale, problems);
+      new Turns(workingSet).checkBeyondRows(sale, step.getLots().getFile(), problems);
     }
     part.addAllChanges(changes.noted());
     open.setParts(step.getNumber())

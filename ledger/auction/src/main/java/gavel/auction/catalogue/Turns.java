@@ -18,6 +18,8 @@ import gavel.protocol.auction.store.Timetable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,7 +163,8 @@ final class Turns {
   /** Refuses a row whose end would be out of order with a lot that the file has left out. */
   void checkSkipped(Sale sale, boolean created, LotSpec.Builder spec, Problems problems) {
     Timetable table = sale.state.getImport().getTimetable();
-    if (table.getLastRow().isEmpty() || (!created && table.getShift() <= 0)) {
+    long passed = putOffTo(sale, table.getLastRow());
+    if (table.getLastRow().isEmpty() || (!created && table.getShift() <= 0 && passed == 0)) {
       return;
     }
     for (LotRecord lot : between(sale, table.getLastRow(), spec.getLot())) {
@@ -178,7 +181,9 @@ final class Turns {
                 .formatted(name));
         return;
       }
-      if (!lot.getReofferOf().isEmpty() && table.getShift() > 0) {
+      if (!lot.getReofferOf().isEmpty()
+          && !lot.getReofferOf().equals(spec.getLot())
+          && (table.getShift() > 0 || planned(sale, given) < passed)) {
         refuseLeftBehind(lot, problems);
         return;
       }
@@ -186,24 +191,37 @@ final class Turns {
   }
 
   /** Refuses to put off the first or last of a sale's open lots without a re-offer beyond them. */
-  void checkBeyondRows(Sale sale, Problems problems) {
+  void checkBeyondRows(Sale sale, CatalogueFile file, Problems problems) {
     Timetable table = sale.state.getImport().getTimetable();
-    if (table.getShift() <= 0 || table.getLastRow().isEmpty()) {
+    boolean spreads = file.hasGapMs() && putOffTo(sale, table.getLastRow()) != 0;
+    if (table.getLastRow().isEmpty() || (table.getShift() <= 0 && !spreads)) {
       return;
     }
-    List<LotRecord> beyond = new ArrayList<>(onlyCorrectionsAfter(sale, ""));
-    beyond.addAll(onlyCorrectionsAfter(sale, table.getLastRow()));
+    List<LotRecord> before = onlyCorrectionsAfter(sale, "");
+    List<LotRecord> after = onlyCorrectionsAfter(sale, table.getLastRow());
+    boolean wholeSale = before != null && after != null;
+    List<LotRecord> beyond =
+        Stream.of(before, after).filter(Objects::nonNull).flatMap(List::stream).toList();
     List<String> ids = beyond.stream().map(LotRecord::getLot).toList();
     beyond.stream()
-        .filter(lot -> !lot.hasSettlement() && ids.contains(lot.getReofferOf()))
+        .filter(lot -> table.getShift() > 0 || (after != null && after.contains(lot)))
+        .filter(lot -> !lot.hasSettlement() && (wholeSale || ids.contains(lot.getReofferOf())))
         .filter(lot -> workingSet.findRow(sale, lot.getLot()) == null)
         .filter(lot -> workingSet.peekLot(sale, lot.getLot()).state.getEndsAt() < table.getNext())
         .findFirst()
         .ifPresent(lot -> refuseLeftBehind(lot, problems));
   }
 
+  /** The end that a staged row gives its lot, if that is later than the one it had, or else 0. */
+  private long putOffTo(Sale sale, String id) {
+    ImportRow row = workingSet.findRow(sale, id);
+    LotSpec given = row == null || !row.hasLot() ? null : entry(sale, id);
+    long end = row == null ? 0 : row.getLot().getEndsAt();
+    return given != null && end > given.getEndsAt() ? end : 0;
+  }
+
   /** The lots from here to the next row or the sale's end, if all are closed or are re-offers. */
-  private List<LotRecord> onlyCorrectionsAfter(Sale sale, String from) {
+  private @Nullable List<LotRecord> onlyCorrectionsAfter(Sale sale, String from) {
     List<LotRecord> found = new ArrayList<>();
     workingSet.records.scanAfter(
         Keys.lots(sale.id),
@@ -214,13 +232,13 @@ final class Turns {
           if (row != null && !row.getImplied()) {
             return false;
           }
-          if (!lot.hasSettlement() && lot.getReofferOf().isEmpty()) {
-            found.clear();
-            return false;
-          }
-          return found.add(lot) && found.size() < MAX_BEYOND;
+          return found.add(lot) && isCorrection(lot) && found.size() < MAX_BEYOND;
         });
-    return found;
+    return found.stream().allMatch(Turns::isCorrection) ? found : null;
+  }
+
+  private static boolean isCorrection(LotRecord lot) {
+    return lot.hasSettlement() || !lot.getReofferOf().isEmpty();
   }
 
   private static void refuseLeftBehind(LotRecord reoffer, Problems problems) {

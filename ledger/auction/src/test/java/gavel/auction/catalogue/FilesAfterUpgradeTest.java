@@ -136,6 +136,16 @@ class FilesAfterUpgradeTest {
   }
 
   @Test
+  void aBidThatWasAcceptedStandsThoughItsBidderMayBeTheSeller() {
+    accepted(lots(lot("2").setConsignor("42")));
+    accepted(room.max("042", "2", 500));
+    room.upgrade();
+    accepted(room.max("ben", "2", 200));
+    room.runUntil(room.end("2") + Saleroom.MINUTE);
+    assertThat(room.settlement("2").getBuyer()).isEqualTo("042");
+  }
+
+  @Test
   void aBidderIsNotTheSellerIfAnotherHasThatVeryId() {
     accepted(lots(lot("2").setConsignor("42")));
     accepted(room.put(ada("42")));
