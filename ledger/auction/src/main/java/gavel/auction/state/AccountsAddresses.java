@@ -5,7 +5,10 @@ import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.FormerAccounts;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseState;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -46,11 +49,14 @@ public final class AccountsAddresses {
     }
     for (FormerAccounts.Builder former : house.getFormerAccountsBuilderList()) {
       String url = former.getAccounts().getUrl();
-      if (url.equals(next.getUrl())) {
-        former.setAccounts(next).clearHandedOver();
-      } else if (url.equals(change.getReplaced().getUrl())) {
-        former.setAccounts(next).clearHandedOver().setReplacedAt(change.getAt());
-        former.addAllBooked(change.getReplaced().getBookedList());
+      boolean isThere = url.equals(next.getUrl());
+      if (isThere || List.of(url, former.getUrl()).contains(change.getReplaced().getUrl())) {
+        Set<String> booked = new LinkedHashSet<>(former.getBookedList());
+        booked.addAll(change.getReplaced().getBookedList());
+        former.setAccounts(next).clearHandedOver().clearBooked().addAllBooked(booked);
+        if (!isThere) {
+          former.setReplacedAt(change.getAt());
+        }
       }
     }
   }
@@ -64,6 +70,7 @@ public final class AccountsAddresses {
       house
           .addFormerAccountsBuilder()
           .setAccounts(house.getAccounts())
+          .setUrl(house.getAccounts().getUrl())
           .setHandedOver(house.getHandedOver())
           .setUntil(Math.max(given, shard.state.getLastClosedAt() + 1))
           .setGivenAt(house.getAccountsGivenAt())

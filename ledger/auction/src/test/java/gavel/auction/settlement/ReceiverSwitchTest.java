@@ -12,6 +12,7 @@ import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.HouseCommand;
+import gavel.protocol.house.Replaced;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -151,9 +152,29 @@ class ReceiverSwitchTest {
         .containsExactly("2");
   }
 
+  @Test
+  void aReplacementCanBeCorrected() {
+    Saleroom room = until("19:01:00");
+    move(room, "first", "19:01:00");
+    room.runUntil(at("19:10:00"));
+    room.entry(OwnerCommands.restored(1));
+    var replaced = Replaced.newBuilder().setUrl("first");
+    move(room, "mistyped", "19:07:00", replaced);
+    move(room, "second", "19:08:00", replaced);
+    move(room, "second", "19:09:00", replaced.addBooked(close(room, "1").getId()));
+
+    assertThat(addressOf(room, "1")).isEqualTo("second");
+    assertThat(room.machine.houses().isBookedElsewhere(close(room, "1"))).isTrue();
+  }
+
   private static void move(Saleroom room, String url, String time) {
+    move(room, url, time, Replaced.newBuilder());
+  }
+
+  private static void move(Saleroom room, String url, String time, Replaced.Builder replaced) {
     var copy = HouseCommand.Copy.newBuilder();
     var change = copy.addChangesBuilder().setHouse(HOUSE).setRevision(at(time)).setAt(at(time));
+    change.setReplaced(replaced);
     change.getAccountsBuilder().setUrl(url).setSince(at("19:01:00")).setRevision(at(time));
     room.entry(HouseDesk.command(HouseCommand.newBuilder().setCopy(copy)));
   }
