@@ -20,6 +20,6 @@ An address that never booked a shard's [hand-over](../hand-overs.md) was sent no
 
 **Cost.** A house that only renames its system must say `replaces`, or earlier lots' adjustments wait. Its `failure` and the status say so.
 
-**What is left.** A recovery that loses the move itself gives the closes that it finds in the books to the newest address, since an export has no URL. Its marks go only to that address.
+**What is left.** A recovery can [lose the move itself](lost-move-charged-twice.md), and its marks go only to the newest address. A former address keeps its secret, since a new one is often meant to shut that system's keeper out of the next.
 
 **Tests.** `HouseIT.anUnansweredChargeStaysWithTheSystemThatMayHaveBookedIt`, and `ReceiverSwitchTest`.

@@ -62,11 +62,11 @@ public final class AccountsAddresses {
   }
 
   private static void move(HouseState.Builder house, HouseChange change, Shard shard) {
-    // Neither a lost address nor the change that gives it again has the time of the move.
-    boolean lost = LostAddress.is(change.getAccounts()) || LostAddress.is(house.getAccounts());
+    // The change that gives a lost address again does not have the time of the move.
+    boolean wasLost = LostAddress.is(house.getAccounts());
     if (mayHaveCharges(house, shard)) {
       // A recovery may have lost an earlier copy, so later closes are the new address's.
-      long given = lost ? 0 : Math.min(change.getAt(), shard.now());
+      long given = Math.min(change.getAt(), shard.now());
       house
           .addFormerAccountsBuilder()
           .setAccounts(house.getAccounts())
@@ -76,10 +76,10 @@ public final class AccountsAddresses {
           .setGivenAt(house.getAccountsGivenAt())
           .setLeftAt(change.getAt());
     }
-    if (!lost) {
+    if (!wasLost) {
       house.setAccountsGivenAt(change.getAt());
     }
-    if (lost || change.getAt() <= shard.state.getLastRecoveredAt()) {
+    if (wasLost || change.getAt() <= shard.state.getLastRecoveredAt()) {
       house.clearAccountsUnusedIn();
     } else {
       house.setAccountsUnusedIn(shard.state.getEpoch());

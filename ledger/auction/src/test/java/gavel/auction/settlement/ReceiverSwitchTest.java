@@ -14,6 +14,7 @@ import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.house.Replaced;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A house gives its own receiver at 19:10, and a recovery loses the shard's copy of that. */
@@ -150,6 +151,30 @@ class ReceiverSwitchTest {
     assertThat(addressOf(room, "1")).isEqualTo("first");
     assertThat(resent(room, resend().setHouse(HOUSE).setSince(at("19:04:00"))))
         .containsExactly("2");
+  }
+
+  @Test
+  void aRecoveredCloseFromBeforeALostMoveStaysWithItsSystem() {
+    assertThat(addressAfterALostMoveFrom("first")).isEqualTo("first");
+  }
+
+  /** Pins a limit: an export has no URL, and an admin gives only the newest again. */
+  @Test
+  @Tag("known-limit")
+  void itStillFollowsTheHouseIfThatSystemsAddressWasLostToo() {
+    assertThat(addressAfterALostMoveFrom("")).isEqualTo("second");
+  }
+
+  private static String addressAfterALostMoveFrom(String url) {
+    Settlement booked = close(until("19:06:00"), "1").toBuilder().setBookedByHouse(true).build();
+    Saleroom room = until("19:01:00");
+    move(room, url, "19:01:00");
+    room.entry(OwnerCommands.restored(1));
+    room.entry(OwnerCommands.booked(booked));
+    room.now = at("19:30:00");
+    move(room, "", "19:10:00");
+    move(room, "second", "19:30:00");
+    return addressOf(room, "1");
   }
 
   @Test

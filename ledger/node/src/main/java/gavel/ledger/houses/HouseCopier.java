@@ -5,6 +5,8 @@ import gavel.directory.HouseRecords;
 import gavel.directory.Shards;
 import gavel.ledger.Services;
 import gavel.ledger.requests.Owner;
+import gavel.ledger.settlement.HandOver;
+import gavel.protocol.LostAddress;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.wire.Reply.Status;
@@ -95,6 +97,9 @@ final class HouseCopier {
     var copy = change.toBuilder().clearBy().clearKey().clearDigest().clearReason();
     if (change.hasAccounts()) {
       copy.getAccountsBuilder().setRevision(change.getRevision());
+    }
+    if (LostAddress.is(change.getAccounts())) {
+      copy.setAt(HandOver.givenAt(change));
     }
     if (change.getWebhook().hasEndpoint()) {
       // So that a PUT which changes nothing still ends the webhook's rest.

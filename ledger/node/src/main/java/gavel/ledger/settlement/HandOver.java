@@ -21,6 +21,9 @@ import java.util.regex.Pattern;
  * @param since when the house first gave an address
  */
 public record HandOver(String house, long revision, long since) {
+  /** As the directory gives them out. */
+  private static final long REVISIONS_A_MILLISECOND = 1000;
+
   private static final Pattern ID = Pattern.compile(Marks.PREFIX + "to_([0-9]{1,18})_h[0-9a-f]+");
 
   static HandOver to(String house, Endpoint accounts) {
@@ -33,6 +36,14 @@ public record HandOver(String house, long revision, long since) {
         .map(
             id ->
                 new HandOver(booking.getLot(), Long.parseLong(id.group(1)), booking.getClosedAt()));
+  }
+
+  /** When the address was given that a change {@link #asLostAddress} stands for. */
+  public static long givenAt(HouseChange lost) {
+    Matcher id = ID.matcher(lost.getKey());
+    return id.matches()
+        ? Long.parseLong(id.group(1)) / REVISIONS_A_MILLISECOND
+        : lost.getAt();
   }
 
   /** Oldest first. */
