@@ -250,6 +250,24 @@ class HouseIT {
     assertThat(south.get("/v1/sales/s").ok()).isTrue();
   }
 
+  @Test
+  void aRestoreShutsTheLostOwnersOutOfAFormerSystemToo() throws Exception {
+    settleWith(north, norths);
+    open(north, "n", 1);
+    withdraw(north, "n", 1);
+    await(() -> isSettled("1"));
+    settleWith(north, souths);
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    Run.discardCluster(dir);
+    Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
+
+    gavel("restore", backup, "--dir", dir, export("north", norths)).succeeded();
+    gavel("up", "--dir", dir, "--detach").succeeded();
+
+    await(() -> norths.bodies().stream().anyMatch(it -> it.matches(".*\"rcv_[0-9]+_0_.*")));
+  }
+
   private int shards() throws Exception {
     String status = gavel("status", "--dir", dir, "--json").out();
     return JsonMapper.shared().readTree(status).get("shards").size();

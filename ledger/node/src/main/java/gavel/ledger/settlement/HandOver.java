@@ -41,9 +41,7 @@ public record HandOver(String house, long revision, long since) {
   /** When the address was given that a change {@link #asLostAddress} stands for. */
   public static long givenAt(HouseChange lost) {
     Matcher id = ID.matcher(lost.getKey());
-    return id.matches()
-        ? Long.parseLong(id.group(1)) / REVISIONS_A_MILLISECOND
-        : lost.getAt();
+    return id.matches() ? Long.parseLong(id.group(1)) / REVISIONS_A_MILLISECOND : lost.getAt();
   }
 
   /** Oldest first. */

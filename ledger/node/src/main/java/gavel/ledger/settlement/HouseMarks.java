@@ -2,6 +2,7 @@ package gavel.ledger.settlement;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.auction.state.AccountsAddresses;
 import gavel.directory.Shards;
 import gavel.ledger.Services;
 import gavel.ledger.requests.Owner;
@@ -77,6 +78,7 @@ final class HouseMarks {
         .forEach(
             (house, endpoint) -> {
               if (!LostAddress.is(endpoint) && resting.add(house)) {
+                sendToFormer(owner, given, house, endpoint);
                 send(owner, given, house, endpoint);
               }
             });
@@ -100,10 +102,32 @@ final class HouseMarks {
   }
 
   private void send(Owner owner, BooksGiven given, String house, Endpoint endpoint) {
+    SettlementSink sink = sink(house, endpoint);
+    shutOut(
+        owner,
+        given,
+        house,
+        sink,
+        outcome -> services.loop().execute(() -> heard(given, house, sink, outcome)));
+  }
+
+  /**
+   * A former system may be gone for good, so nothing waits for it. Its marks have other ids, so
+   * that its export cannot pass for the present one's.
+   */
+  private void sendToFormer(Owner owner, BooksGiven given, String house, Endpoint present) {
+    AccountsAddresses.inUse(auction.houses().of(house))
+        .filter(it -> !LostAddress.is(it) && !it.getUrl().equals(present.getUrl()))
+        .forEach(it -> shutOut(owner, given, house + "\0former", sink(house, it), _ -> {}));
+  }
+
+  private SettlementSink sink(String house, Endpoint endpoint) {
+    return services.houseCalls().accounts(house, Target.of(endpoint, wallTime.getAsLong()));
+  }
+
+  private void shutOut(
+      Owner owner, BooksGiven given, String house, SettlementSink sink, Consumer<Outcome> done) {
     long time = wallTime.getAsLong();
-    SettlementSink sink = services.houseCalls().accounts(house, Target.of(endpoint, time));
-    Consumer<Outcome> done =
-        outcome -> services.loop().execute(() -> heard(given, house, sink, outcome));
     ByteString mark = Marks.of(given, owner.shard(), house).toByteString();
     Runnable ofShard = () -> sink.deliver(owner.shard(), owner.fencingToken(), time, mark, done);
     if (!given.getRestored() && !given.hasRestore()) {
