@@ -17,6 +17,7 @@ Each peer's message costs a write of eight bytes to mapped memory.
 | Watch the wall clock as well while running, as the rule about pauses did | A separately run test corrected one clock by 12 s while another ledger was down, and every shard stopped. The wall clock now measures only the time between starts |
 | Wait only if the whole quorum was away | A lone survivor cannot tell a fellow that was merely down from one that ran on with the third and was put back |
 | Treat every restart as an absence | It needs no clock, but then any crash beside a dead node needs an operator |
+| Make the node ask seeds and former members too, as after a reboot | The first version did. A cluster that was merely stopped for a minute then waited for an operator if a seed had never been set up. Its witnesses rule out old copies, so it asks only its members |
 | Note the time in the witness at once | A crash before the next sync would forget the absence, so it waits for the new generation to be on disk |
 
 **Tests.** In `SecondHistoryTest`: `aNodeThatWasLongAwayFormsNoQuorumWithOneThatWentBackUnawares`, `aStoppedMajorityThatAVouchNamedLostFormsNoSecondGroup`, `twoNodesThatAreRestartedPromptlyGoOnWithoutTheThird` and `aStepOfAWallClockStopsNoBareQuorum`.

@@ -86,6 +86,9 @@ public interface Host {
    */
   boolean orient(int shard, RecoveryHints recoveryHints);
 
+  /** Whether its replica has been proven since this node started, and so is no old copy. */
+  boolean hasBeenProven(int shard);
+
   /** Gives this node's replica an operator's word about lost disks, if it is waiting for any. */
   void vouch(int shard, Waiver waiver);
 

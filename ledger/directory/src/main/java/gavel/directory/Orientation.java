@@ -45,6 +45,10 @@ final class Orientation {
 
   private void orient(ReplicaStatus replica) {
     RecoveryHints recoveryHints = inquiry.recoveryHints(replica);
+    if (host.hasBeenProven(replica.getShard())) {
+      recoveryHints =
+          recoveryHints.toBuilder().setAsked(true).setConfirmed(true).setMayBeAlone(true).build();
+    }
     boolean awaitsStore = host.orient(replica.getShard(), recoveryHints);
     if (replica.getVotersCount() == 1 && !recoveryHints.getMayBeAlone()) {
       warn(

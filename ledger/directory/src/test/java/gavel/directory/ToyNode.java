@@ -327,6 +327,11 @@ final class ToyNode implements Host {
   }
 
   @Override
+  public boolean hasBeenProven(int shard) {
+    return false;
+  }
+
+  @Override
   public boolean orient(int shard, RecoveryHints recoveryHints) {
     return false;
   }

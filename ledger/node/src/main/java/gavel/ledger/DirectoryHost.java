@@ -258,6 +258,12 @@ final class DirectoryHost implements Host {
   }
 
   @Override
+  public boolean hasBeenProven(int shard) {
+    Replica replica = replicas.get(shard);
+    return replica != null && replica.hasBeenProven();
+  }
+
+  @Override
   public boolean orient(int shard, RecoveryHints recoveryHints) {
     Replica replica = replicas.get(shard);
     if (replica == null) {

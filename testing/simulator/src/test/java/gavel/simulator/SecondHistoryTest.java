@@ -294,6 +294,17 @@ class SecondHistoryTest {
   }
 
   @Test
+  void aLongStopWithNoRebootWaitsForNoUnknownSeed() {
+    var house = new House(0, 3).founded().bid();
+    house.first().forEach(machine -> machine.stop(true));
+    house.world.run(2 * A_WHILE_MILLIS);
+    house.first().forEach(machine -> machine.seeds = List.of(house.a.name, "never set up"));
+    house.first().forEach(Machine::start);
+
+    house.await(house.cluster::isWhole);
+  }
+
+  @Test
   void twoNodesThatAreRestartedPromptlyGoOnWithoutTheThird() {
     var house = new House(0, 3).founded().bid();
     house.c.stop(false);

@@ -85,7 +85,7 @@ public final class ArchiveRecovery {
   /** Whether this disk may be an old copy, which only the store could tell and has yet to. */
   public boolean awaitsStore(Replica replica, RecoveryHints hints) {
     Wait wait = waits.get(replica.shard());
-    return wait != null && wait.found == null && !hints.getConfirmed() && !replica.hasBeenProven();
+    return wait != null && wait.found == null && !hints.getConfirmed();
   }
 
   /** Call it again and again in a vouch from the archive. */
