@@ -55,5 +55,5 @@ A node that is the only voter of all its shards is now exempt. `SecondHistoryTes
 The bug needs a peer that has not heard A since the snapshot. That peer's clock is sound, so [its own absence](../absences.md) now makes it unproven, and the two wait for B. This needs nothing from A's clocks, and covers a ledger that was not running in the snapshot.
 On real processes, the script with 8 s more before the return no longer got a receipt.
 
-**Still open.** The script as it stands does everything in a few seconds, and still shows the bug on a fast machine, so it is played by hand. So would a peer that heard some other ledger all along but not A, as two of five do when they are cut off together,
+**Still open.** The script as it stands does everything in a few seconds, and still shows the bug on a fast machine, so it is played by hand. So would a peer that kept running behind a cut,
 or one whose disk stalled and that then restarted. Closing those too would make every restart, or every lost link, beside a dead node wait for an operator.

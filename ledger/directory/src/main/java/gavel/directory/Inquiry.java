@@ -134,7 +134,7 @@ final class Inquiry {
     RecoveryHints.Builder recoveryHints =
         RecoveryHints.newBuilder()
             .setAsked(current || (listened && waited))
-            .setConfirmed(current || vouched)
+            .setConfirmed(isConfirmed())
             .setMayBeAlone(mayBeAlone(replica.getShard()));
     ShardRecord record = copy.shard(replica.getShard());
     if (record != null) {
@@ -148,6 +148,11 @@ final class Inquiry {
     return recoveryHints.build();
   }
 
+  /** With one replica, an old disk is beyond any promise. */
+  private boolean isConfirmed() {
+    return current || vouched || replicas() == 1;
+  }
+
   private @Nullable Node callerAhead() {
     return caller != null && caller.revision > copy.revision() && loop.millis() < caller.until
         ? caller.node
@@ -159,7 +164,7 @@ final class Inquiry {
    * know may be one of many that joined since. Known nodes could only if they make up a quorum.
    */
   List<String> awaited(int shard) {
-    if (current || vouched || replicas() == 1) {
+    if (isConfirmed()) {
       return List.of();
     }
     List<Node> holders =

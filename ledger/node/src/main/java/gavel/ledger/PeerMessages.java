@@ -54,9 +54,7 @@ final class PeerMessages {
   }
 
   void received(Link link, Message message) {
-    if (vetting.hasBeenAway(this::isAlone)) {
-      distrustDisk();
-    }
+    checkForAbsence();
     if (isBelieved(link, message)) {
       fromPeer(link, message);
     }
@@ -87,7 +85,14 @@ final class PeerMessages {
 
   /** Takes how late this node's own tick has come. */
   void ticked(long lateMillis) {
+    checkForAbsence();
     stalled(lateMillis);
+  }
+
+  private void checkForAbsence() {
+    if (vetting.hasBeenAway(this::isAlone)) {
+      distrustDisk();
+    }
   }
 
   private boolean isAlone() {

@@ -33,7 +33,7 @@ public final class MappedWitness implements Witness {
   private static final int INODE = 24;
 
   /** Likewise. */
-  private static final int IN_TOUCH_AT = 32;
+  private static final int RAN_AT = 32;
 
   private static final int BYTES = 40;
 
@@ -79,12 +79,12 @@ public final class MappedWitness implements Witness {
   }
 
   @Override
-  public long inTouchAt() {
-    return words.getLong(IN_TOUCH_AT);
+  public long ranAt() {
+    return words.getLong(RAN_AT);
   }
 
   @Override
-  public void setInTouchAt(long wallMillis) {
-    words.putLong(IN_TOUCH_AT, wallMillis);
+  public void setRanAt(long wallMillis) {
+    words.putLong(RAN_AT, wallMillis);
   }
 }

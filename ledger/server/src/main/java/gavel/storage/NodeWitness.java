@@ -32,7 +32,7 @@ final class NodeWitness implements Witness {
       long batchId = new MappedWitness(left).read();
       Files.delete(left);
       write(batchId);
-      setInTouchAt(NONE);
+      setRanAt(NONE);
     }
   }
 
@@ -81,12 +81,12 @@ final class NodeWitness implements Witness {
   }
 
   @Override
-  public long inTouchAt() {
-    return byFolder.inTouchAt();
+  public long ranAt() {
+    return byFolder.ranAt();
   }
 
   @Override
-  public void setInTouchAt(long wallMillis) {
-    byFolder.setInTouchAt(wallMillis);
+  public void setRanAt(long wallMillis) {
+    byFolder.setRanAt(wallMillis);
   }
 }

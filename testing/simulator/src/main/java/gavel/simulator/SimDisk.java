@@ -19,7 +19,7 @@ final class SimDisk implements Witness {
   private SimWal.Contents log = new SimWal.Contents();
   private SimDatabase.Contents state = new SimDatabase.Contents();
   private long mark = NONE;
-  private long inTouchAt = NONE;
+  private long ranAt = NONE;
   private int stalls;
   private int throttles;
   private long delayNanos;
@@ -123,12 +123,12 @@ final class SimDisk implements Witness {
   }
 
   @Override
-  public long inTouchAt() {
-    return inTouchAt;
+  public long ranAt() {
+    return ranAt;
   }
 
   @Override
-  public void setInTouchAt(long wallMillis) {
-    inTouchAt = wallMillis;
+  public void setRanAt(long wallMillis) {
+    ranAt = wallMillis;
   }
 }

@@ -368,13 +368,18 @@ class ArchiveTest {
     assertThat(sale.bid()).isEqualTo(sale.view(LOT).getPrice());
   }
 
-  @Test
-  void oldDisksFormNoGroupWhileTheStoreIsDown() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDisksFormNoGroupWhileTheStoreIsDown(boolean looksEmpty) {
     var sale = new ArchivedSale(10, 3);
     sale.awaitArchived();
     List<SimDisk.Image> images = sale.machines.stream().map(it -> it.disk.backUp()).toList();
     sale.settleOne();
-    sale.store.health = SimStore.Health.DOWN;
+    if (looksEmpty) {
+      sale.store.objects.clear();
+    } else {
+      sale.store.health = SimStore.Health.DOWN;
+    }
     sale.machines.forEach(machine -> machine.stop(false));
     sale.machines.forEach(it -> it.disk.restore(images.get(sale.machines.indexOf(it))));
     sale.machines.forEach(Machine::start);

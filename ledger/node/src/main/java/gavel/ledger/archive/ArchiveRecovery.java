@@ -67,6 +67,7 @@ public final class ArchiveRecovery {
     }
     RecoveryHints.Builder more =
         hints.toBuilder()
+            .setAsked(hints.getAsked() && !awaitsStore(replica, hints))
             .setArchiveRead(
                 found.controls().newest().getGeneration() > 0 && found.damage().isEmpty())
             .setArchived(found.reached());
@@ -85,7 +86,13 @@ public final class ArchiveRecovery {
   /** Whether this disk may be an old copy, which only the store could tell and has yet to. */
   public boolean awaitsStore(Replica replica, RecoveryHints hints) {
     Wait wait = waits.get(replica.shard());
-    return wait != null && wait.found == null && !hints.getConfirmed();
+    if (wait == null || hints.getConfirmed()) {
+      return false;
+    }
+    // An empty mount point answers too.
+    ArchivePolicy policy = archiver.policyOf(replica);
+    return wait.found == null
+        || (!policy.getId().isEmpty() && !wait.found.controls().isNamedBy(policy));
   }
 
   /** Call it again and again in a vouch from the archive. */

@@ -12,8 +12,8 @@ public interface Witness {
 
   void write(long batchId);
 
-  /** The wall time at which this node was last in touch with a quorum, or {@link #NONE}. */
-  long inTouchAt();
+  /** The wall time at which this node last ran, or {@link #NONE}. */
+  long ranAt();
 
-  void setInTouchAt(long wallMillis);
+  void setRanAt(long wallMillis);
 }

@@ -56,7 +56,7 @@ public final class Vetting {
   }
 
   /**
-   * Call before each peer's message. Returns whether this node has been out of touch for so long
+   * Call at each tick, and before each message. Returns whether this node has been away for so long
    * that it has begun a new generation, in which nothing is proven.
    *
    * @param isAlone whether no shard here has another voter, who could prove it again
@@ -64,8 +64,7 @@ public final class Vetting {
   public boolean hasBeenAway(BooleanSupplier isAlone) {
     if (absences.endsOne() && !isAlone.getAsBoolean()) {
       generations.beginAfter(generations.of(self));
-      LOG.warn(
-          "this node has been out of touch, or its clock has jumped, so this disk must be proven again");
+      LOG.warn("this node has not run for a while, so this disk must be proven again");
       return true;
     }
     // Until the disk has the new generation, a restart must find the absence again.

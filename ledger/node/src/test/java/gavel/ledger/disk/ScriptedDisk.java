@@ -118,10 +118,10 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   public void write(long batchId) {}
 
   @Override
-  public long inTouchAt() {
+  public long ranAt() {
     return NONE;
   }
 
   @Override
-  public void setInTouchAt(long wallMillis) {}
+  public void setRanAt(long wallMillis) {}
 }
