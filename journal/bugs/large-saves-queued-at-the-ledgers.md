@@ -17,6 +17,8 @@ The earlier entry rejected a queue in the router, where short commands would ove
 
 **Cost.** A house saves two of the largest lots at a time through each gateway, or about 90 of 4 KiB.
 
-**What is left.** The turns are for each house and gateway, so a flood through many gateways still fills the owners' room. Lists and files take [other turns](imports-outside-the-budget.md).
+**What is left.** The turns are for each house and gateway, so a flood through many gateways still fills the owners' room.
+With three gateways, three ledgers and the flood all on three cores, one bid still got `outcome_unknown` in each of two runs, and none was decided for 4.4 and 3.7 s. Before, it was five bids, and 13.7 and 14.0 s.
+A room at the ledgers that shrinks with their pace is the next thing to try. Lists and files take [other turns](imports-outside-the-budget.md).
 
 **Test.** `SaveTurnsTest`.
