@@ -34,6 +34,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -97,6 +98,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   /** The request that is coming early, until it is whole. */
   private @Nullable HttpRequest earlyHead;
+
+  /** The last write by staff, until the requests that it held up have had their turns. */
+  private @Nullable HttpRequest staffWrite;
 
   /** Whether a bidder's command would reach its owner after the one in hand, or need not. */
   private boolean overtakable;
@@ -281,7 +285,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private void placeOrHold(HttpRequest request) {
     boolean mayGoAhead = overtakable && lane.api().isBiddersCommand(request);
     if (!mayGoAhead || !early.placeLast(this::placeEarly)) {
-      var writes = Stream.concat(Stream.ofNullable(current), early.blocking());
+      var writes =
+          Stream.concat(Stream.of(staffWrite, current).filter(Objects::nonNull), early.blocking());
       early.holdLast(lane.api().holdIfBid(request, writes.toList()));
     }
   }
@@ -435,6 +440,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   }
 
   private void noteAnswer(int status, boolean saysClose) {
+    if (early.isEmpty()) {
+      staffWrite = null;
+    } else if (!overtakable && current != null && lane.api().isStaff(current)) {
+      staffWrite = current;
+    }
     current = null;
     overtakable = true;
     failing |= status == HttpResponseStatus.SERVICE_UNAVAILABLE.code();

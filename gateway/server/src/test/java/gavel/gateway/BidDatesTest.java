@@ -120,6 +120,37 @@ class BidDatesTest extends GatewayFixture {
     owner.resume();
   }
 
+  @Test
+  void aBidBehindThoseThatAClerksWriteHeldUpIsHeldToo() throws Exception {
+    giveTheSaleTo("h");
+    watching(stream(), "1");
+    owner.hold();
+    Socket socket = socket();
+    String refused = clerksBid().replace("amount", "amoxnt");
+    socket
+        .getOutputStream()
+        .write((bidBy("a") + refused + bidBy("b") + bidBy("c")).getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    owner.answerOldest();
+    owner.heldRequests.acquire();
+    socket.getOutputStream().write(bidBy("d").replace("sales/s/", "sales/t/").getBytes(UTF_8));
+    Watermark mark;
+    do {
+      mark = owner.watermark();
+    } while (mark.getUnroutedCount() < 2);
+    assertThat(mark.getUnrouted(1).getSale()).isEqualTo("t");
+    owner.resume();
+  }
+
+  @Test
+  void aBiddersJoinIsAUseOfItsSale() throws Exception {
+    BlockingStream stream = watching(stream(), "1");
+    String token = TOKENS.issue("h", "a", Role.BIDDER, Duration.ofHours(1));
+    stream.send(json("{'type':'join','sale':'s','lots':['1'],'id':1,'token':'" + token + "'}"));
+    assertThat(stream.receive()).contains("signed_in");
+    assertThat(owner.watermark().getSalesInUseList()).containsExactly("s");
+  }
+
   private void giveTheSaleTo(String house) {
     var list = Result.newBuilder();
     list.getSalesBuilder().addSalesBuilder().setHouse(house);

@@ -226,6 +226,10 @@ final class ScriptedOwner extends StandInOwner {
     run(this::stopHolding);
   }
 
+  void answerOldest() {
+    run(() -> held.removeFirst().run());
+  }
+
   private void stopHolding() {
     holding = false;
     held.forEach(Runnable::run);

@@ -1,13 +1,17 @@
 package gavel.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.auth.Role;
 import gavel.ports.Deadlines;
+import gavel.protocol.wire.Watermark;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A wall clock that has jumped decides nothing until the ledger nodes have been heard again. */
 class TokenClockTest extends GatewayFixture {
@@ -43,6 +47,30 @@ class TokenClockTest extends GatewayFixture {
     BlockingStream stream = bidAfterAJump();
     owner.watermark();
     expect(stream, "token_expired 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', bids/import", "lots/1/bids, lots/1/bids"})
+  void aFileAndAPipelinedBidHoldTheirSalesEndsMeanwhile(String ahead, String route)
+      throws Exception {
+    owner.hold();
+    time.stepClock(JUMP);
+    String requests = (ahead.isEmpty() ? "" : post("s/" + ahead)) + post("t/" + route);
+    socket().getOutputStream().write(requests.getBytes(UTF_8));
+    Watermark mark;
+    do {
+      time.stepClock(JUMP);
+      mark = owner.watermark();
+    } while (mark.getUnroutedCount() == 0);
+    assertThat(mark.getUnroutedList()).anyMatch(bids -> bids.getSale().equals("t"));
+  }
+
+  private static String post(String path) {
+    return "POST /v1/sales/"
+        + path
+        + " HTTP/1.1\r\nAuthorization: Bearer "
+        + TOKENS.issue("h", "a", Role.CLERK, Duration.ofHours(1))
+        + "\r\n\r\n";
   }
 
   private BlockingStream bidAfterAJump() throws IOException {

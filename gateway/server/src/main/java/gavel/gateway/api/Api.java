@@ -85,7 +85,11 @@ public final class Api implements AutoCloseable {
     return isRouted(head, "/{lot}/bids");
   }
 
-  /** For a request that {@link #isBid}, before its token is checked. */
+  static boolean isBidOrFile(HttpRequest head) {
+    return isBid(head) || isRouted(head, "/bids/import");
+  }
+
+  /** For a request that {@link #isBidOrFile}, before its token is checked. */
   static String saleOfBid(HttpRequest head) {
     Target target = Target.parse(head.uri());
     return target.segments().get(Routes.find(head.method(), target).segments().indexOf("{sale}"));
@@ -182,8 +186,12 @@ public final class Api implements AutoCloseable {
      */
     public Intake.@Nullable Hold holdIfBid(HttpRequest head, Collection<HttpRequest> writes) {
       try {
-        if (!isBid(head) && !isRouted(head, "/bids/import")) {
+        if (!isBidOrFile(head)) {
           return null;
+        }
+        // No token can be judged just now, and no sender can bring that about.
+        if (tokens.isClockInDoubt()) {
+          return router.intake().hold(saleOfBid(head));
         }
         var request = new Request(head, new byte[0], tokens);
         for (HttpRequest write : request.flag("dry_run") ? List.<HttpRequest>of() : writes) {

@@ -96,7 +96,7 @@ final class ApiCall {
         request.route().handler().accept(new ApiCall(lane, request, told));
       }
     } catch (Problem problem) {
-      if (sender != null && KeyWait.helps(problem) && Api.isBid(http)) {
+      if (sender != null && KeyWait.helps(problem) && Api.isBidOrFile(http)) {
         int bytes = HttpHeads.heapBytes(http.uri(), http.headers()) + body.length;
         Object from = sender.get();
         if (lane.keyWaitRoom().take(from, bytes)) {

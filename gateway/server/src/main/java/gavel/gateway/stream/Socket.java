@@ -345,7 +345,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   /** Has the lane want the leases of the sales that a bidder watches. */
   void visitSales() {
-    if (lane.router.hasCell() && session.isBidder()) {
+    if (session.isBidder()) {
       screen.forEachSale(lane.router::visit);
     }
   }
