@@ -151,6 +151,21 @@ class BidDatesTest extends GatewayFixture {
     assertThat(owner.watermark().getSalesInUseList()).containsExactly("s");
   }
 
+  /** An open bug: that house must not keep the sale open, so the bid is dated at its turn. */
+  @Test
+  @Tag("known-limit")
+  void aBidBehindAnotherHousesWriteStillHoldsNoEnd() throws Exception {
+    giveTheSaleTo("another");
+    watching(stream(), "1");
+    owner.hold();
+    socket().getOutputStream().write((clerksBid() + bidBy("b")).getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    owner.watermark();
+    int held = owner.watermark().getUnroutedCount();
+    assertThatThrownBy(() -> assertThat(held).isOne()).isInstanceOf(AssertionError.class);
+    owner.resume();
+  }
+
   private void giveTheSaleTo(String house) {
     var list = Result.newBuilder();
     list.getSalesBuilder().addSalesBuilder().setHouse(house);
