@@ -159,6 +159,9 @@ public final class Houses {
     if (shard.rules().resendsToOneReceiver() && booking.getBookedByHouse()) {
       shard.state.setLastRecoveredAt(
           Math.max(booking.getClosedAt(), shard.state.getLastRecoveredAt()));
+      if (formerOf(booking).filter(it -> it.getReplacedAt() <= booking.getClosedAt()).isPresent()) {
+        delivered(booking);
+      }
     }
   }
 

@@ -178,6 +178,25 @@ class ReceiverSwitchTest {
   }
 
   @Test
+  void aRecoveredAdjustmentFromAfterAReplacementIsResent() {
+    Saleroom lost = afterAReplacement();
+    Settlement booked = Histories.books(Histories.adjust(lost, 90)).getFirst();
+    Saleroom room = afterAReplacement();
+    room.entry(OwnerCommands.booked(booked.toBuilder().setBookedByHouse(true).build()));
+
+    assertThat(resent(room, resend().setHouse(HOUSE).setSince(at("20:00:00")))).hasSize(1);
+  }
+
+  private static Saleroom afterAReplacement() {
+    Saleroom room = until("19:01:00");
+    move(room, "first", "19:01:00");
+    Histories.books(Histories.sell(room, "1", "ann"));
+    room.entry(OwnerCommands.restored(1));
+    move(room, "second", "20:00:00", Replaced.newBuilder().setUrl("first"));
+    return room;
+  }
+
+  @Test
   void aReplacementCanBeCorrected() {
     Saleroom room = until("19:01:00");
     move(room, "first", "19:01:00");
