@@ -16,4 +16,13 @@ They were timed together, and not one by one, on a quiet machine of 32 cores. Th
 Each pair of columns is one machine. No run had a violation or an unanswered bid.
 
 The last build's median p99 is 11% above 0.5.0's beside it, and its runs took 7% more CPU. The ranges overlap, and 0.5.0 differs by more than that between the two machines, so three runs do not settle it.
+
+Later fixes added a little more to each bid: two writes to small maps at the gateway, some clock reads, and a mapped write for each of a ledger's peer messages. Timed together in the same way, they cost nothing that three runs can show, and the CPU time was equal.
+
+| ms | Before (`612c510a`) | After (`3ecdb17f`) |
+|---|---|---|
+| Bid-to-screen p50 | 66, 63, 65 | 67, 59, 57 |
+| Bid-to-screen p99 | 150, 145, 149 | 149, 133, 136 |
+| Receipt p99 | 25, 18, 15 | 18, 17, 16 |
+
 A failover, the peak rate of bids and the times of imports were not measured.

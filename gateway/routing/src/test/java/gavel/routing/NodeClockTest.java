@@ -7,6 +7,7 @@ import gavel.protocol.wire.Echo;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,6 +67,25 @@ class NodeClockTest {
       beat();
       assertThat(clock.earliest(lane.applyAsLong(beatAt))).isLessThanOrEqualTo(beatAt + 100);
     }
+  }
+
+  @Test
+  @Tag("known-limit")
+  void aGentleSlewThatASlowLinkHidesIsKnownToMakeDatesLate() {
+    lane = time -> time + Math.max(0, time - 5000) / 500;
+    beatUntil(5000);
+    up = 240;
+    beatUntil(100_000);
+    assertThat(clock.earliest(lane.applyAsLong(beatAt))).isGreaterThan(beatAt + 100);
+  }
+
+  @Test
+  @Tag("known-limit")
+  void aSuspendThatIsShorterThanTheUplinkIsKnownToGoUnseen() {
+    up = 200;
+    lane = time -> time - Math.clamp(time - 5010, 0, 180);
+    beatUntil(7000);
+    assertThat(longestStand).isZero();
   }
 
   /** They must also be about as tight as the round trip. */
