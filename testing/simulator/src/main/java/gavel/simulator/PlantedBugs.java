@@ -60,11 +60,14 @@ public final class PlantedBugs {
       long seed = Long.parseLong(words[0]);
       if (named.contains(Check.valueOf(words[2]))) {
         // Any change draws the seeds afresh, so faults that fail by themselves catch anything.
-        if (firstFailure(seed, 1, faults).equals(failure)) {
+        Optional<String> unpatched = firstFailure(seed, 1, faults);
+        if (unpatched.equals(failure)) {
           throw new IllegalStateException(
               "even without " + folder.getFileName() + ", seed " + failure.get());
         }
-        return failure;
+        if (unpatched.isEmpty()) {
+          return failure;
+        }
       }
       System.out.printf("%-28s passing over seed %s%n", folder.getFileName(), failure.get());
       first = seed + 1;
