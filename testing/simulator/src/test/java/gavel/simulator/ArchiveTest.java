@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -389,6 +390,19 @@ class ArchiveTest {
   }
 
   @Test
+  @Tag("known-limit")
+  void twoRebootedNodesWaitForTheStoreThoughTheThirdNeverStopped() {
+    var sale = new ArchivedSale(10, 3);
+    sale.awaitArchived();
+    sale.store.health = SimStore.Health.DOWN;
+    sale.machines.subList(1, 3).forEach(machine -> machine.stop(false));
+    sale.machines.forEach(Machine::start);
+    sale.world.run(A_WHILE_MILLIS);
+
+    assertThat(sale.replicas()).isNotEmpty().noneMatch(ReplicaStatus::getOwner);
+  }
+
+  @Test
   void aLongStopWithNoRebootNeedsNoStore() {
     var sale = new ArchivedSale(10, 3);
     sale.awaitArchived();
@@ -469,7 +483,7 @@ class ArchiveTest {
     vouchForDisks(sale);
     sale.world.run(A_WHILE_MILLIS);
 
-    assertThat(sale.owners()).anyMatch(it -> it.getLagMs() > 60_000);
+    assertThat(sale.owners()).anyMatch(it -> it.getLagMs() > 75_000);
   }
 
   @ParameterizedTest
