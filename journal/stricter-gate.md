@@ -42,3 +42,14 @@ For the lease I first added a figure, the time into a phase of the last such ans
 The promises themselves do not depend on speed: an honest 503 is a right answer. So `gavel load --any-speed` drops the two demands that do, and `FaultsUnderBidsIT` runs beside the other fault tests.
 
 After a fault, the tool used to start whatever was dead, without asking who had killed it. A ledger that crashed on waking from a pause would have passed. It now remembers the processes that it killed, and any other that has ended is a violation.
+I checked that by killing a gateway by hand during a run.
+
+## Two alarms on a starved machine
+
+All six tests passed on four cores that they shared with a soak. Then two failed in a gate that shared its machine with other clusters, at a load of 50 to 60 on 32 cores. Their logs had been deleted; a failed test now keeps them.
+
+**Promise 7, in the full storm.** Bids got 503 within 1.5 s of the end, and their retries got `closed`. Each of the ten that were printed had its 503 over 3 s after it was written. The check assumes that a 503 reaches its client within 0.5 s, which is a demand on speed that I had missed.
+With `--any-speed` it now counts only bids that were also written in that last 1.5 s. That is looser, and it was changed after a failure. Without the option the check is as it was. That the answers were slow, and the end right, is likely but was not shown.
+
+**A lot never closed,** with five replicas and a paused owner. This is not traced. Four plain repeats and five with frozen gateways and busy cores all closed.
+One of those found [another bug](bugs/gap-made-an-empty-version.md), and showed that a client may leave a stalled gateway, so `disconnected` is now allowed too.

@@ -13,3 +13,6 @@ An ordinary open lot there shows that the file is for a part of the sale, such a
 
 **A second round.** A separately run attempt to break this left a re-offer behind in two more ways: under a new number after the last lot, and by a wider gap with no new first close.
 A file for the whole sale now answers for every re-offer beyond its rows, and a row that moves past a re-offer counts as putting it off. The test is `norIsOneThatHasANewNumberOrThatAWiderGapPasses`.
+
+**A further separately run test** found that a whole catalogue with a wider gap was told to add a row that it had. The first lot's turn did not move, so its re-offer got no row of its own, and looked left out. The check now asks whether the first offer has a row.
+It also found a case that is still open: rows with their own times leave a re-offer behind, and are not refused. `TimetableApiTest` has both.

@@ -19,7 +19,12 @@ final class BalancerChecks {
   /** The longest of late. */
   private long interval;
 
+  // The first and last clients that have come since the last check, if any.
+  private long firstVisit = Long.MAX_VALUE;
+  private long lastVisit = Long.MIN_VALUE;
+
   void checked(long now) {
+    firstVisit = Long.MAX_VALUE;
     if (count == 0 || (!isSteady() && now - lastAt > LONGEST_INTERVAL_MILLIS)) {
       count = 0;
       firstAt = now;
@@ -33,14 +38,25 @@ final class BalancerChecks {
   }
 
   boolean haveStopped(long now) {
-    return isSteady() && now - lastAt > patience();
+    return isSteady() && now - Math.max(lastAt, lastVisit) > patience();
   }
 
   long silentFor(long now) {
     return now - lastAt;
   }
 
-  /** Call if clients come although the checks have stopped. */
+  /**
+   * Call if a client comes although the checks have stopped. A balancer that is starting or
+   * stopping passes a few, so only a long run of them shows that its checks were turned off.
+   */
+  void visited(long now) {
+    firstVisit = Math.min(firstVisit, now);
+    lastVisit = now;
+    if (now - firstVisit > LONGEST_INTERVAL_MILLIS) {
+      forget();
+    }
+  }
+
   void forget() {
     count = 0;
   }

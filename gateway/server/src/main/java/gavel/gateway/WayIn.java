@@ -125,8 +125,11 @@ final class WayIn {
   private void reviewBalancer(long now) {
     boolean isReplaced =
         bypassed.getAndSet(false) && checks.silentFor(now) > balancer.joining().toMillis();
-    if ((visited.getAndSet(false) || isReplaced) && checks.haveStopped(now)) {
+    if (isReplaced && checks.haveStopped(now)) {
       checks.forget();
+    }
+    if (visited.getAndSet(false) && checks.haveStopped(now)) {
+      checks.visited(now);
     }
     if (checks.haveStopped(now) && !balancerIsDown) {
       log.warn("The balancer's checks have stopped. No lot closes unless another gateway has them");

@@ -37,6 +37,24 @@ class BalancerChecksTest {
     assertThat(checks.haveStopped(now + 8000)).isTrue();
   }
 
+  @Test
+  void aClientBeforeTheFirstNewCheckDoesNotHideTheNextFailure() {
+    check(20, 1000);
+    checks.visited(now += 6000);
+    assertThat(checks.haveStopped(now + 1000)).isFalse();
+    assertThat(checks.haveStopped(now + 8000)).isTrue();
+    check(8, 1000);
+    assertThat(checks.haveStopped(now + 8000)).isTrue();
+  }
+
+  @Test
+  void clientsThatKeepComingShowThatOnlyTheChecksHaveEnded() {
+    check(20, 1000);
+    checks.visited(now + 6000);
+    checks.visited(now + 60_000);
+    assertThat(checks.haveStopped(now + HOUR)).isFalse();
+  }
+
   private void check(int count, long interval) {
     for (int i = 0; i < count; i++) {
       now += interval;

@@ -384,7 +384,9 @@ final class Twin {
         }
       }
     } else if (runningAt(from).stream().anyMatch(lot -> lot.end <= to + grace)) {
-      runningAt(from).forEach(lot -> lot.version++);
+      if (from < to || runningAt(from).stream().anyMatch(lot -> lot.end < to + grace)) {
+        runningAt(from).forEach(lot -> lot.version++);
+      }
       shift(from, to, grace);
     }
   }

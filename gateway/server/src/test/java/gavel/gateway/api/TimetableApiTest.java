@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -139,6 +140,24 @@ class TimetableApiTest extends ApiFixture {
     post(SALE + "/lots/" + lot + "/reoffer", admin, "{'new_lot':'" + id + "'}").is(200);
     lots(options, all.replaceAll("(?m)^" + lot + ",.*\n", "")).is(422);
     lots(options, all).is(200);
+  }
+
+  @Test
+  void aWholeFileIsNotAskedForARowThatItHas() {
+    lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/1/reoffer", admin, "{'new_lot':'9'}").is(200);
+    lots("?gap=10m", THREE).is(200);
+  }
+
+  @Test
+  @Tag("known-limit")
+  void rowsWithTheirOwnTimesAreKnownToLeaveAReofferBehind() {
+    lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/3/reoffer", admin, "{'new_lot':'3-R'}").is(200);
+    lots("", "Lot,Title,Opening,Ends At\n1,a,5,2030-07-08T19:00Z\n2,b,5,2030-07-08T19:01Z\n")
+        .is(200);
+    assertThat(get(SALE + "/lots/3-R", admin).json().get("ends_at").asString())
+        .startsWith("2030-07-01");
   }
 
   @Test

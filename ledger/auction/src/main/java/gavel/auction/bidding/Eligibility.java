@@ -114,7 +114,7 @@ public final class Eligibility {
         : refusal;
   }
 
-  private boolean maySell(Sale sale, Lot lot, Bidder bidder) {
+  public boolean maySell(Sale sale, Lot lot, Bidder bidder) {
     if (!workingSet.shard.rules().weighsCells() || !bidder.state.getConsignor().isEmpty()) {
       return false;
     }

@@ -207,6 +207,7 @@ final class Turns {
         .filter(lot -> table.getShift() > 0 || (after != null && after.contains(lot)))
         .filter(lot -> !lot.hasSettlement() && (wholeSale || ids.contains(lot.getReofferOf())))
         .filter(lot -> workingSet.findRow(sale, lot.getLot()) == null)
+        .filter(lot -> !hasRowOfFirstOffer(sale, lot.getLot()))
         .filter(lot -> workingSet.peekLot(sale, lot.getLot()).state.getEndsAt() < table.getNext())
         .findFirst()
         .ifPresent(lot -> refuseLeftBehind(lot, problems));

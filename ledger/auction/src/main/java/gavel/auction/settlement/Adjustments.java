@@ -73,7 +73,8 @@ public final class Adjustments {
     if (buyer == null) {
       return Code.noSuchBidder();
     }
-    if (!buyer.id.equals(before.getBuyer()) && eligibility.sells(sale, lot, buyer)) {
+    if (!buyer.id.equals(before.getBuyer())
+        && (eligibility.sells(sale, lot, buyer) || eligibility.maySell(sale, lot, buyer))) {
       return Code.OWN_LOT.result("a seller may not buy their own lot");
     }
     long hammer = adjust.getHammer() == 0 ? before.getAmounts().getHammer() : adjust.getHammer();

@@ -129,7 +129,7 @@ public final class Clocks {
       Ends.First first = ends.first(sale, from, until + 1, firstRules);
       // The first lot gets its grace, and a long gap is given back whole.
       long amount = Math.max(until - first.end(), isShort ? 0 : to - from);
-      if (first.end() > until || (isShort && amount == 0)) {
+      if (first.end() > until || (amount == 0 && (isShort || gap.getSkipsEmptyShift()))) {
         return;
       }
       if (gap.hasAllOrNoneSince()) {

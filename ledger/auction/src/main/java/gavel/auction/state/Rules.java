@@ -402,6 +402,11 @@ public record Rules(
     return format >= 5;
   }
 
+  /** A gap that moves no end makes no version. */
+  public boolean skipsEmptyShifts() {
+    return format >= 5;
+  }
+
   /** A passed lot can be sold by an adjustment. */
   public boolean hasAfterSales() {
     return level >= 1;

@@ -367,7 +367,8 @@ public final class Shard {
     var stored =
         gap.toBuilder()
             .setThirdRules(rules().shiftsOnlyForKnownEnds())
-            .setKeepsSpacing(rules().keepsSpacing());
+            .setKeepsSpacing(rules().keepsSpacing())
+            .setSkipsEmptyShift(rules().skipsEmptyShifts());
     if (rules().movesAllOrNone()) {
       stored.setAllOrNoneSince(state.getAllOrNoneSince());
     }

@@ -161,6 +161,21 @@ class DelayedBidsTest {
   }
 
   @Test
+  void aLongGapThatMovesNoEndMakesNoVersion() {
+    Saleroom room = Saleroom.of(terms(), lot("1"));
+    long first = room.end("1");
+    room.tickUntil(first - 500);
+    long since = room.now - 3 * SECOND;
+    room.entry(LeaseCommands.gap("", room.now, since));
+    var moved = room.view("1");
+    assertThat(moved.getEndsAt()).isGreaterThan(first);
+
+    room.entry(LeaseCommands.gap("", room.now, since));
+    assertThat(room.end("1")).isEqualTo(moved.getEndsAt());
+    assertThat(room.view("1").getVersion()).isEqualTo(moved.getVersion());
+  }
+
+  @Test
   void aLimitedGapThatAnEarlierReleaseLoggedExtendsALotOnlyThreeTimes() {
     Saleroom room = Saleroom.inFormat(3).open(terms(), lot("1"));
     for (int gap = 0; gap < 4; gap++) {

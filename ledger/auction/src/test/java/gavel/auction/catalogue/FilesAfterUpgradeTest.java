@@ -146,6 +146,17 @@ class FilesAfterUpgradeTest {
   }
 
   @Test
+  void oneWhoMayBeTheSellerCannotBuyInAnAfterSale() {
+    accepted(lots(lot("2").setConsignor("42")));
+    accepted(room.put(ada("042")));
+    room.upgrade();
+    room.runUntil(room.end("2") + Saleroom.MINUTE);
+    var sell = room.staff();
+    sell.getAdjustBuilder().setLot("2").setBidder("042").setHammer(pounds(90));
+    assertThat(code(room.send(sell))).isEqualTo("own_lot");
+  }
+
+  @Test
   void aBidderIsNotTheSellerIfAnotherHasThatVeryId() {
     accepted(lots(lot("2").setConsignor("42")));
     accepted(room.put(ada("42")));
