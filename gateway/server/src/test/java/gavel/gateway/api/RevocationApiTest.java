@@ -92,6 +92,17 @@ class RevocationApiTest extends ApiFixture {
     get("/v1/me", bidder("alice")).is(200);
   }
 
+  /** An open bug. Raising the revocation so far would lock its holder out. */
+  @Test
+  @Tag("known-limit")
+  void aTokenThatIsDatedOverADayAheadStillOutlivesItsRevocation() {
+    var muddled = new Tokens(SECRETS, List.of(), () -> Instant.ofEpochSecond(ledger.wallMillis()));
+    String token = muddled.issue("h", "alice", Role.BIDDER, Duration.ofHours(1));
+    get("/v1/me", token).is(200);
+    revoke(ALICE).is(200);
+    assertThatThrownBy(() -> areRevoked(token)).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void aRetryEndsNoLaterTokenFromAFastClock() {
     gateway = behind;
