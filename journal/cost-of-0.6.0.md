@@ -25,4 +25,6 @@ Later fixes added a little more to each bid: two writes to small maps at the gat
 | Bid-to-screen p99 | 150, 145, 149 | 149, 133, 136 |
 | Receipt p99 | 25, 18, 15 | 18, 17, 16 |
 
+The fixes after those (`f4e7ae22`) add a look-up for each new bid of a bidder who has a watch list. Against `3ecdb17f`, bid-to-screen p99 was 159, 151 and 145 ms against 141, 140 and 138, which is 8% more. Receipt p99 was 20, 16 and 17 against 21, 20 and 16, and the CPU time 4% less.
+
 A failover, the peak rate of bids and the times of imports were not measured.

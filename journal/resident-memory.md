@@ -62,3 +62,18 @@ The price is that the cache has room for the filters of 30 million keys, where i
 
 **The live heap is now flat, but the process was no smaller.** I had expected it to be. Between minutes 20 and 30, while other clusters starved the same cores, G1 grew two heaps by about 20 MB and kept that.
 From minute 30 to 42 the largest gained 3 MB. No leak was found, and nothing ran for hours. The stated bound is 650 MB: the 584, with room for RocksDB's budget and for another such step of the heap.
+
+## Two hours of mixed load
+
+`testing/soak` ran on `612c510a` for 120 minutes, on four cores that builds and other tests often starved. Each of its 98 rounds had 12,500 checked requests from pages, 500 lots that closed and settled together, and an import of 500 lots. A clerk read every route meanwhile.
+No promise was broken, and no process stopped.
+
+| Resident MB at minute | 20 | 40 | 60 | 80 | 100 | 120 |
+|---|---|---|---|---|---|---|
+| The largest ledger | 366 | 465 | 500 | 514 | 533 | 563 |
+| The clerk's gateway | 498 | 492 | 500 | 515 | 511 | 515 |
+| The other gateway | 528 | 542 | 549 | 573 | 592 | 618 |
+| The receiver | 231 | 232 | 233 | 233 | 233 | 233 |
+
+Files and threads were level throughout: 119 to 128 and 39 to 41 in a ledger, and 95 to 97 and 25 to 27 in a gateway.
+**Memory was not.** One ledger and one gateway gained about 1 MB a minute in the second hour. I did not count live objects, so this does not tell a leak from a heap that grew while it was starved.

@@ -17,6 +17,8 @@ Three bugs had been caught by a check that says little about them:
 | A coalesced heartbeat confirms reads | `EVERY_EVENT`, seed 8 | `FRESH_READ`, seed 16 |
 | A snapshot forgets the keys | `NO_CRASH` | `EQUAL_REPLICAS`, seed 5 |
 
+Later fixes made two bugs much rarer: closing without waiting now needs 824 seeds, and a vouch for any silence 2,856 of the 5,000 allowed. Giving each one kind of fault did not help in a short try.
+
 ## Loosened checks
 
 | Check | Now |

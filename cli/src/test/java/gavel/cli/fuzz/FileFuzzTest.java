@@ -12,6 +12,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -52,24 +53,31 @@ class FileFuzzTest {
   }
 
   /** A refusal must be in words, and leave the folder ready for another try. */
-  private boolean restores(byte[] backup) throws Exception {
+  private boolean restores(byte[] backup, String... more) throws Exception {
     Path file = Files.write(temp.resolve("backup"), backup);
     Path bookings = Files.writeString(temp.resolve("bookings"), "");
     Path data = Files.createTempDirectory(temp, "data");
     var restore = new RestoreCommand();
-    new CommandLine(restore)
-        .setOut(new PrintWriter(new StringWriter()))
-        .parseArgs(
+    Stream<String> words =
+        Stream.of(
             file.toString(),
             "--name=a",
             "--data=" + data,
             "--bookings=" + bookings,
             "--incomplete-bookings");
+    new CommandLine(restore)
+        .setOut(new PrintWriter(new StringWriter()))
+        .parseArgs(Stream.concat(words, Stream.of(more)).toArray(String[]::new));
     try {
       return restore.call() == 0;
     } catch (CommandFailure refusal) {
-      assertThat(refusal).hasMessageContaining("not a backup");
       assertThat(List.of(data.resolve("log"), data.resolve("state"))).noneMatch(Files::exists);
+      // A backup this old has no signature, so the operator must vouch for it.
+      String[] advice = String.valueOf(refusal.getMessage()).split(" give --digest ", 2);
+      if (more.length == 0 && advice.length == 2) {
+        return restores(backup, "--digest", advice[1]);
+      }
+      assertThat(refusal).hasMessageContaining("not a backup");
       return false;
     } finally {
       try (var written = Files.walk(data)) {
