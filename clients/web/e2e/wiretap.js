@@ -206,6 +206,7 @@ export class Wiretap {
       const refused = once(upgrading, "response").then(([refusal]) => {
         refusal.resume();
         assert(delays.max > FREEZE_NS, "a gateway refused a stream, though nothing was frozen");
+        return null;
       });
       return Promise.race([once(upgrading, "upgrade"), refused]);
     });
