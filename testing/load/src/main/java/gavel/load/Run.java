@@ -105,7 +105,6 @@ final class Run implements AutoCloseable {
     }
     return judge(
         start,
-        fault != null && fault.isForAnySpeed(),
         (recording, report) -> {
           if (!gateways.isEmpty()) {
             report.figures().cores("gateway", meter.cores());
@@ -158,7 +157,7 @@ final class Run implements AutoCloseable {
   }
 
   int merge(Instant startAt) throws IOException, InterruptedException {
-    return judge(RunClock.micros(startAt), false, (_, _) -> {});
+    return judge(RunClock.micros(startAt), (_, _) -> {});
   }
 
   private static void requireFuture(Instant startAt) {
@@ -221,12 +220,12 @@ final class Run implements AutoCloseable {
     return clock.now() - due;
   }
 
-  private int judge(long start, boolean anySpeed, BiConsumer<Recording, Report> more)
+  private int judge(long start, BiConsumer<Recording, Report> more)
       throws IOException, InterruptedException {
     Recording recording = Recording.read(workload, start, folder);
     FinalState finalState =
         new Audit(staff, workload).read(recording.bids(), Instant.now().plus(patience));
-    Verdict verdict = Checker.check(recording, finalState, anySpeed);
+    Verdict verdict = Checker.check(recording, finalState);
     Report report = Report.of(recording, verdict, target.secure());
     more.accept(recording, report);
     Figures figures = report.figures();

@@ -50,8 +50,7 @@ public final class Checker {
             .toList();
   }
 
-  /** With {@code anySpeed}, an answer may have taken any time to reach its client. */
-  public static Verdict check(Recording recording, FinalState finalState, boolean anySpeed) {
+  public static Verdict check(Recording recording, FinalState finalState) {
     Checker checker = new Checker(recording, finalState);
     // Order on each connection is checked by the workers, as the messages arrive.
     recording
@@ -63,7 +62,7 @@ public final class Checker {
     checker.checkNotices();
     GroupCheck.run(checker.replays, checker.findings);
     SettlementCheck.run(checker.replays, finalState, checker.findings);
-    int lateRefusals = InTimeCheck.run(recording, checker.replays, checker.findings, anySpeed);
+    int lateRefusals = InTimeCheck.run(recording, checker.replays, checker.findings);
     return new Verdict(checker.findings, checker.replays, lateRefusals);
   }
 

@@ -45,20 +45,17 @@ final class InTimeCheck {
   private final List<Replay> replays;
   private final Findings findings;
   private final Map<Sale, Offset> offsets = new HashMap<>();
-  private final boolean anySpeed;
   private int lateRefusals;
 
-  private InTimeCheck(
-      Recording recording, List<Replay> replays, Findings findings, boolean anySpeed) {
-    this.anySpeed = anySpeed;
+  private InTimeCheck(Recording recording, List<Replay> replays, Findings findings) {
     this.recording = recording;
     this.replays = replays;
     this.findings = findings;
   }
 
   /** Returns how many of the bids that were refused as closed were written in time. */
-  static int run(Recording recording, List<Replay> replays, Findings findings, boolean anySpeed) {
-    InTimeCheck check = new InTimeCheck(recording, replays, findings, anySpeed);
+  static int run(Recording recording, List<Replay> replays, Findings findings) {
+    InTimeCheck check = new InTimeCheck(recording, replays, findings);
     recording.bids().forEach(check::compareClocks);
     recording.bids().forEach(check::judge);
     return check.lateRefusals;
@@ -119,16 +116,16 @@ final class InTimeCheck {
     }
 
     /** A bidder who dawdles after a 503 is owed nothing. */
-    boolean owedTime(Attempt shed, long shedAt) {
+    boolean owedTime(Attempt shed) {
       return shed.status() == 503
-          && shedAt > end - NEAR
+          && shed.ended() > end - NEAR
           && copies.stream()
               .anyMatch(copy -> copy.sent() > shed.sent() && copy.sent() <= shed.ended() + PROMPT);
     }
   }
 
   private boolean readInTime(Refused bid, Attempt copy) {
-    if (!isClosed(copy) && !bid.owedTime(copy, anySpeed ? copy.written() : copy.ended())) {
+    if (!isClosed(copy) && !bid.owedTime(copy)) {
       return false;
     }
     if (bid.copies().stream().noneMatch(any -> received(any).isPresent())) {

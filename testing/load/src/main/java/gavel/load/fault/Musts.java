@@ -25,9 +25,9 @@ import java.util.stream.Stream;
 final class Musts {
   /** What a sound cluster may answer, or a client may do, when the machine is slow. */
   private static final Set<String> SLOWNESS =
-      Set.of("no_quorum", "outcome_unknown", "overloaded", "overtaken", "disconnected");
+      Set.of("no_quorum", "outcome_unknown", "overloaded", "overtaken");
 
-  final boolean anySpeed;
+  private final boolean anySpeed;
   private final List<BiConsumer<Recording, Report>> checks = new ArrayList<>();
 
   Musts(boolean anySpeed) {

@@ -174,6 +174,6 @@ final class SampleRun {
             List.of());
     FinalState books =
         new FinalState(List.of(new LotBook(history, finalState, settlement)), bookings, retries);
-    return Checker.check(Recording.of(new Workload(PLAN), 0, List.of(trace)), books, false);
+    return Checker.check(Recording.of(new Workload(PLAN), 0, List.of(trace)), books);
   }
 }
