@@ -82,7 +82,7 @@ final class Run implements AutoCloseable {
         fault.prepare(staff, workload, clock);
       }
       // Every worker reads this machine's clock.
-      launch(0, 1, _ -> true, Duration.ZERO, Duration.ZERO);
+      launch(0, 1, _ -> true, Duration.ZERO, Duration.ZERO, fault != null && fault.isForAnySpeed());
       workers.awaitReady(CONNECT_LIMIT);
       start = Math.max(clock.now() + lead(), RunClock.micros(notBefore)) / 1000 * 1000;
       new Catalogue(staff).createLots(workload, start);
@@ -144,7 +144,7 @@ final class Run implements AutoCloseable {
     ServerClock reference = measureClock();
     console.note(
         "clock offset " + reference.offset() + ", give or take " + reference.uncertainty());
-    launch(part, parts, played, reference.offset(), reference.uncertainty());
+    launch(part, parts, played, reference.offset(), reference.uncertainty(), false);
     workers.begin(RunClock.micros(startAt));
     workers.awaitReady(Duration.between(Instant.now(), startAt).plus(patience));
     Duration spare = Duration.between(Instant.now().plus(reference.offset()), startAt);
@@ -183,7 +183,12 @@ final class Run implements AutoCloseable {
   }
 
   private void launch(
-      int part, int parts, Predicate<Share.Role> played, Duration offset, Duration uncertainty)
+      int part,
+      int parts,
+      Predicate<Share.Role> played,
+      Duration offset,
+      Duration uncertainty,
+      boolean anySpeed)
       throws IOException {
     Files.createDirectories(folder);
     for (Share share : Workers.shares(workload, target.secure(), part, parts)) {
@@ -199,6 +204,7 @@ final class Run implements AutoCloseable {
               offset,
               uncertainty,
               patience,
+              anySpeed,
               folder.toAbsolutePath().toString()));
     }
   }

@@ -36,7 +36,7 @@ final class AnswerCheck {
     String name = replay.lot() + " key " + bid.key();
     List<Attempt> answers = finalAnswers(placed, name);
     if (retry != null && (Answer.settles(retry.status()) || retry.status() == 422)) {
-      answers.add(new Attempt(0, 0, 0, true, 0, retry.status(), "", retry.body()));
+      answers.add(new Attempt(0, 0, 0, true, 0, 0, retry.status(), "", retry.body()));
     }
     Decision decision = replay.decision(bid.key());
     if (decision == null) {

@@ -115,10 +115,10 @@ final class InTimeCheck {
       return (isClosed(copy) || copy.status() == 503) && early(copy.written());
     }
 
-    /** A bidder who dawdles after a 503 is owed nothing. */
+    /** A bidder who is slow to read a 503, or dawdles after it, is owed nothing. */
     boolean owedTime(Attempt shed) {
       return shed.status() == 503
-          && shed.ended() > end - NEAR
+          && shed.arrivedAfter() > end - NEAR
           && copies.stream()
               .anyMatch(copy -> copy.sent() > shed.sent() && copy.sent() <= shed.ended() + PROMPT);
     }

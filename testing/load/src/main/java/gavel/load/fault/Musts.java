@@ -27,7 +27,7 @@ final class Musts {
   private static final Set<String> SLOWNESS =
       Set.of("no_quorum", "outcome_unknown", "overloaded", "overtaken");
 
-  private final boolean anySpeed;
+  final boolean anySpeed;
   private final List<BiConsumer<Recording, Report>> checks = new ArrayList<>();
 
   Musts(boolean anySpeed) {

@@ -21,6 +21,8 @@ public final class StreamBids {
   public interface Attempt {
     String key();
 
+    long amount();
+
     default void written(long time) {}
 
     /** The gateway seems to have frozen, so a copy is due. */
@@ -43,9 +45,9 @@ public final class StreamBids {
   }
 
   /** Call only while the page {@linkplain Page#isSound is sound}. Returns the gateway. */
-  public int place(Lot lot, long amount, boolean max, Attempt attempt) {
+  public int place(Lot lot, boolean max, Attempt attempt) {
     StreamSocket socket = Objects.requireNonNull(dialler.socket());
-    socket.send(Say.bid(lot, attempt.key(), amount, max, page.noteBid(lot)));
+    socket.send(Say.bid(lot, attempt.key(), attempt.amount(), max, page.noteBid(lot)));
     socket.whenWritten(attempt::written);
     waiting.add(attempt);
     gateway = page.gateway();
@@ -88,7 +90,7 @@ public final class StreamBids {
   /** Returns whether it answers a bid. */
   boolean take(Message answer) {
     for (Attempt attempt : waiting) {
-      if (attempt.key().equals(answer.key())) {
+      if (answer.answers(attempt.key(), attempt.amount())) {
         waiting.remove(attempt);
         boolean saved = answer.type().equals("receipt");
         attempt.ended(

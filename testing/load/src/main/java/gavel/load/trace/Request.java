@@ -19,6 +19,8 @@ public record Request(Purpose purpose, long due, List<Attempt> attempts) {
    *
    * @param written when the kernel had all of it; if that was not seen, when it ended
    * @param gateway its index, or -1 if the bidder had no connection to send on
+   * @param arrivedAfter the answer had not reached the socket by then. It is well before {@code
+   *     ended} only if the worker was held up
    * @param status the HTTP status or its equivalent on the stream; zero if no answer came
    * @param code {@code receipt}, an error's code, or why no answer came
    */
@@ -27,6 +29,7 @@ public record Request(Purpose purpose, long due, List<Attempt> attempts) {
       long written,
       int gateway,
       boolean http,
+      long arrivedAfter,
       long ended,
       int status,
       String code,

@@ -61,6 +61,11 @@ public final class Messages {
     public String text() {
       return new String(bytes, UTF_8);
     }
+
+    /** A refusal can overtake the answer to an earlier bid with the same key. */
+    public boolean answers(String bidKey, long amount) {
+      return key.equals(bidKey) && (status != 503 || json.path("amount").asLong(amount) == amount);
+    }
   }
 
   private record Seen(int lot, State state) {}

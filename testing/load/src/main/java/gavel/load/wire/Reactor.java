@@ -37,6 +37,9 @@ public final class Reactor {
   /** With fewer sockets ready than this, a nap lets more gather. */
   private static final int BUSY = 64;
 
+  /** A poll that reports fewer sockets than this has reported all that are ready. */
+  private static final int FULL_POLL = 1024;
+
   /** Leaves room for a process's other files, under a limit of 20,000. */
   private static final int MOST_SOCKETS = 19_500;
 
@@ -59,6 +62,7 @@ public final class Reactor {
   private final ByteBuffer tlsBuffer = ByteBuffer.allocateDirect(Tls.BUFFER_SIZE);
   private long timersMade;
   private long longestPass;
+  private long readThrough;
   private boolean ownAddresses;
   private int dials;
   private int delayedDials;
@@ -164,6 +168,11 @@ public final class Reactor {
     awaitingInput.add(task);
   }
 
+  /** All input that had come by this time has been read. */
+  public long readThrough() {
+    return readThrough;
+  }
+
   /** The longest time that input went unpolled since the last call. */
   public long takeLongestPass() {
     long longest = longestPass;
@@ -191,7 +200,7 @@ public final class Reactor {
         Runnable task = awaitingInput.remove();
         serveAll();
         task.run();
-      } else if (selector.selectNow(Reactor::serve) < BUSY && unflushed.isEmpty()) {
+      } else if (serveSome() < BUSY && unflushed.isEmpty()) {
         long untilTimer = timers.isEmpty() ? napMicros : timers.element().due() - now();
         LockSupport.parkNanos(1000 * Math.min(napMicros, untilTimer));
       }
@@ -201,12 +210,23 @@ public final class Reactor {
     }
   }
 
+  private int serveSome() throws IOException {
+    long polledAt = now();
+    int served = selector.selectNow(Reactor::serve);
+    if (served < FULL_POLL) {
+      readThrough = polledAt;
+    }
+    return served;
+  }
+
   private void serveAll() throws IOException {
+    long polledAt = now();
     // Polls report ready sockets in rotation, so one that adds none has been all the way round.
     while (selector.selectNow() > 0) {}
     List<SelectionKey> ready = List.copyOf(selector.selectedKeys());
     selector.selectedKeys().clear();
     ready.forEach(Reactor::serve);
+    readThrough = polledAt;
   }
 
   private static void serve(SelectionKey key) {

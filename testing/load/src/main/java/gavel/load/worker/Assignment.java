@@ -11,6 +11,7 @@ import java.time.Duration;
  * @param steered whether pages ask which gateways to use
  * @param clockOffset what to add to this machine's clock to get the run's reference clock
  * @param patience how long after the last bid is due the worker waits for answers and closes
+ * @param anySpeed whether a bidder waits that long for each answer, and so drops no connection
  * @param folder where it writes its trace
  */
 public record Assignment(
@@ -21,4 +22,5 @@ public record Assignment(
     Duration clockOffset,
     Duration clockUncertainty,
     Duration patience,
+    boolean anySpeed,
     String folder) {}

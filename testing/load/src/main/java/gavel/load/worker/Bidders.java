@@ -51,6 +51,7 @@ final class Bidders implements Crowd {
   private final Map<Integer, Sending> reuses = new HashMap<>();
 
   private final Silence silence = new Silence();
+  private final boolean anySpeed;
   private final Copies copies;
   private final Retries retries;
   private long start;
@@ -63,6 +64,7 @@ final class Bidders implements Crowd {
       throws IOException, InterruptedException {
     this.workload = workload;
     this.reactor = reactor;
+    this.anySpeed = assignment.anySpeed();
     Trace.Share share = assignment.share();
     this.network =
         new Network(
@@ -235,7 +237,9 @@ final class Bidders implements Crowd {
     }
     lines.keySet().forEach(bidder -> httpLines(bidder).forEach(HttpLine::connect));
     sendDue();
-    expire();
+    if (!anySpeed) {
+      expire();
+    }
   }
 
   private List<Line> linesOf(PlannedBid bid) {
@@ -304,7 +308,15 @@ final class Bidders implements Crowd {
         .attempts()
         .add(
             new Attempt(
-                sending.sentAt - start, written, gateway, http, now, status, outcome, body));
+                sending.sentAt - start,
+                written,
+                gateway,
+                http,
+                Math.max(written, reactor.readThrough() - start),
+                now,
+                status,
+                outcome,
+                body));
     sending.via = null;
     if (!reuses.isEmpty() && Answer.settles(status)) {
       Sending reuse = reuses.remove(sending.bid().id());

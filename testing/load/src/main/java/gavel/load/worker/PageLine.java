@@ -27,8 +27,7 @@ final class PageLine implements Line {
   public void send(Sending sending) {
     sending.via = this;
     inFlight.add(sending);
-    sending.gateway =
-        page.bids().place(sending.lot, sending.amount(), sending.bid().max(), new Attempt(sending));
+    sending.gateway = page.bids().place(sending.lot, sending.bid().max(), new Attempt(sending));
   }
 
   @Override
@@ -48,6 +47,11 @@ final class PageLine implements Line {
     @Override
     public String key() {
       return sending.key;
+    }
+
+    @Override
+    public long amount() {
+      return sending.amount();
     }
 
     @Override

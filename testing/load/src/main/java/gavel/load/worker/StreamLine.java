@@ -131,7 +131,7 @@ final class StreamLine extends Device implements Line {
   private void answer(Message message, int status, String code) {
     for (Iterator<Sending> each = inFlight.iterator(); each.hasNext(); ) {
       Sending sending = each.next();
-      if (sending.key.equals(message.key())) {
+      if (message.answers(sending.key, sending.amount())) {
         each.remove();
         listener.ended(sending, gateway, false, status, code, message.text());
         // One read can hold milliseconds' worth of answers, and a bid that is due cannot wait.

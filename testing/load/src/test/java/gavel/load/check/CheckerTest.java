@@ -45,7 +45,7 @@ class CheckerTest {
         request(
             Purpose.COPY,
             problem(503, "outcome_unknown"),
-            new Attempt(0, 0, 1, false, 1, 201, "receipt", onStream)));
+            new Attempt(0, 0, 1, false, 1, 1, 201, "receipt", onStream)));
     requests.add(request(Purpose.REUSE, problem(422, "key_reused")));
     run.retries.put(0, new Answer(201, receipt));
     run.place(1, 50_000, false, problem(503, "no_quorum"));

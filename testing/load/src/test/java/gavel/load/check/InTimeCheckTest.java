@@ -73,7 +73,8 @@ class InTimeCheckTest {
   @Test
   void allowsForAWorkerThatWroteLate() {
     String body = closed(0, 0).body();
-    assertAllowed(new Attempt(2_000_000, 2_950_000, 0, true, 3_020_000, 409, "closed", body));
+    assertAllowed(
+        new Attempt(2_000_000, 2_950_000, 0, true, 3_020_000, 3_020_000, 409, "closed", body));
   }
 
   @Test
@@ -84,6 +85,18 @@ class InTimeCheckTest {
   @Test
   void catchesSheddingThatDidNotMoveTheEnd() {
     assertCaught(shed(2_700, 2_800), closed(3_000, 3_000, 3_020));
+  }
+
+  @Test
+  void catchesA503ThatTheGatewayWasSlowToSend() {
+    assertCaught(shed(100, 2_800), closed(3_000, 3_000, 3_020));
+  }
+
+  @Test
+  void allowsA503ThatLayUnreadAtTheBidder() {
+    var unread =
+        new Attempt(100_000, 100_000, 0, true, 900_000, 2_800_000, 503, "overloaded", "{}");
+    assertAllowed(unread, closed(3_000, 3_000, 3_020));
   }
 
   @Test

@@ -137,7 +137,7 @@ final class SampleRun {
   }
 
   static Attempt answer(int status, String code, String body) {
-    return new Attempt(0, 0, 0, true, 1, status, code, body);
+    return new Attempt(0, 0, 0, true, 1, 1, status, code, body);
   }
 
   static Attempt problem(int status, String code) {
@@ -147,7 +147,15 @@ final class SampleRun {
   /** The same attempt, sent and answered at these times in milliseconds. */
   static Attempt timed(Attempt like, long sent, long ended) {
     return new Attempt(
-        sent * 1000, sent * 1000, 0, true, ended * 1000, like.status(), like.code(), like.body());
+        sent * 1000,
+        sent * 1000,
+        0,
+        true,
+        ended * 1000,
+        ended * 1000,
+        like.status(),
+        like.code(),
+        like.body());
   }
 
   Attempt firstAnswer(int bid) {

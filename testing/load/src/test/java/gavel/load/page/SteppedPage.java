@@ -92,7 +92,7 @@ public final class SteppedPage {
     long number = Long.parseLong(words[1]);
     switch (words[0]) {
       case "wait" -> now += 1000 * number;
-      case "bid" -> page.bids().place(lot, number, true, new Bid("k" + number));
+      case "bid" -> page.bids().place(lot, true, new Bid(number));
       default -> throw new IllegalArgumentException(words[0]);
     }
     reactor.runDue();
@@ -101,9 +101,16 @@ public final class SteppedPage {
 
   private final class Bid implements StreamBids.Attempt {
     private final String key;
+    private final long amount;
 
-    Bid(String key) {
-      this.key = key;
+    Bid(long amount) {
+      this.key = "k" + amount;
+      this.amount = amount;
+    }
+
+    @Override
+    public long amount() {
+      return amount;
     }
 
     @Override

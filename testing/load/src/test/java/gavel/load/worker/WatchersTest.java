@@ -173,6 +173,7 @@ class WatchersTest {
             Duration.ZERO,
             Duration.ZERO,
             Duration.ZERO,
+            false,
             "");
     Reactor reactor = new Reactor(new RunClock(() -> now), TURN_MICROS, assignment.target());
     Workload workload = new Workload(plan);
