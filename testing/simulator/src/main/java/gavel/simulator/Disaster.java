@@ -12,17 +12,26 @@ final class Disaster {
   private final Cluster cluster;
   private final Operator operator;
   private final Supplier<List<Machine>> badDisks;
+  private final Machine laggard;
+  private final boolean aimed;
   private List<SimNetwork.Cut> cuts = List.of();
   private boolean over;
 
-  /** Begins at once. {@code badDisks} are those that may be lost at the moment of asking. */
-  Disaster(Cluster cluster, Operator operator, Supplier<List<Machine>> badDisks) {
+  /**
+   * Begins at once.
+   *
+   * @param badDisks those that may be lost at the moment of asking
+   * @param aimed whether the lag is long, and a node that has what the laggard lacks is then cut
+   *     off
+   */
+  Disaster(Cluster cluster, Operator operator, Supplier<List<Machine>> badDisks, boolean aimed) {
     this.world = cluster.network.world;
     this.cluster = cluster;
     this.operator = operator;
     this.badDisks = badDisks;
-    isolateOne();
-    later(500, this::strike);
+    this.aimed = aimed;
+    laggard = isolateOneOf(cluster.machines);
+    later(aimed ? 2000 : 500, this::strike);
   }
 
   void end() {
@@ -39,8 +48,11 @@ final class Disaster {
     cluster.machines.forEach(machine -> machine.stop(false));
     lost.disk.wipe();
     reconnect();
-    if (world.chance(0.5)) {
-      isolateOne();
+    if (aimed) {
+      isolateOneOf(
+          cluster.machines.stream().filter(m -> !m.equals(lost) && !m.equals(laggard)).toList());
+    } else if (world.chance(0.5)) {
+      isolateOneOf(cluster.machines);
       later(4000, this::reconnect);
     }
     for (Machine machine : cluster.machines) {
@@ -51,9 +63,11 @@ final class Disaster {
     operator.vouch(List.of(lost.name), () -> !over && badDisks.get().contains(lost));
   }
 
-  private void isolateOne() {
-    cuts = isolate(cluster, world.pick(cluster.machines));
+  private Machine isolateOneOf(List<Machine> machines) {
+    Machine one = world.pick(machines);
+    cuts = isolate(cluster, one);
     world.note(cuts::toString);
+    return one;
   }
 
   /** Cuts a node off from the other ledger nodes, both ways. */

@@ -42,11 +42,21 @@ final class Faults {
     HICCUP,
     UNREACHABLE,
     SICK_GATEWAY,
-    BROKEN_PATH
+    BROKEN_PATH,
+    VOUCH_FOR_LAGGARD,
+    FAR_GATEWAYS,
+    CRASH_IN_SNAPSHOT,
+    STARVATION
   }
 
   /** Each is a rare case of another kind, so a run has it only if it is asked for by name. */
-  static final List<Kind> AIMED = List.of(Kind.BROKEN_PATH);
+  static final List<Kind> AIMED =
+      List.of(
+          Kind.BROKEN_PATH,
+          Kind.VOUCH_FOR_LAGGARD,
+          Kind.FAR_GATEWAYS,
+          Kind.CRASH_IN_SNAPSHOT,
+          Kind.STARVATION);
 
   /** The kinds that affect one ledger node only. */
   static final List<Kind> LOCAL =
@@ -149,8 +159,11 @@ final class Faults {
       }
       case DISK_WIPE -> loseDisk(false);
       case DISK_ROLLBACK -> loseDisk(true);
-      case VOUCH ->
-          repairAfter(LONGEST_MILLIS, new Disaster(cluster, operator, () -> badDisks)::end);
+      case VOUCH, VOUCH_FOR_LAGGARD -> {
+        var disaster = new Disaster(cluster, operator, () -> badDisks, kind != Kind.VOUCH);
+        repairAfter(LONGEST_MILLIS, disaster::end);
+      }
+      case CRASH_IN_SNAPSHOT -> crashInSnapshot();
       case CLOCK_STEP -> {
         Machine machine = world.pick(badClocks);
         machine.clockStep = world.spread(1000, 3_600_000) * (world.chance(0.5) ? 1 : -1);
@@ -165,9 +178,11 @@ final class Faults {
         repairLater(() -> cluster.receiver.health = Receiver.Health.UP);
       }
       case SILENT_DROP -> dropGatewayLinks(target());
+      case STARVATION -> starve();
       case HICCUP -> hiccup();
       case UNREACHABLE -> cut(List.of(target().name), gatewayNames());
       case BROKEN_PATH -> cut(List.of(target().name), List.of(world.pick(gatewayNames())));
+      case FAR_GATEWAYS -> delayGateways();
       case GATEWAY_DEATH -> cluster.restartGateway(anyGateway(), world.chance(0.5));
       case SICK_GATEWAY -> sicken(anyGateway());
       case GATEWAY_PAUSE -> pause(List.of(world.pick(cluster.gateways).process));
@@ -239,6 +254,25 @@ final class Faults {
     }
   }
 
+  /** Every ledger and gateway waits for each turn on a core. */
+  private void starve() {
+    long longest = world.spread(50, 3000);
+    long turn = world.spread(5, 300);
+    List<Runnable> remedies =
+        Stream.concat(
+                processes(cluster.machines).stream(),
+                cluster.gateways.stream().map(gateway -> gateway.process))
+            .map(
+                process ->
+                    SickGateway.inSpells(
+                        world,
+                        () -> SickGateway.freeze(process),
+                        () -> world.spread(10, longest),
+                        turn))
+            .toList();
+    repairAfter(world.between(1000, LONGEST_MILLIS), () -> remedies.forEach(Runnable::run));
+  }
+
   /** Pauses a node, which then wakes where only one gateway, as ignorant as itself, can hear it. */
   private void wakeInTheDark() {
     Machine machine = target();
@@ -285,6 +319,22 @@ final class Faults {
     bidders.afterNextAnswer =
         () -> cluster.machines.forEach(machine -> stop(machine, machinesLive));
     repairLater(() -> bidders.afterNextAnswer = () -> {});
+  }
+
+  /** Keeps a node away until it may need a snapshot, and kills it once part of that is on disk. */
+  private void crashInSnapshot() {
+    Machine machine = target();
+    stop(machine, true);
+    machine.disk.onHalfLoaded = () -> world.after(0, () -> stop(machine, true));
+    repairAfter(LONGEST_MILLIS, () -> machine.disk.onHalfLoaded = () -> {});
+  }
+
+  /** Every gateway falls behind alike, so none is sick and all must be waited for. */
+  private void delayGateways() {
+    long millis = world.between(500, 2500);
+    for (String gateway : gatewayNames()) {
+      repairAfter(LONGEST_MILLIS, SickGateway.lag(cluster.network, gateway, millis));
+    }
   }
 
   /** A planned restart. */

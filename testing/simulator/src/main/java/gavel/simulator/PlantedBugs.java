@@ -21,8 +21,8 @@ public final class PlantedBugs {
   private PlantedBugs() {}
 
   /**
-   * Takes a folder for each bug, with its classes, its kinds of {@code faults} and the checks that
-   * it {@code breaks}.
+   * Takes a folder for each bug, with its classes, its {@code first} seed, its kinds of {@code
+   * faults} and the checks that it {@code breaks}.
    */
   public static void main(String[] folders) throws Exception {
     boolean allCaught = true;
@@ -49,9 +49,10 @@ public final class PlantedBugs {
         new Patched(folder)
             .loadClass(PlantedBugs.class.getName())
             .getMethod("firstFailure", long.class, long.class, String.class);
-    for (long first = 0; ; ) {
+    long from = Long.parseLong("0" + Files.readString(folder.resolve("first")).strip());
+    for (long first = from; ; ) {
       Optional<String> failure =
-          ((Optional<?>) withBug.invoke(null, first, SEEDS_PER_BUG - first, faults))
+          ((Optional<?>) withBug.invoke(null, first, from + SEEDS_PER_BUG - first, faults))
               .map(String.class::cast);
       if (failure.isEmpty()) {
         return failure;

@@ -40,22 +40,22 @@ final class SickGateway {
   private Runnable begin(Sickness sickness) {
     int all = cluster.machines.size();
     return switch (sickness) {
-      case FREEZES_300_MS -> inSpells(this::freeze, () -> 300, 700);
-      case FREEZES_1200_MS -> inSpells(this::freeze, () -> 1200, 300);
-      case FREEZES_1700_MS -> inSpells(this::freeze, () -> 1700, 200);
-      case FREEZES_2000_MS -> inSpells(this::freeze, () -> 2000, 1000);
+      case FREEZES_300_MS -> inSpells(world, this::freeze, () -> 300, 700);
+      case FREEZES_1200_MS -> inSpells(world, this::freeze, () -> 1200, 300);
+      case FREEZES_1700_MS -> inSpells(world, this::freeze, () -> 1700, 200);
+      case FREEZES_2000_MS -> inSpells(world, this::freeze, () -> 2000, 1000);
       case FROZEN -> freeze();
-      case BUSY -> inSpells(this::freeze, () -> world.spread(3, 100), 10);
-      case STARVED -> inSpells(this::freeze, () -> world.spread(10, 2000), 50);
-      case CRASH_LOOP -> inSpells(this::kill, () -> 3000, 1000);
+      case BUSY -> inSpells(world, this::freeze, () -> world.spread(3, 100), 10);
+      case STARVED -> inSpells(world, this::freeze, () -> world.spread(10, 2000), 50);
+      case CRASH_LOOP -> inSpells(world, this::kill, () -> 3000, 1000);
       case CANNOT_START -> failEachStart();
       case REFUSES -> refuse();
-      case LAGS_500_MS -> lag(500);
-      case LAGS_3000_MS -> lag(3000);
+      case LAGS_500_MS -> lag(network, name, 500);
+      case LAGS_3000_MS -> lag(network, name, 3000);
       case LOSES_5_PERCENT -> lose(0.05);
       case LOSES_20_PERCENT -> lose(0.2);
       case LOSES_40_PERCENT -> lose(0.4);
-      case LINK_FLAPS -> inSpells(() -> cutFrom(all), () -> 2000, 1000);
+      case LINK_FLAPS -> inSpells(world, () -> cutFrom(all), () -> 2000, 1000);
       case CUT_OUTBOUND -> cut(List.of(name), someLedgers(all));
       case CUT_INBOUND -> cut(someLedgers(all), List.of(name));
       case CUT_FROM_MINORITY -> cutFrom((all - 1) / 2);
@@ -63,7 +63,8 @@ final class SickGateway {
     };
   }
 
-  private Runnable inSpells(Supplier<Runnable> harm, LongSupplier sickMillis, long wellMillis) {
+  static Runnable inSpells(
+      World world, Supplier<Runnable> harm, LongSupplier sickMillis, long wellMillis) {
     var spells =
         new Object() {
           Runnable undo = () -> {};
@@ -88,7 +89,10 @@ final class SickGateway {
   }
 
   private Runnable freeze() {
-    SimProcess process = gateway().process;
+    return freeze(gateway().process);
+  }
+
+  static Runnable freeze(SimProcess process) {
     process.pause();
     return process::resume;
   }
@@ -105,7 +109,7 @@ final class SickGateway {
           doomed.neverListen();
           return () -> doomed.process.kill(true);
         };
-    return both(inSpells(start, () -> 300, 700), () -> cluster.restartGateway(index, true));
+    return both(inSpells(world, start, () -> 300, 700), () -> cluster.restartGateway(index, true));
   }
 
   private Runnable refuse() {
@@ -115,7 +119,8 @@ final class SickGateway {
   }
 
   /** The lag builds up as a queue does. A sudden one would be a silence. */
-  private Runnable lag(long millis) {
+  static Runnable lag(SimNetwork network, String name, long millis) {
+    World world = network.world;
     long began = world.time();
     LongSupplier lag = () -> Math.min(millis, (world.time() - began) / 2);
     return network.impair(name, new SimNetwork.Impairment(lag, () -> 0));

@@ -202,6 +202,10 @@ final class SimDatabase implements Database {
           if (last || (disk.chunksFillFiles && world.chance(CHUNK_FILLS_A_FILE))) {
             contents.apply(new Changes(keyspace, file.entrySet()));
             unfinishedFiles.remove(keyspace);
+            if (!last) {
+              disk.onHalfLoaded.run();
+              disk.onHalfLoaded = () -> {};
+            }
           }
           process.execute(done);
         });

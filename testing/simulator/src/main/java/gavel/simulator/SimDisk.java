@@ -13,6 +13,9 @@ final class SimDisk implements Witness {
   /** Whether a snapshot's chunk may finish a file before the last does. */
   boolean chunksFillFiles = true;
 
+  /** Runs, once, when a chunk has done so. */
+  Runnable onHalfLoaded = () -> {};
+
   private final World world;
   private final long slowestNanos;
   private final Queue<Runnable> stalledWork = new ArrayDeque<>();
