@@ -25,10 +25,23 @@ import org.jspecify.annotations.Nullable;
  * One process's list of when each person was last revoked. It only grows. Any thread may use it.
  */
 public final class Revocations {
-  /** A bidder and a member of staff are different people, whatever their names. */
-  record Person(String house, String name, boolean staff) {
-    static Person of(Revocation revocation) {
-      return new Person(revocation.getHouse(), revocation.getName(), revocation.getStaff());
+  /**
+   * A bidder and a member of staff are different people, whatever their names.
+   *
+   * @param onlyDated if not 0, this stands for only those of the person's tokens with that date
+   */
+  record Person(String house, String name, boolean staff, long onlyDated) {
+    Person(String house, String name, boolean staff) {
+      this(house, name, staff, 0);
+    }
+
+    static Person of(Revocation recorded) {
+      return new Person(
+          recorded.getHouse(), recorded.getName(), recorded.getStaff(), Revoked.onlyDated(recorded));
+    }
+
+    Person dated(long date) {
+      return new Person(house, name, staff, date);
     }
   }
 
@@ -44,22 +57,10 @@ public final class Revocations {
     }
   }
 
-  private static final int MOST_DATED_AHEAD = 100_000;
-
-  /** A date further ahead is no clock's, and would lock its holder out for as long. */
-  private static final Duration FASTEST_CLOCK = Duration.ofDays(1);
-
   private final Map<Person, Revoked> dates = new ConcurrentHashMap<>();
+  private final DatesAhead shown = new DatesAhead();
 
-  /** For each person, the latest date that was still to come when a token showed it here. */
-  private final Cache<Person, Long> datedAhead =
-      Caffeine.newBuilder()
-          .maximumSize(MOST_DATED_AHEAD)
-          .expireAfterWrite(FASTEST_CLOCK)
-          .executor(Runnable::run)
-          .build();
-
-  /** Those whose revocations were given a later date here, which the directory has yet to get. */
+  /** Those whose revocations were made to cover a later date here, which the directory has yet to get. */
   private final Queue<Person> postdated = new ConcurrentLinkedQueue<>();
 
   private final AtomicLong version = new AtomicLong();
@@ -143,15 +144,21 @@ public final class Revocations {
 
   public boolean cover(Caller caller) {
     Lineage lineage = caller.lineage();
-    if (of(person(caller.house(), caller.name(), caller.role())).ends(lineage.asOf())) {
+    if (ends(person(caller.house(), caller.name(), caller.role()), lineage.asOf())) {
       return true;
     }
     for (var issuer : lineage.issuers().entrySet()) {
-      if (of(new Person(caller.house(), issuer.getKey(), true)).ends(issuer.getValue())) {
+      if (ends(new Person(caller.house(), issuer.getKey(), true), issuer.getValue())) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean ends(Person person, long tokensDate) {
+    Revoked revoked = dates.get(person);
+    return revoked != null
+        && (revoked.ends(tokensDate) || dates.containsKey(person.dated(tokensDate)));
   }
 
   /**
@@ -164,19 +171,30 @@ public final class Revocations {
         .through(issuer.name(), of(person(issuer.house(), name, role)).askedAt());
   }
 
-  /** Call it for a good token with a date that is still to come, as a fast clock gives. */
-  void noteDatesAhead(Caller caller, long now) {
-    BiConsumer<Person, Long> note =
-        (person, date) -> {
-          if (date > now && date - now <= FASTEST_CLOCK.toMillis()) {
-            datedAhead.asMap().merge(person, date, Math::max);
-          }
-        };
-    note.accept(person(caller.house(), caller.name(), caller.role()), caller.lineage().asOf());
-    caller
-        .lineage()
+  /**
+   * Call it for a good token with a date that is still to come, as a fast clock gives.
+   *
+   * @throws Problem 401 if that is too far ahead to show that the token followed a revocation
+   */
+  void checkDatesAhead(Caller caller, long now) {
+    Lineage lineage = caller.lineage();
+    checkDate(person(caller.house(), caller.name(), caller.role()), lineage.asOf(), now);
+    lineage
         .issuers()
-        .forEach((name, date) -> note.accept(new Person(caller.house(), name, true), date));
+        .forEach((name, date) -> checkDate(new Person(caller.house(), name, true), date, now));
+  }
+
+  private void checkDate(Person person, long date, long now) {
+    Revoked revoked = dates.get(person);
+    if (revoked != null && date > revoked.at() && DatesAhead.isFar(date, now)) {
+      throw new Problem(
+          401,
+          "token_revoked",
+          "the token is dated over a day ahead, so it counts as older than a revocation");
+    }
+    if (date > now) {
+      shown.note(person, date, now);
+    }
   }
 
   /**
@@ -188,16 +206,22 @@ public final class Revocations {
     Revoked before = of(person);
     Revoked after = before.with(Revoked.of(revocation));
     boolean isNews = after.askedAt() > before.askedAt() && !revocation.getBy().isEmpty();
-    long shown = datedAhead.asMap().getOrDefault(person, 0L);
-    boolean raises = isNews && shown >= after.at();
-    dates.put(person, raises ? new Revoked(after.askedAt(), shown + 1) : after);
+    long near = shown.latestNear(person);
+    boolean raises = isNews && near >= after.at();
+    dates.put(person, raises ? new Revoked(after.askedAt(), near + 1) : after);
     if (raises) {
       postdated.add(person);
+    }
+    for (long date : isNews ? shown.far(person) : Set.<Long>of()) {
+      var alone = new Revoked(after.askedAt(), after.askedAt());
+      if (date > after.askedAt() && dates.putIfAbsent(person.dated(date), alone) == null) {
+        postdated.add(person.dated(date));
+      }
     }
     version.incrementAndGet();
   }
 
-  /** Hands over those whose revocations have been given a later date since the last call. */
+  /** Hands over those whose revocations have come to cover a later date since the last call. */
   void takePostdated(Consumer<Person> taker) {
     for (Person next = postdated.poll(); next != null; next = postdated.poll()) {
       taker.accept(next);

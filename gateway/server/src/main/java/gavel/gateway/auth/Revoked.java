@@ -14,6 +14,7 @@ record Revoked(long askedAt, long at) {
   static final Revoked NEVER = new Revoked(0, 0);
 
   private static final Pattern RAISED = Pattern.compile("from (\\d{1,18}) to ");
+  private static final Pattern ONLY = Pattern.compile("only (\\d{1,19}) ");
 
   static Revoked of(Revocation recorded) {
     Matcher raised = RAISED.matcher(recorded.getKey());
@@ -22,15 +23,22 @@ record Revoked(long askedAt, long at) {
         isRaised ? Long.parseLong(raised.group(1)) : recorded.getAt(), recorded.getAt());
   }
 
-  /** As a gateway gives it to the directory. The key holds both dates. */
+  /** The one date of tokens that a gateway's record adds to a revocation, or else 0. */
+  static long onlyDated(Revocation recorded) {
+    Matcher only = ONLY.matcher(recorded.getKey());
+    return recorded.getBy().isEmpty() && only.lookingAt() ? Long.parseLong(only.group(1)) : 0;
+  }
+
+  /** As a gateway gives it to the directory. The key holds all the dates. */
   Revocation recordFor(Revocations.Person person) {
+    String only = person.onlyDated() == 0 ? "" : "only " + person.onlyDated() + " ";
     String dates = askedAt == at ? "" + at : "from " + askedAt + " to " + at;
     return Revocation.newBuilder()
         .setHouse(person.house())
         .setName(person.name())
         .setStaff(person.staff())
         .setAt(at)
-        .setKey(dates + (person.staff() ? " staff " : " bidder ") + person.name())
+        .setKey(only + dates + (person.staff() ? " staff " : " bidder ") + person.name())
         .build();
   }
 

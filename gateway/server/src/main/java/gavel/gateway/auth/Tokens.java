@@ -226,7 +226,7 @@ public final class Tokens {
     known.caller().requireCurrent(now);
     revocations.check(known.caller());
     if (known.latestDate() > now) {
-      revocations.noteDatesAhead(known.caller(), now);
+      revocations.checkDatesAhead(known.caller(), now);
     }
     return known.caller();
   }

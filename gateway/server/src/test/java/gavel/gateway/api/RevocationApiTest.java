@@ -92,15 +92,33 @@ class RevocationApiTest extends ApiFixture {
     get("/v1/me", bidder("alice")).is(200);
   }
 
-  /** An open bug. Raising the revocation so far would lock its holder out. */
   @Test
-  @Tag("known-limit")
-  void aTokenThatIsDatedOverADayAheadStillOutlivesItsRevocation() {
+  void aTokenThatIsDatedOverADayAheadEndsWhetherOrNotItWasShown() {
     var muddled = new Tokens(SECRETS, List.of(), () -> Instant.ofEpochSecond(ledger.wallMillis()));
-    String token = muddled.issue("h", "alice", Role.BIDDER, Duration.ofHours(1));
-    get("/v1/me", token).is(200);
+    String shown = muddled.issue("h", "alice", Role.BIDDER, Duration.ofHours(1));
+    get("/v1/me", shown).is(200);
+    ledger.pass(1);
+    String unshown = muddled.issue("h", "alice", Role.BIDDER, Duration.ofHours(1));
     revoke(ALICE).is(200);
-    assertThatThrownBy(() -> areRevoked(token)).isInstanceOf(AssertionError.class);
+    areRevoked(shown, unshown);
+  }
+
+  @Test
+  void oneThatWasShownStaysEndedOnceItsDateHasComeAndLocksNobodyOut() {
+    Duration error = Duration.ofDays(1).plusSeconds(30);
+    String bob =
+        new Tokens(SECRETS, List.of(), () -> Instant.ofEpochMilli(ledger.wallMillis()).plus(error))
+            .issue("h", "bob", Role.ADMIN, Duration.ofHours(1));
+    gateway = following(Duration.ZERO);
+    String alice = issue(bob, ALICE);
+    gateway = ahead;
+    revoke("{'staff':'bob'}").is(200);
+    ledger.pass(60_000);
+
+    areRevoked(bob, alice);
+    gateway = following(Duration.ZERO);
+    get("/v1/me", bob).is(401, "code=token_revoked");
+    get("/v1/me", token("h", "bob", Role.ADMIN)).is(200);
   }
 
   @Test
