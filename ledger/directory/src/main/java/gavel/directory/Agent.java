@@ -247,7 +247,9 @@ public final class Agent {
   }
 
   private void serve(Ask ask, Consumer<Answer> reply) {
-    if (ask.hasPull()) {
+    if (ask.getPull().getSavedRevocations()) {
+      reply.accept(ControlAnswers.of(spread.saved()));
+    } else if (ask.hasPull()) {
       reply.accept(ControlAnswers.of(copy.page(ask.getPull().getSince())));
     } else if (ask.hasInspect()) {
       reply.accept(inspect(ask.getInspect()));
@@ -344,6 +346,11 @@ public final class Agent {
   /** One page of the revocations that this node's copy has after a revision. */
   public Facts revocationsSince(long revision) {
     return copy.revocationsSince(revision);
+  }
+
+  /** Says through which revision those are on disk. Until it is called, all are taken to be. */
+  public void setRevocationsSaved(long revision) {
+    spread.setSavedThrough(revision);
   }
 
   /** As this node's copy has them. */

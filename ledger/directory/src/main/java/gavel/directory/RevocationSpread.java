@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 
 /**
  * Holds back the answer to a revocation until most nodes of each shard with the house's sales have
- * it in their copies. A shard that is then cut off from the directory takes commands only while it
+ * it on their disks. A shard that is then cut off from the directory takes commands only while it
  * has one of those nodes, from which its gateways read the list. The archive must have it too.
  */
 final class RevocationSpread {
@@ -28,9 +28,9 @@ final class RevocationSpread {
   /** The answer must go before its asker gives up, who can then ask again. */
   private static final long WAIT_MILLIS = Deadlines.PEER_CALL / 2;
 
-  /** A pull that brings nothing but the copy's revision. */
+  /** A pull that brings nothing but a revision, which from an older node is its copy's. */
   private static final Ask REVISION =
-      Ask.newBuilder().setPull(Pull.newBuilder().setSince(Long.MAX_VALUE)).build();
+      Ask.newBuilder().setPull(Pull.newBuilder().setSince(Long.MAX_VALUE).setSavedRevocations(true)).build();
 
   private record Wait(
       Fact fact, ArchivedRevisions archived, Answer answer, Consumer<Answer> reply, long until) {}
@@ -42,14 +42,28 @@ final class RevocationSpread {
   private final List<Wait> waits = new ArrayList<>();
   private final Set<String> asking = new HashSet<>();
 
-  /** By node, what its copy last said that it has. */
+  /** By node, what its copy last said that it has saved. */
   private final Map<String, Long> revisions = new HashMap<>();
+
+  private long savedThrough = Long.MAX_VALUE;
 
   RevocationSpread(Loop loop, DirectoryRecords copy, PeerCalls calls, AddressBook book) {
     this.loop = loop;
     this.copy = copy;
     this.calls = calls;
     this.book = book;
+  }
+
+  void setSavedThrough(long revision) {
+    savedThrough = revision;
+  }
+
+  /** What this node tells the directory's owner. */
+  Facts saved() {
+    return Facts.newBuilder()
+        .setThrough(Math.min(savedThrough, copy.revision()))
+        .setPartial(copy.isPartial())
+        .build();
   }
 
   void await(Answer answer, ArchivedRevisions archived, Consumer<Answer> reply) {
@@ -65,7 +79,7 @@ final class RevocationSpread {
   }
 
   private void look() {
-    revisions.put(book.self().getName(), copy.revision());
+    revisions.put(book.self().getName(), saved().getThrough());
     List<Wait> all = List.copyOf(waits);
     waits.clear();
     List<Runnable> replies = new ArrayList<>();

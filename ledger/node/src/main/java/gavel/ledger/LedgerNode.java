@@ -203,9 +203,9 @@ public final class LedgerNode implements Link.Listener {
 
   private void run(Keyspaces keyspaces) {
     LOG.info("this node {}", Affiliations.describe(cluster.get()));
+    RevocationSaver.start(loop, agent, keyspaces);
     agent.start();
     archiver.start();
-    RevocationSaver.start(loop, agent, keyspaces);
     replicas.start(peerMessages::ticked);
     houseWork.start();
     loop.every(Deadlines.PEER_HEARTBEAT, this::peerHeartbeat);

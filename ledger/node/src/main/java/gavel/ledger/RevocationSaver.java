@@ -15,11 +15,13 @@ final class RevocationSaver {
 
   private RevocationSaver() {}
 
+  /** Call before the agent starts, while its copy is as the disk has it. */
   static void start(Loop loop, Agent agent, Keyspaces keyspaces) {
-    watch(loop, agent, keyspaces, agent.status().getRevision());
+    watch(loop, agent, keyspaces, agent.revocationsSince(Long.MAX_VALUE).getThrough());
   }
 
   private static void watch(Loop loop, Agent agent, Keyspaces keyspaces, long savedThrough) {
+    agent.setRevocationsSaved(savedThrough);
     loop.schedule(
         REST_NANOS,
         () -> {
