@@ -30,7 +30,9 @@ final class RevocationSpread {
 
   /** A pull that brings nothing but a revision, which from an older node is its copy's. */
   private static final Ask REVISION =
-      Ask.newBuilder().setPull(Pull.newBuilder().setSince(Long.MAX_VALUE).setSavedRevocations(true)).build();
+      Ask.newBuilder()
+          .setPull(Pull.newBuilder().setSince(Long.MAX_VALUE).setSavedRevocations(true))
+          .build();
 
   private record Wait(
       Fact fact, ArchivedRevisions archived, Answer answer, Consumer<Answer> reply, long until) {}

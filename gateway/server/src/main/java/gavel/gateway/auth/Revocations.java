@@ -1,14 +1,11 @@
 package gavel.gateway.auth;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import gavel.gateway.json.Problem;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Revocation;
 import gavel.routing.Failure;
 import gavel.routing.Permit;
 import gavel.routing.Router;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -16,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +33,10 @@ public final class Revocations {
 
     static Person of(Revocation recorded) {
       return new Person(
-          recorded.getHouse(), recorded.getName(), recorded.getStaff(), Revoked.onlyDated(recorded));
+          recorded.getHouse(),
+          recorded.getName(),
+          recorded.getStaff(),
+          Revoked.onlyDated(recorded));
     }
 
     Person dated(long date) {
@@ -60,7 +59,10 @@ public final class Revocations {
   private final Map<Person, Revoked> dates = new ConcurrentHashMap<>();
   private final DatesAhead shown = new DatesAhead();
 
-  /** Those whose revocations were made to cover a later date here, which the directory has yet to get. */
+  /**
+   * Those whose revocations were made to cover a later date here, which the directory has yet to
+   * get.
+   */
   private final Queue<Person> postdated = new ConcurrentLinkedQueue<>();
 
   private final AtomicLong version = new AtomicLong();
