@@ -1,16 +1,15 @@
 package gavel.gateway.api;
 
+import gavel.ports.ByteTurns;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
- * Has each house's long saves take turns. A bid waits for every save that is ahead of it at the
- * ledgers, so the rest wait here, and go as fast as the ledgers answer. All lanes share this.
+ * Has each house's long saves take turns, so that they go as fast as the ledgers answer, and a
+ * flood is refused unparsed. All lanes share this.
  */
 final class SaveTurns {
   /** No more of a house's saves start while this much is under way. */
@@ -19,81 +18,12 @@ final class SaveTurns {
   /** About what healthy ledgers save in the time that one may wait. */
   private static final int WAITING_BYTES = 32 << 20;
 
-  /** A turn ends by then, so that a shard which is down holds up no other for long. */
-  private static final long TURN_NANOS = 1_000_000_000;
+  private final Map<String, ByteTurns> houses = new ConcurrentHashMap<>();
 
-  private static final class House {
-    final SequencedSet<Save> waiting = new LinkedHashSet<>();
-    int waitingBytes;
-    int runningBytes;
-  }
-
-  private final Map<String, House> houses = new HashMap<>();
-
-  /**
-   * Later runs one of the two on the loop.
-   *
-   * @param start is given what ends the turn
-   */
-  synchronized void take(
-      Loop loop, String house, int bytes, Consumer<Runnable> start, Runnable refuse) {
-    House own = houses.computeIfAbsent(house, _ -> new House());
-    if (own.waitingBytes >= WAITING_BYTES) {
-      loop.execute(refuse);
-      return;
-    }
-    var save = new Save(loop, own, bytes, start);
-    own.waiting.add(save);
-    own.waitingBytes += bytes;
-    startWhatFits(own);
-    if (own.waiting.contains(save)) {
-      loop.schedule(
-          Deadlines.QUEUE * 1_000_000,
-          () -> {
-            if (stopWaiting(save)) {
-              refuse.run();
-            }
-          });
-    }
-  }
-
-  private void startWhatFits(House house) {
-    while (house.runningBytes < RUNNING_BYTES && !house.waiting.isEmpty()) {
-      Save next = house.waiting.getFirst();
-      stopWaiting(next);
-      var turn = new Turn(house, next.bytes);
-      next.loop.execute(
-          () -> {
-            next.loop.schedule(TURN_NANOS, turn::end);
-            next.start.accept(turn::end);
-          });
-    }
-  }
-
-  private synchronized boolean stopWaiting(Save save) {
-    boolean waited = save.house.waiting.remove(save);
-    save.house.waitingBytes -= waited ? save.bytes : 0;
-    return waited;
-  }
-
-  private record Save(Loop loop, House house, int bytes, Consumer<Runnable> start) {}
-
-  private final class Turn {
-    private final House house;
-    private int bytes;
-
-    Turn(House house, int bytes) {
-      this.house = house;
-      this.bytes = bytes;
-      house.runningBytes += bytes;
-    }
-
-    void end() {
-      synchronized (SaveTurns.this) {
-        house.runningBytes -= bytes;
-        bytes = 0;
-        startWhatFits(house);
-      }
-    }
+  /** As {@link ByteTurns#take}. */
+  void take(Loop loop, String house, int bytes, Consumer<Runnable> start, Runnable refuse) {
+    houses
+        .computeIfAbsent(house, _ -> new ByteTurns(RUNNING_BYTES, WAITING_BYTES))
+        .take(loop, bytes, Deadlines.QUEUE, start, refuse);
   }
 }

@@ -12,6 +12,7 @@ import gavel.ledger.publishing.Publisher;
 import gavel.ledger.publishing.Watches;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
+import gavel.ports.ByteTurns;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.ports.StateMachine;
@@ -48,6 +49,13 @@ public final class GatewayRequests {
                       "the sale is held until more ledger nodes have copied the restore; retry with the same key"))
           .build()
           .toByteString();
+
+  /** Three steps of an import, or one of the largest lots. */
+  private static final int RUNNING_LONG_BYTES = 192 << 10;
+
+  /** A bid waits for every long command that is logged before it, so the rest wait here. */
+  private final ByteTurns longCommands =
+      new ByteTurns(RUNNING_LONG_BYTES, (int) QueueRoom.MAX_BULK_BYTES);
 
   private final Loop loop;
   private final Replicas replicas;
@@ -96,16 +104,41 @@ public final class GatewayRequests {
         if (request.hasBids()) {
           return submitBids(gateway, owner, request);
         }
-        ByteString command = request.getCommand();
-        long timeout = request.hasTimeoutMs() ? request.getTimeoutMs() : Deadlines.CALL;
-        var account = QueueRoom.isBulk(command) ? null : accountOf(gateway, owner);
-        new Submitter(gateway, owner, account)
-            .submit(command, BidDate.of(request), timeout, answer);
+        submitCommand(gateway, owner, request, answer);
       }
       case QUERY, BODY_NOT_SET -> query(replica, owner, request.getQuery(), answer);
       case WATCH -> watch(replica.watches(), owner, request, gateway, answer);
     }
     return 1;
+  }
+
+  private void submitCommand(
+      Publisher.Gateway gateway, Owner owner, Request request, Completion answer) {
+    ByteString command = request.getCommand();
+    long timeout = request.hasTimeoutMs() ? request.getTimeoutMs() : Deadlines.CALL;
+    boolean isLong = QueueRoom.isBulk(command);
+    var submitter = new Submitter(gateway, owner, isLong ? null : accountOf(gateway, owner));
+    if (!isLong || request.hasReadAt()) {
+      submitter.submit(command, BidDate.of(request), timeout, answer);
+      return;
+    }
+    longCommands.take(
+        loop,
+        command.size(),
+        Deadlines.queueing(timeout),
+        endTurn -> {
+          Completion ending =
+              (status, result) -> {
+                endTurn.run();
+                answer.give(status, result);
+              };
+          if (gateway.lane.isOvertaken(request)) {
+            ending.fail(Status.NOT_OWNER);
+          } else {
+            submitter.submit(command, BidDate.of(request), timeout, ending);
+          }
+        },
+        () -> answer.fail(Status.OVERLOADED));
   }
 
   private int submitBids(Publisher.Gateway gateway, Owner owner, Request request) {
