@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +47,14 @@ final class BidDates {
     }
 
     long earliest(Moment moment) {
-      long since = moment.millisSince(at);
-      return serverTime + since + Math.floorDiv(-Math.abs(since), DRIFT);
+      return BidDates.earliest(serverTime, moment.millisSince(at));
     }
   }
 
   /** A time that the server gave between a question and its answer. */
   record Told(Moment question, Moment answer, long time) {}
+
+  final SaleTimes sales = new SaleTimes();
 
   private final HttpClient http;
   private final List<URI> gateways;
@@ -67,9 +69,25 @@ final class BidDates {
     this.gateways = gateways;
   }
 
+  /** The least that a server's time can be, so long after it was read. */
+  static long earliest(long serverTime, long since) {
+    return serverTime + since + Math.floorDiv(-Math.abs(since), DRIFT);
+  }
+
   /**
-   * For an attempt that is sent now. The age needs no server time, but only the date covers a delay
-   * to the attempt itself.
+   * For an attempt that is sent now. A bid that follows an answer about its sale is dated by that
+   * alone, since an age or another clock could put it before a change that the answer showed.
+   */
+  Map<String, String> headers(String sale, Moment made) {
+    OptionalLong reached = sales.reachedBy(sale, made);
+    return reached.isPresent()
+        ? Map.of("Made-At", Long.toString(reached.getAsLong()))
+        : headers(made);
+  }
+
+  /**
+   * For any other bid. The age needs no server time, but only the date covers a delay to the
+   * attempt itself.
    */
   Map<String, String> headers(Moment made) {
     Map<String, String> headers = new HashMap<>();

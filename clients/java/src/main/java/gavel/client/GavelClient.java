@@ -178,7 +178,7 @@ public final class GavelClient implements AutoCloseable {
 
   private Map<String, String> headers(String token, Bid bid) {
     var headers = new HashMap<>(headers(token, bid.key()));
-    headers.putAll(dates.headers(Objects.requireNonNull(bid.made())));
+    headers.putAll(dates.headers(bid.sale(), Objects.requireNonNull(bid.made())));
     if (bid.edition() != null) {
       headers.put("Edition", bid.edition().toString());
     }
@@ -232,6 +232,7 @@ public final class GavelClient implements AutoCloseable {
       }
       if (ending.time() != null) {
         dates.hear(ending.time());
+        dates.sales.add(path, ending.time().answer(), ending.time().time());
       }
       // A token is checked before the key is looked up, and only a bid's caller has its key.
       if (answer.status() == 401

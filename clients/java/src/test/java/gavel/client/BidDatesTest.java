@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.http.HttpClient;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -55,7 +56,17 @@ class BidDatesTest {
     assertHasOnlyAnAgeOfAnHour(shifted(-HOUR, -HOUR));
   }
 
-  /** Pins a limit: a bid with no edition that is made so soon after a change is refused. */
+  @Test
+  void aBidThatFollowsAnAnswerAboutItsSaleIsDatedByThatAlone() {
+    hearOverLink(0, 0, 200);
+    dates.sales.add("/v1/sales/s/lots/1", shifted(-5, -5), SERVER_TIME - 5);
+    dates.sales.add("/v1/sales/s", shifted(-1, -1), SERVER_TIME - 50);
+    dates.sales.add("/v1/sales/s", shifted(1, 1), SERVER_TIME + 50);
+    assertThat(dates.headers("s", now)).isEqualTo(Map.of("Made-At", "" + (SERVER_TIME - 1)));
+    assertThat(dates.headers("t", now)).containsEntry("Made-At", "" + (SERVER_TIME - 200));
+  }
+
+  /** Pins a limit: a bid is refused so soon after a change that its client was never shown. */
   @Test
   @Tag("known-limit")
   void aBidIsStillDatedEarlyByTheTimesWayBack() {

@@ -88,19 +88,36 @@ class SavedBidTest extends GavelClientFixture {
   void aBidIsDatedNoEarlierThanAnyAnswerBeforeIt() throws Exception {
     GavelClient client = client(Duration.ofMinutes(1));
     for (long changedAt : List.of(SERVER_TIME, SERVER_TIME + HOUR)) {
-      script.addAll(List.of(WITHHOLD, 201));
-      var terms = threads.submit(() -> client.call("token", "GET", "/v1/sales/s", null));
-      HttpExchange read = withheld.take();
-      read.getResponseHeaders().set("Server-Time", Long.toString(changedAt));
-      read.sendResponseHeaders(200, -1);
-      read.close();
-      assertThat(terms.get().status()).isEqualTo(200);
-
+      read(client, "/v1/sales/s", changedAt);
+      script.add(201);
       client.bid("token", Bid.of("s", "1", 100, Bid.Kind.MAX));
       assertThat(received.get(received.size() - 1).headers().getFirst("Made-At"))
           .asLong()
           .isBetween(changedAt, changedAt + HOUR / 2);
     }
+  }
+
+  @Test
+  void anotherSalesSlowerClockDoesNotDateABidBeforeItsOwnSalesAnswer() throws Exception {
+    GavelClient client = client(Duration.ofMinutes(1));
+    read(client, "/v1/sales/s?x", SERVER_TIME);
+    var bid = Bid.of("s", "1", 100, Bid.Kind.MAX);
+    read(client, "/v1/sales/s2", SERVER_TIME - HOUR);
+    script.add(201);
+    client.bid("token", bid);
+    assertThat(received.get(2).headers().getFirst("Made-At"))
+        .asLong()
+        .isBetween(SERVER_TIME, SERVER_TIME + HOUR);
+  }
+
+  private void read(GavelClient client, String path, long serverTime) throws Exception {
+    script.add(WITHHOLD);
+    var answer = threads.submit(() -> client.call("token", "GET", path, null));
+    HttpExchange read = withheld.take();
+    read.getResponseHeaders().set("Server-Time", Long.toString(serverTime));
+    read.sendResponseHeaders(200, -1);
+    read.close();
+    assertThat(answer.get().status()).isEqualTo(200);
   }
 
   private static Moment anHourAgo() {

@@ -174,6 +174,7 @@ final class Calls implements Locator.Listener {
       case OK -> {
         if (reply.getFencingToken() >= shard.fencingToken) {
           call.fencingToken = reply.getFencingToken();
+          shard.stamp = reply.getStamp() == 0 ? shard.stamp : reply.getStamp();
           remove(call);
           shards.admit(shard, link, reply.getFencingToken());
           call.end(new Outcome.Done<>(result));

@@ -302,7 +302,10 @@ public final class Router {
   /** The time by which a sale's lots close, or {@link #serverTime()} until that is known. */
   public long serverTime(String sale) {
     ShardRoute shard = shards.holding(sale);
-    return shard == null || shard.clock == null ? clock.now() : shard.clock.now();
+    if (shard == null) {
+      return clock.now();
+    }
+    return Math.max(shard.stamp, (shard.clock == null ? clock : shard.clock).now());
   }
 
   /** Whether a ledger node has been heard from lately, and an owner may be within reach. */

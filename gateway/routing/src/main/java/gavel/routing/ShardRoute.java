@@ -42,6 +42,9 @@ final class ShardRoute {
   /** Its time, once an owner has told it. */
   @Nullable ClusterClock clock;
 
+  /** From its owner's last answer. The clock may lag behind it by a heartbeat's delay. */
+  long stamp;
+
   List<Node> replicas = List.of();
 
   /** When an owner last claimed the shard. */

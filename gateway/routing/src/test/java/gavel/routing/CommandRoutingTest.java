@@ -292,6 +292,19 @@ class CommandRoutingTest extends CommandFixture {
   }
 
   @Test
+  void aSalesTimeIsNeverBeforeThatOfAnAnswer() {
+    bid();
+    cluster.pass(500);
+    long stamp = router.serverTime("sale") + 30;
+    a.reply(
+        theRequestAt(a), status(Reply.Status.OK).setFencingToken(a.fencingToken).setStamp(stamp));
+    cluster.pass(0);
+    assertThat(router.serverTime("sale")).isEqualTo(stamp);
+    cluster.pass(100);
+    assertThat(router.serverTime("sale")).isEqualTo(stamp + 70);
+  }
+
+  @Test
   void doesNotSayOverloadedOfAnOwnerThatHasFallenSilent() {
     bids(StateMachine.FIRST_CREDIT + Window.WAITING);
     cluster.pass(0);

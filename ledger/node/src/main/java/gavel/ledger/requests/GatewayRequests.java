@@ -200,7 +200,7 @@ public final class GatewayRequests {
     return (status, result) -> {
       var reply = Reply.newBuilder().setId(id).setStatus(status).setResult(result);
       if (status == Status.OK) {
-        reply(gateway, reply.setFencingToken(owner.fencingToken()));
+        reply(gateway, reply.setFencingToken(owner.fencingToken()).setStamp(owner.lastStamp()));
       } else {
         refuse(gateway, owner.shard(), reply);
       }

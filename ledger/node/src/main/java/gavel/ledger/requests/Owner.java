@@ -141,6 +141,11 @@ public final class Owner {
     return fencingToken;
   }
 
+  /** That of the last entry that it has logged. */
+  long lastStamp() {
+    return lastStamp;
+  }
+
   Credits credits() {
     return credits;
   }
