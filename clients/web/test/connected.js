@@ -17,8 +17,12 @@ export function connected(t, jitter = 0.5, gateways = ["http://one", "https://tw
     onclose = () => {};
     /** @type {(event: {data: string}) => void} */
     onmessage = () => {};
-    /** @param {string} url */
-    constructor(url) {
+    /**
+     * @param {string} url
+     * @param {string[]} protocols
+     */
+    constructor(url, protocols) {
+      this.protocols = protocols;
       this.url = url;
       sockets.push(this);
     }

@@ -26,6 +26,22 @@ test("silence is a lost connection, and the next gateway is asked for nothing ol
   assert.equal(stream.stale, false);
 });
 
+test("every other handshake with a gateway that refuses them bears the token", (t) => {
+  const { sockets, pass } = connected(t);
+  for (let refused = 0; refused < 8; refused++) {
+    sockets[refused].onclose();
+    while (!sockets[refused + 1]) pass(10);
+  }
+  const bearing = ["gavel", "bearer.token"];
+  for (const host of ["one", "two"]) {
+    const tries = sockets.slice(1).filter(({ url }) => url.includes(host));
+    assert.deepEqual(
+      tries.map(({ protocols }) => protocols),
+      [[], bearing, [], bearing],
+    );
+  }
+});
+
 test("a token whose key the gateway lacks is sent again", (t) => {
   const { sockets, pass } = connected(t);
   sockets[0].say({ type: "error", status: 503, code: "keys_unavailable" });

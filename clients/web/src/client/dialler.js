@@ -13,6 +13,7 @@ const NEAR = 4;
  * @property {(scouted: boolean) => void} opened a new socket is in use
  * @property {(data: string | ArrayBuffer) => void} received
  * @property {() => void} lost the socket in use has closed
+ * @property {() => string | null} token
  */
 
 /**
@@ -27,6 +28,12 @@ export class Dialler {
   #socket = null;
   /** A browser opens only one at a time to an address. @type {Map<string, WebSocket>} */
   #opening = new Map();
+  /**
+   * Those that refused a handshake with no token, whose next bears it. A gateway from before 0.6.0
+   * fails that one, so the two kinds take turns.
+   * @type {Set<string>}
+   */
+  #refusing = new Set();
   #scout = new Scout((socket, gateway) => this.#adopt(socket, gateway, true));
   #turn = 0;
   #failures = 0;
@@ -108,7 +115,8 @@ export class Dialler {
     if (this.#opening.size >= Math.min(new Set(gateways).size, MOST_DIALS)) return;
     while (this.#opening.has(gateways[this.#turn % gateways.length])) this.#turn++;
     const gateway = gateways[this.#turn++ % gateways.length];
-    const socket = dial(gateway);
+    const bearsToken = this.#refusing.delete(gateway);
+    const socket = dial(gateway, bearsToken ? this.#listener.token() : null);
     this.#opening.set(gateway, socket);
     const fail = () => {
       clearTimeout(timeout);
@@ -123,6 +131,7 @@ export class Dialler {
     }, patience(this.#timeouts));
     socket.onopen = () => this.#adopt(socket, gateway, false);
     socket.onclose = () => {
+      if (!bearsToken) this.#refusing.add(gateway);
       // Otherwise those who found a gateway dead would all go on to its neighbour.
       this.#turn += Math.floor(Math.random() * Math.min(gateways.length - 1, NEAR));
       fail();

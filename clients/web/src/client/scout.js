@@ -8,9 +8,13 @@ export function patience(tries) {
   return (Math.min(LONGEST_SCOUT_MS, FIRST_SCOUT_MS * 2 ** tries) * (1 + Math.random())) / 2;
 }
 
-/** @param {string} gateway */
-export function dial(gateway) {
-  const socket = new WebSocket(`${gateway.replace(/^http/, "ws")}/v1/stream`);
+/**
+ * @param {string} gateway
+ * @param {string | null} token gets a place in a gateway that strangers fill, but signs nobody in
+ */
+export function dial(gateway, token = null) {
+  const protocols = token && /^[\w.-]+$/.test(token) ? ["gavel", `bearer.${token}`] : [];
+  const socket = new WebSocket(`${gateway.replace(/^http/, "ws")}/v1/stream`, protocols);
   socket.binaryType = "arraybuffer";
   return socket;
 }

@@ -80,6 +80,7 @@ export class Stream {
           typeof data === "string" ? JSON.parse(data, exactSums) : this.#updates.expand(data),
         ),
       lost: () => this.#doubt(),
+      token: () => this.#token,
     });
   }
 

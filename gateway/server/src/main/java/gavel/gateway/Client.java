@@ -9,10 +9,16 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Whom a request or a connection counts against. */
 sealed interface Client {
   String FORWARDED_FOR = "x-forwarded-for";
+
+  /** A browser can give a stream's handshake no header but its list of subprotocols. */
+  Pattern TOKEN_AS_PROTOCOL = Pattern.compile("(?:^|[, ])bearer\\.([^, ]+)");
 
   record Person(String house, String name, boolean staff) implements Client {}
 
@@ -21,7 +27,7 @@ sealed interface Client {
 
   /** A saleroom shares one address, so whoever has a token is judged apart from it. */
   static Client of(HttpHeaders headers, InetAddress peer, Tokens tokens) {
-    String token = Tokens.bearer(headers.get(HttpHeaderNames.AUTHORIZATION));
+    String token = tokenIn(headers);
     if (token == null) {
       return of(origin(headers, peer));
     }
@@ -39,6 +45,14 @@ sealed interface Client {
   static Client of(InetAddress address) {
     var bytes = ByteBuffer.wrap(address.getAddress());
     return new Network(bytes.remaining() == Integer.BYTES ? bytes.getInt() : bytes.getLong());
+  }
+
+  private static @Nullable String tokenIn(HttpHeaders headers) {
+    String protocols = headers.get(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL);
+    Matcher offered = protocols == null ? null : TOKEN_AS_PROTOCOL.matcher(protocols);
+    return offered != null && offered.find()
+        ? offered.group(1)
+        : Tokens.bearer(headers.get(HttpHeaderNames.AUTHORIZATION));
   }
 
   /** The header is as {@link RemoteEnd} left it. */

@@ -81,6 +81,28 @@ class ClientMemoryTest extends GatewayFixture {
   }
 
   @Test
+  void strangersWhoAllJoinAtOnceAreSentAwayTogetherAndABidderHasRoom() throws Exception {
+    budget(1, BUDGET);
+    BlockingStream onlooker = stream();
+    joinAll(onlooker, 2, 3);
+    IntStream.range(100, 200).forEach(n -> owner.set(lot("" + n, 1).setTitle("x".repeat(4_000))));
+    owner.hold();
+    for (int from = 100; from < 200; from += 5) {
+      BlockingStream stranger = stream();
+      stranger.send(join("s", from, from + 5).replace("lots", "follow"));
+      owner.heldRequests.acquire(5);
+    }
+    owner.resume();
+    // Its answer follows all of those states.
+    assertThat(statuses(exchange(httpBid("a") + LAST))).containsExactly("201", "200");
+    assertThat(gateway.clientBytes()).isGreaterThan(3 * BUDGET);
+
+    time.passForStreams(Duration.ofMillis(50));
+    watching(bidder("b"), "1");
+    expectNothing(onlooker);
+  }
+
+  @Test
   void aStrangerWhoLeavesAnswersUnreadIsDroppedWithoutRoom() throws Exception {
     budget(1, 0);
     BlockingStream deaf = stream();

@@ -13,8 +13,10 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
+import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -101,6 +103,37 @@ class FullGatewayTest extends GatewayFixture {
     assertThatThrownBy(() -> read(stranger)).isInstanceOf(IOException.class);
     time.passForStreams(RollCall.LENGTH);
     expectNothing(bidder);
+  }
+
+  @Test
+  void aBrowsersHandshakeThatBearsATokenGetsInThoughStrangersFillTheGuestsPlacesToo()
+      throws IOException {
+    restart(1, Limits.DEFAULT.withCapacity(1, 99, 99));
+    String status;
+    do {
+      status = statusOn(socket(), handshake("gavel, bearer.forged"));
+    } while (status.equals("101"));
+    assertThat(status).isEqualTo("503");
+
+    Socket page = socket();
+    String token = TOKENS.issue("h", "ann", Role.BIDDER, Duration.ofHours(1));
+    assertThat(statusOn(page, handshake("gavel, bearer." + token))).isEqualTo("101");
+    var head = new BufferedReader(new InputStreamReader(page.getInputStream(), UTF_8));
+    assertThat(head.lines().takeWhile(line -> !line.isEmpty()))
+        .contains("sec-websocket-protocol: gavel");
+  }
+
+  private static String handshake(String protocols) {
+    return """
+    GET /v1/stream HTTP/1.1\r
+    Upgrade: websocket\r
+    Connection: Upgrade\r
+    Sec-WebSocket-Version: 13\r
+    Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+    Sec-WebSocket-Protocol: %s\r
+    \r
+    """
+        .formatted(protocols);
   }
 
   @Test

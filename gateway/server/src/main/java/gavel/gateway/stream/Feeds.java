@@ -62,6 +62,12 @@ final class Feeds {
     }
   }
 
+  void dropAllUnused() {
+    while (!unused.isEmpty()) {
+      dropOldest();
+    }
+  }
+
   private void dropOldest() {
     Feed feed = unused.removeFirst();
     feed.end();

@@ -34,6 +34,9 @@ import java.util.SequencedSet;
 public final class Streams {
   public static final String PATH = "/v1/stream";
 
+  /** A browser that offers its token as a subprotocol must be answered with one. */
+  private static final String PROTOCOL = "gavel";
+
   static final int CHECKS_A_TIMEOUT = 12;
 
   static final long TICK_MILLIS = 50;
@@ -123,7 +126,8 @@ public final class Streams {
     }
     ChannelFuture handshake;
     try {
-      handshake = new WebSocketServerHandshaker13(PATH, null, decoding).handshake(channel, request);
+      handshake =
+          new WebSocketServerHandshaker13(PATH, PROTOCOL, decoding).handshake(channel, request);
     } catch (WebSocketHandshakeException e) {
       throw Problem.invalid("bad WebSocket handshake: " + e.getMessage());
     }
@@ -188,12 +192,27 @@ public final class Streams {
     metrics.streams.dec();
   }
 
-  /** A watch is let in before its lot's state comes, and that can be many times its size. */
-  private void dropLargestWatcher() {
-    sockets.stream()
-        .filter(socket -> socket.watches() > 0 && memory.isOverdrawn(socket.isSignedIn()))
-        .max(Comparator.comparingInt(Socket::watches))
-        .ifPresent(Socket::refuseMemory);
+  /**
+   * A watch is let in before its lot's state comes, and that can be many times its size. Strangers
+   * who watch much less wait for the next tick, since other lanes may have larger ones.
+   */
+  private void dropLargestWatchers() {
+    feeds.dropAllUnused();
+    List<Socket> overdrawn =
+        sockets.stream()
+            .filter(socket -> socket.watches() > 0 && memory.isOverdrawn(socket.isSignedIn()))
+            .sorted(Comparator.comparing(Socket::isSignedIn).thenComparingInt(it -> -it.watches()))
+            .toList();
+    int most = 0;
+    for (Socket socket : overdrawn) {
+      boolean isSpared = most > 0 && (socket.isSignedIn() || socket.watches() <= most / 2);
+      if (isSpared || !memory.isOverdrawn(false)) {
+        return;
+      }
+      most = Math.max(most, socket.watches());
+      socket.refuseMemory();
+      feeds.dropAllUnused();
+    }
   }
 
   /** Checks a few sockets each time, so that there is no timer for each and no burst. */
@@ -201,7 +220,7 @@ public final class Streams {
     suspends.look();
     feeds.dropUnused();
     if (memory.isOverdrawn(false)) {
-      dropLargestWatcher();
+      dropLargestWatchers();
     }
     long revocations = tokens.revocations().version();
     if (revocations != revocationsTold) {
