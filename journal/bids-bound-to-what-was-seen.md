@@ -87,7 +87,7 @@ bidder has not seen".
 
 ## How exact the Java client's dates are
 
-This matters for a bid that names no edition, and for any bid until an upgrade from 0.4.0 is complete. Each attempt carries the bid's age, and also its date once the client has heard the server's time.
+This matters for a bid that names no edition, and for any bid until an upgrade from 0.4.0 is complete. Each attempt carries the bid's age, and also its date once the client has heard the server's time. Just after an answer about its sale, it carries the date alone.
 
 A date is never late, and [never before the time on an answer that the client has had](bugs/java-bid-dated-before-what-it-read.md). Otherwise it is early by the time that the quickest answer took to come back, plus 6 ms for each minute since.
 A bid that is made that soon after a change is refused too, and must be placed again.

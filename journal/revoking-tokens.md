@@ -54,7 +54,7 @@ join, so it loses the revocations since its backup unless the bundled receiver, 
 | A gateway reaches no ledger node, or only a minority | After about 3 s, a sale's bids, commands and queries wait until the directory's owner has given the list again, and those of a revoked token are never sent. Other reads with a token get 503 until then. Bids keep their dates, and every request is still answered within 3 s. Whatever it issues to a revoked admin is refused by the other gateways |
 | A gateway has reached a sale's ledgers for 1.5 s, but neither it nor they can reach the directory | It goes on with the list that they have. The directory may be down, and that must not stop the bidding |
 | The directory has no quorum | Earlier revocations hold, and a new one gets 503. Issuing a token takes a second |
-| Every ledger node and gateway crashes | Until the directory has a quorum again, gateways know only what the running nodes had saved. A node saves a revocation within about a second, unless it is down or cut off |
+| Every ledger node and gateway crashes | Until the directory has a quorum again, gateways know only what the running nodes had saved. Most nodes of each of the house's shards have saved any revocation that was confirmed |
 | An upgrade from 0.4.0 is under way | A revocation gets 503 `upgrading` |
 | A vouch loses revocations | Gateways that go on running write them back |
 | A backup is restored | Its revocations hold. The bundled receiver writes later ones back if it kept running. Repeat any that `GET /v1/revocations` lacks |

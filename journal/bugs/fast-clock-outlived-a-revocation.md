@@ -13,7 +13,7 @@ and gives the directory the new date, as it would give back a revocation that a 
 **Cost.** Until that date has passed, a new token for the person from a right clock counts as revoked. One from `POST /v1/tokens` works at once. The list of revocations gets a second entry, with no `by`.
 
 **Two regressions,** found by a separately run test. A token that was issued between the revocation and its raising bore the first date, and was ended in ten tries of ten. The second entry now names that date, and spares it (`Revoked`).
-And an `iat` in milliseconds raised a revocation to the year 58993. A date over a day ahead now raises none.
+And an `iat` in milliseconds raised a revocation to the year 58993. A date over a day ahead now raises none, and is [ended by itself](far-dated-token-outlived-a-revocation.md).
 
 | Not chosen | Why |
 |---|---|

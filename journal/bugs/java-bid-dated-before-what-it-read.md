@@ -17,12 +17,20 @@ The last reading from before a sleep is kept for the bids made then. A bid with 
 
 **Cost.** 28 bytes on those answers.
 
-**The first case is not mended.** The header is the gateway's estimate from heartbeats, and can be a little behind the entry that it answers. A separately run test on a busy machine saved a premium and bid at once:
-10 and 20 of 150 bids were refused, and 1 and 0 with a read between. The owner would have to send its own time with each answer.
+**That did not mend the first case.** A separately run test on a busy machine saved a premium and bid at once, and 10 and 20 of 150 bids were refused. Three things could put the date before the change:
+
+| Cause | Fix |
+|---|---|
+| The header was the gateway's estimate from heartbeats, which lags by a heartbeat's delay | The owner's reply has the stamp of its last entry, and the gateway's time for the sale is never before that |
+| The client kept one reading for all sales and gateways, and any answer from a slower clock replaced it | For 10 s, a sale's own answers date its bids (`SaleTimes`) |
+| The ledger takes the earlier of the date and the gateway's read less the age, and the read errs early too | Such a bid is sent with no age, since its date is certain |
+
+The stamp adds eight bytes to a reply, but nothing to bids' answers, which go in batches.
 
 **What no date can mend.** A program that learns of a change in some other way, and bids within a one-way trip of it, cannot be told from one that bid just before the change: the client's messages are the same,
-with the delays divided differently between out and back. That bid is refused, which charges nobody. A client that has had no answer since it started or woke has no date.
-[Waiting for one lost last-second bids](bid-dates-lost-good-bids.md). A bid that is made from a `Sale` has neither limit.
+with the delays divided differently between out and back. That bid is refused, which charges nobody. A client that has had no answer since it started or woke has no date, and no fix exists for that.
+Nothing in its message depends on the server, so a bid that was made before a rise and held up is the same as one that was made after it, on a device whose clock is slow by that much. The first must be refused and the second taken.
+Only a round trip tells them apart, whether the client asks first or the ledger sends the bid back, and [that lost last-second bids](bid-dates-lost-good-bids.md). A bid that is made from a `Sale` has neither limit.
 
-**Tests.** `SavedBidTest.aBidIsDatedNoEarlierThanAnyAnswerBeforeIt`, the client's `BidDatesTest`, and `BiddingApiTest.anAnswerAboutASaleBearsItsTime`.
+**Tests.** `CommandRoutingTest.aSalesTimeIsNeverBeforeThatOfAnAnswer`, `SavedBidTest.anotherSalesSlowerClockDoesNotDateABidBeforeItsOwnSalesAnswer`, `SavedBidTest.aBidIsDatedNoEarlierThanAnyAnswerBeforeIt`, the client's `BidDatesTest`, and `BiddingApiTest.anAnswerAboutASaleBearsItsTime`.
 Two tests demanded that such a bid have only its age. They now demand the same age, and the date.

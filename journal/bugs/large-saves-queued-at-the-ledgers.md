@@ -17,8 +17,16 @@ The earlier entry rejected a queue in the router, where short commands would ove
 
 **Cost.** A house saves two of the largest lots at a time through each gateway, or about 90 of 4 KiB.
 
-**What is left.** The turns are for each house and gateway, so a flood through many gateways still fills the owners' room.
-With three gateways, three ledgers and the flood all on three cores, one bid still got `outcome_unknown` in each of two runs, and none was decided for 4.4 and 3.7 s. Before, it was five bids, and 13.7 and 14.0 s.
-A room at the ledgers that shrinks with their pace is the next thing to try. Lists and files take [other turns](imports-outside-the-budget.md).
+## Through several gateways
 
-**Test.** `SaveTurnsTest`.
+The turns were for each house and gateway, so a flood through many gateways, or by many houses, still filled the owners' room.
+With three gateways, three ledgers and the flood all on three cores, one bid still got `outcome_unknown` in each of two runs, and none was decided for 4.4 and 3.7 s. Before, it was five bids, and 13.7 and 14.0 s.
+
+**Fix.** Long commands take the same turns at each ledger (`ByteTurns`), before they join an owner's queue. None starts while 192 KiB are under way. In the simulator a bid then has at most four saves ahead of it, where it had 19 of 30.
+A file of bids takes no turn, since closes wait for it. At the gateway, lists and files take [other turns](imports-outside-the-budget.md).
+
+A room that shrinks with the ledger's pace was planned, but not built. It would refuse an innocent import because of a flood, where a turn only delays it.
+
+**Cost.** A ledger works on one of the largest lots at a time, or three steps of imports. A short command can overtake a long one that has not been answered yet, as it always could through another lane.
+
+**Tests.** `SaveTurnsTest` and `LongSavesTest`. The second counts the saves ahead of a bid, and so replaces a script whose verdict depended on the machine's speed.

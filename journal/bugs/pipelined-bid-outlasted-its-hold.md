@@ -16,7 +16,9 @@ A stopping gateway also dropped a bid that it read after it had been told to sto
 **Fix.** A pipelined bid is placed as soon as it is read, and only its answer waits (`EarlyRequests`). Nothing is held or excused, so that code is gone.
 
 **Cost.** A read that was sent ahead of the bid may already show it, and later bids too, so the receipt that follows can bear an older version. A separately run test counted 600 of 1,455.
-States still never go back, and a receipt has always been the record of one moment. Both requests were sent before either was answered, so either order is a true one. To force the other, the bid would have to wait for the read, which is the fault above. A bid behind a write that no bidder can make, such as a new lot, may depend on it,
+States still never go back, and a receipt has always been the record of one moment. Both requests were sent before either was answered, so either order is a true one. To force the other, the bid would have to wait for the read, which is the fault above: that was built twice, under **Wrong turns**.
+Starting the read sooner does not help, since it is evaluated only after a round of confirmation and its turn, and the owner keeps no older states. Nor can a client rely on the order, since a retry's receipt is as old as its first attempt.
+A bid behind a write that no bidder can make, such as a new lot, may depend on it,
 so it waits and is dated at its turn.
 
 **A regression.** At first a bid also waited behind a registration, or if its body was chunked, and a separately run test had six of six refused as `closed` on a slow

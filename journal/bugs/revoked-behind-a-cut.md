@@ -20,6 +20,6 @@ A shard that takes commands then has one of them, and its gateways read the list
 **A second cut,** found by reading. A gateway reached neither the directory nor any of a shard's nodes but its owner, and that owner reached only a fellow of the shard. It pulled from nodes at random,
 so in a large cluster it long lacked the revocation. A node that has not heard the directory's owner for two reports now also asks its shards' other nodes, in turn. An owner reaches a majority, and so one that has it.
 
-**What is left.** A sale's nodes save their copies a moment after they answer, so a crash of all of them in that moment loses it until they reach the directory.
+At first the nodes [answered before they had saved it](revocation-confirmed-before-it-was-saved.md).
 
 **Tests.** `RevokingTest.aRevocationIsSpreadingUntilMostNodesOfEachOfTheHousesShardsHaveIt`, and the next.

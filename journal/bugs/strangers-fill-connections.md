@@ -18,12 +18,15 @@ operations for each connection, and none for a bid on one that is known. The mon
 **Two regressions,** from a separately run test. At first the newest connection gave way, to spare a room's display, but that was often a bidder's which had yet to send
 anything. An HTTP connection that loses its place now also keeps its one bid. And the monitor port stopped answering checks that half close or have an absolute target.
 
-**What is left.** A browser cannot send a token with a stream's handshake, nor when it loads a page. So a new bidder's stream is still refused if the strangers
-seem to have the bidder's own address, as behind a TCP balancer, or have one address each. Staff's and bidders' HTTP requests get in even then, and so does the Java client's stream, whose handshake bears its token (`LotStreamTest.aHandshakeBearsTheToken`).
+**Pages' streams.** A browser can give a handshake no `Authorization` header. So a bidder's new stream was still refused if strangers filled the guests' places too, and seemed to have her own address,
+as behind a TCP balancer, or had one address each. A page that is refused now offers its token as a subprotocol, and is ranked by it as the Java client is.
+A gateway of 0.5.0 selects no subprotocol, for which Chromium fails the handshake. So only every other try bears the token, and never the first.
+
+**What is left.** A browser that asks for the page itself has no token to send, and no gateway sets a cookie. Its request has the same bytes as a stranger's, so no rule can prefer it.
 
 | Rejected | Why |
 |---|---|
 | A cap for each address | A saleroom or a mobile carrier puts thousands of real bidders behind one. This was first taken to rule out using addresses at all, but they do no harm if they count only when the gateway is full |
 | Admitting a stream on probation | A client takes an open stream for a working gateway, and stops looking for one with room |
 
-**Tests.** `PlacesTest`, `FullGatewayTest` and `ExposedNodesIT.idleConnectionsKeepNoCheckFromTheMonitor`. `testing/known-issues/strangers_fill_connections.py` shows the rest.
+**Tests.** `PlacesTest`, `FullGatewayTest` and `ExposedNodesIT.idleConnectionsKeepNoCheckFromTheMonitor`. For the pages, "every other handshake with a gateway that refuses them bears the token".
