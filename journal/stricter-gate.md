@@ -17,7 +17,15 @@ Three bugs had been caught by a check that says little about them:
 | A coalesced heartbeat confirms reads | `EVERY_EVENT`, seed 8 | `FRESH_READ`, seed 16 |
 | A snapshot forgets the keys | `NO_CRASH` | `EQUAL_REPLICAS`, seed 5 |
 
-Later fixes made two bugs much rarer: closing without waiting now needs 824 seeds, and a vouch for any silence 2,856 of the 5,000 allowed. Giving each one kind of fault did not help in a short try.
+Later fixes made two bugs so rare that any change might have failed the gate. Giving each one of the existing kinds of fault did not help, so each got a fault that is aimed at it. Such faults are drawn only by name, and leave the other seeds as they were.
+
+| Bug | First seed that caught it | Aimed fault | Then |
+|---|---|---|---|
+| Closing without waiting | 824, probably because the wait for stragglers hides it for 1.3 s | All gateways lag alike, by up to 2.5 s | 11 |
+| A vouch for any silence | 2,856 | After the power cut, the node that is cut off is neither the lost one nor the laggard | 162 |
+| Linked lots are left behind | None, since only seeds with corrections link lots | None; it starts at those seeds | The sixth |
+
+I also added a crash in mid-snapshot, for the patch that reuses a half-loaded keyspace. Five minutes of seeds on one core did not catch it. Keyspaces are now numbered by the time of the start, so the patch only leaks disk, which no promise covers. The fault stays, and the gate plays 300 seeds of the aimed faults on the real code.
 
 ## Loosened checks
 
@@ -36,7 +44,7 @@ Later fixes made two bugs much rarer: closing without waiting now needs 824 seed
 
 For the lease I first added a figure, the time into a phase of the last such answer, with a limit. Ending the phase and starting another that does not allow those answers does the same with no new code.
 
-**Not done.** Four lanes 150 ms away still need only keep an owner 85% busy, since more is a matter of speed. Eleven planted bugs are still caught only by a scripted test.
+**Not done.** Four lanes 150 ms away still need only keep an owner 85% busy, since more is a matter of speed. Ten planted bugs are still caught only by a scripted test.
 
 ## Faults on real processes
 
@@ -51,7 +59,7 @@ I checked that by killing a gateway by hand during a run.
 All six tests passed on four cores that they shared with a soak. Then two failed in a gate that shared its machine with other clusters, at a load of 50 to 60 on 32 cores. Their logs had been deleted; a failed test now keeps them.
 
 **Promise 7, in the full storm.** Bids got 503 within 1.5 s of the end, and their retries got `closed`. Each of the ten that were printed had its 503 over 3 s after it was written. The check assumes that a 503 reaches its client within 0.5 s, which is a demand on speed that I had missed.
-With `--any-speed` it now counts only bids that were also written in that last 1.5 s. That is looser, and it was changed after a failure. Without the option the check is as it was. That the answers were slow, and the end right, is likely but was not shown.
+I first loosened the check, without showing that the end was right. That is undone, and [the alarm is traced](bugs/load-tool-read-refusals-late.md).
 
 **A lot never closed,** with five replicas and a paused owner. This is not traced. Four plain repeats and five with frozen gateways and busy cores all closed.
-One of those found [another bug](bugs/gap-made-an-empty-version.md), and showed that a client may leave a stalled gateway, so `disconnected` is now allowed too.
+One of those found [another bug](bugs/gap-made-an-empty-version.md).
