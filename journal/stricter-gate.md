@@ -44,7 +44,7 @@ I also added a crash in mid-snapshot, for the patch that reuses a half-loaded ke
 
 For the lease I first added a figure, the time into a phase of the last such answer, with a limit. Ending the phase and starting another that does not allow those answers does the same with no new code.
 
-**Not done.** Four lanes 150 ms away still need only keep an owner 85% busy, since more is a matter of speed. Ten planted bugs are still caught only by a scripted test.
+**Not done.** Four lanes 150 ms away still need only keep an owner 85% busy. That case was written with 85% and was never stricter, and more is a matter of speed. Ten planted bugs are still caught only by a scripted test.
 
 ## Faults on real processes
 
