@@ -9,6 +9,7 @@ import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.SaleView;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Reads the bids that clients have left with a house. Each is a maximum unless it says otherwise.
@@ -26,6 +27,10 @@ public final class BidList {
   private static final Field SOURCE = Field.of("source", OPTIONAL, "Source, Bid Type");
   private static final List<Field> FIELDS =
       List.of(LOT, BIDDER, PADDLE, AMOUNT, KIND, SOURCE, Amounts.CURRENCY);
+
+  /** A heading whose sign for "number" is all that tells it from a plain Bidder. */
+  private static final Pattern NUMBERED =
+      Pattern.compile("(?s)(?=.*(?:[#№]|\\bno\\b))\\P{L}*bidder(?!\\P{L}*id).*");
 
   private final Table table;
   private final Amounts amounts;
@@ -54,7 +59,7 @@ public final class BidList {
           "a file may have " + SizeLimits.MAX_CLIENT_BIDS + " bids; split it here");
     }
     if (!table.has(PADDLE)
-        && table.cell(table.header(), BIDDER).word().matches("(?s)\\P{L}*bidder\\P{L}*[#№].*")
+        && NUMBERED.matcher(table.cell(table.header(), BIDDER).word()).matches()
         && table.cells(List.of(BIDDER)).allMatch(cell -> cell.bare().matches("\\d*"))) {
       table.columns().doubt(BIDDER, "may hold paddles or ids; map it to Paddle or to Bidder");
     }

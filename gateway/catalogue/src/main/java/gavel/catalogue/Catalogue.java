@@ -18,11 +18,13 @@ import gavel.protocol.auction.SaleView;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a sale's lots from a house's spreadsheet. */
@@ -100,6 +102,8 @@ public final class Catalogue {
           ZONE,
           Amounts.CURRENCY);
 
+  private static final Pattern THOUSANDS = Pattern.compile("\\d+[.,]?\\d{3}");
+
   private record Entry(Row row, LotSpec.Builder lot, LotOrder order) {}
 
   private final Table table;
@@ -108,10 +112,12 @@ public final class Catalogue {
   private final Ids ids;
   private final Ids codes;
   private final Field seller;
+  private final boolean onesAreMeant;
 
   private Catalogue(Table table, SaleView sale, Hints hints) {
     this.table = table;
     amounts = new Amounts(table, List.of(OPENING, RESERVE, LOW, HIGH, ESTIMATE), sale, hints);
+    onesAreMeant = onesAreMeant(table.cells(List.of(OPENING)).map(SheetCell::text).toList());
     times = new ClosingTimes(table.cells(List.of(ENDS, END_DATE)), zone(sale, hints), hints);
     ids = new Ids(table, LOT, amounts, /* lots= */ true);
     seller = table.has(CONSIGNOR) ? CONSIGNOR : CONSIGNOR_CODE;
@@ -285,13 +291,18 @@ public final class Catalogue {
             HIGH, lot.getHighEstimate(),
             ESTIMATE, lot.getHighEstimate());
     long worth = amounts.largestUnconverted(row, read);
-    // Lots of any worth are started at 1.
-    if (!table.cell(row, OPENING).text().equals("1")) {
+    if (!table.cell(row, OPENING).text().equals("1") || !onesAreMeant) {
       amounts.requireThousands(row, OPENING, lot.getOpening(), worth);
     }
     for (Field field : List.of(RESERVE, LOW, HIGH)) {
       amounts.requireThousands(row, field, read.getOrDefault(field, 0L), 2 * worth);
     }
+  }
+
+  /** Lots of any worth are started at 1, but a few 1s and no thousands may once have been 1,000. */
+  private static boolean onesAreMeant(List<String> openings) {
+    return 2 * Collections.frequency(openings, "1") > openings.size()
+        || openings.stream().anyMatch(THOUSANDS.asMatchPredicate());
   }
 
   private long amount(Row row, Field field, Table.Reader<Long> reader) {

@@ -44,6 +44,8 @@ class LostThousandsTest {
           """
       xlsx | ''    | Estimate       | 1;£1,000 - £1,500       | 1
       csv  | ''    | Estimate       | 1;£1,000 - £1,500       | 1
+      csv  | ''    | Estimate       | 1;£1,000 - £1,500/1;£20 - £30/50;£80 - £90 | 1
+      csv  | ''    | Estimate       | 1;£1,000 - £1,500/2000;£2,000 - £3,000 | 1
       xlsx | point | LowEst;HighEst | 80;100.00;150.00        | 80
       xlsx | point | LowEst;HighEst | 80;99.50;1,500.00       | 80
       xlsx | comma | LowEst;HighEst | 80;100,00;150,00        | 80
@@ -73,6 +75,7 @@ class LostThousandsTest {
       csv  | ''    | Estimate       | 25;£30,000 - £40,000     | C2
       csv  | comma | Estimate       | 25;30.000,00 - 40.000,00 | C2
       xlsx | ''    | Reserve;Estimate | £5;1;£1,000 - £1,500   | D2
+      csv  | ''    | Estimate       | 1;£1,000 - £1,500/200;£200 - £300 | C2
       xlsx | ''    | Reserve        | 25;300,00                | D2
       xlsx | ''    | Reserve        | 25;/250,-;               | C3
       xlsx | ''    | Reserve        | 25;300,-                 | D2

@@ -324,6 +324,9 @@ class FilesAndEditsApiTest extends ApiFixture {
     for (String sign : List.of("№", "#:", "(#)", "_#", " #")) {
       bids("", file.replace("#", sign)).is(422);
     }
+    for (String heading : List.of("# Bidder", "#Bidder", "Bidder (No)")) {
+      bids("", file.replace("Bidder #", heading)).is(422);
+    }
     bids("?map=Bidder%20%23:Paddle", file).is(200, "accepted=1");
     get(LOT + "/entry", admin).is(200, "leader=8");
     bids("?map=Bidder%20%23:Bidder", file.replace("1,7", "2,7")).is(200, "accepted=1");
