@@ -54,7 +54,7 @@ The difficulty is that the lot is neither old nor new in between.
 | Watchers, who would see the price climb again and be told of every lead | They keep the views from before, which are in the strike's record |
 | Bids on either lot, and staff's commands | Nothing is recorded. The owner keeps them, and logs them again after the last step with their first time of arrival. The strike itself gets its answer that way |
 | A bidder with a limit, who leads for a moment part-way through, or not yet | Their bids on the sale's other lots wait too. Other bidders' go on |
-| The sale's closes | They wait, so the new lot cannot close with half of its bids |
+| The sale's closes | The new lot's waits, so that it cannot close with half of its bids. [Most others go on](bugs/strike-held-up-closes.md) |
 | A house's changes, its feeds, and the void's settlement | [They wait too](bugs/long-strike-is-not-one-step.md) |
 | A recovery's booking | The rest is replayed in that one entry, while the shard is held anyway |
 

@@ -15,4 +15,4 @@ An ordinary open lot there shows that the file is for a part of the sale, such a
 A file for the whole sale now answers for every re-offer beyond its rows, and a row that moves past a re-offer counts as putting it off. The test is `norIsOneThatHasANewNumberOrThatAWiderGapPasses`.
 
 **A further separately run test** found that a whole catalogue with a wider gap was told to add a row that it had. The first lot's turn did not move, so its re-offer got no row of its own, and looked left out. The check now asks whether the first offer has a row.
-It also found a case that is still open: rows with their own times leave a re-offer behind, and are not refused. `TimetableApiTest` has both.
+It also found that rows with their own times left a re-offer behind, and [one search then replaced all these checks](own-times-left-a-reoffer.md).

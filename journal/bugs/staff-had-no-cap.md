@@ -10,6 +10,6 @@ that bidders may have was compared with what everybody had taken.
 
 **Cost.** A read and a write for each of staff's commands.
 
-**What remains.** This stops a program that loops. An admin who means to can still create sales, lots and names without end.
+**What remains.** This stops a program that loops. New sales and lots [needed another bound](one-house-filled-the-disks.md).
 
 **Tests.** `AnswersTest` and `GatheringsTest`.

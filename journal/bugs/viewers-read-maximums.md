@@ -18,16 +18,6 @@ Showing viewers a `committed` at present prices would have kept the field. It ne
 A later review noted that a limit tells what is left of a maximum that was cut to it. So a bidder's limit is now left out for as long as `committed` is, in the sale's history and the feeds too.
 Hiding the cut itself would not do, since the gap in the history's sequence would give it away.
 
-**What remains.** A sale's default limit is among its public terms, so a viewer can guess at a maximum that was cut to that. Everyone knows that such a bidder cannot pass the limit; the cut adds that she has reached it.
-These ways to hide that were thought through, and none was built:
-
-| Way | Why it fails |
-|---|---|
-| Withhold the default limit | A viewer can register as a bidder, and is then told it as their own |
-| Leave the cut out of a viewer's history and feed | The gap in the sequence shows it, and nothing else leaves a gap |
-| Show it as some other event | It shares its millisecond with the bid that caused it |
-| Record it only once it has no secret left | Clerks and the house's webhooks would hear of it too late to tell the bidder |
-
-A fix needs a history for viewers that is numbered apart, or none of a lot that is still on offer.
+The sale's default limit is public, and [needed a fix of its own](cut-told-a-maximum.md).
 
 **Test.** `MaximumsApiTest` searches the answer of every `GET` route of a sale, so it covers routes that are added later.

@@ -7,6 +7,9 @@ import com.google.protobuf.Message;
 import gavel.ports.Release;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.store.FileCells;
+import gavel.protocol.auction.store.HouseBytes;
+import gavel.protocol.auction.store.Lowerings;
+import gavel.protocol.auction.store.Postponement;
 import gavel.protocol.auction.store.ShardRecord;
 import gavel.protocol.directory.Change;
 import gavel.protocol.disk.Batch;
@@ -21,7 +24,12 @@ final class Schema {
       List.of(Batch.getDescriptor(), Command.getDescriptor(), Change.getDescriptor());
 
   /** Rows that only later formats write. */
-  private static final Set<Descriptor> LATER = Set.of(FileCells.getDescriptor());
+  private static final Set<Descriptor> LATER =
+      Set.of(
+          FileCells.getDescriptor(),
+          Postponement.getDescriptor(),
+          Lowerings.getDescriptor(),
+          HouseBytes.getDescriptor());
 
   private Schema() {}
 
@@ -44,6 +52,7 @@ final class Schema {
           case MESSAGE -> field.getMessageType().getFullName();
           case ENUM ->
               field.getEnumType().getValues().stream()
+                  .filter(it -> it.getNumber() < Release.firstFieldAfter(4))
                   .map(it -> it.getName() + "=" + it.getNumber())
                   .toList();
           default -> field.getType();

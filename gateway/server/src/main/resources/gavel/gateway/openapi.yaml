@@ -1745,7 +1745,7 @@ components:
           enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, consignor, closing_group, ends_at, description, condition, images, status, limit, paddle, name, email]
         from: {type: [integer, string, "null"], description: An integer is an amount in minor units.}
         to: {type: [integer, string, "null"]}
-    EventType: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, lot_deleted, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, charges_released]}
+    EventType: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, lot_deleted, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, charges_released]}
     Event:
       type: object
       required: [type, sequence, at]

@@ -29,6 +29,7 @@ import gavel.auction.state.Code;
 import gavel.auction.state.KeyIndex;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
@@ -150,6 +151,7 @@ public final class Commands {
       return new Outcome().whole(Access.otherHouse(Role.BIDDER, sale));
     }
     if (Strikes.holdUp(workingSet, sale, bid)) {
+      Strikes.noteWaiting(workingSet.shard, sale, bid);
       return new Outcome().whole(Strikes.WAIT);
     }
     installer.prepareForBid(sale, bid.lot, bid.bidder);
@@ -274,18 +276,12 @@ public final class Commands {
       return KEY_REUSED;
     }
     if (sale.isStriking()) {
+      if (role(command) != Role.BIDDER) {
+        Strikes.noteWaiting(workingSet.shard, sale, command);
+      }
       return Strikes.WAIT;
     }
-    boolean passesImport = command.hasClientBid() && workingSet.shard.rules().datesClientBids();
-    if (passesImport && sale.isInstalling()) {
-      installer.prepareForClient(sale, command.getClientBid());
-      prepareOthers(sale, command.getClientBid().getLot());
-    }
-    boolean urgent =
-        passesImport
-            || (command.hasPause() && workingSet.shard.rules().runsDuringImports())
-            || (command.hasResume() && workingSet.shard.rules().resumesDuringImports());
-    if ((sale.isInstalling() && !urgent)
+    if ((sale.isInstalling() && !goesAheadOfImport(sale, command))
         || sale.isBeingEnded()
         || Drafts.mustWait(sale, command)
         || (command.hasImportStep() && staging.mustWait(sale, command))) {
@@ -317,7 +313,41 @@ public final class Commands {
     if (sale.isStriking()) {
       return Strikes.WAIT;
     }
-    return dryRun || result.hasProgress() ? result.toByteString() : remember(command, result);
+    boolean unfinished = result.hasProgress() || result.equals(ImportSteps.WAITING);
+    return dryRun || unfinished ? result.toByteString() : remember(command, result);
+  }
+
+  /**
+   * Whether a command need not wait for a committed list. If so, the rows that it needs move now.
+   */
+  private boolean goesAheadOfImport(Sale sale, Command command) {
+    Rules rules = workingSet.shard.rules();
+    return switch (command.getBodyCase()) {
+      case PAUSE -> rules.runsDuringImports();
+      case RESUME -> rules.resumesDuringImports();
+      case CLIENT_BID -> {
+        if (rules.datesClientBids()) {
+          installer.prepareForClient(sale, command.getClientBid());
+          prepareOthers(sale, command.getClientBid().getLot());
+        }
+        yield rules.datesClientBids();
+      }
+      // A live sale may have to move on to a lot that is not yet in place.
+      case WITHDRAW -> sale.isTimed() && prepareToCorrect(sale, command.getWithdraw().getLot());
+      case LOWER_RESERVE -> prepareToCorrect(sale, command.getLowerReserve().getLot());
+      case LOWER_MAXIMUM -> prepareToCorrect(sale, command.getLowerMaximum().getLot());
+      case PUT_BIDDER, REGISTER ->
+          rules.correctsDuringImports() && sale.state.getImport().getOfLots();
+      default -> false;
+    };
+  }
+
+  private boolean prepareToCorrect(Sale sale, String lot) {
+    if (!workingSet.shard.rules().correctsDuringImports()) {
+      return false;
+    }
+    prepareOthers(sale, lot);
+    return true;
   }
 
   private Result run(Sale sale, Command command, long readAt) {

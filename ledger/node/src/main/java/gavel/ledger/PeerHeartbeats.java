@@ -107,6 +107,7 @@ final class PeerHeartbeats {
             .setFormat(format)
             .setGraceMillis(contention.graceMillis());
     replicas.diskHealth().describe(heartbeat);
+    replicas.diskShares().describe(heartbeat);
     vetting.describe(heartbeat, others);
     origins.describe(heartbeat);
     return heartbeat;

@@ -5,6 +5,7 @@ import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.ReadOnlyStore;
 import gavel.ports.Store;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -58,6 +59,8 @@ public final class RocksDatabase implements Database, AutoCloseable {
   private final Worker querier;
   private final Worker loader;
   private final TableLoader tables;
+  private final File disk;
+  private volatile Space space = new Space(0, 0);
 
   /** The keyspaces whose last pairs have yet to come. */
   private final Set<Long> loading = new HashSet<>();
@@ -65,6 +68,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
   public RocksDatabase(Path folder, Executor loop, Consumer<Throwable> onFailure)
       throws IOException {
     this.loop = loop;
+    this.disk = folder.toFile();
     this.errors = new BackgroundErrors(onFailure);
     this.options = options().setListeners(List.of(errors));
     this.unlogged = new WriteOptions().setDisableWAL(true);
@@ -226,6 +230,12 @@ public final class RocksDatabase implements Database, AutoCloseable {
           }
           loop.execute(done);
         });
+  }
+
+  @Override
+  public Space space() {
+    reader.submit(() -> space = new Space(disk.getUsableSpace(), disk.getTotalSpace()));
+    return space;
   }
 
   @Override

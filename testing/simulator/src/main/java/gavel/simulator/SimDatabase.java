@@ -212,6 +212,11 @@ final class SimDatabase implements Database {
   }
 
   @Override
+  public Space space() {
+    return disk.space;
+  }
+
+  @Override
   public void inBackground(Runnable work, Runnable done) {
     reader.submitLate(
         () -> {

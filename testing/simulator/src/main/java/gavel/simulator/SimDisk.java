@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
 import gavel.ledger.disk.Witness;
 import java.util.ArrayDeque;
@@ -26,6 +27,9 @@ final class SimDisk implements Witness {
   private int stalls;
   private int throttles;
   private long delayNanos;
+
+  /** What it reports. It never fills. */
+  Database.Space space = new Database.Space(0, 0);
 
   SimDisk(World world, long slowestNanos) {
     this.world = world;

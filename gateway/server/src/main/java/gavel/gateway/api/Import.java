@@ -178,7 +178,7 @@ final class Import {
     } else if (steps.size() == 1 || result.hasRefusal()) {
       reply.run();
     } else {
-      call.fetch(call.request().query(Query.Kind.SALE).build(), _ -> reply.run());
+      call.fetch(call.request().query(Query.Kind.SUMMARY).build(), _ -> reply.run());
     }
   }
 }

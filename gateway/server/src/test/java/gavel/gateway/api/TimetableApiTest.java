@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +15,14 @@ class TimetableApiTest extends ApiFixture {
   private static final String THREE = HEADER + "1,a,5,\n2,b,5,\n3,c,5,\n";
   private static final String FIRST = "?first_close=2030-07-01T19:00Z&gap=1m";
   private static final String PUT_OFF = "?first_close=2030-07-08T19:00Z";
+
+  private static final String TIMED =
+      """
+      Lot,Title,Opening,Ends At
+      1,a,5,2030-07-08T19:00Z
+      2,b,5,2030-07-08T19:01Z
+      3,c,5,2030-07-08T19:02Z
+      """;
 
   @BeforeEach
   void createSale() {
@@ -149,15 +156,40 @@ class TimetableApiTest extends ApiFixture {
     lots("?gap=10m", THREE).is(200);
   }
 
-  @Test
-  @Tag("known-limit")
-  void rowsWithTheirOwnTimesAreKnownToLeaveAReofferBehind() {
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2", "3"})
+  void rowsWithTheirOwnTimesLeaveNoReofferBehind(String lot) {
     lots(FIRST, THREE).is(200);
-    post(SALE + "/lots/3/reoffer", admin, "{'new_lot':'3-R'}").is(200);
-    lots("", "Lot,Title,Opening,Ends At\n1,a,5,2030-07-08T19:00Z\n2,b,5,2030-07-08T19:01Z\n")
-        .is(200);
-    assertThat(get(SALE + "/lots/3-R", admin).json().get("ends_at").asString())
-        .startsWith("2030-07-01");
+    post(SALE + "/lots/" + lot + "/reoffer", admin, "{}").is(200);
+    lots("", TIMED.replaceAll("(?m)^" + lot + ",.*\n", "")).is(422);
+    lots("", TIMED).is(200);
+    assertThat(ends()).hasSize(3).allMatch(end -> end.contains(" 8T"));
+  }
+
+  @Test
+  void oneLotCanBeMovedPastAReofferAndItsNeighbours() {
+    lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/2/reoffer", admin, "{}").is(200);
+    lots("", TIMED.replaceAll("(?m)^[23],.*\n", "")).is(200, "updated=1");
+  }
+
+  @Test
+  void aWiderGapDoesNotPassAReofferWhoseNumberComesFirst() {
+    lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/3/reoffer", admin, "{'new_lot':'0'}").is(200);
+    lots("?gap=10m", THREE.replace("3,c,5,\n", "")).is(422);
+  }
+
+  @Test
+  void aReofferIsFoundBehindThousandsOfLots() {
+    var file = new StringBuilder(HEADER);
+    for (int lot = 1; lot < 2_500; lot++) {
+      file.append(lot).append(",a,5,\n");
+    }
+    lots(FIRST, file + "2500,a,5,").is(200);
+    post(SALE + "/lots/2500/reoffer", admin, "{'new_lot':'0'}").is(200);
+    lots("?gap=2m&dry_run=true", file.toString()).is(422);
+    lots("?gap=2m", file + "2500,a,5,").is(200);
   }
 
   @Test

@@ -125,6 +125,13 @@ final class BidCells {
         && offers.stream().anyMatch(lot -> lowerings.mayInclude(lot, client.id));
   }
 
+  /** Reads on in that history, and returns whether all that a row needs of it is known. */
+  boolean readHistory() {
+    return standing == 0
+        || !cells.all(AMOUNT).isEmpty()
+        || offers.stream().allMatch(lowerings::areKnown);
+  }
+
   /** Tells a row that only repeats the client's bid from one that was meant to lower it. */
   Refusal.Builder explain(Refusal.Builder refusal, long amount) {
     boolean byAmount =

@@ -96,6 +96,7 @@ public final class Bidding {
       }
       long price = lot.state.getPrice();
       accept(sale, lot, bidder, event);
+      eligibility.noteCheck(sale, lot);
       if (leading) {
         revisions.noteRaise(sale, lot, lot.state.getPrice() == price);
       }
@@ -176,6 +177,7 @@ public final class Bidding {
       return Code.TOO_LOW.refusal("the ask is " + sale.money(lot.ask(sale)));
     }
     accept(sale, lot, bidder, event);
+    eligibility.noteCheck(sale, lot);
     if (bidder != null) {
       OwnBids.remember(workingSet.records, sale, lot, bidder, event);
       if (event.getAmount() < left) {

@@ -156,10 +156,32 @@ public final class Eligibility {
         .build();
   }
 
+  /**
+   * Notes that the leader's maximum has been checked, and returns whether the default limit may
+   * have left them less room than at the check before.
+   */
+  boolean noteCheck(Sale sale, Lot lot) {
+    if (!sale.terms().hasDefaultLimit()
+        || lot.state.getLeader().isEmpty()
+        || !workingSet.shard.rules().hidesCuts()) {
+      return false;
+    }
+    var leader = workingSet.bidder(sale, lot.state.getLeader()).state;
+    long before = lot.state.getLimitChecked();
+    lot.state.setLimitChecked(1 + sale.state.getLimitFalls() + leader.getLimitFalls());
+    return !leader.hasLimit() && before != lot.state.getLimitChecked();
+  }
+
   /** Call before the leader's maximum moves the price. Watchers can see nothing of a cut. */
   void cutMaximum(Sale sale, Lot lot) {
     MaximumCut cut = dueCut(sale, lot);
+    boolean hadLessRoom = noteCheck(sale, lot);
     if (cut == null) {
+      if (hadLessRoom) {
+        // Or the mere place of a cut in the history would tell a viewer that the limit was reached.
+        var checked = Event.newBuilder().setType(Event.Type.MAXIMUM_CHECKED);
+        workingSet.history.add(sale, lot, checked.setBidder(lot.state.getLeader()));
+      }
       return;
     }
     Bidder leader = workingSet.bidder(sale, lot.state.getLeader());

@@ -8,9 +8,9 @@ import java.util.function.Predicate;
 
 /**
  * The one place where a lot's bids are read back. Its moves are the events that shaped its bidding:
- * accepted bids, asks, lowered reserves, and maximums that were cut or lowered. Each names the one
- * before it, so they are found without decoding the refusals between them, and cost no write of
- * their own.
+ * accepted bids, asks, lowered reserves, and maximums that were checked, cut or lowered. Each names
+ * the one before it, so they are found without decoding the refusals between them, and cost no
+ * write of their own.
  */
 public final class Moves {
   /** The most events that one walk decodes. See journal/striking-a-bid.md for what they cost. */
@@ -68,7 +68,13 @@ public final class Moves {
   /** A lot's creation counts, so that a walk knows when it has seen them all. */
   private static boolean isMove(Event.Type type) {
     return switch (type) {
-      case LOT_CREATED, BID_ACCEPTED, ASK_SET, MAXIMUM_CUT, MAXIMUM_LOWERED, RESERVE_LOWERED ->
+      case LOT_CREATED,
+          BID_ACCEPTED,
+          ASK_SET,
+          MAXIMUM_CUT,
+          MAXIMUM_CHECKED,
+          MAXIMUM_LOWERED,
+          RESERVE_LOWERED ->
           true;
       default -> false;
     };

@@ -1,52 +1,61 @@
 package gavel.auction.bidding;
 
+import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Timeline;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Event;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
+import gavel.protocol.auction.store.Lowerings;
 import java.util.function.Predicate;
 
 /**
- * Finds whose maximums staff lowered before format 5. One command reads each lot's moves once, and
- * on a lot that has too many, anyone's may have been.
+ * Finds whose maximums staff lowered before format 5. Each lot's moves are read once, and a command
+ * that cannot read them all leaves the rest to the next.
  */
 final class OlderLowerings {
-  /** What may still be read of each lot once the command has read {@link Moves#MAX_READ}. */
-  private static final int LEAST_READ = 500;
-
   private final WorkingSet workingSet;
   private final Sale sale;
-  private final Map<String, Predicate<String>> byLot = new HashMap<>();
-  private int read;
+  private int left = Moves.MAX_READ;
 
   OlderLowerings(WorkingSet workingSet, Sale sale) {
     this.workingSet = workingSet;
     this.sale = sale;
   }
 
-  boolean mayInclude(Lot lot, String bidder) {
-    return lot.mayHaveOlderEdits(sale)
-        && byLot.computeIfAbsent(lot.id(), _ -> find(lot)).test(bidder);
+  boolean areKnown(Lot lot) {
+    return read(lot).getNext() == 0;
   }
 
-  private Predicate<String> find(Lot lot) {
-    Set<String> bidders = new HashSet<>();
-    long unread =
-        Moves.walk(
-            workingSet.history.of(sale, lot),
-            Moves.newest(lot),
-            Math.max(LEAST_READ, Moves.MAX_READ - read),
-            move -> {
-              read++;
-              if (move.getType() == Event.Type.MAXIMUM_LOWERED) {
-                bidders.add(move.getBidder());
-              }
-              return true;
-            });
-    return unread == 0 ? bidders::contains : _ -> true;
+  boolean mayInclude(Lot lot, String bidder) {
+    Lowerings found = read(lot);
+    return found.getNext() != 0 || found.getBiddersList().contains(bidder);
+  }
+
+  private Lowerings read(Lot lot) {
+    if (!lot.mayHaveOlderEdits(sale)) {
+      return Lowerings.getDefaultInstance();
+    }
+    Keys key = Keys.lowerings(sale.id, lot.id());
+    Lowerings before = workingSet.records.find(key, Lowerings.parser());
+    if (before != null && before.getNext() == 0) {
+      return before;
+    }
+    var found =
+        before == null ? Lowerings.newBuilder().setNext(Moves.newest(lot)) : before.toBuilder();
+    Timeline timeline = workingSet.history.of(sale, lot);
+    Predicate<Event> note =
+        move -> {
+          if (move.getType() == Event.Type.MAXIMUM_LOWERED
+              && !found.getBiddersList().contains(move.getBidder())) {
+            found.addBidders(move.getBidder());
+          }
+          return true;
+        };
+    for (; left > 0 && found.getNext() != 0; left--) {
+      found.setNext(Moves.walk(timeline, found.getNext(), 1, note));
+    }
+    workingSet.records.put(key, found.build());
+    return found.build();
   }
 }

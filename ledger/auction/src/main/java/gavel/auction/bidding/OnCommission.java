@@ -1,5 +1,6 @@
 package gavel.auction.bidding;
 
+import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.catalogue.Problems;
 import gavel.auction.catalogue.Registry;
 import gavel.auction.catalogue.Respellings;
@@ -107,6 +108,9 @@ public final class OnCommission {
     }
     var placed = PlacedBids.newBuilder().setDryRun(list.getDryRun()).setReading(list.getReading());
     var lowerings = new OlderLowerings(workingSet, sale);
+    if (workingSet.shard.rules().weighsCells() && !readHistories(sale, list, lowerings)) {
+      return ImportSteps.WAITING;
+    }
     for (ClientBid bid : list.getBidsList()) {
       Lot lot = lotOfRow(sale, workingSet.lot(sale, bid.getLot()));
       Bidder client = Objects.requireNonNull(client(sale, bid));
@@ -125,6 +129,19 @@ public final class OnCommission {
       }
     }
     return Result.newBuilder().setPlaced(placed).build();
+  }
+
+  /** If this is too much for one entry, the list's sender repeats it, and the reading goes on. */
+  private boolean readHistories(Sale sale, ClientBids list, OlderLowerings lowerings) {
+    for (ClientBid bid : list.getBidsList()) {
+      Lot lot = lotOfRow(sale, workingSet.lot(sale, bid.getLot()));
+      Bidder client = Objects.requireNonNull(client(sale, bid));
+      if (!new BidCells(workingSet, sale, lot, client, lowerings, list.getOnEdits())
+          .readHistory()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The lot that a list's row bids on. */

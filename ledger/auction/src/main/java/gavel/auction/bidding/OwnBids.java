@@ -28,6 +28,11 @@ final class OwnBids {
     sale.tallied(bidder);
   }
 
+  static boolean exists(Records records, Sale sale, Lot lot, Bidder bidder) {
+    return bidder.state.getLastBid().getLot().equals(lot.id())
+        || records.find(Keys.ownBids(sale.id, bidder.id).lot(lot.id()), OwnBid.parser()) != null;
+  }
+
   /** The bidder must have an accepted bid on the lot. */
   static void amend(
       Records records, Sale sale, Lot lot, Bidder bidder, UnaryOperator<OwnBid.Builder> change) {

@@ -1,6 +1,8 @@
 package gavel.auction.bidding;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
@@ -8,6 +10,7 @@ import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.store.ShardRecord;
@@ -37,6 +40,41 @@ public final class Strikes {
             || workingSet.bidder(sale, bid.bidder).state.hasLimit());
   }
 
+  /** Call for a bid that waits. It may have come in time, so no lot closes before it is judged. */
+  public static void noteWaiting(Shard shard, Sale sale, BidRequest bid) {
+    if (shard.rules().closesDuringStrikes() && !concerns(sale, bid.lot)) {
+      sale.state.setStrikeHoldsCloses(true);
+    }
+  }
+
+  /** Likewise for staff's command, unless it is a copy of the strike. */
+  public static void noteWaiting(Shard shard, Sale sale, Command command) {
+    if (shard.rules().closesDuringStrikes() && !concerns(sale, command.getReoffer().getLot())) {
+      sale.state.setStrikeHoldsCloses(true);
+    }
+  }
+
+  /** Whether a lot's close comes to the same before, during or after the sale's strike. */
+  public static boolean mayClose(WorkingSet workingSet, Sale sale, Lot lot) {
+    Lot old = workingSet.lot(sale, sale.state.getStriking(0));
+    String group = lot.state.getClosingGroup();
+    if (sale.state.getStrikeHoldsCloses()
+        || concerns(sale, lot.id())
+        || (!group.isEmpty() && group.equals(old.state.getClosingGroup()))) {
+      return false;
+    }
+    StrikeRecord strike = workingSet.records.get(Keys.strike(sale.id), StrikeRecord.parser());
+    // Nothing noted what waits for a strike from before format 5.
+    if (!strike.getReplaysTheRoom() || lot.state.getLeader().isEmpty()) {
+      return strike.getReplaysTheRoom();
+    }
+    // A close frees some of its leader's limit, by which their carried bids are judged.
+    Bidder leader = workingSet.bidder(sale, lot.state.getLeader());
+    return leader.limit(sale) == SizeLimits.MAX_COMMITTED
+        || !(OwnBids.exists(workingSet.records, sale, old, leader)
+            || strike.getRightBiddersList().contains(leader.id));
+  }
+
   /** Lists a strike that has taken its first step. Its events follow this position. */
   static void begun(Shard shard, Sale sale, long after) {
     if (shard.rules().listsStrikes()) {
@@ -52,6 +90,7 @@ public final class Strikes {
   static void ended(Shard shard, Sale sale) {
     var others =
         shard.state.getStrikesList().stream().filter(it -> !it.getSale().equals(sale.id)).toList();
+    sale.state.clearStrikeHoldsCloses();
     shard.state.clearStrikes().addAllStrikes(others);
   }
 

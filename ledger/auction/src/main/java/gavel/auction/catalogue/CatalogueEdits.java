@@ -241,7 +241,7 @@ public final class CatalogueEdits {
 
   private void file(Sale sale, Lot lot, LotSpec spec, Command command) {
     workingSet.succeedDeletedLot(sale, lot);
-    workingSet.records.put(Keys.spec(sale.id, lot.id()), spec);
+    store(sale, lot, spec);
     if (workingSet.shard.rules().barsSellers()) {
       lot.state.setConsignor(spec.getConsignor());
     }
@@ -292,12 +292,17 @@ public final class CatalogueEdits {
       lot.state.clearSlippedIn();
       noteEndGiven(sale, lot);
     }
-    workingSet.records.put(Keys.spec(sale.id, lot.id()), spec);
+    store(sale, lot, spec);
     var changed = History.byStaff(Event.Type.LOT_CHANGED, command);
     if (workingSet.shard.rules().recordsDifferences()) {
       changed.setDifference(Differences.of(shown, spec));
     }
     workingSet.history.add(sale, lot, changed);
+  }
+
+  private void store(Sale sale, Lot lot, LotSpec spec) {
+    workingSet.records.put(Keys.spec(sale.id, lot.id()), spec);
+    workingSet.storedBytes.add(sale.record().getHouse(), spec.getSerializedSize());
   }
 
   private boolean retitles(LotSpec before, LotSpec spec) {

@@ -76,8 +76,11 @@ final class CatalogueFiles {
       return spec.build();
     }
     boolean takenOut = before != null && turns.isTakenOut(sale, id);
-    if (before != null && takenOut && movesLater(sale, before, spec.getEndsAt())) {
-      cells.moveTurn(spec.getEndsAt());
+    if (before != null && sale.isTimed() && movesLater(sale, before, spec.getEndsAt())) {
+      new LeftBehind(workingSet, sale).putOff(row, spec.getEndsAt());
+      if (takenOut) {
+        cells.moveTurn(spec.getEndsAt());
+      }
     }
     cells.finish(before, spec.build());
     return (entry != null && takenOut ? spec.setEndsAt(entry.getEndsAt()) : spec).build();
@@ -232,8 +235,8 @@ final class CatalogueFiles {
       spec.setEndsAt(table.getNext());
       table.setBegun(shifts);
     }
-    if (timetabled && spec.getEndsAt() != 0 && sale.state.getLots() > 0) {
-      turns.checkSkipped(sale, before == null, spec, problems);
+    if (timetabled && before == null && spec.getEndsAt() != 0 && sale.state.getLots() > 0) {
+      turns.checkSkipped(sale, spec, problems);
     }
     if (weighs) {
       table.setLastRow(spec.getLot());

@@ -286,11 +286,15 @@ public final class Registry {
     } else {
       enrol(sale, bidder, wanted.getStatus(), wanted.getPaddle());
     }
+    if (state.hasLimit() && !wanted.hasLimit()) {
+      bidder.noteLessRoom(workingSet.shard);
+    }
     state.setName(wanted.getName()).setEmail(wanted.getEmail()).clearLimit();
     state.setConsignor(wanted.getConsignor()).setDeclinedByFile(wanted.getDeclinedByFile());
     if (wanted.hasLimit()) {
       state.setLimit(wanted.getLimit());
     }
+    workingSet.storedBytes.add(sale.record().getHouse(), state.build().getSerializedSize());
     state.setEdited(Math.max(state.getEdited(), sale.state.getEdits().getBidders()));
     workingSet.history.add(
         sale,

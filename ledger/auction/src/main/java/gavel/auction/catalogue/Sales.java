@@ -82,12 +82,20 @@ public final class Sales {
       if (workingSet.shard.rules().recordsDifferences()) {
         changed.setDifference(Differences.of(sale.terms(), terms));
       }
+      if (workingSet.shard.rules().hidesCuts() && lowersDefaultLimit(sale.terms(), terms)) {
+        sale.state.setLimitFalls(sale.state.getLimitFalls() + 1);
+      }
       charges.replace(sale, terms);
       sale.setTerms(terms);
       workingSet.records.put(Keys.sale(sale.id), sale.record());
       workingSet.history.add(sale, changed);
     }
     return result(sale);
+  }
+
+  private static boolean lowersDefaultLimit(SaleTerms from, SaleTerms to) {
+    return to.hasDefaultLimit()
+        && (!from.hasDefaultLimit() || to.getDefaultLimit() < from.getDefaultLimit());
   }
 
   public Result pause(Sale sale, Command command) {

@@ -206,9 +206,6 @@ public final class Staging {
         moveReoffer(sale, id, row, part, changes, problems);
       }
     }
-    if (before + done == open.getRows()) {
-      new Turns(workingSet).checkBeyondRows(sale, step.getLots().getFile(), problems);
-    }
     part.addAllChanges(changes.noted());
     open.setParts(step.getNumber())
         .setStaged(before + done)
@@ -378,6 +375,9 @@ public final class Staging {
     recheck(sale);
     Import.Builder open = sale.state.getImportBuilder();
     var problems = new Problems(open.getFaults());
+    if (open.hasPostponement() && !new LeftBehind(workingSet, sale).search(problems)) {
+      return progress(sale);
+    }
     Import.Due due = open.getFirstDue();
     if (!problems.any() && isOverdue(sale)) {
       problems.at(due.getIndex(), due.getLot());

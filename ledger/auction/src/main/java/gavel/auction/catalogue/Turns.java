@@ -18,8 +18,6 @@ import gavel.protocol.auction.store.Timetable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class Turns {
   /** Bounds the look at lots that a file leaves out between two of its rows. */
   private static final int MAX_SKIPPED = 8;
-
-  /** Likewise before its first row, and after its last. */
-  private static final int MAX_BEYOND = 100;
 
   private final WorkingSet workingSet;
 
@@ -160,95 +155,26 @@ final class Turns {
     return end == planned ? before.getEndsAt() : end;
   }
 
-  /** Refuses a row whose end would be out of order with a lot that the file has left out. */
-  void checkSkipped(Sale sale, boolean created, LotSpec.Builder spec, Problems problems) {
-    Timetable table = sale.state.getImport().getTimetable();
-    long passed = putOffTo(sale, table.getLastRow());
-    if (table.getLastRow().isEmpty() || (!created && table.getShift() <= 0 && passed == 0)) {
+  /** Refuses a new lot whose end would be out of order with a lot that the file has left out. */
+  void checkSkipped(Sale sale, LotSpec.Builder spec, Problems problems) {
+    String lastRow = sale.state.getImport().getTimetable().getLastRow();
+    if (lastRow.isEmpty()) {
       return;
     }
-    for (LotRecord lot : between(sale, table.getLastRow(), spec.getLot())) {
+    for (LotRecord lot : between(sale, lastRow, spec.getLot())) {
       LotSpec given = entry(sale, lot.getLot());
       if (given == null || lot.hasSettlement() || workingSet.findRow(sale, lot.getLot()) != null) {
         continue;
       }
-      String name = "lot " + SizeLimits.quote(lot.getLot());
-      if (lot.getReofferOf().isEmpty() && created && planned(sale, given) >= spec.getEndsAt()) {
+      if (lot.getReofferOf().isEmpty() && planned(sale, given) >= spec.getEndsAt()) {
         problems.require(
             false,
             "ends_at",
-            "would not come after that of %s; put the lot before this one in the file too, or give a time"
-                .formatted(name));
-        return;
-      }
-      if (!lot.getReofferOf().isEmpty()
-          && !lot.getReofferOf().equals(spec.getLot())
-          && (table.getShift() > 0 || planned(sale, given) < passed)) {
-        refuseLeftBehind(lot, problems);
+            "would not come after that of lot %s; put the lot before this one in the file too, or give a time"
+                .formatted(SizeLimits.quote(lot.getLot())));
         return;
       }
     }
-  }
-
-  /** Refuses to put off the first or last of a sale's open lots without a re-offer beyond them. */
-  void checkBeyondRows(Sale sale, CatalogueFile file, Problems problems) {
-    Timetable table = sale.state.getImport().getTimetable();
-    boolean spreads = file.hasGapMs() && putOffTo(sale, table.getLastRow()) != 0;
-    if (table.getLastRow().isEmpty() || (table.getShift() <= 0 && !spreads)) {
-      return;
-    }
-    List<LotRecord> before = onlyCorrectionsAfter(sale, "");
-    List<LotRecord> after = onlyCorrectionsAfter(sale, table.getLastRow());
-    boolean wholeSale = before != null && after != null;
-    List<LotRecord> beyond =
-        Stream.of(before, after).filter(Objects::nonNull).flatMap(List::stream).toList();
-    List<String> ids = beyond.stream().map(LotRecord::getLot).toList();
-    beyond.stream()
-        .filter(lot -> table.getShift() > 0 || (after != null && after.contains(lot)))
-        .filter(lot -> !lot.hasSettlement() && (wholeSale || ids.contains(lot.getReofferOf())))
-        .filter(lot -> workingSet.findRow(sale, lot.getLot()) == null)
-        .filter(lot -> !hasRowOfFirstOffer(sale, lot.getLot()))
-        .filter(lot -> workingSet.peekLot(sale, lot.getLot()).state.getEndsAt() < table.getNext())
-        .findFirst()
-        .ifPresent(lot -> refuseLeftBehind(lot, problems));
-  }
-
-  /** The end that a staged row gives its lot, if that is later than the one it had, or else 0. */
-  private long putOffTo(Sale sale, String id) {
-    ImportRow row = workingSet.findRow(sale, id);
-    LotSpec given = row == null || !row.hasLot() ? null : entry(sale, id);
-    long end = row == null ? 0 : row.getLot().getEndsAt();
-    return given != null && end > given.getEndsAt() ? end : 0;
-  }
-
-  /** The lots from here to the next row or the sale's end, if all are closed or are re-offers. */
-  private @Nullable List<LotRecord> onlyCorrectionsAfter(Sale sale, String from) {
-    List<LotRecord> found = new ArrayList<>();
-    workingSet.records.scanAfter(
-        Keys.lots(sale.id),
-        Keys.lots(sale.id).lot(from),
-        (_, value) -> {
-          LotRecord lot = Records.parse(value, LotRecord.parser());
-          ImportRow row = workingSet.findRow(sale, lot.getLot());
-          if (row != null && !row.getImplied()) {
-            return false;
-          }
-          return found.add(lot) && isCorrection(lot) && found.size() < MAX_BEYOND;
-        });
-    return found.stream().allMatch(Turns::isCorrection) ? found : null;
-  }
-
-  private static boolean isCorrection(LotRecord lot) {
-    return lot.hasSettlement() || !lot.getReofferOf().isEmpty();
-  }
-
-  private static void refuseLeftBehind(LotRecord reoffer, Problems problems) {
-    problems.require(
-        false,
-        "ends_at",
-        "would leave lot %s behind; put that in the file too, or lot %s, which it offers again"
-            .formatted(
-                SizeLimits.quote(reoffer.getLot()), SizeLimits.quote(reoffer.getReofferOf())));
   }
 
   private List<LotRecord> between(Sale sale, String from, String to) {

@@ -1,20 +1,24 @@
 package gavel.auction.house;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.Access;
 import gavel.auction.OwnerCommands;
 import gavel.auction.bidding.Strikes;
 import gavel.auction.query.EventFeed;
 import gavel.auction.state.Code;
 import gavel.auction.state.Houses;
+import gavel.auction.state.Keys;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Actor.Role;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.FeedPage;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.store.CommandRecord;
 import gavel.protocol.auction.store.LoggedEvent;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.FeedPosition;
@@ -26,6 +30,8 @@ import gavel.protocol.house.Subscription;
 import gavel.protocol.house.Webhook;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Predicate;
 
@@ -45,6 +51,34 @@ public final class HouseDesk {
 
   public static ByteString command(HouseCommand.Builder command) {
     return OwnerCommands.command(OwnerCommand.newBuilder().setHouse(command));
+  }
+
+  public Map<String, Long> storedBytes() {
+    return workingSet.storedBytes.byHouse();
+  }
+
+  /**
+   * Whether one of these houses would store more by a command that no running sale needs. A retry
+   * stores nothing.
+   */
+  public boolean addsTo(Set<String> these, ByteString encoded) {
+    Command command;
+    try {
+      command = Command.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException _) {
+      return false;
+    }
+    boolean adds =
+        switch (command.getBodyCase()) {
+          case PUT_SALE, PUT_LOT, PUT_LOTS, PUT_BIDDERS, IMPORT_STEP, RENUMBER_LOT -> true;
+          default -> false;
+        };
+    if (!adds || !these.contains(command.getActor().getHouse())) {
+      return false;
+    }
+    Keys key =
+        Keys.commandKey(command.getSale(), true, command.getActor().getSubject(), command.getKey());
+    return workingSet.records.find(key, CommandRecord.parser()) == null;
   }
 
   public void apply(HouseCommand command) {

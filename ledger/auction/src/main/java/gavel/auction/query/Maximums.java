@@ -1,5 +1,6 @@
 package gavel.auction.query;
 
+import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
@@ -33,7 +34,7 @@ final class Maximums {
         if (query.getLot().isEmpty()) {
           seen.getHistoryBuilder().getEventsBuilderList().forEach(it -> withholdLimit(sale, it));
         } else if (isOnOffer(sale, query.getLot())) {
-          seen.getHistoryBuilder().getEventsBuilderList().forEach(Maximums::withheld);
+          seen.getHistoryBuilder().getEventsBuilderList().forEach(it -> hideCut(withheld(it)));
         }
       }
       case MY_BIDS ->
@@ -61,11 +62,32 @@ final class Maximums {
     Result.Builder seen = answer.toBuilder();
     for (FeedEvent.Builder each : seen.getFeedBuilder().getEventsBuilderList()) {
       if (each.getEvent().getType() == Event.Type.BIDDER_CHANGED) {
-        Sale sale = Objects.requireNonNull(workingSet.findSale(each.getSale()));
-        withholdLimit(sale, each.getEventBuilder());
+        withholdLimit(saleOf(each), each.getEventBuilder());
+      } else if (isCutToALimit(each.getEvent()) && isOnOffer(saleOf(each), each.getLot())) {
+        hideCut(each.getEventBuilder());
       }
     }
     return seen.build();
+  }
+
+  private Sale saleOf(FeedEvent.Builder event) {
+    return Objects.requireNonNull(workingSet.findSale(event.getSale()));
+  }
+
+  /** A maximum that is cut as it is carried over has no event for that, but a code. */
+  private static boolean isCutToALimit(EventOrBuilder event) {
+    return (event.getType() == Event.Type.MAXIMUM_CUT || event.getType() == Event.Type.BID_ACCEPTED)
+        && event.getCode().equals(Code.OVER_LIMIT.word());
+  }
+
+  /** The default limit is public, so to know of a cut to it is to know the maximum. */
+  private void hideCut(Event.Builder event) {
+    if (isCutToALimit(event) && workingSet.shard.rules().hidesCuts()) {
+      event.clearCode();
+      if (event.getType() == Event.Type.MAXIMUM_CUT) {
+        event.setType(Event.Type.MAXIMUM_CHECKED);
+      }
+    }
   }
 
   private static void withholdLimit(Sale sale, Event.Builder event) {
@@ -92,7 +114,9 @@ final class Maximums {
   private void withhold(Sale sale, MyBid.Builder bid) {
     if (bid.getKind() == BidKind.MAX && isOnOffer(sale, bid.getView().getLot())) {
       bid.clearAmount();
-      if (bid.hasCut()) {
+      if (bid.getCut().getCode().equals(Code.OVER_LIMIT.word())) {
+        bid.clearCut();
+      } else if (bid.hasCut()) {
         bid.getCutBuilder().clearMaximum();
       }
     }

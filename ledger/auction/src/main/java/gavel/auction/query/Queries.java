@@ -96,7 +96,7 @@ public final class Queries {
     if (isHidden(sale, query)) {
       return Access.hidden(sale);
     }
-    if ((sale.isInstalling() || sale.isBeingEnded() || sale.isStriking())
+    if ((showsRowsOnTheirWay(sale, query) || sale.isBeingEnded() || sale.isStriking())
         && query.getKind() != Query.Kind.IMPORT
         && query.getKind() != Query.Kind.BID_ANSWER) {
       return ImportSteps.WAITING;
@@ -105,6 +105,15 @@ public final class Queries {
       return badCursor();
     }
     return maximums.withhold(sale, query, answer(sale, query));
+  }
+
+  private static boolean showsRowsOnTheirWay(Sale sale, Query query) {
+    return sale.isInstalling()
+        && switch (query.getKind()) {
+          case SALE, LOT, LOTS, WATCHLIST -> sale.state.getImport().getOfLots();
+          case REGISTRATION, REGISTRATIONS -> !sale.state.getImport().getOfLots();
+          default -> true;
+        };
   }
 
   private Result answer(Sale sale, Query query) {

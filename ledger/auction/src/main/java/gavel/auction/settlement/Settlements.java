@@ -220,6 +220,9 @@ public final class Settlements {
             .setBy(event.getBy())
             .setReason(event.getReason()));
     stand(sale, lot, 1);
+    if (!correction.getBuyer().isEmpty()) {
+      workingSet.bidder(sale, correction.getBuyer()).noteLessRoom(workingSet.shard);
+    }
     lot.changedVisibly = true;
     event.setType(Event.Type.ADJUSTED).setBidder(correction.getBuyer());
     event.setCode(lot.isCancelled() ? Outcomes.CANCELLED : "");

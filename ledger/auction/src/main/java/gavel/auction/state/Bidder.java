@@ -59,6 +59,13 @@ public final class Bidder extends Cached {
         : SizeLimits.MAX_COMMITTED;
   }
 
+  /** Call when staff may have taken this bidder over the default limit, and have them saved. */
+  public void noteLessRoom(Shard shard) {
+    if (shard.rules().hidesCuts()) {
+      state.setLimitFalls(state.getLimitFalls() + 1);
+    }
+  }
+
   /** Changes the sum that the spending limit covers. */
   public void commit(Sale sale, long more) {
     state.setCommitted(state.getCommitted() + more);

@@ -199,6 +199,11 @@ public final class Keys {
     return new Keys('F').text(sale).text("bid").text(lot).text(bidder);
   }
 
+  /** A lot's Lowerings. */
+  public static Keys lowerings(String sale, String lot) {
+    return new Keys('F').text(sale).text("lowered").text(lot);
+  }
+
   /** By paddle: the bidder's id. */
   public static Keys paddles(String sale) {
     return new Keys('N').text(sale);
@@ -283,6 +288,11 @@ public final class Keys {
   /** By house and bidder: an Erasure that has not finished. */
   public static Keys erasures() {
     return new Keys('z');
+  }
+
+  /** By house: its HouseBytes. No sale has an empty id. */
+  public static Keys houseBytes() {
+    return new Keys('k').text("");
   }
 
   /** A StaffRecord. */

@@ -367,6 +367,26 @@ public record Rules(
     return format >= 5;
   }
 
+  /** A maximum that the default limit might have cut has an event, whether or not it was cut. */
+  public boolean hidesCuts() {
+    return format >= 5;
+  }
+
+  /** The shard counts each house's {@link StoredBytes}. */
+  boolean countsHousesBytes() {
+    return format >= 5;
+  }
+
+  /** Staff can correct a lot while a list is put in place, or a bidder if it is a list of lots. */
+  public boolean correctsDuringImports() {
+    return format >= 5;
+  }
+
+  /** Lots that a long strike cannot affect close during it. */
+  public boolean closesDuringStrikes() {
+    return format >= 5;
+  }
+
   /** The shard lists its long strikes, so that feeds and houses' changes can wait for them. */
   public boolean listsStrikes() {
     return format >= 5;

@@ -1,6 +1,7 @@
 package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.bidding.Strikes;
 import gavel.auction.catalogue.Installer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,6 +87,9 @@ public final class Timers {
           && shard.rules().runsDuringImports()) {
         sweepDuringImport(sale, cutoff, left, close, installer);
       }
+      if (sale.isStriking() && !sale.isPaused() && shard.rules().closesDuringStrikes()) {
+        sweepDuringStrike(sale, cutoff, left, close);
+      }
       boolean held = isStopped(sale) || sale.isInstalling() || sale.isStriking();
       long through = sale.isPaused() ? Math.min(cutoff, sale.state.getPausedAt()) : cutoff;
       left -= held ? 1 : Math.max(1, sweep(sale, through, left, close));
@@ -145,15 +149,8 @@ public final class Timers {
   /** A row can move its lot's timer, so the timers are listed before any is handled. */
   private void sweepDuringImport(
       Sale sale, long cutoff, int max, BiConsumer<Sale, Lot> close, Installer installer) {
-    Keys timers = Keys.timers(sale.id);
-    long due = cutoff - sale.state.getShift();
-    List<String> ids = new ArrayList<>();
-    records.scan(
-        timers,
-        sale.state.getFirstTimer(),
-        (key, id) -> ids.size() < max && timers.numberIn(key) <= due && ids.add(Records.id(id)));
     long bytes = 0;
-    for (String id : ids) {
+    for (String id : firedBy(sale, cutoff, max)) {
       if (installer.isEnough(bytes)) {
         return;
       }
@@ -165,6 +162,31 @@ public final class Timers {
         close.accept(sale, lot);
       }
     }
+  }
+
+  /** It stops at the first lot that must wait, so that lots close in order. */
+  private void sweepDuringStrike(Sale sale, long cutoff, int max, BiConsumer<Sale, Lot> close) {
+    for (String id : firedBy(sale, cutoff, max)) {
+      Lot lot = workingSet.lot(sale, id);
+      if (!Strikes.mayClose(workingSet, sale, lot)) {
+        return;
+      } else if (lot.state.getEndsAt() > cutoff) {
+        refile(sale, lot);
+      } else {
+        close.accept(sale, lot);
+      }
+    }
+  }
+
+  private List<String> firedBy(Sale sale, long cutoff, int max) {
+    Keys timers = Keys.timers(sale.id);
+    long due = cutoff - sale.state.getShift();
+    List<String> ids = new ArrayList<>();
+    records.scan(
+        timers,
+        sale.state.getFirstTimer(),
+        (key, id) -> ids.size() < max && timers.numberIn(key) <= due && ids.add(Records.id(id)));
+    return ids;
   }
 
   /** Lots that are not yet due may lie among the overdue, and must not be read in every batch. */

@@ -27,6 +27,7 @@ public final class WorkingSet {
   public final ClosingGroups groups = new ClosingGroups(this);
   public final KeyIndex keyIndex;
   public final Houses houses;
+  public final StoredBytes storedBytes;
 
   private final Cache cache;
   private final LateRows lateRows;
@@ -39,6 +40,7 @@ public final class WorkingSet {
     sales = cache.newShelf();
     shard = new Shard(records);
     houses = new Houses(this);
+    storedBytes = new StoredBytes(records, shard);
     clocks = new Clocks(shard, new Ends(shard, records, this::peekLot));
     lateRows = new LateRows(records);
     history = new History(records, shard, cache, lateRows);
@@ -246,6 +248,7 @@ public final class WorkingSet {
       sale.inEntry = false;
     }
     salesInEntry.clear();
+    storedBytes.save();
     lateRows.endEntry();
     for (String house : history.grown) {
       news.add(() -> listener.eventsLogged(house));

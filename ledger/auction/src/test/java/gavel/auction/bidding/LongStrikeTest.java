@@ -20,6 +20,7 @@ import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.FeedPage;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Reoffer;
@@ -32,6 +33,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A strike that takes many entries. */
 class LongStrikeTest {
@@ -98,6 +101,38 @@ class LongStrikeTest {
     room.closeDue();
     accepted(room.exact("limited", "2", 200));
     accepted(room.exact("free", "1-R", 900));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"nothing,SOLD", "limit,SOLD", "rival,OPEN", "bid,OPEN", "staff,OPEN", "group,OPEN"})
+  void anotherLotClosesUnlessTheStrikeOrWhatWaitsForItCouldTell(String twist, LotStatus status) {
+    long end = room.now + 10 * Saleroom.MINUTE;
+    String group = twist.equals("group") ? "pair" : "";
+    room.open(
+        terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)),
+        lot("1").setClosingGroup(group),
+        lot("2").setClosingGroup(group).setEndsAt(end));
+    accepted(room.put(BidderSpec.newBuilder().setBidder("limit").setLimit(pounds(500))));
+    accepted(room.put(BidderSpec.newBuilder().setBidder("b7").setLimit(pounds(500))));
+    bid(0, 3000);
+    accepted(room.max(twist.equals("rival") ? "b7" : twist, "2", 200));
+    room.runUntil(end - 1);
+    Command.Builder strike = strike();
+    room.send(strike);
+    room.send(strike);
+    room.exact("late", "1", 900);
+    if (twist.equals("bid")) {
+      room.exact("limit", "2", 300);
+    } else if (twist.equals("staff")) {
+      room.pause();
+    }
+    room.tickUntil(end + 1);
+    room.entry(OwnerCommands.closeDue(200));
+    assertThat(room.machine.isStriking(Saleroom.SALE)).isTrue();
+    assertThat(room.view("2").getStatus()).isEqualTo(status);
+    room.closeDue();
+    assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.SOLD);
+    assertThat(room.view("").getLot()).isEqualTo("1-R");
   }
 
   @Test

@@ -16,6 +16,7 @@ import gavel.auction.Saleroom;
 import gavel.auction.house.HouseDesk;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.Query;
@@ -102,6 +103,62 @@ class EditsDuringImportTest {
     room.runUntil(at("19:05:00"));
     accepted(room.resume());
     assertThat(room.end("3")).isEqualTo(room.end("4")).isEqualTo(at("20:05:00"));
+  }
+
+  private void commitAChangeToLot1() {
+    var vase = lot("1").setReserve(Saleroom.pounds(500));
+    accepted(importAround(room.staff().setPutLots(list(lot("3"), vase)), () -> {}));
+  }
+
+  @Test
+  void aLotCanBeWithdrawnBeforeItsRowHasMoved() {
+    commitAChangeToLot1();
+    for (String lot : List.of("1", "3")) {
+      var withdraw = room.staff();
+      withdraw.getWithdrawBuilder().setLot(lot);
+      accepted(room.send(withdraw));
+    }
+    room.runUntil(room.now + 1000);
+    assertThat(room.machine.openLots()).isOne();
+    assertThat(room.history("3"))
+        .extracting(Event::getType)
+        .containsExactly(Event.Type.LOT_CREATED, Event.Type.CLOSED);
+  }
+
+  @Test
+  void aRowThatMovesLaterUndoesNoCorrection() {
+    commitAChangeToLot1();
+    accepted(room.put(limit("1", 1_000_000)));
+    accepted(room.max("1", "1", 400));
+    var maximum = room.staff();
+    maximum.getLowerMaximumBuilder().setLot("1").setAmount(Saleroom.pounds(300));
+    accepted(room.send(maximum));
+    var reserve = room.staff();
+    reserve.getLowerReserveBuilder().setLot("1").setReserve(Saleroom.pounds(300));
+    accepted(room.send(reserve));
+    room.runUntil(at("20:01:00"));
+    assertThat(room.settlement("1").getAmounts().getHammer()).isEqualTo(Saleroom.pounds(300));
+  }
+
+  @Test
+  void biddersDoNotWaitForAListOfLots() {
+    commitAChangeToLot1();
+    accepted(room.send(room.bidder("3").setRegister(Register.getDefaultInstance())));
+    assertThat(room.ask(query(Query.Kind.REGISTRATIONS)).getRegistrations().getRegistrationsList())
+        .hasSize(1);
+  }
+
+  @Test
+  void lotsDoNotWaitForAListOfBiddersButObeyIt() {
+    accepted(room.send(room.staff().setPutLot(lot("1").setReserve(Saleroom.pounds(500)))));
+    accepted(room.put(limit("b", 1_000_000)));
+    accepted(room.max("b", "1", 400));
+    accepted(importAround(limits(), () -> {}));
+    assertThat(room.ask(query(Query.Kind.LOTS)).getLots().getLotsList()).hasSize(2);
+    var reserve = room.staff();
+    reserve.getLowerReserveBuilder().setLot("1").setReserve(Saleroom.pounds(300));
+    assertThat(accepted(room.send(reserve)).getLot().getView().getPrice())
+        .isEqualTo(Saleroom.pounds(100));
   }
 
   /** Expected to fail, for this bug is open: it should be answered as the rows move. */

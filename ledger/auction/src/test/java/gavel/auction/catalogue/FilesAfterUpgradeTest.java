@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
+import gavel.auction.bidding.Moves;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.state.Rules;
 import gavel.protocol.auction.BidKind;
@@ -23,6 +24,7 @@ import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.house.HouseCommand;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -71,7 +73,11 @@ class FilesAfterUpgradeTest {
           .setKind(BidKind.MAX)
           .setAmount(pounds(amount));
     }
-    return accepted(room.send(list)).getPlaced().getAccepted();
+    Result answer = room.send(list);
+    for (int tries = 0; tries < 3 && answer.equals(ImportSteps.WAITING); tries++) {
+      answer = room.send(list);
+    }
+    return accepted(answer).getPlaced().getAccepted();
   }
 
   @Test
@@ -185,6 +191,25 @@ class FilesAfterUpgradeTest {
     }
     room.upgrade();
     assertThat(bids(1000)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRaiseIsJudgedByAllOfAVeryLongHistory(boolean lowered) {
+    var anyAmount = SaleTerms.Increment.newBuilder().setStep(1);
+    accepted(room.send(room.staff().setPutSale(terms().addIncrements(anyAmount))));
+    accepted(room.send(room.staff().setPutLot(lot("1").setTitle("Urn"))));
+    accepted(room.max("ada", "1", lowered ? 90_000 : 100));
+    if (lowered) {
+      var lower = room.staff();
+      lower.getLowerMaximumBuilder().setLot("1").setAmount(pounds(100));
+      accepted(room.send(lower));
+    }
+    for (int bid = 1; bid <= Moves.MAX_READ; bid++) {
+      accepted(room.exact("rival" + bid % 50, "1", 100 + bid));
+    }
+    room.upgrade();
+    assertThat(bids(90_000)).isEqualTo(lowered ? 0 : 1);
   }
 
   private void longList(BidderSpec.Builder first) {

@@ -243,7 +243,7 @@ class ImportTest {
         bidders(bidder("Z", 0), bidder("Y", 0), bidder("W", 0), bidder("V", 0), bidder("X", 77)));
     room.tickUntil(at("20:00:00"));
     room.entry(OwnerCommands.closeDue(100));
-    assertThat(code(room.ask(query(Query.Kind.LOTS)))).isEqualTo("importing");
+    assertThat(code(room.ask(query(Query.Kind.REGISTRATIONS)))).isEqualTo("importing");
     assertThat(room.view("1").getStatus()).isEqualTo(LotStatus.SOLD);
     room.closeDue();
     assertThat(room.settlement("1").getPaddle()).isEqualTo(77);

@@ -6,31 +6,88 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Actor;
-import gavel.protocol.auction.Event;
+import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Query;
-import org.junit.jupiter.api.Tag;
+import gavel.protocol.auction.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CutMaximumTest {
-  /** Pins a limit: the default is one of the public terms, and the history shows the cut. */
+  private static final Actor VIEWER = Saleroom.actor("vic", Actor.Role.VIEWER);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "own", "purchase", "reoffer"})
+  void aViewerSeesTheSameWhetherOrNotAMaximumWasCutToTheDefaultLimit(String cause) {
+    assertThat(seen(cause, 900)).isEqualTo(seen(cause, 300));
+  }
+
   @Test
-  @Tag("known-limit")
-  void aViewerCanStillGuessAMaximumThatWasCutToTheDefaultLimit() {
-    var room = Saleroom.of(terms(), lot("1"));
-    room.max("ada", "1", 900);
+  void aMaximumIsNotedOnceForEachLowering() {
+    var room = Saleroom.of(terms().setDefaultLimit(pounds(1000)), lot("1"));
+    accepted(room.max("ada", "1", 400));
+    accepted(room.max("ben", "1", 150));
     accepted(room.send(room.staff().setPutSale(terms().setDefaultLimit(pounds(500)))));
-    room.max("ben", "1", 200);
-    Actor viewer = Saleroom.actor("vic", Actor.Role.VIEWER);
-    var history = room.ask(query(Query.Kind.HISTORY).setLot("1").setActor(viewer)).getHistory();
-    var terms = room.ask(query(Query.Kind.SALE).setActor(viewer)).getSale().getTerms();
-    boolean seesTheCut =
-        history.getEventsList().stream().anyMatch(it -> it.getType() == Event.Type.MAXIMUM_CUT);
-    assertThatThrownBy(
-            () -> assertThat(seesTheCut && terms.getDefaultLimit() == pounds(500)).isFalse())
-        .isInstanceOf(AssertionError.class);
+    accepted(room.max("ben", "1", 200));
+    accepted(room.max("ben", "1", 300));
+    assertThat(room.ask(query(Query.Kind.HISTORY).setLot("1")).getHistory().getEventsList())
+        .filteredOn(event -> event.getType().name().startsWith("MAXIMUM"))
+        .hasSize(1);
+  }
+
+  /** All that a viewer reads as Ada's room falls to 500, and her maximum then has to act. */
+  private static List<Result> seen(String cause, long maximum) {
+    long limit = cause.equals("own") ? 500 : 1000;
+    var room =
+        Saleroom.of(
+            terms().setDefaultLimit(pounds(limit)),
+            lot("1").setEndsAt(Saleroom.at("22:00:00")),
+            lot("2"));
+    if (cause.equals("own")) {
+      accepted(room.put(BidderSpec.newBuilder().setBidder("ada").setLimit(pounds(1000))));
+    }
+    accepted(room.max("ada", "1", maximum));
+    var change = room.staff();
+    switch (cause) {
+      case "own" -> change.getPutBidderBuilder().setBidder("ada").setClearLimit(true);
+      case "purchase" -> {
+        room.runUntil(room.end("2") + Saleroom.MINUTE);
+        change.getAdjustBuilder().setLot("2").setBidder("ada").setHammer(pounds(500));
+      }
+      default -> change.setPutSale(terms().setDefaultLimit(pounds(500)));
+    }
+    accepted(room.send(change));
+    List<Result> seen = new ArrayList<>(read(room, "1"));
+    String lot = "1";
+    if (cause.equals("reoffer")) {
+      var reoffer = room.staff();
+      reoffer.getReofferBuilder().setLot("1").setCarryBids(true);
+      accepted(room.send(reoffer));
+      lot = "1-R";
+    }
+    accepted(room.max("ben", lot, 200));
+    var own = room.ask(query(Query.Kind.MY_BIDS).setBidder("ada")).getMyBids().getBidsList();
+    assertThat(own.stream().anyMatch(bid -> bid.hasCut())).isEqualTo(maximum > 500);
+    seen.addAll(read(room, lot));
+    return seen;
+  }
+
+  private static List<Result> read(Saleroom room, String lot) {
+    return Stream.of(
+            query(Query.Kind.HISTORY),
+            query(Query.Kind.HISTORY).setLot(lot),
+            query(Query.Kind.BIDS).setLot(lot),
+            query(Query.Kind.LOT).setLot(lot),
+            query(Query.Kind.EVENTS).setLimit(100),
+            query(Query.Kind.MY_BIDS).setBidder("ada"),
+            query(Query.Kind.REGISTRATION).setBidder("ada"))
+        .map(query -> accepted(room.ask(query.setActor(VIEWER))))
+        .toList();
   }
 }

@@ -64,6 +64,14 @@ public interface Database {
   /** Deletes a whole keyspace, after earlier writes. */
   void clear(long keyspace);
 
+  /** Of the disk, as it was lately. It never waits, and gives zeros if it does not know. */
+  default Space space() {
+    return new Space(0, 0);
+  }
+
+  /** In bytes. */
+  record Space(long free, long size) {}
+
   /** New values, or {@link #DELETED}, for distinct keys of one keyspace. */
   record Changes(long keyspace, Iterable<Map.Entry<byte[], byte[]>> pairs) {}
 

@@ -86,6 +86,10 @@ public final class Keyspaces {
     return new Keyspace(id, database, this);
   }
 
+  public Database.Space space() {
+    return database.space();
+  }
+
   /** Deletes a keyspace that nothing will use again. */
   public void discard(Keyspace keyspace) {
     keyspace.settle();

@@ -5,6 +5,7 @@ import gavel.consensus.SavedState;
 import gavel.ledger.Services;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.health.DiskHealth;
+import gavel.ledger.health.DiskShares;
 import gavel.ledger.health.SyncRace;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.raft.Entry;
@@ -30,6 +31,7 @@ public final class Replicas {
   private final SortedMap<Integer, Replica> byShard = new TreeMap<>();
   private final Set<Replica> awake = new LinkedHashSet<>();
   private final DiskHealth diskHealth = new DiskHealth();
+  private final DiskShares diskShares;
   private final TurnBudget budget = new TurnBudget();
   private final Elections elections = new Elections();
   private final LogMemory logMemory;
@@ -37,6 +39,7 @@ public final class Replicas {
 
   public Replicas(Services services, Recovered recovered) {
     this.services = services;
+    diskShares = new DiskShares(services, byShard.values());
     logMemory = new LogMemory(services.settings().logMemoryBytes(), services.snapshots());
     services.keyspaces().numberFrom(services.loop().wallMillis());
     recovered.shards().forEach(this::open);
@@ -52,6 +55,10 @@ public final class Replicas {
 
   public Collection<Replica> all() {
     return Collections.unmodifiableCollection(byShard.values());
+  }
+
+  public DiskShares diskShares() {
+    return diskShares;
   }
 
   public DiskHealth diskHealth() {
@@ -88,6 +95,7 @@ public final class Replicas {
   private void tick(int ticks) {
     diskHealth.tick(
         services.walWriter().isSyncing(), services.walWriter().syncs(), this::rivalTicks);
+    diskShares.tick();
     diskHealth.tickDatabase(services.keyspaces().isBehind());
     services.inFlightLimit().syncTakes(diskHealth.syncMillis());
     if (diskHealth.wantsSync()) {

@@ -7,6 +7,7 @@ import gavel.auction.query.LongPages;
 import gavel.directory.Recoveries;
 import gavel.directory.Shards;
 import gavel.ledger.closing.LaneLinks;
+import gavel.ledger.health.DiskShares;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.publishing.Publisher;
 import gavel.ledger.publishing.Watches;
@@ -104,7 +105,11 @@ public final class GatewayRequests {
         if (request.hasBids()) {
           return submitBids(gateway, owner, request);
         }
-        submitCommand(gateway, owner, request, answer);
+        if (owner.isEstablished() && replicas.diskShares().refuses(replica, request.getCommand())) {
+          answer.give(Status.OK, DiskShares.REFUSAL);
+        } else {
+          submitCommand(gateway, owner, request, answer);
+        }
       }
       case QUERY, BODY_NOT_SET -> query(replica, owner, request.getQuery(), answer);
       case WATCH -> watch(replica.watches(), owner, request, gateway, answer);

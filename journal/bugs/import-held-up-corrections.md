@@ -1,0 +1,18 @@
+# A large import held up corrections, and lists that it could not change
+
+**Found by** a test of imports under load.
+
+**How it showed.** While a committed list was moved into place, all of its sale's reads waited, and all staff's commands but a pause, a resume and a client's bid.
+Lots did close meanwhile, so one could be sold while the clerk's withdrawal waited.
+
+**Cause.** Waiting was the simple way to keep anybody from seeing which rows had moved.
+
+**Fix.** A lower reserve or maximum, and a timed lot's withdrawal, now move the rows that they need and go ahead, as a bid does. During a list of lots, bidders can register, be saved and be listed. During a list of bidders, the sale and its lots can be read.
+
+**What remains.** Whatever shows the kind of thing that is being imported still waits, and so do other edits and the rostrum. That was thought through and not built.
+A list of lots could merge in the staged rows, if they were keyed in the lots' order. But each row begins an edition as it moves, so a bidder who had read the new title early would be refused as `lot_changed`.
+Editions, the search index and a live sale's first lot would all have to be fixed at the commit.
+
+**Cost.** None. The commands go ahead from format 5.
+
+**Tests.** Four in `EditsDuringImportTest`, beside `listsStillWaitForTheRowsToMove`, which pins the rest.

@@ -1,0 +1,97 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ledger.disk.Database.Space;
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.Result;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each house has one sale, under its own name. That of "big" holds over 50 kB. */
+class DiskSharesTest {
+  private static final Space NEARLY_FULL = new Space(50_000, 1_000_000);
+
+  private final CalmSale calm = new CalmSale(1, 3, false);
+
+  @BeforeEach
+  void storeLongLots() {
+    calm.bidding = false;
+    assertThat(refusal(sale("big"))).isEmpty();
+    for (int lot = 0; lot < 10; lot++) {
+      assertThat(refusal(lot("big", lot))).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aHouseThatHasMoreThanAnyReplicaHasLeftAddsNothingUntilThereIsRoom(int machine) {
+    Command.Builder answered = lot("big", 10);
+    assertThat(refusal(answered)).isEmpty();
+    report(machine, NEARLY_FULL);
+
+    Command.Builder more = lot("big", 11);
+    assertThat(refusal(more)).isEqualTo("too_large");
+    assertThat(refusal(sale("big").setSale("another"))).isEqualTo("too_large");
+    assertThat(List.of(answered, bid("big"), sale("small"), lot("small", 0), bid("small")))
+        .allSatisfy(command -> assertThat(refusal(command)).isEmpty());
+
+    report(machine, new Space(50_000, 200_000));
+    assertThat(refusal(more)).isEmpty();
+  }
+
+  /** Pins a limit: to refuse a bid for want of room could sell its lot to the wrong buyer. */
+  @Test
+  @Tag("known-limit")
+  void aHousesOwnBidsCanStillFillADisk() {
+    report(0, new Space(1, 1_000_000));
+    assertThat(refusal(bid("big"))).isEmpty();
+  }
+
+  private void report(int machine, Space space) {
+    calm.cluster.machines.get(machine).disk.space = space;
+    calm.world.run(2_000);
+  }
+
+  private Command.Builder from(String house, Actor.Role role) {
+    return Command.newBuilder()
+        .setActor(Actor.newBuilder().setHouse(house).setSubject("sam").setRole(role))
+        .setSale(house)
+        .setKey(calm.clients.newKey());
+  }
+
+  private Command.Builder sale(String house) {
+    return from(house, Actor.Role.ADMIN).setPutSale(PlainSale.terms(house, false));
+  }
+
+  private Command.Builder lot(String house, int number) {
+    return from(house, Actor.Role.ADMIN)
+        .setPutLot(
+            LotSpec.newBuilder()
+                .setLot(String.valueOf(number))
+                .setTitle("Vase")
+                .setDescription("x".repeat(5_000))
+                .setOpening(100)
+                .setEndsAt(calm.world.time() + 3_600_000));
+  }
+
+  private Command.Builder bid(String house) {
+    Command.Builder bid = from(house, Actor.Role.BIDDER);
+    bid.getBidBuilder().setLot("0").setAmount(100);
+    return bid;
+  }
+
+  private String refusal(Command.Builder command) {
+    List<Result> answers = new ArrayList<>();
+    calm.clients.insist(command.build(), answers::add);
+    assertThat(calm.world.poll(() -> !answers.isEmpty(), 10_000)).isTrue();
+    return answers.getFirst().getRefusal().getCode();
+  }
+}
