@@ -110,6 +110,9 @@ public final class Corrections {
           .getRightBiddersList()
           .forEach(id -> registry.admitIfOpen(sale, workingSet.bidder(sale, id)));
     }
+    if (replay.makesLeaderAct()) {
+      new Eligibility(workingSet).cutMaximum(sale, lot);
+    }
     if (replay.isLong()) {
       progress.setCommand(command.toByteString());
       Optional.ofNullable(views.watched(sale, lot.id())).ifPresent(progress::setLotBefore);

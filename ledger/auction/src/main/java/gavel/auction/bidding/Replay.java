@@ -19,6 +19,7 @@ import gavel.protocol.auction.DroppedBid;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.store.StrikeRecord;
@@ -125,6 +126,10 @@ final class Replay {
           .setOnlyRenames(
               struck.isEmpty() && reoffer.getPaddlesCount() > 0 && sameOpening && !old.isClosed());
     }
+    MaximumCut cut = makesLeaderAct() ? new Eligibility(workingSet).dueCut(sale, old) : null;
+    if (cut != null) {
+      ceilings.put(old.state.getLeader(), cut.getMaximum());
+    }
     readPart();
     if (isLong() && reoffer.getBidsAStep() == 0) {
       return Code.TOO_LARGE.refusal(
@@ -161,6 +166,16 @@ final class Replay {
       progress.addRightBidders(bidder.id);
     }
     return null;
+  }
+
+  /** A bid that is taken from the leader becomes a rival, which their maximum has yet to answer. */
+  boolean makesLeaderAct() {
+    Timeline timeline = workingSet.history.of(sale, old);
+    return progress.getOnlyRenames()
+        && !keepsHammer()
+        && command.getReoffer().getPaddlesList().stream()
+            .map(paddle -> timeline.find(paddle.getSequence()))
+            .anyMatch(bid -> bid != null && bid.getBidder().equals(old.state.getLeader()));
   }
 
   /** Whether more of the old lot's history has yet to be read. */

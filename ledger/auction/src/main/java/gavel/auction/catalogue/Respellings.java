@@ -68,10 +68,16 @@ public final class Respellings {
     return id.length() > 1 && id.startsWith(GUARD) ? id.substring(1) : id;
   }
 
-  /** The same, and if it is a whole number, without its leading zeros. Every bid may ask. */
+  /**
+   * The same, and if it is a whole number, without its plus or leading zeros. Every bid may ask.
+   */
   public static String plain(String id) {
     String bare = unguarded(id);
-    return bare.startsWith("0") && DIGITS.matcher(bare).matches() ? unpadded(bare) : bare;
+    if (!bare.startsWith("0") && !bare.startsWith("+")) {
+      return bare;
+    }
+    String digits = bare.startsWith("+") ? bare.substring(1) : bare;
+    return DIGITS.matcher(digits).matches() ? unpadded(digits) : bare;
   }
 
   /** An id that is a number without the zeros that end its fraction, or else the id itself. */

@@ -20,12 +20,15 @@ import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.LowerReserve;
+import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a replay makes of the room's bids, and of what was said at the hammer. */
@@ -96,6 +99,20 @@ class RoomReplayTest {
 
   private void adjust(Adjust.Builder adjust) {
     accepted(room.send(room.staff().setAdjust(adjust.setLot("1"))));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,OPEN p12 110", "250,OPEN p12 260", "900,OPEN p11 550"})
+  void aMaximumThatACorrectedBidMeetsIsCheckedFirst(long limit, String standing) {
+    long slip = commission(11, 500);
+    accepted(room.max("p11", "1", 800));
+    var leader = BidderSpec.newBuilder().setBidder("p11");
+    accepted(
+        room.put(
+            limit == 0
+                ? leader.setStatus(RegistrationStatus.DECLINED)
+                : leader.setLimit(pounds(limit))));
+    assertThat(correct(slip, 12)).isEqualTo(standing);
   }
 
   @Test

@@ -132,7 +132,16 @@ class FilesAfterUpgradeTest {
   @ParameterizedTest
   @CsvSource(
       quoteCharacter = '"',
-      value = {"ada,'100,100", "ada,100,'100", "ada,'v7,V7", "'100,,100", "100,,'100", "042,,42"})
+      value = {
+        "ada,'100,100",
+        "ada,100,'100",
+        "ada,'v7,V7",
+        "'100,,100",
+        "100,,'100",
+        "042,,42",
+        "+44,,44",
+        "ada,+44,44"
+      })
   void aSellerIsKnownWithOrWithoutAnApostropheOrZeros(
       String id, @Nullable String code, String consignor) {
     accepted(lots(lot("2").setConsignor(consignor)));

@@ -1,0 +1,13 @@
+# Correcting a paddle let a barred bidder's maximum bid on
+
+**Found by** a separately run test of the saleroom.
+
+**How it showed.** Ben's commission bid of 500 was entered under Ada's paddle. Ada left 800 and led at 100, and the house barred her. The clerk corrected the paddle, and she bought the lot for 550.
+
+**Cause.** [An earlier fix](paddle-correction-lifts-hammer.md) stopped checking other bids when only a name changes. But a bid that is taken from the leader becomes a rival, so her maximum acted further than it ever had, unchecked.
+
+**Fix.** In that case, before the hammer, the leader's maximum is first cut on the old lot, as any rival's bid would have had it cut. It is then replayed at what is left. Nobody else's maximum can go further than it did, since all of those were used up.
+
+**Cost.** None.
+
+**Test.** `RoomReplayTest.aMaximumThatACorrectedBidMeetsIsCheckedFirst`.
