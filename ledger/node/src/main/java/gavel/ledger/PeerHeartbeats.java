@@ -102,6 +102,7 @@ final class PeerHeartbeats {
     PeerHeartbeat.Builder heartbeat =
         PeerHeartbeat.newBuilder()
             .setWallTime(loop.wallMillis())
+            .setClock(loop.millis())
             .setLeaving(agent.isLeaving())
             .setCold(agent.isCold())
             .setFormat(format)

@@ -16,6 +16,7 @@ import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.wire.Message;
+import java.util.List;
 
 /**
  * Vets what other ledger nodes send, and hands it to the replicas and to those who judge health.
@@ -55,7 +56,7 @@ final class PeerMessages {
 
   void received(Link link, Message message) {
     checkForAbsence();
-    if (isBelieved(link, message)) {
+    if (isBelieved(link, message) && !isInQuestion()) {
       fromPeer(link, message);
     }
   }
@@ -90,14 +91,26 @@ final class PeerMessages {
   }
 
   private void checkForAbsence() {
-    if (vetting.hasBeenAway(this::isAlone)) {
-      distrustDisk();
+    switch (vetting.checkForAbsence(this::fellowVoters)) {
+      case ASK_FELLOWS -> peers.closeAll();
+      case DISTRUST_DISK -> distrustDisk();
+      case NONE -> {}
     }
   }
 
-  private boolean isAlone() {
+  /** The message that has just been vetted may have settled it. */
+  private boolean isInQuestion() {
+    if (vetting.isInQuestion()) {
+      checkForAbsence();
+    }
+    return vetting.isInQuestion();
+  }
+
+  private List<List<String>> fellowVoters() {
     return replicas.all().stream()
-        .allMatch(replica -> replica.raft().membership().getVotersCount() <= 1);
+        .map(replica -> replica.raft().membership().getVotersList())
+        .map(voters -> voters.stream().filter(voter -> !voter.equals(name)).toList())
+        .toList();
   }
 
   private void distrustDisk() {

@@ -11,6 +11,7 @@ import gavel.ports.OwnCluster;
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.wire.Node;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the production ledger node, and has a disk and a wall clock. */
@@ -53,6 +54,12 @@ final class Machine {
   private final Scenario scenario;
   private final long skew;
   private @Nullable Running running;
+
+  /** Of the monotonic clock, which processes share until a reboot. */
+  private @Nullable Long clockOrigin;
+
+  /** A virtual machine, saved with its memory while its node was down. */
+  record Snapshot(SimDisk.Image disk, long witness, long nanos) {}
 
   /** One start of the node. */
   record Running(SimProcess process, LedgerNode node) {}
@@ -98,6 +105,7 @@ final class Machine {
     }
     world.note(() -> name + " starts");
     var process = new SimProcess(world, network, name, Link.Role.LEDGER, () -> skew + clockStep);
+    process.origin = Objects.requireNonNullElse(clockOrigin, process.origin);
     process.format = format;
     process.cluster = new OwnCluster(pin, "", past);
     Disk opened = disk.open(process);
@@ -124,10 +132,32 @@ final class Machine {
   void stop(boolean machineLives) {
     world.note(() -> name + (machineLives ? " is killed" : " loses power"));
     if (running != null) {
+      clockOrigin = running.process().origin;
       running.process().kill(machineLives);
       running = null;
     }
+    clockOrigin = machineLives ? clockOrigin : null;
     disk.interrupt(machineLives);
+  }
+
+  /** Kills the node first. */
+  Snapshot snapshot() {
+    stop(true);
+    return new Snapshot(
+        disk.backUp(), disk.read(), Objects.requireNonNull(clockOrigin) + world.nanos());
+  }
+
+  /** Its monotonic clock goes on from the snapshot, and its wall clock shows it no absence. */
+  void revertTo(Snapshot snapshot) {
+    stop(true);
+    revertFilesTo(snapshot);
+    clockOrigin = snapshot.nanos() - world.nanos();
+  }
+
+  /** Puts back the disk and the witness's mark, and no clock. */
+  void revertFilesTo(Snapshot snapshot) {
+    disk.restore(snapshot.disk());
+    disk.write(snapshot.witness());
   }
 
   /** From now on it starts without being told to found a cluster. */

@@ -41,7 +41,10 @@ final class SimProcess implements Loop, Network {
   private final World world;
   private final SimNetwork network;
   private final LongSupplier clockError;
-  private long origin;
+
+  /** Of its monotonic clock. */
+  long origin;
+
   private final Queue<Runnable> postponed = new ArrayDeque<>();
   private boolean alive = true;
   private boolean paused;

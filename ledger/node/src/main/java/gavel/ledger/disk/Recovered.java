@@ -4,6 +4,7 @@ import gavel.consensus.SavedState;
 import gavel.ports.Affiliations;
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.disk.Checkpoint;
+import gavel.protocol.disk.ClockReading;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
 import java.util.Collections;
@@ -29,6 +30,7 @@ public final class Recovered {
   private final SortedMap<Integer, Shard> shards = new TreeMap<>();
   private final Map<String, Long> generations = new TreeMap<>();
   private final Map<String, Long> othersProgress = new TreeMap<>();
+  private final Map<String, ClockReading> othersClocks = new TreeMap<>();
   private long progress;
   private Affiliation affiliation = Affiliations.NONE;
   private long folder;
@@ -92,6 +94,10 @@ public final class Recovered {
     return Collections.unmodifiableMap(othersProgress);
   }
 
+  Map<String, ClockReading> othersClocks() {
+    return Collections.unmodifiableMap(othersClocks);
+  }
+
   /** Whether the witness shows that this disk has forgotten no sync. */
   public boolean trusted() {
     return trusted;
@@ -111,6 +117,7 @@ public final class Recovered {
     folder = batch.getFolder() == 0 ? folder : batch.getFolder();
     progress = batch.getProgress();
     othersProgress.putAll(batch.getOthersProgressMap());
+    othersClocks.putAll(batch.getOthersClocksMap());
     lastBatchId = batch.getMark();
     generations.putAll(batch.getGenerationsMap());
     trusted |= batch.getMark() == witnessed;

@@ -2,6 +2,7 @@ package gavel.ledger.disk;
 
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.disk.Checkpoint;
+import gavel.protocol.disk.ClockReading;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class WalWriter {
   private final long segmentBytes;
   private final Map<String, Long> generations;
   private final Map<String, Long> othersProgress;
+  private final Map<String, ClockReading> othersClocks;
   private long progress;
   private Affiliation affiliation;
   private long folder;
@@ -65,6 +67,7 @@ public final class WalWriter {
     this.segmentBytes = segmentBytes;
     generations = new TreeMap<>(recovered.generations());
     othersProgress = new TreeMap<>(recovered.othersProgress());
+    othersClocks = new TreeMap<>(recovered.othersClocks());
     progress = recovered.progress();
     affiliation = recovered.affiliation();
     folder = recovered.folder();
@@ -116,6 +119,16 @@ public final class WalWriter {
     next.putOthersProgress(name, theirs);
   }
 
+  public ClockReading clockOf(String name) {
+    return othersClocks.getOrDefault(name, ClockReading.getDefaultInstance());
+  }
+
+  /** Like {@link #setProgressOf}. */
+  public void setClockOf(String name, ClockReading reading) {
+    othersClocks.put(name, reading);
+    next.putOthersClocks(name, reading);
+  }
+
   /** Gives an idle WAL writer an empty batch to sync, so that the disk can be timed. */
   public void probe(Runnable synced) {
     if (!syncing && waiting.isEmpty()) {
@@ -158,7 +171,8 @@ public final class WalWriter {
       checkpointDue = segmentBytes;
       next.setCheckpoint(checkpoint)
           .putAllGenerations(generations)
-          .putAllOthersProgress(othersProgress);
+          .putAllOthersProgress(othersProgress)
+          .putAllOthersClocks(othersClocks);
       next.setAffiliation(affiliation).setFolder(folder);
     }
   }

@@ -23,6 +23,7 @@ public final class Generations {
   private final Loop loop;
   private final RandomGenerator random;
   private final WalWriter walWriter;
+  private final PeerClocks clocks;
   private final Map<String, Long> newest;
   private final Map<String, Long> synced;
 
@@ -34,7 +35,10 @@ public final class Generations {
     this.walWriter = walWriter;
     newest = new HashMap<>(recovered.generations());
     synced = new HashMap<>(newest);
+    clocks = new PeerClocks(loop, walWriter);
     if (!recovered.trusted()) {
+      // This machine's own clock may have begun again.
+      newest.keySet().forEach(clocks::forget);
       beginAfter(of(self));
     }
   }
@@ -44,6 +48,11 @@ public final class Generations {
    */
   public static long firstAt(long wallMillis) {
     return wallMillis << RANDOM_BITS;
+  }
+
+  /** Each node's clock in its newest generation. */
+  PeerClocks clocks() {
+    return clocks;
   }
 
   /** Zero if none is known. */
@@ -75,6 +84,7 @@ public final class Generations {
   /** It is on disk no later than any entry that this node takes from now on. */
   void record(String node, long generation) {
     newest.put(node, generation);
+    clocks.forget(node);
     walWriter.addGeneration(node, generation, () -> synced.put(node, generation));
   }
 }

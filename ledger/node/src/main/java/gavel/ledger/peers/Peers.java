@@ -242,6 +242,10 @@ public final class Peers {
         });
   }
 
+  public void closeAll() {
+    peers.values().stream().flatMap(peer -> peer.links.stream()).toList().forEach(Link::close);
+  }
+
   /** Writes what is queued for a node without waiting for the end of the turn. */
   public void flush(String name) {
     Peer peer = peers.get(name);
@@ -255,7 +259,14 @@ public final class Peers {
     if (peer == null || peer.links.isEmpty()) {
       return false;
     }
-    peer.links.getLast().send(message);
+    // A link's first message may say that this node has gone back, and must send no entries.
+    boolean entries = message.getReplication().getRaft().hasAppend();
+    for (int i = peer.links.size() - 1; i >= 0; i--) {
+      if (!entries || !unheard.containsKey(peer.links.get(i))) {
+        peer.links.get(i).send(message);
+        break;
+      }
+    }
     return true;
   }
 

@@ -4,9 +4,11 @@ import gavel.directory.Agent;
 import gavel.ports.Link;
 import gavel.protocol.wire.PeerHeartbeat;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,22 +58,27 @@ public final class Vetting {
   }
 
   /**
-   * Call at each tick, and before each message. Returns whether this node has been away for so long
-   * that it has begun a new generation, in which nothing is proven.
+   * Call at each tick, and before each message. If the disk is to be distrusted, a new generation
+   * has begun.
    *
-   * @param isAlone whether no shard here has another voter, who could prove it again
+   * @param fellows the other voters of each shard that this node holds
    */
-  public boolean hasBeenAway(BooleanSupplier isAlone) {
-    if (absences.endsOne() && !isAlone.getAsBoolean()) {
+  public Absences.Step checkForAbsence(Supplier<List<List<String>>> fellows) {
+    Absences.Step step = absences.advance(fellows);
+    if (step == Absences.Step.DISTRUST_DISK) {
       generations.beginAfter(generations.of(self));
       LOG.warn("this node has not run for a while, so this disk must be proven again");
-      return true;
     }
     // Until the disk has the new generation, a restart must find the absence again.
-    if (generations.isSynced(self)) {
+    if (!isInQuestion() && generations.isSynced(self)) {
       absences.tellWitness();
     }
-    return false;
+    return step;
+  }
+
+  /** Whether this node is back from an absence, and its fellows have yet to say what they saw. */
+  public boolean isInQuestion() {
+    return absences.isInQuestion();
   }
 
   /** Says who this node is, and what it knows of these others. */
@@ -83,6 +90,8 @@ public final class Vetting {
   /** Tells one node how far it had got, which shows it if its witness went back with its disk. */
   public void remind(PeerHeartbeat.Builder heartbeat, String to) {
     heartbeat.setYourProgress(generations.progressOf(to));
+    generations.clocks().least(to).ifPresent(heartbeat::setYourClock);
+    absences.leftAt(to).ifPresent(heartbeat::setYouLeftAt);
   }
 
   /** Notes the sender's own generation, even if nothing else that it says is believed yet. */
@@ -107,10 +116,9 @@ public final class Vetting {
       untold.remove(link.peer());
     }
     noteProgress(link, heartbeat);
+    noteClocks(link.peer(), heartbeat);
     long own = heartbeat.getGenerationsOrDefault(self, 0);
-    boolean wentBack =
-        own == generations.of(self) && heartbeat.getYourProgress() > generations.progressOf(self);
-    if (own > generations.of(self) || wentBack) {
+    if (own > generations.of(self) || (own == generations.of(self) && wentBack(heartbeat))) {
       generations.beginAfter(own);
       LOG.atWarn()
           .addKeyValue("says", link.peer())
@@ -119,6 +127,27 @@ public final class Vetting {
       return News.OUTLIVED;
     }
     return news == News.NONE && isOutlived(link) ? News.SENDER_OUTLIVED : news;
+  }
+
+  private boolean wentBack(PeerHeartbeat reminder) {
+    return reminder.getYourProgress() > generations.progressOf(self)
+        || (reminder.hasYourClock() && generations.clocks().hasLostTime(reminder.getYourClock()));
+  }
+
+  private void noteClocks(String peer, PeerHeartbeat heartbeat) {
+    // Any other may have been waiting in a link since before the absence.
+    if (heartbeat.hasYourClock()) {
+      absences.answered(
+          peer,
+          heartbeat.hasYouLeftAt()
+              ? OptionalLong.of(heartbeat.getYouLeftAt())
+              : OptionalLong.empty());
+    }
+    if (heartbeat.hasClock()
+        && heartbeat.getGenerationsOrDefault(peer, 0) == generations.of(peer)) {
+      generations.clocks().heard(peer, heartbeat.getClock());
+      absences.heard(peer, heartbeat.getClock());
+    }
   }
 
   /** A node that went back with its witness may send entries before it reads that it has. */

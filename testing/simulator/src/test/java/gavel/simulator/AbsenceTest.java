@@ -1,0 +1,213 @@
+package gavel.simulator;
+
+import static gavel.simulator.Site.A_WHILE_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.ledger.disk.DamagedDiskException;
+import gavel.protocol.Epoch;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.Vouch;
+import gavel.protocol.raft.Waiver;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that were stopped or paused for long, and may have missed a vouch. */
+class AbsenceTest {
+  @Test
+  void aLedgerThatIsAloneGoesOnAfterALongSleep() {
+    var site = new Site(0, 3).foundedByOne();
+    SimProcess sleeper = Objects.requireNonNull(site.a.running()).process();
+    sleeper.pause();
+    site.world.run(A_WHILE_MILLIS + 1000);
+    sleeper.resume();
+    site.world.run(A_WHILE_MILLIS);
+
+    assertThat(Cluster.replicasOn(site.a)).isNotEmpty().allMatch(ReplicaStatus::getOwner);
+  }
+
+  /** To both of them, it is as if A had been put back to a snapshot from before B's last bids. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aNodeThatHasSleptLongFormsNoQuorumWithOneThatWasAwayAllAlong(int seed) {
+    var site = new Site(seed, 3).founded().bid();
+    site.c.stop(true);
+    site.bid();
+    SimProcess sleeper = Objects.requireNonNull(site.a.running()).process();
+    sleeper.pause();
+    site.world.run(A_WHILE_MILLIS + 1000);
+
+    site.b.stop(true);
+    site.c.start();
+    sleeper.resume();
+
+    site.assertNothingIsProvenOn(site.a);
+    assertThat(Cluster.replicasOn(site.c)).noneMatch(ReplicaStatus::getOwner);
+    site.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aStoppedMajorityThatAVouchNamedLostFormsNoSecondGroup(int seed) {
+    var site = new Site(seed, 3).founded().bid();
+    List<Machine> lost = List.of(site.a, site.b);
+    lost.forEach(machine -> machine.stop(true));
+    Machine.Snapshot left = site.a.snapshot();
+    long ranAt = site.a.disk.ranAt();
+    site.a.stop(false);
+    site.a.disk.wipe();
+    site.a.stopFounding();
+    site.a.start();
+    site.operator.vouch(List.of(site.a.name, site.b.name), () -> true);
+    site.awaitLeadersOn(site.c);
+    site.world.run(2 * A_WHILE_MILLIS);
+    assertThat(site.operator.hasVouched()).isTrue();
+
+    List.of(site.a, site.c).forEach(machine -> machine.stop(true));
+    site.a.revertFilesTo(left);
+    site.a.disk.setRanAt(ranAt);
+    lost.forEach(Machine::start);
+
+    lost.forEach(site::assertNothingIsProvenOn);
+  }
+
+  /** They hear just what they would if C had died. */
+  @Test
+  @Tag("known-limit")
+  void aMajorityThatAVouchNamedLostGoesOnIfItWasOnlyCutOff() {
+    var site = new Site(0, 3).founded().bid();
+    Disaster.isolate(site.cluster, site.c);
+    site.c.stop(false);
+    site.c.start();
+    site.world.run(2000);
+    Vouch.Builder vouch = Vouch.newBuilder();
+    Waiver.Builder waiver = Waiver.newBuilder().addLost(site.a.name).addLost(site.b.name);
+    waiver.setTerm(Epoch.start(1));
+    Cluster.replicasOn(site.c).forEach(it -> vouch.putShards(it.getShard(), waiver.build()));
+    site.operator.tell(site.c.name, vouch.build());
+    site.world.run(2 * A_WHILE_MILLIS);
+
+    assertThat(Cluster.replicasOn(site.c)).allMatch(it -> Epoch.of(it.getFencingToken()) == 1);
+    assertThat(Cluster.replicasOn(site.a)).noneMatch(it -> it.getLeader().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLongStopOrPauseBesideADeadNodeNeedsNoVouch(int seed) {
+    var site = new Site(seed, 3).founded().bid();
+    site.c.stop(false);
+    for (Machine machine : List.of(site.a, site.b)) {
+      site.bid();
+      machine.stop(true);
+      site.world.run(6 * A_WHILE_MILLIS);
+      machine.start();
+      assertGoesOn(site, machine);
+
+      SimProcess sleeper = Objects.requireNonNull(machine.running()).process();
+      sleeper.pause();
+      site.world.run(A_WHILE_MILLIS + 1000);
+      sleeper.resume();
+      assertGoesOn(site, machine);
+    }
+    site.assertNothingIsLost();
+  }
+
+  private static void assertGoesOn(Site site, Machine machine) {
+    site.world.run(A_WHILE_MILLIS);
+    assertThat(Cluster.replicasOn(machine))
+        .isNotEmpty()
+        .allMatch(it -> it.getProven() && !it.getLeader().isEmpty());
+  }
+
+  /** C may have been vouched for while both were away, so neither can speak for the other. */
+  @Test
+  void twoNodesWhoseLongPausesOverlapWaitForTheThird() {
+    var site = new Site(0, 3).founded().bid();
+    site.c.stop(true);
+    SimProcess first = Objects.requireNonNull(site.a.running()).process();
+    SimProcess second = Objects.requireNonNull(site.b.running()).process();
+    for (Runnable step : List.<Runnable>of(first::pause, second::pause, second::resume)) {
+      site.world.run(A_WHILE_MILLIS + 1000);
+      step.run();
+    }
+    first.resume();
+
+    List.of(site.a, site.b).forEach(site::assertNothingIsProvenOn);
+    site.assertNothingIsLost();
+  }
+
+  @Test
+  void aStepOfAWallClockStopsNoBareQuorum() {
+    var site = new Site(0, 3).founded();
+    site.c.stop(false);
+    site.b.clockStep = -12_000;
+    site.world.run(2000);
+    site.b.clockStep = 0;
+    site.world.run(2000);
+
+    assertThat(Cluster.replicasOn(site.b)).isNotEmpty().allMatch(ReplicaStatus::getProven);
+    site.bid();
+  }
+
+  @Test
+  void aLongStopWithNoRebootWaitsForNoUnknownSeed() {
+    var site = new Site(0, 3).founded().bid();
+    site.first().forEach(machine -> machine.stop(true));
+    site.world.run(2 * A_WHILE_MILLIS);
+    site.first().forEach(machine -> machine.seeds = List.of(site.a.name, "never set up"));
+    site.first().forEach(Machine::start);
+
+    site.await(site.cluster::isWhole);
+  }
+
+  @Test
+  void shardsResumeAfterALongStopOfTheOnlyNodeThatTheOthersReach() {
+    var site = new Site(0, 3).founded();
+    var there = new SimNetwork.Cut(List.of(site.a.name), List.of(site.b.name));
+    var back = new SimNetwork.Cut(List.of(site.b.name), List.of(site.a.name));
+    List.of(there, back).forEach(site.cluster.network::cut);
+    site.c.stop(true);
+    site.world.run(A_WHILE_MILLIS + 1000);
+    site.c.start();
+
+    site.awaitLeadersOn(site.c);
+    site.bid();
+  }
+
+  @Test
+  void twoNodesThatAreRestartedPromptlyGoOnWithoutTheThird() {
+    var site = new Site(0, 3).founded().bid();
+    site.c.stop(false);
+    site.world.run(2 * A_WHILE_MILLIS);
+    List.of(site.a, site.b).forEach(machine -> machine.stop(true));
+    site.world.run(A_WHILE_MILLIS / 2);
+    List.of(site.a, site.b).forEach(Machine::start);
+
+    site.awaitLeadersOn(site.a);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDiskWhoseCommitsAVouchGaveUpIsSetAside(int seed) {
+    var site = new Site(seed, 3).founded();
+    site.c.stop(true);
+    for (int round = 0; round < 5; round++) {
+      site.bid();
+    }
+    List.of(site.a, site.b).forEach(machine -> machine.stop(false));
+    site.a.disk.wipe();
+    site.a.stopFounding();
+    List.of(site.a, site.c).forEach(Machine::start);
+    site.operator.vouch(List.of(site.a.name, site.b.name), () -> true);
+    site.awaitLeadersOn(site.c);
+
+    site.b.start();
+
+    assertThatThrownBy(() -> site.world.run(A_WHILE_MILLIS))
+        .isInstanceOf(DamagedDiskException.class);
+  }
+}

@@ -1,0 +1,92 @@
+package gavel.simulator;
+
+import static gavel.simulator.Site.A_WHILE_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.directory.ReplicaStatus;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster's first node, on a disk that is empty or names no other. */
+class SoleFounderTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anOldDiskOfASoleFounderWaitsThoughNothingNamesTheOthers(int seed) {
+    var site = new Site(seed, 3).foundedByOne();
+    SimDisk.Image alone = site.a.disk.backUp();
+    site.grow().bid();
+
+    site.cutPower();
+    site.a.disk.restore(alone);
+    site.a.start();
+
+    site.assertNothingIsProvenOn(site.a);
+    site.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSoleFounderThatIsAloneGoesOnAfterAVouch(int seed) {
+    var site = new Site(seed, 3).foundedByOne();
+    site.a.stop(false);
+    site.a.start();
+    site.assertNothingIsProvenOn(site.a);
+
+    site.operator.vouch(List.of(), () -> true);
+
+    site.await(() -> Cluster.replicasOn(site.a).stream().allMatch(ReplicaStatus::getOwner));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aWipedFounderFoundsNothingWhileItsSeedsAreSilent(int seed) {
+    var site = new Site(seed, 3).foundedByOne().grow().bid();
+
+    site.cutPower();
+    site.a.disk.wipe();
+    site.a.seeds = site.b.seeds;
+    site.a.start();
+
+    site.assertNothingIsProvenOn(site.a);
+    site.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aClusterFoundedAgainWithNoSeedsIsNotBelieved(int seed) {
+    var site = new Site(seed, 3).foundedByOne().grow().bid();
+    site.cutPower();
+    site.a.disk.wipe();
+    List<String> gateways = site.cluster.gateways.stream().map(it -> it.process.name).toList();
+    var cut = new SimNetwork.Cut(gateways, List.of(site.a.name));
+    site.cluster.network.cut(cut);
+    for (int start = 0; start < 3; start++) {
+      site.a.stop(true);
+      site.a.start();
+      site.world.run(4000);
+    }
+    site.cluster.network.mend(cut);
+    site.world.run(A_WHILE_MILLIS);
+    assertThat(site.cluster.gateways)
+        .as("before the others return and have it held")
+        .flatMap(gateway -> gateway.process.links)
+        .noneMatch(link -> link.peer().equals(site.a.name));
+
+    List.of(site.b, site.c).forEach(Machine::start);
+
+    site.world.run(A_WHILE_MILLIS);
+    assertThat(site.a.affiliation().getId())
+        .isNotEmpty()
+        .isNotEqualTo(site.b.affiliation().getId());
+    assertThat(site.cluster.gateways)
+        .flatMap(gateway -> gateway.process.links)
+        .isNotEmpty()
+        .noneMatch(link -> link.peer().equals(site.a.name));
+
+    site.a.stop(false);
+    site.a.disk.wipe();
+    site.a.stopFounding();
+    site.assertNothingIsLost();
+  }
+}
