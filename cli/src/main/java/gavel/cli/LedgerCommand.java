@@ -166,7 +166,7 @@ final class LedgerCommand implements Callable<Integer> {
     var notes = new NodeNotes(node.secretsFile(), name, address());
     var past = new OwnCluster.Past(notes.clusters(), nodes(notes.peers()));
     var cluster = new OwnCluster(secrets.pinnedCluster(), clusterToJoin(secrets), past);
-    var settings = LedgerSettings.of(place(past.peers()), electionMillis);
+    var settings = LedgerSettings.of(place(), electionMillis);
     if (archiveDays < 1) {
       throw new CommandFailure("--archive-days must be at least 1");
     }
@@ -243,7 +243,7 @@ final class LedgerCommand implements Callable<Integer> {
     return toJoin;
   }
 
-  private Settings place(List<Node> notedPeers) {
+  private Settings place() {
     List<Node> founding = nodes(founders);
     if (founding.stream().anyMatch(founder -> founder.getName().isEmpty())) {
       throw new CommandFailure("--found takes NAME=HOST:PORT for each node");
@@ -256,14 +256,11 @@ final class LedgerCommand implements Callable<Integer> {
       throw new CommandFailure(
           "give --seed to join a cluster or to wait for 'gavel init', or --found to start a new one");
     }
-    List<Node> known = new ArrayList<>(seeds.isEmpty() ? founding : nodes(seeds));
-    if (founding.size() == 1) {
-      known.addAll(notedPeers);
-      // A new machine has no notes, and cannot tell its first start from one in place of a lost
-      // founder. On loopback, the rest of that cluster would have been lost with it.
-      if (!listen.getAddress().isLoopbackAddress()) {
-        founding = List.of();
-      }
+    List<Node> known = seeds.isEmpty() ? founding : nodes(seeds);
+    // A new machine has no notes, and cannot tell its first start from one in place of a lost
+    // founder. Only a trial with one replica on loopback does without an operator's word.
+    if (founding.size() == 1 && (replicas > 1 || !listen.getAddress().isLoopbackAddress())) {
+      founding = List.of();
     }
     return new Settings(
         name,

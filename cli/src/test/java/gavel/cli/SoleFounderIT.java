@@ -17,6 +17,7 @@ class SoleFounderIT extends SingleLedgers {
   @Test
   void onAnEmptyDiskItWaitsForThoseWhoJoinedItAndThenJoinsThem() throws Exception {
     found("disk");
+    operate("init").succeeded();
     join(1);
     join(2);
     awaitStatus("l0 l1 l2");
@@ -27,7 +28,7 @@ class SoleFounderIT extends SingleLedgers {
 
     found("new disk");
 
-    assertThat(awaitStatus("not founding", "Healthy")).contains(address(1), address(2));
+    assertThat(operate("init").err()).contains("not founding", address(1), address(2));
     operate("vouch", "--no-old-disks").failedWithOneLine("waiting for that word");
     join(1);
     join(2);
@@ -54,6 +55,14 @@ class SoleFounderIT extends SingleLedgers {
 
     awaitStatus("Healthy");
     assertThat(temp.resolve("disk.log")).content().contains("cannot note which nodes join");
+  }
+
+  /** Its first start looks just like one on a new machine, in place of a cluster that has grown. */
+  @Test
+  void oneThatExpectsOthersFoundsOnlyAtAnOperatorsCommand() throws Exception {
+    found("disk");
+
+    assertThat(awaitStatus("run gavel init", "Cluster ")).contains("run gavel init");
   }
 
   @Test

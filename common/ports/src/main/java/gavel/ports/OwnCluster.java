@@ -62,6 +62,11 @@ public final class OwnCluster {
     return isLatest() ? past.peers() : List.of();
   }
 
+  /** Nodes that this ledger has known in the last cluster that it ran in, whatever its folder. */
+  public List<Node> lastPeers() {
+    return past.peers();
+  }
+
   private boolean isLatest() {
     return !past.clusters().isEmpty() && past.clusters().getLast().equals(affiliation.getId());
   }

@@ -1,6 +1,7 @@
 package gavel.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -35,7 +36,10 @@ public final class MappedWitness implements Witness {
   /** Likewise. */
   private static final int RAN_AT = 32;
 
-  private static final int BYTES = 40;
+  /** Likewise. The inode of the last start's marker. */
+  private static final int START = 40;
+
+  private static final int BYTES = 48;
 
   private final MappedByteBuffer words;
 
@@ -53,7 +57,7 @@ public final class MappedWitness implements Witness {
       words = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
     }
     var writtenIn = new UUID(words.getLong(BOOT_HIGH), words.getLong(BOOT_LOW));
-    long inode = (Long) Files.getAttribute(file, "unix:ino");
+    long inode = inode(file);
     boolean copied = words.getLong(INODE) != inode && words.getLong(INODE) != 0;
     if (copied || (!writtenIn.equals(boot) && !writtenIn.equals(NO_BOOT))) {
       write(NONE);
@@ -61,6 +65,25 @@ public final class MappedWitness implements Witness {
     words.putLong(INODE, inode);
     words.putLong(BOOT_HIGH, boot.getMostSignificantBits());
     words.putLong(BOOT_LOW, boot.getLeastSignificantBits());
+  }
+
+  /**
+   * Replaces an empty file, and notes its inode. Bytes that are put back in place then name the
+   * file of an earlier start, and their mark is forgotten.
+   */
+  void beginStart(Path marker) throws IOException {
+    long last = words.getLong(START);
+    if (last != 0 && !(Files.exists(marker) && inode(marker) == last)) {
+      write(NONE);
+    }
+    Path next = Files.write(Path.of(marker + ".next"), new byte[0]);
+    // A crash before the new one is noted must not cost the mark.
+    words.putLong(START, 0);
+    words.putLong(START, inode(Files.move(next, marker, ATOMIC_MOVE)));
+  }
+
+  private static long inode(Path file) throws IOException {
+    return (Long) Files.getAttribute(file, "unix:ino");
   }
 
   static Path pathFor(Path witnessDir, String key) {

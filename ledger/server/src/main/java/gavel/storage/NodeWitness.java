@@ -11,7 +11,7 @@ import java.nio.file.Path;
  * that was left behind with an old disk.
  */
 final class NodeWitness implements Witness {
-  private final Witness byFolder;
+  private final MappedWitness byFolder;
   private final Witness byNode;
 
   NodeWitness(Path witnessDir, Path dataDir, String name, String address) throws IOException {
@@ -19,6 +19,7 @@ final class NodeWitness implements Witness {
     // Containers on one host may each have their own folder at the same path.
     String folder = name + " in " + path;
     byFolder = new MappedWitness(inherited(witnessDir, folder, path));
+    byFolder.beginStart(Path.of(MappedWitness.pathFor(witnessDir, folder) + ".start"));
     String node = name + "@" + address;
     byNode = new MappedWitness(MappedWitness.pathFor(witnessDir, node));
     Path lastNode = inherited(witnessDir, "node of " + folder, "node of " + path);

@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +47,23 @@ class NodeWitnessTest {
     new MappedWitness(file).write(7);
     Files.move(Files.copy(file, memory.resolve("copy")), file, StandardCopyOption.REPLACE_EXISTING);
     assertThat(new MappedWitness(file).read()).isEqualTo(Witness.NONE);
+  }
+
+  @Test
+  void bytesFromAnEarlierStartSpeakForNothingWhenPutBackInPlace() throws IOException {
+    open("/a", "host:1").write(7);
+    Map<Path, byte[]> saved = new HashMap<>();
+    try (var files = Files.walk(memory)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        saved.put(file, Files.readAllBytes(file));
+      }
+    }
+    open("/a", "host:1").write(9);
+    for (var file : saved.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+
+    assertThat(open("/a", "host:1").read()).isEqualTo(Witness.NONE);
   }
 
   @Test

@@ -160,6 +160,12 @@ final class Machine {
     disk.write(snapshot.witness());
   }
 
+  /** Sets {@link #past} to what the running node knows. */
+  void notePeers() {
+    List<Node> peers = Objects.requireNonNull(running).node().agent().nodes();
+    past = new OwnCluster.Past(List.of(affiliation().getId()), peers);
+  }
+
   /** From now on it starts without being told to found a cluster. */
   void stopFounding() {
     founders = List.of();

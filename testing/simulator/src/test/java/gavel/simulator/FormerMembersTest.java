@@ -3,7 +3,6 @@ package gavel.simulator;
 import static gavel.simulator.Site.A_WHILE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.ports.OwnCluster;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Node;
@@ -53,10 +52,7 @@ class FormerMembersTest {
   void oldDisksWaitForLaterNodesThatTheirMachinesHaveNoted(int seed) {
     var site = new Site(seed, 6);
     site.copyTheFirstBeforeTheRestJoin().drainTheFirst().bid();
-    for (Machine machine : site.first()) {
-      List<Node> peers = Objects.requireNonNull(machine.running()).node().agent().nodes();
-      machine.past = new OwnCluster.Past(List.of(machine.affiliation().getId()), peers);
-    }
+    site.first().forEach(Machine::notePeers);
 
     site.assertOldDisksWaitWhileTheRestAreDown();
   }

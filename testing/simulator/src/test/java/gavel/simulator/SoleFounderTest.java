@@ -3,13 +3,41 @@ package gavel.simulator;
 import static gavel.simulator.Site.A_WHILE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster's first node, on a disk that is empty or names no other. */
 class SoleFounderTest {
+  @Test
+  void anInitOnItsEmptiedFolderWaitsForThePeersThatItNoted() {
+    var site = new Site(0, 3).foundedByOne().grow().bid();
+    site.a.notePeers();
+    site.cutPower();
+    site.a.disk.wipe();
+    site.a.stopFounding();
+    List<SimNetwork.Cut> cuts =
+        List.of(
+            new SimNetwork.Cut(
+                site.cluster.gateways.stream().map(it -> it.process.name).toList(),
+                List.of(site.a.name)));
+    cuts.forEach(site.cluster.network::cut);
+    site.a.start();
+    Ask.Builder init = Ask.newBuilder();
+    init.getInitBuilder().addFoundersBuilder().setName(site.a.name).setAddress(site.a.name);
+    for (int second = 0; second < 10; second++) {
+      site.operator.ask(site.a.name, init, _ -> {});
+      site.world.run(1000);
+    }
+
+    assertThat(site.a.affiliation().getId()).isEmpty();
+    cuts.forEach(site.cluster.network::mend);
+    site.assertNothingIsLost();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void anOldDiskOfASoleFounderWaitsThoughNothingNamesTheOthers(int seed) {

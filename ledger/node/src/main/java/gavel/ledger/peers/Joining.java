@@ -135,7 +135,9 @@ public final class Joining {
   }
 
   private List<String> seeds() {
-    return Stream.concat(founders.stream(), place.seeds().stream())
+    List<Node> noted = founders.isEmpty() ? List.of() : own.lastPeers();
+    return Stream.of(founders, place.seeds(), noted)
+        .flatMap(List::stream)
         .filter(seed -> !seed.getName().equals(place.name()))
         .map(Node::getAddress)
         .filter(address -> !address.equals(place.address()))
@@ -251,12 +253,12 @@ public final class Joining {
                 seed ->
                     isAmong(founders, seed)
                         ? isAmong(voters, seed)
-                        : sole || waited < Deadlines.SILENT_SEED)
+                        : sole || isAmong(own.lastPeers(), seed) || waited < Deadlines.SILENT_SEED)
             .toList();
     if (!awaited.isEmpty()) {
       await(
           "not founding a cluster until these nodes say that they are in none; start them, or"
-              + " leave them out of --seed and --found: "
+              + " leave them out of --seed, --found and the notes in SECRETS.peers: "
               + String.join(", ", awaited));
     } else if (!voters.getFirst().getName().equals(place.name())) {
       await("waiting for " + voters.getFirst().getName() + " to found the cluster");
