@@ -37,7 +37,7 @@ class RestoredMemoryIT extends SingleLedgers {
     }
     start(0, 1);
 
-    assertThat(awaitLog("read the log")).contains("witnessed=false");
+    assertThat(awaitLog("read the log")).contains("witnessed=\"false\"");
   }
 
   /** A time namespace gives the ledger the clock that a restored virtual machine would. */
@@ -49,7 +49,7 @@ class RestoredMemoryIT extends SingleLedgers {
     start(1);
     launch(withClockPutBack(ledger(0)), "disk 0");
 
-    assertThat(awaitLog("or a later state of this one")).contains("witnessed=true");
+    assertThat(awaitLog("or a later state of this one")).contains("witnessed=\"true\"");
   }
 
   private static ProcessBuilder withClockPutBack(ProcessBuilder process) {

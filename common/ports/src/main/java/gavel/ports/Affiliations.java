@@ -2,6 +2,8 @@ package gavel.ports;
 
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.cluster.Affiliation.Stage;
+import gavel.protocol.cluster.Origin;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 
@@ -42,16 +44,25 @@ public final class Affiliations {
 
   /** A process with no id can belong only to a cluster that once had none. */
   static boolean areOneCluster(Affiliation one, Affiliation other) {
+    if (one.hasOrigin() && other.hasOrigin() && !one.getOrigin().equals(other.getOrigin())) {
+      return false;
+    }
     return one.getId().equals(other.getId())
         || (one.getId().isEmpty() && other.hasOrigin())
         || (other.getId().isEmpty() && one.hasOrigin());
+  }
+
+  private static String describeOrigin(Affiliation affiliation) {
+    Origin origin = affiliation.getOrigin();
+    long began = Math.max(origin.getFoundedAt(), origin.getRestoredAt());
+    return began == 0 ? "" : ", founded or restored at " + Instant.ofEpochMilli(began);
   }
 
   /** For operators, to follow a node's name. */
   public static String describe(Affiliation affiliation) {
     String cluster =
         affiliation.getId().isEmpty()
-            ? "a cluster that has no id yet"
+            ? "a cluster that has no id yet" + describeOrigin(affiliation)
             : "cluster " + affiliation.getId();
     return switch (affiliation.getStage()) {
       case MEMBER -> "is in " + cluster;

@@ -72,7 +72,7 @@ public record Canvass(List<Reply> replies, List<String> silent) {
               // A founding's id can still be lost with a disk, which a gateway would outlive.
               .filter(it -> role == Link.Role.TOOL || !it.hasFounding())
               .filter(it -> !own.isMember() || Affiliations.areOneCluster(own.get(), it))
-              .ifPresent(it -> own.set(Affiliations.memberOf(it.getId())));
+              .ifPresent(it -> own.set(asClientOf(it)));
           heard.accept(canvass);
           if (own.get().getId().isEmpty()) {
             long rest = own.isMember() ? UPGRADE_REST_NANOS : REST_NANOS;
@@ -81,11 +81,22 @@ public record Canvass(List<Reply> replies, List<String> silent) {
         });
   }
 
+  /** Until there is an id, the origin stands for it. */
+  private static Affiliation asClientOf(Affiliation ledger) {
+    Affiliation client = Affiliations.memberOf(ledger.getId());
+    return ledger.getId().isEmpty() && ledger.hasOrigin()
+        ? client.toBuilder().setOrigin(ledger.getOrigin()).build()
+        : client;
+  }
+
   /** The cluster of all the members that answered. Empty if none did, or if they are divided. */
   public Optional<Affiliation> agreed() {
     List<Affiliation> members = members();
     return members.stream()
-        .max(Comparator.comparing(Affiliation::getId).thenComparing(it -> !it.hasFounding()))
+        .max(
+            Comparator.comparing(Affiliation::getId)
+                .thenComparing(it -> !it.hasFounding())
+                .thenComparing(Affiliation::hasOrigin))
         .filter(latest -> members.stream().allMatch(it -> Affiliations.areOneCluster(it, latest)));
   }
 

@@ -7,6 +7,7 @@ import gavel.ledger.peers.Peers;
 import gavel.ledger.peers.Vetting;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
+import gavel.ports.Affiliations;
 import gavel.ports.Loop;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.RaftMessage;
@@ -44,6 +45,13 @@ final class PeerHeartbeats {
     this.agent = agent;
     this.vetting = vetting;
     this.origins = origins;
+    stateOrigin();
+  }
+
+  private void stateOrigin() {
+    if (format >= Affiliations.FORMAT) {
+      origins.stateInHandshakes();
+    }
   }
 
   /** Call before a replica takes a message. */
@@ -68,6 +76,7 @@ final class PeerHeartbeats {
   }
 
   void send() {
+    stateOrigin();
     Set<String> nodes = fellows();
     nodes.addAll(vetting.untold());
     nodes.addAll(donors);

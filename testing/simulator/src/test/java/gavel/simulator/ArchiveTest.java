@@ -253,7 +253,7 @@ class ArchiveTest {
   }
 
   @Test
-  void ownersThatAVouchNamedAsLostSettleNothingWhenTheyWake() {
+  void ownersThatAVouchNamedAsLostSettleNothingAndStopOnceTheyReadTheArchive() {
     var sale = new ArchivedSale(7, 3);
     sale.awaitArchived();
     // The sale's own owner would refill the emptied nodes, and the sale would need no vouch.
@@ -266,35 +266,30 @@ class ArchiveTest {
             .toList()
             .getLast();
     List<Machine> lost = sale.machines.stream().filter(it -> it != survivor).toList();
-    List<SimDisk.Image> images = new ArrayList<>();
-    List<Long> witnesses = new ArrayList<>();
-    for (Machine machine : lost) {
-      machine.stop(true);
-      images.add(machine.disk.backUp());
-      witnesses.add(machine.disk.read());
-      machine.seeds = List.of(survivor.name);
-    }
+    List<Machine.Snapshot> frozen = lost.stream().map(Machine::snapshot).toList();
+    lost.forEach(machine -> machine.seeds = List.of(survivor.name));
     lost.forEach(sale::empty);
     sale.world.run(3000);
     sale.operator.vouch(
         lost.stream().map(it -> it.name).toList(), () -> survivor.running() != null);
     sale.resume();
     sale.machines.forEach(machine -> machine.stop(false));
+    SimStore.Health usual = sale.store.health;
+    sale.store.health = SimStore.Health.DOWN;
     for (int i = 0; i < lost.size(); i++) {
-      lost.get(i).disk.restore(images.get(i));
-      lost.get(i).disk.write(witnesses.get(i));
+      lost.get(i).revertTo(frozen.get(i));
       lost.get(i).start();
     }
     sale.cluster.restartGateway(0, true);
     sale.cluster.restartGateway(1, true);
     Lot closed = sale.closeOne();
+    sale.store.health = usual;
     sale.world.run(A_WHILE_MILLIS);
 
     assertThat(sale.isBooked(closed)).isFalse();
     assertThat(sale.replicas())
-        .filteredOn(it -> it.getUnsettledLots() > 0)
-        .singleElement()
-        .matches(it -> it.getArchive().getTrouble().contains("shut this owner out"));
+        .anyMatch(it -> !it.getProven())
+        .noneMatch(it -> it.getOwner() && it.getOpenLots() + it.getUnsettledLots() > 0);
   }
 
   @Test
@@ -400,6 +395,29 @@ class ArchiveTest {
     sale.world.run(A_WHILE_MILLIS);
 
     assertThat(sale.replicas()).isNotEmpty().noneMatch(ReplicaStatus::getOwner);
+  }
+
+  /** These three find just what the last test's do, which is why those must wait. */
+  @Test
+  void aMemberThatNeverStoppedCannotSpeakForTheDisksOfTheOthers() {
+    var sale = new ArchivedSale(10, 3);
+    sale.awaitArchived();
+    List<SimNetwork.Cut> cuts = Disaster.isolate(sale.cluster, sale.machines.getFirst());
+    List<Machine> others = sale.machines.subList(1, 3);
+    List<SimDisk.Image> images = others.stream().map(it -> it.disk.backUp()).toList();
+    long price = sale.bid();
+    sale.world.run(3000);
+    sale.store.health = SimStore.Health.DOWN;
+    others.forEach(machine -> machine.stop(false));
+    others.forEach(it -> it.disk.restore(images.get(others.indexOf(it))));
+    cuts.forEach(sale.cluster.network::mend);
+    others.forEach(Machine::start);
+    sale.world.run(A_WHILE_MILLIS);
+    assertThat(sale.replicas()).isNotEmpty().noneMatch(ReplicaStatus::getOwner);
+
+    vouchForDisks(sale);
+    sale.world.run(A_WHILE_MILLIS);
+    assertThat(sale.view(LOT).getPrice()).as("what going on costs").isLessThan(price);
   }
 
   @Test

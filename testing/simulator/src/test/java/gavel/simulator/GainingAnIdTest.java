@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.auction.AuctionMachine;
 import gavel.ports.Affiliations;
 import gavel.ports.Link;
+import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.cluster.Origin;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Message;
@@ -28,7 +29,7 @@ class GainingAnIdTest {
   void itGainsOneWithItsLastUpgradeAndKeepsItsOldGateways() {
     beginOld();
     all.subList(0, 2).forEach(this::upgrade);
-    assertThat(all).map(Machine::affiliation).containsOnly(Affiliations.WITHOUT_ID);
+    assertThat(all).map(GainingAnIdTest::withoutOrigin).containsOnly(Affiliations.WITHOUT_ID);
 
     upgrade(last);
     String id = assertOneId();
@@ -65,8 +66,31 @@ class GainingAnIdTest {
     last.disk.restore(foreign);
     upgrade(last);
 
-    assertThat(last.affiliation()).isEqualTo(Affiliations.WITHOUT_ID);
+    assertThat(withoutOrigin(last)).isEqualTo(Affiliations.WITHOUT_ID);
     assertThat(Cluster.replicasOn(last)).isNotEmpty().noneMatch(ReplicaStatus::getProven);
+  }
+
+  /** Folders with no id, of which the ledgers can tell that they are of two clusters. */
+  @Test
+  void aGatewayLinksToNoOldFolderOfAnotherClusterThoughNeitherHasAnId() {
+    beginOld();
+    SimDisk.Image foreign = foundAgain();
+    all.forEach(machine -> machine.stop(true));
+    last.disk.restore(foreign);
+    all.forEach(machine -> machine.format = AuctionMachine.FORMAT);
+    all.forEach(Machine::start);
+    cluster.restartGateway(0, true);
+    world.run(2 * A_WHILE_MILLIS);
+
+    assertThat(Cluster.replicasOn(last)).isNotEmpty().noneMatch(ReplicaStatus::getProven);
+    Gateway gateway = cluster.gateways.getFirst();
+    assertThat(linksTo(gateway, last)).isFalse();
+
+    last.stop(true);
+    world.run(A_WHILE_MILLIS);
+    last.start();
+    assertThat(linksTo(gateway, last)).isFalse();
+    assertThat(linksTo(gateway, first)).isTrue();
   }
 
   @Test
@@ -125,6 +149,10 @@ class GainingAnIdTest {
                     .setPeerHeartbeat(PeerHeartbeat.newBuilder().setFormat(OLD))
                     .build()))
         .isFalse();
+  }
+
+  private static Affiliation withoutOrigin(Machine machine) {
+    return machine.affiliation().toBuilder().clearOrigin().build();
   }
 
   private void beginOld() {

@@ -14,6 +14,8 @@ import gavel.protocol.archive.Run;
 import gavel.protocol.raft.Position;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Whether an owner may add to its shard's archive. Its run will outdate the last one, so its log
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * cannot be read shows nothing.
  */
 final class Succession {
+  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+
   /**
    * @param last the name of the shard's last run, or ""
    * @param tail where that ends, unless it was given up
@@ -83,8 +87,12 @@ final class Succession {
     return checked && isOwning() && trouble().isEmpty() && !awaitsBooks();
   }
 
+  private boolean isFenced() {
+    return token() < stream.fenceOf(replica.shard());
+  }
+
   String trouble() {
-    if (token() < stream.fenceOf(replica.shard())) {
+    if (isFenced()) {
       return "a vouch has shut this owner out of the archive; stop the nodes that were named as lost";
     }
     if (vouchEnd != null && awaitsBooks() && !contradicted) {
@@ -105,6 +113,12 @@ final class Succession {
   }
 
   void advance() {
+    if (isFenced() && isOwning()) {
+      // Its receipts would be lost. It now needs every member, and so the vouch's survivors.
+      LOG.atError().addKeyValue("shard", replica.shard()).log(trouble());
+      replica.drive(Raft::distrust);
+      return;
+    }
     if (vouchEnd != null && awaitsBooks()) {
       vouchEnd.advance();
     }

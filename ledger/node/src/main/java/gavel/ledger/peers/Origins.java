@@ -41,6 +41,13 @@ public final class Origins {
     logsEpoch = term > 0 && cluster.get().getId().isEmpty() ? Epoch.of(term) : Long.MAX_VALUE;
   }
 
+  /** Until there is an id, gateways and commands tell clusters apart by their origins. */
+  public void stateInHandshakes() {
+    if (cluster.isMember() && cluster.get().getId().isEmpty()) {
+      own().ifPresent(origin -> cluster.set(cluster.get().toBuilder().setOrigin(origin).build()));
+    }
+  }
+
   /** Empty until it is known, and in a cluster that has always had an id. */
   public Optional<Origin> own() {
     if (!cluster.get().getId().isEmpty()) {
