@@ -24,6 +24,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Lives: peers remember what a witness cannot](lives.md)
 - [Why a shard waits for a lost minority after reboots](waiting-for-a-minority.md)
 - [A node that was long away must be proven again](absences.md)
+- [What no rule can fix, even by waiting](what-waiting-cannot-fix.md)
 - [A restore and a vouch are one recovery](one-recovery.md)
 - [Shard time comes from a quorum of clocks](shard-time.md)
 - [No lot closes by a time that most clocks dispute](disputed-time.md)

@@ -8,4 +8,4 @@
 
 **Cost.** A machine whose monotonic clock stands still while it is suspended no longer notices that. Its peers notice their own absence.
 
-**Test.** `SecondHistoryTest.aStepOfAWallClockStopsNoBareQuorum`.
+**Test.** `AbsenceTest.aStepOfAWallClockStopsNoBareQuorum`.

@@ -13,6 +13,6 @@ disturbs nothing before the directory stops it.
 
 **Cost.** A pulse grows by about 20 bytes for each fellow member. A node that really has moved waits up to 1 s for its old links to go quiet.
 
-**Tests.** `SecondHistoryTest.aNodeThatRanElsewhereIsNotProvenByTheWitnessThatItLeftBehind`, `PeersTest` and `RecoveryTest`.
+**Tests.** `RestoredMemoryTest.aNodeThatRanElsewhereIsNotProvenByTheWitnessThatItLeftBehind`, `PeersTest` and `RecoveryTest`.
 
 **What remains.** A virtual machine that is restored with its memory has the same life. [Its peers usually find it out](restored-with-its-memory.md).

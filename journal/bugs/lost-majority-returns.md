@@ -10,8 +10,11 @@
 
 **Cost.** That wait, and the cost of the rule.
 
-**Test.** `SecondHistoryTest.aStoppedMajorityThatAVouchNamedLostFormsNoSecondGroup`. The script that showed it on real processes no longer did.
+**Test.** `AbsenceTest.aStoppedMajorityThatAVouchNamedLostFormsNoSecondGroup`. The script that showed it on real processes no longer did.
 
 **What remains, and why.** A majority that is still running behind a cut goes on. It hears exactly what it would if the third node had died, and then it must serve: that is what replicas are for.
 Only a third party could tell it. With an archive that could be the store, but bids would then stop whenever one replica and the store are out of reach together, as in the loss of the zone that has both. That was not built.
 Such a majority settles nothing once it has read the archive. `aMajorityThatAVouchNamedLostGoesOnIfItWasOnlyCutOff` shows the rest, and the runbook's first step is to power it off.
+
+**A second fix.** An owner that had read the vouch's fence in the archive said so in the status, and went on giving receipts. It now becomes unproven, as does each successor, until they are no quorum. That needs no lease, so no bid waits for the store.
+`ArchiveTest.ownersThatAVouchNamedAsLostSettleNothingAndStopOnceTheyReadTheArchive` shows it. For a majority that reaches no archive, [there is no fix](../what-waiting-cannot-fix.md).

@@ -15,6 +15,6 @@ Otherwise it logs the stray and goes on, so a sound node is never stopped by a w
 
 **Cost.** Two comparisons for each append. One more restart for such a node.
 
-**Tests.** `VouchTest` in `consensus`, and `SecondHistoryTest.aDiskWhoseCommitsAVouchGaveUpIsSetAside`.
+**Tests.** `VouchTest` in `consensus`, and `AbsenceTest.aDiskWhoseCommitsAVouchGaveUpIsSetAside`.
 
 **Wrong turn.** Sending the node a snapshot does not work: one below its commit index was skipped, and then acknowledged.

@@ -15,7 +15,7 @@ proven and leaves a witness that the first start uses up, so a later return to t
 **Cost.** The only node of a cluster that wants several replicas needs a vouch after a reboot. So does a restored node that is first
 started on another machine, as another user or after a reboot, unless all its seeds answer.
 
-**Tests.** `RecoveryTest`, `SecondHistoryTest`, `NodeWitnessTest`, storms that grow from one, and the model's `GROW` and `OWN_WORD`.
+**Tests.** `RecoveryTest`, `SoleFounderTest`, `NodeWitnessTest`, storms that grow from one, and the model's `GROW` and `OWN_WORD`.
 
 **Wrong turns.** Going on when the seeds name nobody else would spare that vouch, but a founder's options need never have named the
 others. A log with no entries was first exempt, as a new group. The new storms refuted that at once: a disk can go back to the

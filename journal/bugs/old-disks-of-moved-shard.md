@@ -21,7 +21,7 @@ word](silent-nodes-stop-all.md). A retired seed holds up recovery if it is spelt
 **Wrong turns.** Waiting for every seed would let one retired node stop every recovery. Asking all nodes at once, from every new replica, would have each
 node of a growing cluster dial every other, so only the directory's replicas do that, and the others after 2 s without its word.
 
-**Tests.** `RecoveryTest` and `SecondHistoryTest`.
+**Tests.** `RecoveryTest` and `FormerMembersTest`.
 
 **A later fix: today's nodes call.** The argument below needs "nobody calls them", and a third reading saw that this was a choice. In the case that showed the bug, today's nodes were running, and
 had the old addresses in their directory. Now the directory's owner calls every node that holds no replica (`FormerMembers`). The call is a pull, which states the caller's revision and needs no
@@ -29,10 +29,10 @@ new message. A node that has just started listens for 1.5 s before it believes i
 
 That costs up to 1.5 s, counted from a ledger's start, in each recovery that has neither a proven quorum nor a directory's owner. A retired address is dialled four times a second for good, which a firewall may show.
 The first try listened for 1 s, and lost the race in two of three simulated runs: a link to a rebooted machine takes up to a second to be found dead.
-`SecondHistoryTest.oldDisksThatNameNoneOfTodaysNodesAreCalledByThem` shows it.
+`FormerMembersTest.oldDisksThatNameNoneOfTodaysNodesAreCalledByThem` shows it.
 
 A separately run test of this fix founded a new cluster on retired addresses, with the same secrets. Its empty nodes took the old cluster's copy from the call, and were given live shards.
-An empty node now ignores such a call, and a founder copies from no caller. `SecondHistoryTest.aNewClusterOnRetiredAddressesIsNotDrawnIntoTheOldOne` shows it.
+An empty node now ignores such a call, and a founder copies from no caller. `FormerMembersTest.aNewClusterOnRetiredAddressesIsNotDrawnIntoTheOldOne` shows it.
 
 The same test had a leftover 0.3.0 node of another cluster call during a power cut. Its copy was taken as newer, and hid a sale. A node with a disk now heeds only the owner's own kind of call,
 which 0.3.0 never makes. Only that test's script shows it.
@@ -54,7 +54,7 @@ Old disks can be told only by something that did not go back with them. There ar
   `ArchiveTest.oldDisksFormNoGroupWhileTheStoreIsDown` shows it. Three tests there relied on going on, and now give that word.
   A separately run test found that an empty mount point passed for an answer, so the store must now be the one that the disk names. And `StoredDataIT` found that a cluster of one replica, copied without its archive, never started. Such a cluster is exempt, as from the other waits.
 - **The rest of the machine.** Every ledger now keeps the note of peers that a sole founder did, beside its secrets. A noted node that the disk does not know is waited for like an unknown seed.
-  `SecondHistoryTest.oldDisksWaitForLaterNodesThatTheirMachinesHaveNoted` shows it. The script no longer showed the bug, and now discards the notes too.
+  `FormerMembersTest.oldDisksWaitForLaterNodesThatTheirMachinesHaveNoted` shows it. The script no longer showed the bug, and now discards the notes too.
 - **An operator.** Asking for that word before every recovery without a leader was tried, in its plainest form. The simulator's seed 1 never made progress again, and 36 of 56 scripted tests of power cuts and old disks failed.
   Every power cut would halt closes and settlements until someone came. That is a common fault, and this bug takes a majority of disks put back, which the promise does not cover. It was undone.
 

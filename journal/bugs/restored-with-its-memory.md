@@ -14,7 +14,7 @@ every link. A trusted disk never has fewer, so a node that does begins a new lif
 
 **Cost.** A few bytes in each batch and pulse, and an entry for each fellow member in at most ten batches a second. There is no extra sync.
 
-**Test.** `SecondHistoryTest.aNodeWhoseWitnessWentBackTooIsFoundOutByAnyPeerThatHeardItSince`.
+**Test.** `RestoredMemoryTest.aNodeWhoseWitnessWentBackTooIsFoundOutByAnyPeerThatHeardItSince`.
 
 **What remains.** No fix exists if C was already away at the snapshot. Take two runs in which B then falls silent. In one, A was paused. In the other, A and B committed a bid and A was
 put back to just before it. A and C hold the same bytes in both. They must go on in the first, so they lose the receipt in the second. `testing/known-issues/restored_with_its_memory.py` shows it.
@@ -27,20 +27,20 @@ high enough, or a new life. Only a link's first pulses are judged, since two lin
 `TwinTest.oneThatHasSyncedLessThanItOnceSaidIsNotHeard` shows it. The race itself was found by reading, and was not run on real processes.
 
 Two narrower gaps could be closed, at a price. A peer that restarts knows the count only as of its own last sync. A restored node that makes up the difference before it meets a peer passes.
-`SecondHistoryTest.aNodeWhoseWitnessWentBackTooIsKnownToBeBelievedByAPeerThatForgot` shows the first, with a peer whose disk has stalled since the snapshot. No test shows the second.
+`RestoredMemoryTest.itsClockShowsItToAPeerThatForgot` shows the first, with a peer whose disk has stalled since the snapshot. No test shows the second.
 
 ## A second attempt: wait in both runs
 
 The argument above says that A and C must go on if A was only paused. They need not. They already wait if A has rebooted, and a wait costs only time.
 
 - **A node that finds a gap of 10 s in its own running, on either clock, begins a new generation.** It looks at each tick and before each peer's message, so before it can vote or count an acknowledgement.
-  With an owner about, it is readmitted within a round trip. `SecondHistoryTest.aNodeThatHasSleptLongFormsNoQuorumWithOneThatWasAwayAllAlong` shows the wait.
+  With an owner about, it is readmitted within a round trip. `AbsenceTest.aNodeThatHasSleptLongFormsNoQuorumWithOneThatWasAwayAllAlong` shows the wait.
 - **A witness notes its inode.** That catches a witness folder that was restored from a copy of files, as with a container's volumes. The script did just that, and no longer showed the bug. It now puts the bytes back in place.
 
 **Cost.** If one ledger of three is lost and another is frozen for 10 s, or has its clock stepped forward by that much, the shard waits for the third or for a vouch.
 
 **A regression,** found by a separately run attempt to break this. A cluster's only ledger, with the default of three replicas, never served again after a pause of 12 s, since nobody could prove it.
-A node that is the only voter of all its shards is now exempt. `SecondHistoryTest.aLedgerThatIsAloneGoesOnAfterALongSleep` shows it.
+A node that is the only voter of all its shards is now exempt. `AbsenceTest.aLedgerThatIsAloneGoesOnAfterALongSleep` shows it.
 
 **Still open.** A guest's clocks may carry on from the snapshot until something corrects them, and a ledger that was not running sees no gap.
 
@@ -57,3 +57,24 @@ On real processes, the script with 8 s more before the return no longer got a re
 
 **Still open.** The script as it stands does everything in a few seconds, and still shows the bug on a fast machine, so it is played by hand. So would a peer that kept running behind a cut,
 or one whose disk stalled and that then restarted. Closing those too would make every restart, or every lost link, beside a dead node wait for an operator.
+
+## A fourth attempt: the machine's clock
+
+Every argument above compares bytes, and forgets that the two runs differ in time. A machine's monotonic clock runs on while a process is stopped or paused, but it is part of what a snapshot saves. After a restore it is behind by all the time that was undone.
+
+- Heartbeats give that clock. A peer logs one reading beside its own clock, and opens each link by saying the least that the other's can now read. A node that is over 500 ms behind that begins a new generation.
+  An old reading is as good as a new one, so this works for a peer that was cut off, was down, or had a stalled disk.
+- A node sends no entries on a link before it has read that message.
+- Each start replaces an empty file beside the witness, which notes its inode. That catches folders that are put back in place, as the script did, where no clock goes back.
+
+| Also considered | Why not |
+|---|---|
+| The restored node compares a peer's clock with its own old reading | A reading that was delayed looks like lost time, so a busy machine would raise false alarms. In the peer's direction, a delay only weakens the bound |
+| Wall clocks | They are stepped and corrected |
+| Replace the witness itself at each start | A second process, started by mistake, would leave the first writing to a deleted file, and a stale mark in force |
+
+**Cost.** About 30 bytes for each fellow in at most ten batches a second. A machine that is suspended with its clock stopped looks restored, so beside a dead ledger it needs a vouch. So may one whose clock is slewed by over 0.1% and 500 ms while it is out of touch.
+
+**Tests.** `RestoredMemoryTest`, of which seven cases failed before. `RestoredMemoryIT` replaces the script, and puts a real ledger's clock back with a time namespace. No real hypervisor was at hand.
+
+**What is left** is a restore that no clock shows: the hypervisor moves the monotonic clock on, or the time undone is under 500 ms plus 0.1% of the time for which the peer was out of touch. [No rule can tell that from a crash](../what-waiting-cannot-fix.md).

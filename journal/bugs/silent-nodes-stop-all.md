@@ -21,7 +21,7 @@ It ends only this wait. Every member is still surveyed, so nothing is given up, 
 
 **Cost.** A cluster with two dead nodes after a power cut needs that one command, however large it is.
 
-**Tests.** `SecondHistoryTest` has both runs. `testing/known-issues/two_silent_nodes_stop_all.py` and `testing/known-issues/silent_seed_stops_all.py` show the wait, the status and the way out.
+**Tests.** `FormerMembersTest` has both runs. `testing/known-issues/two_silent_nodes_stop_all.py` and `testing/known-issues/silent_seed_stops_all.py` show the wait, the status and the way out.
 
 **Not chosen.**
 

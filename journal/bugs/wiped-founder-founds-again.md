@@ -15,7 +15,7 @@ new cluster's only node stops when a member of the older one calls it.
 **Cost.** A sole founder does not start while a node in its `--seed` is down, and says so. Until a member calls, a founder with no seeds
 serves an empty cluster: nothing within its reach says otherwise. Gateways that have seen its tokens must be restarted.
 
-**Tests.** Two cases in `SecondHistoryTest`.
+**Tests.** Two cases in `SoleFounderTest`.
 
 **Options.** An id in the handshake would need a place on disk before the directory exists, and a rule for clusters that have none. The
 policy is already copied to every node and kept in backups, and its missing field reads as the oldest cluster there can be.
@@ -62,3 +62,7 @@ Only that test's script shows it.
 That costs one command at installation. `SoleFounderIT.beyondLoopbackItFoundsOnlyAtAnOperatorsCommand` shows it.
 
 On loopback it still founds, since the whole cluster is on that machine, and the note cannot be lost with it alone. The script deletes the note by hand, and so still fails. Several founders that are all wiped, and all given `--found` again, also found anew.
+
+**Closing the script's case.** A sole founder that expects more replicas now waits for `gavel init` on loopback too, and [that command heeds the notes](init-on-an-emptied-ledger.md), as several founders now do.
+`SoleFounderIT.oneThatExpectsOthersFoundsOnlyAtAnOperatorsCommand` replaces the script. An order to found that is repeated on machines with nothing left [cannot be told from the first](../what-waiting-cannot-fix.md).
+Several founders' `--found` is still taken as such an order, since the fleet's benchmarks and the drills found with it. It could be made to wait for `gavel init` too.
