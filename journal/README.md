@@ -166,6 +166,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A stricter gate](stricter-gate.md)
 - [What became of each known bug and lead](known-bugs-of-0.3.0.md)
 - [Reading the code against the promises](review.md)
+- [Where the manual of 0.5.0 contradicted itself](contradictions.md)
 - [Taking chance out of the tests](steady-tests.md)
 - [Halving the gate](halving-the-gate.md)
 - [Tests that passed with their own fault planted](tests-that-cannot-fail.md)
