@@ -4,6 +4,7 @@ import static java.nio.channels.FileChannel.MapMode.READ_ONLY;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import gavel.files.Folders;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Wal;
@@ -41,6 +42,7 @@ public final class SegmentLog implements Wal, AutoCloseable {
   private final Executor loop;
   private final SegmentFile.Opener files;
   private final Worker worker;
+  private final Spill spill;
   private final Deque<Path> segments = new ArrayDeque<>();
   private final Deque<Path> spares = new ArrayDeque<>();
   private final FrameWriter frames = new FrameWriter();
@@ -64,12 +66,22 @@ public final class SegmentLog implements Wal, AutoCloseable {
     this.segmentBytes = segmentBytes;
     this.loop = loop;
     this.files = files;
+    this.spill = new Spill(folder.resolve("spill"));
     this.worker = new Worker("log-sync", onFailure);
   }
 
   @Override
-  public void replay(Consumer<WalBatch> reader) {
+  public ByteString spill(ByteString bytes) {
     try {
+      return spill.copy(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void replay(Consumer<WalBatch> reader) {
+    try (spill) {
       List<Path> copies = new ArrayList<>();
       try (var names = Files.list(Folders.create(folder))) {
         for (Path file : names.sorted().toList()) {

@@ -48,7 +48,7 @@ public final class Recovered {
   public Recovered(String node, Disk disk, long memoryBytes) {
     this.node = node;
     this.wal = disk.wal();
-    this.budget = new ReplayBudget(disk.database(), memoryBytes);
+    this.budget = new ReplayBudget(disk, memoryBytes);
     this.witnessed = disk.witness().read();
     wal.replay(this::read);
     shards.values().forEach(budget::dropEmptied);

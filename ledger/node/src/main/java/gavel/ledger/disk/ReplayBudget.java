@@ -15,28 +15,44 @@ import java.util.Set;
  * Limits the memory that a replay spends on entries which the database has already applied, and
  * which only a lagging replica could want. Past the limit they are emptied as they are read, and
  * dropped at the end: until then a later save may replace them, or need their terms.
+ *
+ * <p>Entries that the database lacks have a limit of their own, past which they are spilled.
  */
 final class ReplayBudget {
+  /** About what the heap needs to refer to spilled bytes. */
+  private static final int WORTH_SPILLING_BYTES = 160;
+
   private final Database database;
+  private final Wal wal;
   private final Map<Long, Applied> appliedByKeyspace = new HashMap<>();
   private final Set<Long> emptiedKeyspaces = new HashSet<>();
   private long room;
+  private long unappliedRoom;
 
-  ReplayBudget(Database database, long bytes) {
-    this.database = database;
+  ReplayBudget(Disk disk, long bytes) {
+    this.database = disk.database();
+    this.wal = disk.wal();
     this.room = bytes;
+    this.unappliedRoom = bytes * 3 / 2;
   }
 
   /** The save, without the commands that are neither needed nor affordable. */
   Save fit(ShardSave logged) {
     long applied = applied(logged.getKeyspace()).getIndex();
     Save.Builder save = logged.getSave().toBuilder();
-    for (int i = 0; i < save.getEntriesCount() && save.getEntries(i).getIndex() <= applied; i++) {
+    for (int i = 0; i < save.getEntriesCount(); i++) {
       Entry entry = save.getEntries(i);
-      room -= Raft.heapBytes(entry);
-      if (room < 0 && entry.hasCommand()) {
-        save.setEntries(i, entry.toBuilder().clearCommand());
-        emptiedKeyspaces.add(logged.getKeyspace());
+      if (entry.getIndex() <= applied) {
+        room -= Raft.heapBytes(entry);
+        if (room < 0 && entry.hasCommand()) {
+          save.setEntries(i, entry.toBuilder().clearCommand());
+          emptiedKeyspaces.add(logged.getKeyspace());
+        }
+      } else {
+        unappliedRoom -= Raft.heapBytes(entry);
+        if (unappliedRoom < 0 && entry.getCommand().size() > WORTH_SPILLING_BYTES) {
+          save.setEntries(i, entry.toBuilder().setCommand(wal.spill(entry.getCommand())));
+        }
       }
     }
     return save.build();

@@ -1,5 +1,6 @@
 package gavel.ledger.disk;
 
+import com.google.protobuf.ByteString;
 import gavel.protocol.disk.WalBatch;
 import java.util.function.Consumer;
 
@@ -12,6 +13,11 @@ public interface Wal {
    * @throws DamagedDiskException if anything before the last batch is missing or unreadable
    */
   void replay(Consumer<WalBatch> reader);
+
+  /** During a {@link #replay}: the same bytes, kept off the heap if this log has files. */
+  default ByteString spill(ByteString bytes) {
+    return bytes;
+  }
 
   /**
    * Writes and syncs a batch, then runs {@code synced} on the node's loop. One append runs at a

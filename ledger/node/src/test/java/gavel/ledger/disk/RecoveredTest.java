@@ -15,7 +15,6 @@ import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RecoveredTest {
@@ -48,15 +47,15 @@ class RecoveredTest {
         .isEqualTo(entries(2, 231, 240).getSave().getEntriesList());
   }
 
-  /** An open bug: so a log that is overgrown can exhaust the heap at each start. */
   @Test
-  @Tag("known-limit")
-  void allThatTheDatabaseLacksIsStillHeldInMemory() {
-    log(entries(1, 1, 200));
+  void whatTheDatabaseLacksIsKeptWholeButNotAllOnTheHeap() {
+    log(entries(1, 1, 1000));
     disk.applied = 0;
+
     long held = restart().logBytes();
-    assertThatThrownBy(() -> assertThat(held).isLessThan(100L * MEBIBYTE))
-        .isInstanceOf(AssertionError.class);
+
+    assertThat(held).isGreaterThan(999L * MEBIBYTE);
+    assertThat(held - disk.spilledBytes).isLessThan(100L * MEBIBYTE);
   }
 
   @Test

@@ -30,6 +30,7 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   public final List<Long> keyspaces = new ArrayList<>();
   Consumer<Runnable> onSync = Runnable::run;
   long applied;
+  long spilledBytes;
   long appliedStamp;
   int trims;
 
@@ -55,6 +56,12 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   public void append(WalBatch batch, Runnable synced) {
     batches.add(batch);
     onSync.accept(synced);
+  }
+
+  @Override
+  public ByteString spill(ByteString bytes) {
+    spilledBytes += bytes.size();
+    return bytes;
   }
 
   @Override

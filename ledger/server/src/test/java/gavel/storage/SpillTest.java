@@ -1,0 +1,36 @@
+package gavel.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.raft.Entry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpillTest {
+  @Test
+  void copiesAreOffTheHeapAndOutlastTheirFiles(@TempDir Path folder) throws IOException {
+    List<ByteString> copies = new ArrayList<>();
+    try (var spill = new Spill(folder.resolve("spill"))) {
+      for (int index = 0; index < 70; index++) {
+        copies.add(spill.copy(entry(index).toByteString()));
+      }
+    }
+    System.gc();
+
+    assertThat(folder).isEmptyDirectory();
+    for (int index = 0; index < copies.size(); index++) {
+      assertThat(copies.get(index).asReadOnlyByteBuffer().isDirect()).isTrue();
+      assertThat(Entry.parseFrom(copies.get(index)).equals(entry(index))).isTrue();
+    }
+  }
+
+  private static Entry entry(int index) {
+    var command = ByteString.copyFromUtf8("%04d".formatted(index).repeat(1 << 18));
+    return Entry.newBuilder().setIndex(index).setCommand(command).build();
+  }
+}
