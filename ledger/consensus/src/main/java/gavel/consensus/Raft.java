@@ -310,6 +310,11 @@ public final class Raft {
     return log.checkpoint(applied).setHardState(state.hardState()).build();
   }
 
+  /** Not while a command after this entry is {@linkplain SavedState#spill spilled}. */
+  public boolean canCheckpoint(long applied) {
+    return !log.hasSpilledAfter(applied);
+  }
+
   public RaftRole role() {
     return state.roleState().role();
   }

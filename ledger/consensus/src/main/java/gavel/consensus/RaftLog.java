@@ -2,6 +2,7 @@ package gavel.consensus;
 
 import static gavel.consensus.Invariant.check;
 
+import com.google.protobuf.ByteString;
 import gavel.protocol.raft.Append;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
@@ -9,11 +10,13 @@ import gavel.protocol.raft.Position;
 import gavel.protocol.raft.Save;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** The log's tail in memory, and how far it is saved, synced, committed and applied. */
 final class RaftLog {
@@ -24,7 +27,11 @@ final class RaftLog {
   /** What the heap spends on an entry beyond its encoded bytes. An idle shard's are under 20. */
   static final int ENTRY_OVERHEAD = 128;
 
+  private record Spilled(int entryBytes, Supplier<ByteString> command) {}
+
   private final List<Entry> entries = new ArrayList<>();
+  // The commands that the host keeps, by the emptied entries that stand for them.
+  private final IdentityHashMap<Entry, Spilled> spilled = new IdentityHashMap<>();
   // The membership at the base, and each later one, by index.
   private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
   // For each save under way, by id: how much of today's log it makes durable.
@@ -78,7 +85,7 @@ final class RaftLog {
   }
 
   long termAt(long index) {
-    return index == baseIndex() ? base.getTerm() : entry(index).getTerm();
+    return index == baseIndex() ? base.getTerm() : held(index).getTerm();
   }
 
   boolean holds(long index, long term) {
@@ -152,7 +159,7 @@ final class RaftLog {
         Append.newBuilder().setPreviousIndex(previous).setPreviousTerm(termAt(previous));
     long size = 0;
     for (long index = previous + 1; index <= through; index++) {
-      size += entry(index).getSerializedSize();
+      size += sizeOf(held(index));
       if (size > maxBytes && index > previous + 1) {
         break;
       }
@@ -231,20 +238,14 @@ final class RaftLog {
   }
 
   List<Entry> takeCommitted(long maxBytes) {
-    if (!hasUnapplied()) {
+    if (!hasUnapplied() || maxBytes == 0) {
       return List.of();
     }
-    long through = applied;
-    long bytes = 0;
-    for (Entry entry : range(applied, Math.min(commit, synced))) {
-      if (bytes >= maxBytes) {
-        break;
-      }
-      through++;
-      bytes += entry.getSerializedSize();
+    List<Entry> taken = new ArrayList<>();
+    for (long size = 0; size < maxBytes && hasUnapplied(); applied++) {
+      taken.add(entry(applied + 1));
+      size += taken.getLast().getSerializedSize();
     }
-    List<Entry> taken = List.copyOf(range(applied, through));
-    applied = through;
     return taken;
   }
 
@@ -260,7 +261,7 @@ final class RaftLog {
   long unappliedBytes(long through, long enough) {
     long size = 0;
     for (long index = Math.min(through, lastIndex()); index > applied && size < enough; index--) {
-      size += entry(index).getSerializedSize();
+      size += sizeOf(held(index));
     }
     return size;
   }
@@ -289,12 +290,35 @@ final class RaftLog {
 
   Save.Builder checkpoint(long index) {
     check(baseIndex() <= index && index <= applied, "a checkpoint is at an applied entry");
+    check(!hasSpilledAfter(index), "a checkpoint has every command");
     return Save.newBuilder()
         .setCheckpoint(positionAt(index))
         .addAllEntries(range(index, lastIndex()));
   }
 
+  void spill(long index, Supplier<ByteString> command) {
+    Entry emptied = held(index).toBuilder().clearCommand().build();
+    spilled.put(emptied, new Spilled(sizeOf(held(index)), command));
+    range(index - 1, index).set(0, emptied);
+  }
+
+  boolean hasSpilledAfter(long index) {
+    return !spilled.isEmpty()
+        && range(index, lastIndex()).reversed().stream().anyMatch(spilled::containsKey);
+  }
+
   Entry entry(long index) {
+    Entry entry = held(index);
+    Spilled rest = spilled.isEmpty() ? null : spilled.get(entry);
+    return rest == null ? entry : entry.toBuilder().setCommand(rest.command().get()).build();
+  }
+
+  private int sizeOf(Entry held) {
+    Spilled rest = spilled.isEmpty() ? null : spilled.get(held);
+    return rest == null ? held.getSerializedSize() : rest.entryBytes();
+  }
+
+  private Entry held(long index) {
     return entries.get((int) (index - baseIndex() - 1));
   }
 
@@ -304,7 +328,10 @@ final class RaftLog {
 
   private void drop(List<Entry> range) {
     for (Entry entry : range) {
-      bytes -= entry.getSerializedSize();
+      bytes -= sizeOf(entry);
+    }
+    if (!spilled.isEmpty()) {
+      range.forEach(spilled::remove);
     }
     range.clear();
   }

@@ -1,5 +1,6 @@
 package gavel.consensus;
 
+import com.google.protobuf.ByteString;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.HardState;
 import gavel.protocol.raft.Membership;
@@ -7,6 +8,7 @@ import gavel.protocol.raft.Position;
 import gavel.protocol.raft.Save;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A replica's durable state, rebuilt at start-up by folding its saves in order. */
 public final class SavedState {
@@ -73,6 +75,11 @@ public final class SavedState {
       log.truncateAfter(save.getEntries(0).getIndex() - 1);
       save.getEntriesList().forEach(log::add);
     }
+  }
+
+  /** Lets go of an entry's command, which the host keeps off the heap and can read back. */
+  public void spill(long index, Supplier<ByteString> command) {
+    log.spill(index, command);
   }
 
   /** Drops the entries up to one that the host has applied. No save may follow. */

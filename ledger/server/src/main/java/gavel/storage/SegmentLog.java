@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +72,7 @@ public final class SegmentLog implements Wal, AutoCloseable {
   }
 
   @Override
-  public ByteString spill(ByteString bytes) {
+  public Supplier<ByteString> spill(ByteString bytes) {
     try {
       return spill.copy(bytes);
     } catch (IOException e) {

@@ -6,13 +6,13 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps bytes in mapped files that have no name. Each goes once its bytes have been collected. */
@@ -27,7 +27,7 @@ final class Spill implements AutoCloseable {
     this.path = path;
   }
 
-  ByteString copy(ByteString bytes) throws IOException {
+  Supplier<ByteString> copy(ByteString bytes) throws IOException {
     if (file == null || file.position() + bytes.size() > mapped.byteSize()) {
       close();
       file = FileChannel.open(path, CREATE, READ, WRITE, DELETE_ON_CLOSE);
@@ -37,7 +37,7 @@ final class Spill implements AutoCloseable {
     MemorySegment copy = mapped.asSlice(file.position(), bytes.size());
     // A write through the mapping would crash on a full disk.
     bytes.writeTo(Channels.newOutputStream(file));
-    return UnsafeByteOperations.unsafeWrap(copy.asByteBuffer());
+    return () -> ByteString.copyFrom(copy.asByteBuffer());
   }
 
   /** The copies stay readable. */

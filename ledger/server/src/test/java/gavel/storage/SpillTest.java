@@ -8,13 +8,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SpillTest {
   @Test
-  void copiesAreOffTheHeapAndOutlastTheirFiles(@TempDir Path folder) throws IOException {
-    List<ByteString> copies = new ArrayList<>();
+  void copiesOutlastTheirFiles(@TempDir Path folder) throws IOException {
+    List<Supplier<ByteString>> copies = new ArrayList<>();
     try (var spill = new Spill(folder.resolve("spill"))) {
       for (int index = 0; index < 70; index++) {
         copies.add(spill.copy(entry(index).toByteString()));
@@ -24,8 +25,7 @@ class SpillTest {
 
     assertThat(folder).isEmptyDirectory();
     for (int index = 0; index < copies.size(); index++) {
-      assertThat(copies.get(index).asReadOnlyByteBuffer().isDirect()).isTrue();
-      assertThat(Entry.parseFrom(copies.get(index)).equals(entry(index))).isTrue();
+      assertThat(Entry.parseFrom(copies.get(index).get()).equals(entry(index))).isTrue();
     }
   }
 

@@ -150,6 +150,7 @@ public final class Recovered {
     Shard known = shards.get(save.getShard());
     SavedState state = known == null ? SavedState.empty() : known.state();
     state.fold(budget.fit(save));
+    budget.spillExcess(save, state);
     shards.put(save.getShard(), new Shard(state, save.getKeyspace()));
   }
 }

@@ -2,6 +2,7 @@ package gavel.ledger.disk;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.consensus.Raft;
+import gavel.consensus.SavedState;
 import gavel.protocol.disk.Applied;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.raft.Entry;
@@ -40,22 +41,28 @@ final class ReplayBudget {
   Save fit(ShardSave logged) {
     long applied = applied(logged.getKeyspace()).getIndex();
     Save.Builder save = logged.getSave().toBuilder();
-    for (int i = 0; i < save.getEntriesCount(); i++) {
+    for (int i = 0; i < save.getEntriesCount() && save.getEntries(i).getIndex() <= applied; i++) {
       Entry entry = save.getEntries(i);
-      if (entry.getIndex() <= applied) {
-        room -= Raft.heapBytes(entry);
-        if (room < 0 && entry.hasCommand()) {
-          save.setEntries(i, entry.toBuilder().clearCommand());
-          emptiedKeyspaces.add(logged.getKeyspace());
-        }
-      } else {
-        unappliedRoom -= Raft.heapBytes(entry);
-        if (unappliedRoom < 0 && entry.getCommand().size() > WORTH_SPILLING_BYTES) {
-          save.setEntries(i, entry.toBuilder().setCommand(wal.spill(entry.getCommand())));
-        }
+      room -= Raft.heapBytes(entry);
+      if (room < 0 && entry.hasCommand()) {
+        save.setEntries(i, entry.toBuilder().clearCommand());
+        emptiedKeyspaces.add(logged.getKeyspace());
       }
     }
     return save.build();
+  }
+
+  /** Call once the save has been folded into this state. */
+  void spillExcess(ShardSave logged, SavedState state) {
+    long applied = applied(logged.getKeyspace()).getIndex();
+    for (Entry entry : logged.getSave().getEntriesList()) {
+      if (entry.getIndex() > applied) {
+        unappliedRoom -= Raft.heapBytes(entry);
+        if (unappliedRoom < 0 && entry.getCommand().size() > WORTH_SPILLING_BYTES) {
+          state.spill(entry.getIndex(), wal.spill(entry.getCommand()));
+        }
+      }
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package gavel.ledger.disk;
 import com.google.protobuf.ByteString;
 import gavel.protocol.disk.WalBatch;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The write-ahead log that all of a node's shards share. Any failure to write stops the node. */
 public interface Wal {
@@ -14,9 +15,9 @@ public interface Wal {
    */
   void replay(Consumer<WalBatch> reader);
 
-  /** During a {@link #replay}: the same bytes, kept off the heap if this log has files. */
-  default ByteString spill(ByteString bytes) {
-    return bytes;
+  /** During a {@link #replay}: keeps bytes for later, off the heap if this log has files. */
+  default Supplier<ByteString> spill(ByteString bytes) {
+    return () -> bytes;
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Syncs the saves of all a node's shards together: whatever arrived during one sync goes in the
@@ -139,8 +140,10 @@ public final class WalWriter {
   /**
    * Starts a sync if there is work and none is under way. Every replica's changes so far must have
    * been added: the witness will speak for all of them.
+   *
+   * @param checkpoints gives null if they would not fit the heap yet
    */
-  public void sync(Supplier<List<ShardSave>> checkpoints) {
+  public void sync(Supplier<@Nullable List<ShardSave>> checkpoints) {
     if (isSyncing() || waiting.isEmpty()) {
       return;
     }
@@ -157,7 +160,11 @@ public final class WalWriter {
     disk.wal().append(batch, () -> synced(batch, waiters));
   }
 
-  private void considerCheckpoint(List<ShardSave> replicas) {
+  private void considerCheckpoint(@Nullable List<ShardSave> replicas) {
+    checkpointDue = bytesSinceCheckpoint + RETRY_BYTES;
+    if (replicas == null) {
+      return;
+    }
     Checkpoint checkpoint =
         Checkpoint.newBuilder()
             .setFormat(Recovered.FORMAT)
@@ -165,9 +172,7 @@ public final class WalWriter {
             .addAllReplicas(replicas)
             .build();
     if (checkpoint.getSerializedSize()
-        > Math.max(LARGE_CHECKPOINT_BYTES, bytesSinceCheckpoint / 2)) {
-      checkpointDue = bytesSinceCheckpoint + RETRY_BYTES;
-    } else {
+        <= Math.max(LARGE_CHECKPOINT_BYTES, bytesSinceCheckpoint / 2)) {
       checkpointDue = segmentBytes;
       next.setCheckpoint(checkpoint)
           .putAllGenerations(generations)

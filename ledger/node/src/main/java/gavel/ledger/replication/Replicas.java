@@ -53,6 +53,12 @@ public final class Replicas {
     services.loop().every(heartbeatMillis, () -> CoalescedHeartbeats.send(this, services.peers()));
   }
 
+  private @Nullable List<ShardSave> checkpoints() {
+    return all().stream().allMatch(it -> it.raft().canCheckpoint(it.state().index()))
+        ? all().stream().map(Replica::checkpoint).toList()
+        : null;
+  }
+
   public Collection<Replica> all() {
     return Collections.unmodifiableCollection(byShard.values());
   }
@@ -147,7 +153,7 @@ public final class Replicas {
     }
     services.groupCommit().turnEnded();
     if (!services.groupCommit().holdsSync(this::queueTurn)) {
-      services.walWriter().sync(() -> byShard.values().stream().map(Replica::checkpoint).toList());
+      services.walWriter().sync(this::checkpoints);
     }
     for (Ready ready : work) {
       ready.messages().forEach(message -> services.peers().flush(message.to()));

@@ -52,10 +52,21 @@ class RecoveredTest {
     log(entries(1, 1, 1000));
     disk.applied = 0;
 
-    long held = restart().logBytes();
+    Raft raft = restart();
+    long held = raft.logBytes();
 
     assertThat(held).isGreaterThan(999L * MEBIBYTE);
     assertThat(held - disk.spilledBytes).isLessThan(100L * MEBIBYTE);
+    assertThat(raft.entries(997, 1000, Long.MAX_VALUE))
+        .isEqualTo(entries(1, 998, 1000).getSave().getEntriesList());
+    assertThat(raft.canCheckpoint(0)).as("it would bring all of them back").isFalse();
+
+    raft.learn(entries(1, 1, 1000).getSave().getEntriesList());
+    while (raft.hasUnapplied()) {
+      assertThat(raft.poll(1).committed()).singleElement().matches(it -> it.hasCommand());
+    }
+    assertThat(raft.appliedIndex()).isEqualTo(1000);
+    assertThat(raft.canCheckpoint(1000)).isTrue();
   }
 
   @Test

@@ -10,6 +10,7 @@ import gavel.protocol.raft.Save;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A disk with one shard, whose log syncs at once and whose database flushes when a test says. */
@@ -59,9 +60,9 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   }
 
   @Override
-  public ByteString spill(ByteString bytes) {
+  public Supplier<ByteString> spill(ByteString bytes) {
     spilledBytes += bytes.size();
-    return bytes;
+    return () -> bytes;
   }
 
   @Override
