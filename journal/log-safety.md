@@ -44,7 +44,7 @@ commands are emptied on the way, and the entries dropped afterwards. The simulat
 | 360 MiB | Current | Not run | Out of memory | Opens in 11 s, then 12 s |
 | 360 MiB | Has none of it | Not run | Out of memory | Opens in 58 s, then 18 s |
 
-**What is left.** Entries that the database lacks must still fit the heap, and the last row is probably near that limit.
+**What is left.** Entries that the database lacked still had to fit the heap, [until 0.6.0](bugs/unapplied-log-had-to-fit-the-heap.md).
 The two limits of the journal have been tested with a scripted disk, not with a real one that slow.
 
 ## A failed sync, and then a restart

@@ -12,3 +12,6 @@ Switching in a single entry was the first plan, but its writes would have had no
 **Cost.** Two entries for each MiB, in that rare recovery. A copy from before the upgrade to format 5 is recalled as before.
 
 **Test.** `RenewalTest.whereverAnOwnerFallsInALongRecallASuccessorWithNoCopyLosesNothing`.
+
+**On real processes.** `experiments/large-recall/run` fills a directory with 50 sales, 3,000 bars and 12,000 revocations, whose ids and keys alone are 8.6 MB, and vouches twice. In its one run, three owners in turn were killed as they began the recall, at entries 980, 983 and 985.
+The log had reached 1,008 when the lists were read, and all records were there. It was not run without the fix: a vouch waits for level copies, so a successor with no whole copy is hard to arrange.
