@@ -17,7 +17,7 @@ A lane that has fallen silent is taken at its last word for 10 s. When it is hea
 | Only the sales in use | A sick gateway with no bidders must still delay nothing |
 | One gap for each expiry, and none after a revocation | Probation bounds the expiries. A gap for every refusal would let one gateway keep a lot open for ever, as in 0.4.0 |
 | Nothing is logged | Followers get the same list, so a new owner knows it |
-| Timed ends stay in one order for the shard | Finality by sale would change every rule that reads it. So another sale's end that falls in such a wait is held until the wait is over |
+| Other sales do not wait | At first they did, until [ends became final by sale](finality-by-sale.md) |
 
 **A wrong guess.** I expected hammers in other sales to be untouched. In 2 of 240 simulated evenings they took up to 1 s: a late bid waited at the owner for the delayed end, and so held its healthy lane's watermark.
 A watermark now names the sales of its unanswered bids, and a hammer waits only for its own.
@@ -25,7 +25,7 @@ A watermark now names the sales of its unanswered bids, and a hammer waits only 
 ## The price
 
 With a quarter of all bids sent to the sick gateway throughout, closes in those sales were up to 1.32 s late at p99, in 11 of the 20 sicknesses, where all had been within 0.3 s.
-So the simulator's aim for such evenings is now 1.6 s, as is that of the drills, whose bidders also stay. The drills were not run again. The aim is still 0.3 s for hammers in other sales, and for a sick gateway with no bidders.
+The aims of the simulator and the drills were raised to 1.6 s for that, which [hid a bug](strict-closing-checks.md).
 After a gateway dies, its bidders' sales close 1.3 s late for up to 10 s.
 
 In return `IN_TIME` excuses less. It no longer excuses a stall, a cut or a lost lease if the gateway had lately passed on a bid in the sale, and had a way to the shard from the lost bid until 1.3 s after the end.

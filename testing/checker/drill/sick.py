@@ -96,6 +96,18 @@ SICKNESSES: dict[str, Sickness] = {
     "cut-from-most": partial(_partly_cut, slice(-1)),
 }
 
+# Every sale has bidders on the sick gateway. So while that is still heard, an end may wait for as
+# long as the fault holds up its word, to at most 1.3 s. A bid on a slow link is held up twice.
+WAIT_MS = {
+    "stuttering": 300,
+    "stalling": 1200,
+    "slow": 1000,
+    "hearing-slowly": 1000,
+    **dict.fromkeys(("barely-awake", "flapping", "link-flapping", "refusing"), 1300),
+    **dict.fromkeys(("slower", "lagging", "hearing-slower", "hearing-late"), 1300),
+    **dict.fromkeys(("losing-5", "losing-20", "losing-40"), 1300),
+}
+
 
 def _begin(replicas: int) -> Timetable:
     t = Timetable(replicas, rate=400, sales=8, gateway_count=4, for_sickness=True)
@@ -124,8 +136,8 @@ def one_sick(sickness: str) -> Timetable:
     _sicken(t, t.gateways[-1], sickness, ONSET_S + SETTLED_S + STATUS_S)
     t.hold(ONSET_S, f"a gateway is {sickness}", aim)
     errors = ERRORS + without_lease(t.gateways[-1:])
-    # Its bidders stay, so their sales wait for it for up to 1.3 s.
-    on_time = Aim(errors=errors, close_late_ms=1600, hammer_ms=1600, ends_stay=True)
+    late_ms = 300 + WAIT_MS.get(sickness, 0)
+    on_time = Aim(errors=errors, close_late_ms=late_ms, hammer_ms=late_ms, ends_stay=True)
     t.hold(SETTLED_S, "it still is", on_time)
     t.do((CLIENT,), "sick_gateways")
     t.hold(STATUS_S, "the status is read", aim)

@@ -2,8 +2,6 @@ package gavel.routing;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /** One shard's bids that have no outcome yet, by sale. */
@@ -14,33 +12,28 @@ final class ShardBids {
     bySale.computeIfAbsent(bid.sale, _ -> new OpenBids()).add(bid);
   }
 
-  /** As of the last {@link #holdFrom}. */
-  Set<String> sales() {
-    return bySale.keySet();
-  }
-
   boolean isEmpty() {
     return holdFrom(_ -> Long.MIN_VALUE).isEmpty();
   }
 
   /**
-   * The time from which they hold the shard's ends, if there are any. A bid does so from its sale's
-   * last refusal, if that is later than its reading: the refusal's gap moves all of that sale's
-   * earlier ends, and other sales' need not wait. See journal/beside-an-overloaded-sale.md.
+   * The time from which they hold each sale's ends. A bid does so from its sale's last refusal, if
+   * that is later than its reading: the refusal's gap moves all of that sale's earlier ends, and
+   * other sales' need not wait. See journal/beside-an-overloaded-sale.md.
    *
    * @param turnedAwayAt by sale, the last refusal that the same watermark reports
    */
-  OptionalLong holdFrom(ToLongFunction<String> turnedAwayAt) {
-    long from = Long.MAX_VALUE;
+  Map<String, Long> holdFrom(ToLongFunction<String> turnedAwayAt) {
+    Map<String, Long> from = new HashMap<>();
     for (var sales = bySale.values().iterator(); sales.hasNext(); ) {
       Call oldest = sales.next().oldest(_ -> false);
       if (oldest == null) {
         sales.remove();
       } else {
-        from =
-            Math.min(from, Math.max(oldest.reading.from(), turnedAwayAt.applyAsLong(oldest.sale)));
+        from.put(
+            oldest.sale, Math.max(oldest.reading.from(), turnedAwayAt.applyAsLong(oldest.sale)));
       }
     }
-    return bySale.isEmpty() ? OptionalLong.empty() : OptionalLong.of(from);
+    return from;
   }
 }

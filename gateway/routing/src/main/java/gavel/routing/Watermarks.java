@@ -176,16 +176,13 @@ final class Watermarks {
       NodeClock clock,
       long now) {
     OptionalLong unlisted = shard.turnedAway.report(watermark::addSalesBuilder, clock, now);
-    OptionalLong oldest =
+    Map<String, Long> oldest =
         shard.bids.holdFrom(readsSales ? shard.turnedAway::lastAt : _ -> Long.MIN_VALUE);
-    if (oldest.isPresent() || unlisted.isPresent() || shard.lease.isLost()) {
+    if (!oldest.isEmpty() || unlisted.isPresent() || shard.lease.isLost()) {
       var report =
           watermark.addShardsBuilder().setShard(shard.id).setLeaseLost(shard.lease.isLost());
-      if (oldest.isPresent()) {
-        report
-            .setOldest(clock.earliest(oldest.getAsLong()))
-            .addAllUnansweredSales(shard.bids.sales());
-      }
+      oldest.forEach((sale, from) -> report.putOldestBySale(sale, clock.earliest(from)));
+      oldest.values().stream().reduce(Math::min).map(clock::earliest).ifPresent(report::setOldest);
       unlisted.ifPresent(at -> report.setTurnedAwayAt(clock.earliest(at)));
     }
   }

@@ -23,6 +23,7 @@ import gavel.auction.state.Listings;
 import gavel.auction.state.Records;
 import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SaleTimes;
 import gavel.auction.state.Shard;
 import gavel.auction.state.Timers;
 import gavel.auction.state.Work;
@@ -38,8 +39,10 @@ import gavel.protocol.auction.Settlement;
 import gavel.protocol.bids.FlatBid;
 import gavel.protocol.disk.Batch;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -155,9 +158,7 @@ public final class AuctionMachine implements StateMachine {
     shard.salesWithGaps.clear();
     long closes = shard.state.getSettlements();
     boolean newEpoch = shard.followToken(fencingToken);
-    long heard = stamp - batch.getWatermarkLagMs();
-    boolean routine = batch.getWatermarkLagMs() < ROUTINE_WATERMARK_LAG_MILLIS;
-    shard.beginEntry(stamp, routine ? Math.max(heard, nextDeadline() - 1) : heard);
+    shard.beginEntry(stamp, heardBy(batch));
     List<ByteString> results = new ArrayList<>(entry.size());
     long answerBytes = 0;
     for (ByteString command : entry) {
@@ -179,6 +180,18 @@ public final class AuctionMachine implements StateMachine {
       listener.settlementCreated();
     }
     return results;
+  }
+
+  private SaleTimes heardBy(Batch batch) {
+    long stamp = batch.getStamp();
+    Map<String, Long> behind = new HashMap<>();
+    batch.getSaleLagsMsMap().forEach((sale, lag) -> behind.put(sale, stamp - lag));
+    return new SaleTimes(stamp - batch.getWatermarkLagMs(), behind)
+        .map(
+            heard ->
+                stamp - heard < ROUTINE_WATERMARK_LAG_MILLIS
+                    ? Math.max(heard, nextDeadline() - 1)
+                    : heard);
   }
 
   /**
@@ -296,9 +309,25 @@ public final class AuctionMachine implements StateMachine {
     return timers.nextDeadline();
   }
 
+  /** Likewise for one sale. */
+  public long nextDeadline(String saleId) {
+    Sale sale = workingSet.findSale(saleId);
+    workingSet.trim();
+    return sale != null && sale.state.hasWakeAt() ? sale.state.getWakeAt() : Long.MAX_VALUE;
+  }
+
+  /** Likewise for the sales that have none up to this time. */
+  public long nextDeadlineAfter(long time) {
+    return timers.nextDeadlineAfter(time);
+  }
+
   /** The sales in which a lot may be due by this time. */
   public List<String> salesDueBy(long time) {
-    return timers.salesDueBy(time, Integer.MAX_VALUE);
+    return timers.salesDueBy(SaleTimes.all(time), Integer.MAX_VALUE);
+  }
+
+  public boolean isAnyDueBy(SaleTimes times) {
+    return timers.isAnyDueBy(times);
   }
 
   /** Whether the owner must log an entry each second, so that a gap can be measured. */
@@ -406,8 +435,8 @@ public final class AuctionMachine implements StateMachine {
     return shard.state.getUnsettled();
   }
 
-  /** Ends up to this time are final. */
-  public long heard() {
+  /** Ends up to these times are final. */
+  public SaleTimes heard() {
     return shard.heard();
   }
 

@@ -28,13 +28,15 @@ final class OpenEnds {
    */
   boolean holdUp(Sale sale, Command command, long readAt) {
     Shard shard = workingSet.shard;
-    if (!shard.rules().holdsStaffAtOpenEnds() || shard.heard() >= shard.now() || !sale.isTimed()) {
+    if (!shard.rules().holdsStaffAtOpenEnds()
+        || shard.heard(sale) >= shard.now()
+        || !sale.isTimed()) {
       return false;
     }
     if (command.hasPause()) {
       // A pause stops the clock at the last final time, and so would revive a lot that ended since.
       // Ends after its arrival do not count, or a run of them could put it off for ever.
-      return !sale.isPaused() && workingSet.clocks.hasEndBetween(sale, shard.heard(), readAt);
+      return !sale.isPaused() && workingSet.clocks.hasEndBetween(sale, shard.heard(sale), readAt);
     }
     if (shard.rules().datesClientBids() && command.hasClientBid()) {
       ClientBid bid = command.getClientBid();

@@ -5,6 +5,7 @@ import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +15,13 @@ import java.util.Objects;
 /** A clerk who enters clients' bids, one at a time or in a list. */
 final class Commissions {
   /**
-   * @param bids how many of the command's bids were put to the lot
-   * @param accepted how many of the command's bids the clerk was told were accepted
-   * @param isList a list's bids go to the offering that has the lot's bids now
+   * @param bidders those of the command's bids
+   * @param decided whether the clerk was told that they were judged
+   * @param accepted how many of them the clerk was told were accepted
+   * @param outdated how many were turned away before the lot saw them, lest they undo a correction
    */
-  private record Entered(Lot lot, String reason, int bids, int accepted, boolean isList) {}
+  private record Entered(
+      Lot lot, String reason, List<String> bidders, boolean decided, int accepted, long outdated) {}
 
   private final World world;
   private final Clients clients;
@@ -43,6 +46,7 @@ final class Commissions {
     String reason = "commission " + clients.newKey();
     var command = Command.newBuilder().setActor(Actor.newBuilder().setReason(reason));
     int bids = world.between(1, 3);
+    List<String> bidders = new ArrayList<>();
     for (int i = 0; i < bids; i++) {
       var bid =
           ClientBid.newBuilder()
@@ -50,6 +54,7 @@ final class Commissions {
               .setKind(BidKind.MAX)
               .setBidder("b" + world.between(1, Bidders.COUNT))
               .setAmount(view.getAsk() + (long) Staff.INCREMENT * world.between(0, 5));
+      bidders.add(bid.getBidder());
       if (bids == 1) {
         command.setClientBid(bid);
       } else {
@@ -66,13 +71,11 @@ final class Commissions {
           }
           boolean decided = !answer.hasRefusal() || !answer.getRefusal().getKey().isEmpty();
           int accepted = answer.hasReceipt() ? 1 : answer.getPlaced().getAccepted();
-          // A row that might undo a correction is turned away before the lot sees it.
           long outdated =
               answer.getPlaced().getRefusedList().stream()
                   .filter(row -> row.getCode().equals("edited_meanwhile"))
                   .count();
-          int put = decided ? bids - (int) outdated : 0;
-          entered.add(new Entered(lot, reason, put, accepted, bids > 1));
+          entered.add(new Entered(lot, reason, bidders, decided, accepted, outdated));
         });
   }
 
@@ -81,22 +84,62 @@ final class Commissions {
     for (Entered told : entered) {
       List<Event> events = find(told, told.lot(), histories);
       long accepted = events.stream().filter(it -> it.getType() == Event.Type.BID_ACCEPTED).count();
+      long put = told.decided() ? told.bidders().size() - told.outdated() : 0;
       Check.RECEIPT_KEPT.require(
-          events.size() == told.bids() && accepted == told.accepted(),
+          events.size() == put && accepted == told.accepted(),
           () -> told + ", but the history has " + events);
+      long corrected =
+          told.bidders().stream().filter(it -> wasCorrected(it, told.lot(), histories)).count();
+      Check.RECEIPT_KEPT.require(
+          told.outdated() <= corrected, () -> told + ", but only " + corrected + " were corrected");
     }
   }
 
-  /** A command's bids in a lot's history, and for a list in those of the lot's re-offers too. */
+  /**
+   * A command's bids in a lot's history. All of a list's go to the lot's re-offer instead, if that
+   * had been made by then.
+   */
   private static List<Event> find(Entered told, Lot lot, Map<Lot, List<Event>> histories) {
-    List<Event> events = new ArrayList<>();
-    Objects.requireNonNull(histories.get(lot)).stream()
-        .filter(it -> it.getReason().equals(told.reason()) && it.getCarriedFrom() == 0)
-        .forEach(events::add);
+    List<Event> history = Objects.requireNonNull(histories.get(lot));
+    List<Event> here =
+        history.stream()
+            .filter(it -> it.getReason().equals(told.reason()))
+            .filter(it -> lot.equals(told.lot()) || it.getCarriedFrom() == 0)
+            .toList();
     Lot next = new Lot(lot.sale(), lot.id() + "-R");
-    if (told.isList() && histories.containsKey(next)) {
-      events.addAll(find(told, next, histories));
+    if (told.bidders().size() == 1 || !histories.containsKey(next)) {
+      return here;
     }
-    return events;
+    List<Event> there = find(told, next, histories);
+    if (there.isEmpty()) {
+      return here;
+    }
+    Check.RECEIPT_KEPT.require(
+        here.isEmpty()
+            && history.stream()
+                .anyMatch(it -> offersAgain(it) && it.getAt() <= there.getFirst().getAt()),
+        () -> told + ", but " + next + " has " + there);
+    return there;
+  }
+
+  private static boolean offersAgain(Event event) {
+    return event.getType() == Event.Type.REOFFERED
+        || (event.getType() == Event.Type.CLOSED && event.getStatus() == LotStatus.VOID);
+  }
+
+  /** Whether staff lowered or struck a bid of this client's, in any offering of the lot. */
+  private static boolean wasCorrected(String bidder, Lot lot, Map<Lot, List<Event>> histories) {
+    return histories.entrySet().stream()
+        .filter(each -> firstOffering(each.getKey()).equals(firstOffering(lot)))
+        .flatMap(each -> each.getValue().stream())
+        .filter(it -> it.getBidder().equals(bidder))
+        .anyMatch(
+            it ->
+                it.getType() == Event.Type.MAXIMUM_LOWERED
+                    || it.getType() == Event.Type.BID_DROPPED);
+  }
+
+  private static Lot firstOffering(Lot lot) {
+    return new Lot(lot.sale(), lot.id().replace("-R", ""));
   }
 }

@@ -12,25 +12,16 @@ import java.util.List;
 final class CutOffs {
   /** What ran, and what was cut, from the end of the last stretch until this time. */
   record Stretch(long until, List<SimProcess> running, List<SimNetwork.Cut> cuts) {
-    /**
-     * Whether it reaches, itself or by a relay that it knows, each replica that could be the owner.
-     */
+    /** Whether it reaches, itself or by one relay, a replica that reaches most of the replicas. */
     boolean hasWay(SimProcess gateway, List<String> replicas) {
       List<String> ledgers = withRole(Link.Role.LEDGER).stream().map(it -> it.name).toList();
       List<String> up = replicas.stream().filter(ledgers::contains).toList();
-      List<String> near =
-          ledgers.stream()
-              .filter(it -> gateway.dialled.getOrDefault(it, until) < until)
-              .filter(it -> linked(gateway.name, it))
-              .toList();
-      List<String> mayOwn =
-          up.stream()
+      List<String> near = ledgers.stream().filter(it -> linked(gateway.name, it)).toList();
+      return running.contains(gateway)
+          && up.stream()
               .filter(
                   one -> 2 * up.stream().filter(it -> linked(one, it)).count() > replicas.size())
-              .toList();
-      return running.contains(gateway)
-          && !mayOwn.isEmpty()
-          && mayOwn.stream().allMatch(one -> near.stream().anyMatch(relay -> linked(relay, one)));
+              .anyMatch(one -> near.stream().anyMatch(relay -> linked(relay, one)));
     }
 
     boolean anyHasWay(List<String> replicas) {
@@ -71,28 +62,22 @@ final class CutOffs {
   }
 
   /**
-   * Whether the gateway had no way to the shard for 2 s in which another gateway had one, and was
-   * still so, or only just back, between the two times. If it had been given up and was only just
-   * back, the next cut counts on.
+   * Whether the gateway had no way to most of the replicas for 2 s in which another gateway had
+   * one, and was still so, or only just back, between the two times.
    */
   boolean wasLongCutOff(SimProcess gateway, List<String> replicas, long from, long until) {
     long alone = 0;
     long began = 0;
-    long cutUntil = 0;
     boolean started = false;
     for (Stretch stretch : stretches) {
       started |= stretch.running().contains(gateway);
       if (!started || stretch.hasWay(gateway, replicas)) {
-        boolean wasGivenUp = alone >= Deadlines.SILENCE;
-        alone = wasGivenUp && stretch.until() < cutUntil + JUST_BACK_MILLIS ? alone : 0;
-      } else {
-        cutUntil = stretch.until();
-        if (stretch.anyHasWay(replicas)) {
-          alone += Math.max(0, Math.min(cutUntil, until) - began);
-        }
-        if (alone >= Deadlines.GAP && cutUntil + JUST_BACK_MILLIS > from) {
-          return true;
-        }
+        alone = 0;
+      } else if (stretch.anyHasWay(replicas)) {
+        alone += Math.max(0, Math.min(stretch.until(), until) - began);
+      }
+      if (alone >= Deadlines.GAP && stretch.until() + JUST_BACK_MILLIS > from) {
+        return true;
       }
       began = stretch.until();
     }

@@ -61,6 +61,7 @@ final class Gateway {
   private final SimNetwork network;
   private final Evidence evidence;
 
+  private final long id;
   private final List<Lane> lanes;
   private boolean listens = true;
   private long stalledAt;
@@ -88,6 +89,7 @@ final class Gateway {
     this.cell = cell;
     lanes = Stream.generate(Lane::new).limit(laneCount).toList();
     this.world = network.world;
+    id = (world.time() << 32) ^ Integer.toUnsignedLong(name.hashCode());
     this.evidence = evidence;
     clockError = world.between(-7_200_000, 7_200_000);
     process = new SimProcess(world, network, name, Link.Role.GATEWAY, () -> clockError);
@@ -101,7 +103,7 @@ final class Gateway {
   private void start(int index, List<String> seeds) {
     Lane lane = lanes.get(index);
     if (lane.router == null) {
-      lane.router = new Router(process, process, seeds, process.name.hashCode(), cell);
+      lane.router = new Router(process, process, seeds, id, cell);
       lane.router.onVisit(
           sale ->
               lanes.stream()

@@ -155,6 +155,7 @@ final class LargeEvening {
                     lot.sale(),
                     planned,
                     Objects.requireNonNull(evidence.newestView(lot)).getEndsAt(),
+                    0,
                     evidence.firstSeenClosed(lot)));
     return seen;
   }

@@ -25,9 +25,6 @@ final class Punctuality {
 
   static final long MAX_WAIT_MILLIS = 300;
 
-  /** The 1.3 s for which an end waits for a gateway with no lease, and the time to close. */
-  private static final long MAX_STRAGGLING_MILLIS = 1300 + MAX_WAIT_MILLIS;
-
   /** Three gaps, each of 1.5 s of silence and the 2 s that are then given back. */
   static final long MAX_MOVE_MILLIS = 3 * 3500;
 
@@ -43,7 +40,6 @@ final class Punctuality {
   private int unclosed;
   private int squeezed;
   private int hammered;
-  private long maxCloseWait = MAX_WAIT_MILLIS;
 
   /** For a sickness that lasts between these times. */
   Punctuality(long from, long until) {
@@ -51,19 +47,18 @@ final class Punctuality {
     this.until = until;
   }
 
-  /** For timed sales whose bidders stay on the sick gateway, and must be waited for. */
-  void allowForStragglers() {
-    maxCloseWait = MAX_STRAGGLING_MILLIS;
-  }
-
-  /** Takes each sale's lots in their planned order. */
-  void addLot(String sale, long plannedEnd, long end, long seenClosedAt) {
+  /**
+   * Takes each sale's lots in their planned order.
+   *
+   * @param needed how long the close had to wait for the sale's bidders on a sick gateway
+   */
+  void addLot(String sale, long plannedEnd, long end, long needed, long seenClosedAt) {
     long move = end - plannedEnd;
     moves.add(move);
     squeezed += move < lastMoves.getOrDefault(sale, 0L) ? 1 : 0;
     lastMoves.put(sale, move);
     unclosed += seenClosedAt > until ? 1 : 0;
-    addWait(closeWaits, end, seenClosedAt);
+    addWait(closeWaits, end + needed, seenClosedAt);
   }
 
   void addHammer(long sentAt, long answeredAt) {
@@ -88,15 +83,15 @@ final class Punctuality {
 
   private boolean meets(Aim aim) {
     return switch (aim) {
-      case CLOSES -> unclosed == 0 && arePrompt(closeWaits, maxCloseWait);
-      case HAMMERS -> arePrompt(hammerWaits, MAX_WAIT_MILLIS);
+      case CLOSES -> unclosed == 0 && arePrompt(closeWaits);
+      case HAMMERS -> arePrompt(hammerWaits);
       case ENDS -> furthestMove() <= MAX_MOVE_MILLIS;
       case SPACING -> squeezed == 0;
     };
   }
 
-  private static boolean arePrompt(List<Long> waits, long most) {
-    return !waits.isEmpty() && Percentiles.of(waits, 99) <= most;
+  private static boolean arePrompt(List<Long> waits) {
+    return !waits.isEmpty() && Percentiles.of(waits, 99) <= MAX_WAIT_MILLIS;
   }
 
   /** The cells of a table's row, under {@link #HEADINGS}. */

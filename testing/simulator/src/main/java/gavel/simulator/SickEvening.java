@@ -4,8 +4,11 @@ import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Rostrum;
+import gavel.routing.ConfirmedOwner;
+import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ final class SickEvening {
   private final Cluster cluster;
   private final Clients staff;
   private final Bidders bidders;
+  private final StragglerWaits waits;
   private final Map<Lot, Long> plannedEnds = new LinkedHashMap<>();
 
   /** When each hammer was first sent, and when it was answered. */
@@ -48,6 +52,8 @@ final class SickEvening {
     evidence = new Evidence(world, true);
     var tier = new GatewayTier(GATEWAYS, 2, withClients ? 0 : 1);
     cluster = new Cluster(world, Scenario.calm(3), tier, evidence);
+    waits = new StragglerWaits(cluster);
+    cluster.network.tap = waits;
     staff = new Clients(world, cluster.gateways.subList(0, GATEWAYS - 1));
     bidders = new Bidders(world, new Clients(world, cluster.gatewaysInUse()), evidence, true);
     Check.PROGRESS.require(world.poll(cluster::isWhole, TIMEOUT_MILLIS), () -> "no cluster formed");
@@ -71,9 +77,6 @@ final class SickEvening {
             : new SickGateway(evening.cluster, GATEWAYS - 1, sickness)::cure;
     evening.world.run(millis);
     Punctuality seen = evening.measure();
-    if (withClients && sickness != null) {
-      seen.allowForStragglers();
-    }
     cure.run();
     evening.audit();
     return seen;
@@ -145,13 +148,23 @@ final class SickEvening {
 
   private Punctuality measure() {
     var seen = new Punctuality(from, until);
+    Map<String, Integer> shards = new HashMap<>();
     plannedEnds.forEach(
         (lot, planned) -> {
           long end = Objects.requireNonNull(evidence.newestView(lot)).getEndsAt();
-          seen.addLot(lot.sale(), planned, end, evidence.firstSeenClosed(lot));
+          long needed =
+              waits.needed(lot.sale(), shards.computeIfAbsent(lot.sale(), this::shardOf), end);
+          seen.addLot(lot.sale(), planned, end, needed, evidence.firstSeenClosed(lot));
         });
     hammers.forEach(seen::addHammer);
     return seen;
+  }
+
+  private int shardOf(String sale) {
+    List<Outcome<ConfirmedOwner>> found = new ArrayList<>();
+    cluster.gateways.getFirst().tell(router -> router.owner(sale, found::add));
+    Check.PROGRESS.require(world.poll(() -> !found.isEmpty(), TIMEOUT_MILLIS), () -> "no owner");
+    return ((Outcome.Done<ConfirmedOwner>) found.getFirst()).value().shard();
   }
 
   private void audit() {

@@ -83,6 +83,14 @@ class LiveHammerTest extends ClosingLot {
   }
 
   @Test
+  void aHammerDoesNotWaitForAnotherSalesHeldBid() {
+    String other = anotherSaleInTheShard();
+    at(-200, () -> cluster.gateways.get(1).tell(router -> router.intake().hold(other)));
+    hammerAtTheEnd();
+    assertThat(answeredAt - end).isBetween(0L, 50L);
+  }
+
+  @Test
   void aHammerWaitsForALostGatewaysBidderToMove() {
     at(-300, () -> cluster.gateways.remove(1).process.kill(false));
     assertTheBidComesFirst(bidAt(2000, 0));

@@ -3,6 +3,7 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.ledger.replication.Replicas;
 import gavel.ports.Deadlines;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
@@ -67,7 +68,7 @@ class LostLeaseTest extends ClosingLot {
     cluster.gateways.remove(sick);
     lag(500, -12_000, true);
     at(-900, () -> sick.tell(router -> router.turnedAway(LOT.sale())));
-    assertClosesOnTime(500);
+    assertClosesOnTime(10 + waitFor(500));
   }
 
   @Test
@@ -77,7 +78,7 @@ class LostLeaseTest extends ClosingLot {
     List<Result> answers = bidAt(-1800, 1);
     at(0, () -> cluster.gateways.remove(sick));
 
-    assertClosesOnTime(Deadlines.STRAGGLING + 50);
+    assertClosesOnTime(10 + waitFor(1600));
     assertThat(answers).singleElement().matches(Result::hasReceipt);
   }
 
@@ -101,7 +102,8 @@ class LostLeaseTest extends ClosingLot {
     List<Result> answers = bidAt(-110, 1);
     at(0, () -> cluster.gateways.remove(sick));
 
-    assertClosesOnTime(Deadlines.STRAGGLING + 50);
+    // The bid takes one lag to be answered, and the watermark that says so another.
+    assertClosesOnTime(10 + waitFor(2 * lag));
     assertThat(sentAwayAt).isLessThan(end - Deadlines.REVOKE);
     assertThat(answers).singleElement().matches(Result::hasReceipt);
   }
@@ -111,7 +113,7 @@ class LostLeaseTest extends ClosingLot {
     lag(3000, -12_900, true);
     at(-5000, () -> sick.visit(LOT.sale()));
     at(0, () -> cluster.gateways.remove(sick));
-    assertClosesOnTime(Deadlines.STRAGGLING + 50);
+    assertClosesOnTime(10 + waitFor(3000));
   }
 
   @Test
@@ -172,6 +174,11 @@ class LostLeaseTest extends ClosingLot {
 
     closed();
     assertThat(sentAwayAt).isEqualTo(Long.MAX_VALUE);
+  }
+
+  /** How long after an end a lane that has the sale's bidders vouches for it, or is given up. */
+  private static long waitFor(long lag) {
+    return Math.min(lag - Deadlines.SLACK, 1300 + Replicas.TICK_MILLIS);
   }
 
   private void assertClosesOnTime(long within) {

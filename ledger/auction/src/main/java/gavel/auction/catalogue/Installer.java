@@ -39,7 +39,7 @@ public final class Installer {
 
   /** Takes the import's next step, if one is due, and returns whether it did. */
   public boolean advance(Sale sale) {
-    if (sale.importDue(workingSet.shard) > workingSet.shard.previousHeard()) {
+    if (sale.importDue(workingSet.shard) > workingSet.shard.previousHeard(sale)) {
       return false;
     }
     Import.Builder open = sale.state.getImportBuilder();

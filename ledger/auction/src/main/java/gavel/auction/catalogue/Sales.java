@@ -100,7 +100,7 @@ public final class Sales {
 
   public Result pause(Sale sale, Command command) {
     if (!sale.isPaused()) {
-      workingSet.clocks.pause(sale, workingSet.shard.heard());
+      workingSet.clocks.pause(sale, workingSet.shard.heard(sale));
       sale.state.setPausedByStaff(workingSet.shard.rules().closesDuringPauses());
       workingSet.history.add(sale, History.byStaff(Event.Type.PAUSED, command));
     }

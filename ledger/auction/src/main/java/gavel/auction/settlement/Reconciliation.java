@@ -116,7 +116,7 @@ public final class Reconciliation {
   /** A sale that staff had paused before the history was lost stays so. */
   public void reconciled(String id) {
     Sale sale = workingSet.findSaleToChange(id);
-    long pausedAt = shard.rules().datesRecoveries() ? shard.pausedAllAt() : shard.now();
+    long pausedAt = shard.rules().datesRecoveries() ? shard.pausedAllAt(id) : shard.now();
     if (sale != null
         && sale.isPaused()
         && isFinished(sale)

@@ -104,7 +104,7 @@ public final class Clocks {
 
   private void fold(Sale sale, long number) {
     GapRecord gap = shard.gap(number);
-    long from = gap.getFrom();
+    long from = Shard.beganAt(gap, sale.id);
     long to = gap.getTo();
     long length = to - gap.getSince();
     boolean isShort = length < Shard.LONG_GAP_MS;
@@ -112,7 +112,7 @@ public final class Clocks {
       return;
     }
     if (gap.getRestore()) {
-      pause(sale, Shard.pausesAt(gap));
+      pause(sale, Shard.pausesAt(gap, sale.id));
     } else if (isShort && !gap.getKeepsSpacing()) {
       long until = to + Shard.LONG_GAP_MS;
       if (Ends.earliest(sale) < until) {

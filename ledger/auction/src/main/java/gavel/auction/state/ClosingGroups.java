@@ -82,9 +82,9 @@ public final class ClosingGroups {
    */
   public boolean awaitsAnEnd(Sale sale, Lot lot, long amount, long readAt) {
     Shard shard = workingSet.shard;
-    return shard.heard() < shard.now()
+    return shard.heard(sale) < shard.now()
         && lot.state.getEndsAt() < shard.now() + sale.terms().getSoftCloseMs()
-        && lot.state.getEndsAt() > shard.heard()
+        && lot.state.getEndsAt() > shard.heard(sale)
         && amount >= lot.ask(sale)
         && hasOpenEnd(sale, lot, readAt);
   }

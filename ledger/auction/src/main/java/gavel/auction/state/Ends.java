@@ -75,8 +75,8 @@ public final class Ends {
     }
     long finalThrough =
         sale.isPaused() && shard.rules().movesAllOrNone()
-            ? Math.min(state.getPausedAt(), shard.previousHeard())
-            : shard.previousHeard();
+            ? Math.min(state.getPausedAt(), shard.previousHeard(sale))
+            : shard.previousHeard(sale);
     boolean isOver = state.getExtendedThrough() + state.getShift() <= finalThrough;
     if (state.hasExtendedThrough()
         && (isOver || (state.hasExtendedFrom() && saleTime < state.getExtendedFrom()))) {

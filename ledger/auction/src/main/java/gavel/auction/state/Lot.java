@@ -138,7 +138,7 @@ public final class Lot extends Cached {
 
   /** Whether its end has passed, but bids from before it may still be on their way. */
   public boolean isEnding(Sale sale, Shard shard) {
-    return state.getEndsAt() > shard.heard() && !isClosed() && isOver(sale, shard.now());
+    return state.getEndsAt() > shard.heard(sale) && !isClosed() && isOver(sale, shard.now());
   }
 
   /** How many times its buyer pays the price. */

@@ -166,7 +166,7 @@ public final class Sale extends Cached {
     if (!state.hasImport()) {
       return Long.MAX_VALUE;
     }
-    return isStaging() ? state.getImport().getExpiresAt() : shard.previousHeard();
+    return isStaging() ? state.getImport().getExpiresAt() : shard.previousHeard(this);
   }
 
   /** No imported lot that still lacks its timer ends before this, or {@code Long.MAX_VALUE}. */

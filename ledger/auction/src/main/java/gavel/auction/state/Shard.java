@@ -9,6 +9,7 @@ import gavel.protocol.auction.store.GapRecord;
 import gavel.protocol.auction.store.ShardRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -29,7 +30,7 @@ public final class Shard {
 
   private final Records records;
   private long previousStamp;
-  private long previousHeard;
+  private SaleTimes previousHeard = SaleTimes.all(0);
   private boolean gapInEntry;
   private boolean vouchInEntry;
 
@@ -95,14 +96,26 @@ public final class Shard {
     return state.getStamp() - backdated;
   }
 
-  /** Ends up to this time are final: no bid from before them is still on its way. */
-  public long heard() {
+  /** Ends up to these times are final: no bid from before them is still on its way. */
+  public SaleTimes heard() {
+    return new SaleTimes(sharedHeard(), state.getSalesHeardMap());
+  }
+
+  public long heard(Sale sale) {
+    return state.getSalesHeardOrDefault(sale.id, sharedHeard());
+  }
+
+  private long sharedHeard() {
     return state.getStamp() - state.getWatermarkLagMs();
   }
 
   /** {@link #heard} as of the entry before, which is committed. */
-  public long previousHeard() {
+  SaleTimes previousHeard() {
     return previousHeard;
+  }
+
+  public long previousHeard(Sale sale) {
+    return previousHeard.of(sale.id);
   }
 
   /** Applies a rule as if the entry had an earlier stamp. */
@@ -134,7 +147,7 @@ public final class Shard {
     }
   }
 
-  public void beginEntry(long stamp, long heard) {
+  public void beginEntry(long stamp, SaleTimes heard) {
     if (vouchInEntry) {
       vouchInEntry = false;
       state.setVouchedAt(stamp);
@@ -144,12 +157,18 @@ public final class Shard {
     }
     previousStamp = now();
     previousHeard = heard();
-    state.setStamp(stamp).setWatermarkLagMs(stamp - Math.clamp(heard, previousHeard, stamp));
+    state.setStamp(stamp);
+    setHeard(heard.combine(previousHeard, (time, before) -> Math.clamp(time, before, stamp)));
     gapInEntry = false;
     // An owner ticks every second, so it was frozen or its time has jumped.
     if (stamp - previousStamp >= LONG_GAP_MS) {
       recordGap();
     }
+  }
+
+  private void setHeard(SaleTimes heard) {
+    state.setWatermarkLagMs(now() - heard.shared());
+    state.clearSalesHeard().putAllSalesHeard(heard.behind());
   }
 
   public void endEntry() {
@@ -168,8 +187,10 @@ public final class Shard {
         state.hasLastGap()
             && last.getTo() - last.getSince() < LONG_GAP_MS
             && previousStamp - last.getTo() < FLEETING_OWNER_MS;
-    long since = runsOn ? Math.min(last.getSince(), previousHeard) : previousHeard;
-    var gap = GapRecord.newBuilder().setFrom(previousHeard).setTo(now()).setSince(since);
+    long from = previousHeard.shared();
+    long since = runsOn ? Math.min(last.getSince(), from) : from;
+    var gap = GapRecord.newBuilder().setFrom(from).setTo(now()).setSince(since);
+    gap.putAllSalesFrom(previousHeard.behind());
     state.setLastGap(gap.setUnlimited(rules().extendsForEveryFailover()));
     recordGap(state.getLastGap());
   }
@@ -187,6 +208,7 @@ public final class Shard {
               .setSince(Math.clamp(gap.getSince(), 0, now()))
               .setUnlimited(gap.getUnlimited())
               .setSale(rules().keepsLeases() ? gap.getSale() : "")
+              .putAllSalesFrom(gap.getSale().isEmpty() ? heard().behind() : Map.of())
               .build());
     }
   }
@@ -196,7 +218,8 @@ public final class Shard {
     if (rules().waitsForWatermarks()
         && gap.getSale().isEmpty()
         && (gap.getUnlimited() || gap.getTo() - gap.getSince() >= LONG_GAP_MS)) {
-      state.setMovedThrough(now()).clearWatermarkLagMs();
+      state.setMovedThrough(now());
+      setHeard(SaleTimes.all(now()));
     }
   }
 
@@ -213,7 +236,7 @@ public final class Shard {
   public void recordRestore(long epoch) {
     // Ends that were not final at the backup fell in a gap, whose bids are gone.
     // A gap in this entry has already given that time back.
-    pauseAll(rules().datesRecoveries() && !gapInEntry ? previousHeard : 0);
+    pauseAll(rules().datesRecoveries() && !gapInEntry ? previousHeard : SaleTimes.all(0));
     enterEpoch(epoch);
     if (rules().datesRecoveries()) {
       state.setRecovered(epoch).clearVouchedAt();
@@ -338,17 +361,22 @@ public final class Shard {
     return state.getAwaitsBooks() && !state.getBooksGiven().getRestored();
   }
 
-  /** When the last restore or vouch paused the sales. */
-  public long pausedAllAt() {
-    return state.getLastRestore() == 0 ? 0 : pausesAt(gap(state.getLastRestore()));
+  /** When the last restore or vouch paused this sale with the rest. */
+  public long pausedAllAt(String sale) {
+    return state.getLastRestore() == 0 ? 0 : pausesAt(gap(state.getLastRestore()), sale);
   }
 
-  static long pausesAt(GapRecord restore) {
-    return restore.getFrom() == 0 ? restore.getTo() : restore.getFrom();
+  static long pausesAt(GapRecord restore, String sale) {
+    return restore.getFrom() == 0 ? restore.getTo() : beganAt(restore, sale);
   }
 
-  private void pauseAll(long from) {
-    var restore = GapRecord.newBuilder().setFrom(from).setTo(now()).setRestore(true);
+  static long beganAt(GapRecord gap, String sale) {
+    return gap.getSalesFromOrDefault(sale, gap.getFrom());
+  }
+
+  private void pauseAll(SaleTimes from) {
+    var restore = GapRecord.newBuilder().setFrom(from.shared()).setTo(now()).setRestore(true);
+    restore.putAllSalesFrom(from.behind());
     record(restore.setPreviousRestore(state.getLastRestore()).build());
     state.setLastRestore(state.getGaps());
   }

@@ -5,6 +5,7 @@ import gavel.auction.bidding.Strikes;
 import gavel.auction.catalogue.Installer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -31,16 +32,38 @@ public final class Timers {
     return first.isEmpty() ? Long.MAX_VALUE : Keys.wakes().numberIn(first.toByteArray());
   }
 
-  /** Up to {@code max} of the sales whose first timer fires by this time. */
-  public List<String> salesDueBy(long time, int max) {
+  /** The first that is later than this time, or {@code Long.MAX_VALUE}. */
+  public long nextDeadlineAfter(long time) {
+    if (nextDeadline() > time) {
+      return nextDeadline();
+    }
+    var next =
+        records.first(Keys.wakes(), ByteString.copyFrom(Keys.wakes().number(time + 1).bytes()));
+    return next == null ? Long.MAX_VALUE : Keys.wakes().numberIn(next.getKey());
+  }
+
+  /** Up to {@code max} of the sales whose first timer fires by their time. */
+  public List<String> salesDueBy(SaleTimes times, int max) {
     Keys wakes = Keys.wakes();
     List<String> sales = new ArrayList<>();
     records.scan(
         wakes,
         shard.state.getFirstWake(),
-        (key, sale) ->
-            sales.size() < max && wakes.numberIn(key) <= time && sales.add(Records.id(sale)));
+        (key, id) -> {
+          if (sales.size() >= max || wakes.numberIn(key) > times.shared()) {
+            return false;
+          }
+          String sale = Records.id(id);
+          return wakes.numberIn(key) > times.of(sale) || sales.add(sale);
+        });
     return sales;
+  }
+
+  public boolean isAnyDueBy(SaleTimes times) {
+    return nextDeadline() <= times.shared()
+        && (times.behind().isEmpty()
+            || nextDeadline() <= times.earliest()
+            || !salesDueBy(times, 1).isEmpty());
   }
 
   /** Files a lot under its present end. {@link #reindex} must follow. */
@@ -75,12 +98,15 @@ public final class Timers {
    */
   public void closeDue(
       int max, BiConsumer<Sale, Lot> close, Installer installer, Predicate<Sale> longCommand) {
-    long cutoff = shard.previousHeard();
+    SaleTimes heard = shard.previousHeard();
     Keys wakes = Keys.wakes();
-    List<String> sales = salesDueBy(cutoff, max);
+    List<String> sales = salesDueBy(heard, max);
+    // A sale that is behind always wakes first, and its import would fill every batch.
+    sales.sort(Comparator.comparing(heard.behind()::containsKey));
     int left = max;
     for (int i = 0; i < sales.size() && left > 0; i++) {
       Sale sale = workingSet.saleToChange(sales.get(i));
+      long cutoff = heard.of(sale.id);
       if (sale.isInstalling()
           && !sale.isPaused()
           && !sale.isDraft()
@@ -201,11 +227,11 @@ public final class Timers {
 
   private void reindex(Sale sale, long notBefore) {
     if (sale.isStriking()) {
-      wakeAt(sale, Math.max(shard.previousHeard(), notBefore));
+      wakeAt(sale, Math.max(shard.previousHeard(sale), notBefore));
       return;
     }
     long due = sale.isInstalling() ? Long.MAX_VALUE : findFirst(sale);
-    due = Math.min(due, sale.isBeingEnded() ? shard.previousHeard() : sale.importDue(shard));
+    due = Math.min(due, sale.isBeingEnded() ? shard.previousHeard(sale) : sale.importDue(shard));
     if (due == Long.MAX_VALUE) {
       cancelWake(sale);
     } else {

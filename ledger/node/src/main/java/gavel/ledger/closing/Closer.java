@@ -2,6 +2,7 @@ package gavel.ledger.closing;
 
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
+import gavel.auction.state.SaleTimes;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
 import gavel.ledger.requests.Owner;
@@ -47,21 +48,22 @@ public final class Closer {
    * @param lastStamp the stamp of the last entry proposed
    * @param lastHeard how far that entry makes ends final
    */
-  public boolean drive(Owner owner, long lastStamp, long lastHeard) {
+  public boolean drive(Owner owner, long lastStamp, SaleTimes lastHeard) {
     long deadline = auction.nextDeadline();
     long now = replica.clock().now();
-    if (deadline <= auction.heard()) {
+    if (deadline <= now && auction.isAnyDueBy(auction.heard())) {
       if (closing < (backlog ? BATCHES_IN_FLIGHT : 1)) {
         closing++;
         owner.enqueue(
             OwnerCommands.closeDue(CLOSES_PER_ENTRY), (status, _) -> closed(status, deadline));
       }
-    } else if (deadline <= Math.min(now, finality.through())) {
-      return lastHeard < deadline;
+    } else if (deadline <= now && auction.isAnyDueBy(finality.through(now))) {
+      return !auction.isAnyDueBy(lastHeard);
     } else {
       // The watermarks are asked for first, and the close follows on time.
-      long ask = deadline - Deadlines.SLACK;
-      wakeIn((ask > now ? ask : deadline) - now);
+      long next = auction.nextDeadlineAfter(now);
+      long ask = next - Deadlines.SLACK;
+      wakeIn((ask > now ? ask : next) - now);
     }
     return auction.needsTicks() && isIdleEntryDue(now - lastStamp);
   }
@@ -97,6 +99,6 @@ public final class Closer {
     if (!backlog) {
       backlogSince = loop.millis();
     }
-    backlog = auction.nextDeadline() <= auction.heard();
+    backlog = auction.isAnyDueBy(auction.heard());
   }
 }

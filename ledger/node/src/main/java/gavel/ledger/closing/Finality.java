@@ -5,6 +5,7 @@ import static gavel.ledger.leases.LaneReport.NEVER;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.LeaseCommands;
+import gavel.auction.state.SaleTimes;
 import gavel.ledger.Services;
 import gavel.ledger.leases.Gap;
 import gavel.ledger.leases.LaneReport;
@@ -21,7 +22,9 @@ import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,11 +56,11 @@ public final class Finality implements Leases.Host {
   private final Leases leases;
 
   /** On the shard's clock. The other times are the loop's. */
-  private long through;
+  private SaleTimes through;
 
   private final long ownedAt;
   private final long inheritedRetriesUntil;
-  private long followed;
+  private SaleTimes followed;
   private long strainedAt = NEVER;
   private long hammerWaitedAt = NEVER;
   private long reviewedAt = NEVER;
@@ -87,10 +90,10 @@ public final class Finality implements Leases.Host {
     LeaseTable logged = auction.leases();
     logsLeases = logged != null;
     mayLackLanes = logged == null && auction.openLots() > 0;
-    boolean shut = auction.lastStamp() - through >= Deadlines.SILENCE;
+    boolean shut = auction.lastStamp() - through.shared() >= Deadlines.SILENCE;
     LeaseTable table = logged == null ? presumedLeases() : logged;
-    leases = new Leases(this, table, ownedAt, clock.now(), through() - offset(), shut);
-    followed = leases.watermark();
+    leases = new Leases(this, table, ownedAt, clock.now(), through().earliest() - offset(), shut);
+    followed = leases.watermarks();
   }
 
   private LeaseTable presumedLeases() {
@@ -106,12 +109,17 @@ public final class Finality implements Leases.Host {
     return table.build();
   }
 
-  /** Timed ends up to this time of the shard's may be made final. */
-  public long through() {
+  /** Timed ends up to these times of the shard's may be made final. */
+  public SaleTimes through() {
     if (!hasTimedLots()) {
-      through = Math.max(through, clock.now());
+      through = SaleTimes.all(Math.max(through.shared(), clock.now()));
     }
     return through;
+  }
+
+  /** Likewise for an entry with this stamp. */
+  public SaleTimes through(long stamp) {
+    return through().map(time -> Math.min(time, stamp));
   }
 
   /** A hammer that was due by this time may fall. */
@@ -129,10 +137,21 @@ public final class Finality implements Leases.Host {
     return Math.max(inheritedRetriesUntil, leases.retriesUntil(sale));
   }
 
-  /** Whether the next timed end is so near that the watermarks are wanted now. */
+  /** Whether a timed end is so near that the watermarks are wanted now. */
   public boolean isUrgent() {
-    long deadline = auction.nextDeadline();
-    return hasTimedLots() && through < deadline && deadline - Deadlines.SLACK <= clock.now();
+    return awaitedEnd() != NEVER;
+  }
+
+  /** An end that waits for its own sale's bids must not hide the next, in another sale. */
+  private long awaitedEnd() {
+    long near = clock.now() + Deadlines.SLACK;
+    long first = auction.nextDeadline();
+    if (!hasTimedLots() || first > near || auction.isAnyDueBy(through)) {
+      return NEVER;
+    }
+    long vouched = earliestTime(leases.watermarks().shared());
+    long next = auction.nextDeadlineAfter(vouched);
+    return next <= near ? next : vouched;
   }
 
   /** Whether a lot ends within seconds, or a hammer has just been waiting. */
@@ -188,7 +207,8 @@ public final class Finality implements Leases.Host {
   public void drive(long hammerAt, boolean hammerWaits) {
     long now = loop.millis();
     hammerWaitedAt = hammerWaits ? now : hammerWaitedAt;
-    long wanted = Math.max(hammerAt, isUrgent() ? latestDate(auction.nextDeadline()) : NEVER);
+    long end = awaitedEnd();
+    long wanted = Math.max(hammerAt, end == NEVER ? NEVER : latestDate(end));
     long changes = publisher.lanes().changes();
     boolean isNews = changes != reviewedChanges || wanted != reviewedWanted;
     long period = wanted == NEVER ? REVIEW_MILLIS : isNews ? 1 : Replicas.TICK_MILLIS;
@@ -206,9 +226,9 @@ public final class Finality implements Leases.Host {
       leases.logTable();
     }
     strainedAt = owner.isFull() ? now : strainedAt;
-    through = Math.max(through(), auction.movedThrough());
+    through = through().map(time -> Math.max(time, auction.movedThrough()));
     if (disputed && !clock.isDisputed()) {
-      leases.oweEverySale(through - offset());
+      leases.oweEverySale(through.shared() - offset());
     }
     disputed = clock.isDisputed() && hasTimedLots();
     long stamp = clock.now();
@@ -216,35 +236,57 @@ public final class Finality implements Leases.Host {
         new Leases.Situation(
             now,
             stamp,
-            through - offset(),
+            through.shared() - offset(),
             wanted,
             auction.openLots() > 0,
             auction.nextDeadline() - stamp < CLOSING_MILLIS || now - hammerWaitedAt < Deadlines.GAP,
             now - strainedAt < STRAINED_MILLIS,
             logsLeases),
         reports());
-    followWatermark();
+    // No end may become final after the time from which a gap is about to move it.
+    if (!leases.isGivingBack()) {
+      followWatermark();
+    }
   }
 
   /** An old watermark says nothing of the time that the shard's clock has since stepped over. */
   private void followWatermark() {
-    long watermark = isGathering() ? NEVER : timedWatermark();
-    if (watermark > followed) {
-      followed = watermark;
-      through = disputed ? through : Math.max(through, earliestTime(followed));
+    if (isGathering()) {
+      return;
     }
+    SaleTimes watermarks = timedWatermarks();
+    if (!disputed) {
+      Map<String, Long> behind = new HashMap<>(through.behind());
+      behind.putAll(watermarks.behind());
+      behind.replaceAll(
+          (sale, _) -> follow(through.of(sale), watermarks.of(sale), followed.of(sale)));
+      through =
+          new SaleTimes(follow(through.shared(), watermarks.shared(), followed.shared()), behind);
+    }
+    followed = followed.combine(watermarks, Math::max);
   }
 
-  /** A shard's timed ends become final in order, so this stops short of one that must wait. */
-  private long timedWatermark() {
-    long watermark = leases.watermark();
-    if (leases.hasStragglers() && auction.nextDeadline() <= watermark + offset()) {
-      long beforeAnyEnd = auction.nextDeadline() - 1 - offset();
-      for (String sale : auction.salesDueBy(watermark + offset())) {
-        watermark = Math.min(watermark, Math.max(beforeAnyEnd, leases.watermark(sale)));
+  private long follow(long finalAt, long watermark, long before) {
+    return watermark > before ? Math.max(finalAt, earliestTime(watermark)) : finalAt;
+  }
+
+  /** Sales part only when one's end would wait for another's bids, so most entries list none. */
+  private SaleTimes timedWatermarks() {
+    SaleTimes own = leases.watermarks();
+    long offset = offset();
+    if (auction.nextDeadline() > own.shared() + offset) {
+      return SaleTimes.all(own.earliest());
+    }
+    Map<String, Long> straggling = new HashMap<>();
+    for (String sale : leases.salesWithStragglers()) {
+      long end = auction.nextDeadline(sale);
+      if (end <= own.shared() + offset) {
+        straggling.put(sale, Math.max(end - 1 - offset, leases.watermark(sale)));
       }
     }
-    return watermark;
+    own = own.combine(new SaleTimes(own.shared(), straggling), Math::min);
+    boolean parts = auction.format() >= 5 && auction.isAnyDueBy(own.map(this::earliestTime));
+    return parts ? own : SaleTimes.all(own.earliest());
   }
 
   @Override
@@ -252,7 +294,7 @@ public final class Finality implements Leases.Host {
     followWatermark();
     List<ByteString> commands = new ArrayList<>();
     for (Gap gap : gaps) {
-      long from = Math.max(through, earliestTime(gap.from()));
+      long from = Math.max(through.of(gap.sale()), earliestTime(gap.from()));
       String sale = logsLeases ? gap.sale() : Gap.EVERY_SALE;
       commands.add(LeaseCommands.gap(sale, from, gap.since() + offset()));
     }
@@ -307,7 +349,7 @@ public final class Finality implements Leases.Host {
 
   private List<LaneReport> reports() {
     return publisher.lanes().all().stream()
-        .map(link -> link.report(shard, ownedAt, auction::hasSale))
+        .map(link -> link.report(shard, ownedAt, publisher.lanes().hasDied(link), auction::hasSale))
         .toList();
   }
 

@@ -58,6 +58,15 @@ public final class LaneLink {
     return watermark != null && watermark.hasVisits();
   }
 
+  /** Whether that is of an earlier or a later process under this gateway's name. */
+  boolean isOfAnotherRun(LaneLink other) {
+    return link.peer().equals(other.link.peer()) && run() != other.run();
+  }
+
+  private long run() {
+    return watermark == null ? 0 : watermark.getWallClock().getGateway();
+  }
+
   /** Whether a later copy of a request has come, whose answer may have left no record. */
   public boolean isOvertaken(Request request) {
     int route = request.getRoute();
@@ -99,25 +108,26 @@ public final class LaneLink {
    * Reads the watermark. One that answers a heartbeat from before {@code ownedAt} vouches for
    * nothing, unless it is the last word of a lane that has stopped.
    */
-  LaneReport report(int shard, long ownedAt, Predicate<String> hasSale) {
+  LaneReport report(int shard, long ownedAt, boolean hasDied, Predicate<String> hasSale) {
     Watermark mark = Objects.requireNonNull(watermark);
     boolean isLastWord = closed && mark.getStopping() && mark.getCoversEveryShard();
     long heartbeat = mark.getHeartbeat() > ownedAt || isLastWord ? mark.getHeartbeat() : NEVER;
     long answered = mark.hasLocating() ? Math.min(heartbeat, mark.getLocating()) : heartbeat;
+    Map<String, Long> unanswered = new HashMap<>();
     for (Watermark.Unrouted bids : mark.getUnroutedList()) {
       if (hasSale.test(bids.getSale())) {
-        answered = Math.min(answered, bids.getOldest());
+        unanswered.put(bids.getSale(), bids.getOldest());
       }
     }
-    long routedThrough = answered;
-    List<String> unansweredSales = List.of();
     Map<String, Long> turnedAway = bySale(mark.getSalesList(), hasSale);
     boolean leaseLost = false;
     for (Watermark.Shard own : mark.getShardsList()) {
       if (own.getShard() == shard) {
-        answered = own.hasOldest() ? Math.min(answered, own.getOldest()) : answered;
+        if (own.hasOldest() && own.getOldestBySaleCount() == 0) {
+          answered = Math.min(answered, own.getOldest());
+        }
+        own.getOldestBySaleMap().forEach((sale, at) -> unanswered.merge(sale, at, Math::min));
         leaseLost = own.getLeaseLost();
-        unansweredSales = own.getUnansweredSalesList();
         if (own.hasTurnedAwayAt()) {
           turnedAway.put(Gap.EVERY_SALE, own.getTurnedAwayAt());
         }
@@ -132,13 +142,13 @@ public final class LaneLink {
         history.laggedAt,
         heartbeat,
         answered,
-        unansweredSales.isEmpty() ? answered : routedThrough,
-        unansweredSales,
+        unanswered,
         turnedAway,
         bySale(mark.getKeptOpenList(), hasSale),
         leaseLost,
         mark.getSuspect(),
         mark.hasVisits(),
+        hasDied,
         mark.getSalesInUseList());
   }
 

@@ -38,6 +38,11 @@ public final class LaneLinks {
     return byLane.values();
   }
 
+  /** A cut closes a link too, so it takes a gateway that has restarted, just before or since. */
+  boolean hasDied(LaneLink lane) {
+    return lane.closed && byLane.values().stream().anyMatch(lane::isOfAnotherRun);
+  }
+
   public @Nullable LaneLink of(long lane) {
     return byLane.get(lane);
   }

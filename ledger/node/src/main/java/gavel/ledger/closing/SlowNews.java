@@ -60,7 +60,7 @@ public final class SlowNews {
   /** A receipt from before its command was read is only a retry's. */
   private boolean isFreshOnAnEndingLot(Receipt receipt, long age) {
     long now = clock.now();
-    return receipt.getEndsAt() > finality.through()
+    return receipt.getEndsAt() > finality.through().of(receipt.getSale())
         && receipt.getEndsAt() < now + AuctionMachine.GAP_MILLIS
         && receipt.getAt() >= now - age - Deadlines.SLACK;
   }

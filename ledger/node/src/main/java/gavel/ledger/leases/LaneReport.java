@@ -11,13 +11,14 @@ import java.util.Map;
  * @param laggedAt when the lane last answered a heartbeat late, or {@link #NEVER}
  * @param heartbeat the last heartbeat that it has answered, or {@link #NEVER} if that did not name
  *     the shard
- * @param answered every bid that it read before this has had an answer
- * @param answeredElsewhere likewise, but for its bids in {@code unansweredSales}
+ * @param answeredElsewhere every bid that it read before this has had an answer, but for the next
+ * @param unanswered by sale, when it read the oldest bid that has had none
  * @param turnedAway by sale, or {@link Gap#EVERY_SALE}, when a bid was last turned away
  * @param keptOpen likewise for bids that are owed time through no fault of the lane's
  * @param leaseLost whether it tells the shard's bidders to go elsewhere
  * @param suspect whether it has lost the lease of any shard
  * @param isGuest whether it is at home in another cell
+ * @param hasDied whether there is more than silence to show that its process has gone
  * @param salesInUse the sales that its bidders are using
  */
 public record LaneReport(
@@ -28,14 +29,14 @@ public record LaneReport(
     long heardAt,
     long laggedAt,
     long heartbeat,
-    long answered,
     long answeredElsewhere,
-    List<String> unansweredSales,
+    Map<String, Long> unanswered,
     Map<String, Long> turnedAway,
     Map<String, Long> keptOpen,
     boolean leaseLost,
     boolean suspect,
     boolean isGuest,
+    boolean hasDied,
     List<String> salesInUse) {
   /** Far enough back to be added to. */
   public static final long NEVER = Long.MIN_VALUE / 2;
@@ -54,6 +55,15 @@ public record LaneReport(
     STOPPED
   }
 
+  /** Every bid that it read before this has had an answer. */
+  long answered() {
+    return unanswered.values().stream().reduce(answeredElsewhere, Math::min);
+  }
+
+  long answered(String sale) {
+    return Math.min(answeredElsewhere, unanswered.getOrDefault(sale, Long.MAX_VALUE));
+  }
+
   /** For a lane that the log names, and that this node does not know. */
   static LaneReport unheard(long lane, String gateway) {
     return new LaneReport(
@@ -65,10 +75,10 @@ public record LaneReport(
         NEVER,
         NEVER,
         NEVER,
-        NEVER,
-        List.of(),
         Map.of(),
         Map.of(),
+        Map.of(),
+        false,
         false,
         false,
         false,

@@ -2,6 +2,7 @@ package gavel.ledger.leases;
 
 import static gavel.ledger.leases.LaneReport.NEVER;
 
+import gavel.auction.state.SaleTimes;
 import gavel.ledger.leases.LaneReport.Stage;
 import gavel.ports.Deadlines;
 import gavel.protocol.auction.LeaseTable;
@@ -9,7 +10,6 @@ import gavel.protocol.directory.SickGateway;
 import gavel.protocol.wire.GatewayHeartbeat;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The {@link #watermark} passes a time only when every leased lane has had answers to the
  *       bids that it read {@link Deadlines#SLACK} before, every bid that they turned away by then
- *       has had its gap, and one of them is a way in.
+ *       has had its gap, and one of them is a way in. A sale's own watermark waits for no other
+ *       sale's bids.
  *   <li>Only a log entry ends a lease: after the lane has released it, or with a gap for every
  *       sale.
  *   <li>A lane with no lease delays only its own bidders' sales, {@linkplain Stragglers briefly}.
@@ -93,12 +94,7 @@ public final class Leases {
   private final WaysIn waysIn;
   private final Stragglers stragglers;
   private final long ownedAt;
-  private long watermark;
-
-  /** The watermark of the sales in which no leased lane awaits an answer, and the other sales. */
-  private long watermarkElsewhere = NEVER;
-
-  private final Set<String> unansweredSales = new HashSet<>();
+  private final ShardWatermark watermark;
   private long reviewedAt;
   private long anyHeardAt = NEVER;
 
@@ -123,7 +119,7 @@ public final class Leases {
     ownedAt = now;
     reviewedAt = now;
     listeningSince = now;
-    watermark = Math.min(finalAt, now - 1);
+    watermark = new ShardWatermark(Math.min(finalAt, now - 1));
     probations = new Probations(table.getProbationsList());
     for (LeaseTable.Lease lease : table.getLeasesList()) {
       var lane = new TrackedLane(LaneReport.unheard(lease.getLane(), lease.getGateway()));
@@ -140,18 +136,22 @@ public final class Leases {
 
   /** Ends up to this time need wait for no lane that has a lease. */
   public long watermark() {
-    return watermark;
+    return watermark.everySale();
   }
 
   /** This sale's ends up to this time may be made final. */
   public long watermark(String sale) {
-    long leased = unansweredSales.contains(sale) ? watermark : watermarkElsewhere;
-    return Math.min(leased, stragglers.watermark(sale));
+    return Math.min(watermarks().of(sale), stragglers.watermark(sale));
   }
 
-  /** Whether any sale's watermark may be behind the shard's. */
-  public boolean hasStragglers() {
-    return stragglers.areAny();
+  /** Each sale's ends up to its time need wait for no lane that has a lease. */
+  public SaleTimes watermarks() {
+    return watermark.bySale();
+  }
+
+  /** The sales that also wait for a lane that has none. */
+  public Set<String> salesWithStragglers() {
+    return stragglers.sales();
   }
 
   /** Until this time the sale's bidders may be retrying, or moving to another gateway. */
@@ -344,44 +344,26 @@ public final class Leases {
   private void collect(Map<String, Long> refusals, long since) {
     refusals.forEach(
         (sale, at) -> {
-          if (at + Deadlines.GAP > watermark) {
+          if (at + Deadlines.GAP > watermark()) {
             owed.turnedAway(sale, at, since);
           }
         });
   }
 
   private void advance(Situation at) {
-    long now = at.now();
-    long vouched = Math.min(now, owed.settledThrough());
     for (TrackedLane lane : lanes.values()) {
-      if (lane.isLeased()) {
-        vouched = Math.min(vouched, lane.report.answered());
-        if (lane.report.answered() + Deadlines.SLACK < at.wanted()) {
-          waitFor(lane, at);
-        }
+      if (lane.isLeased() && lane.report.answered() + Deadlines.SLACK < at.wanted()) {
+        waitFor(lane, at);
       }
     }
-    if (!at.hasOpenLots()) {
-      watermark = Math.max(watermark, now);
-    } else if (!waysIn.isShut()) {
-      watermark = Math.max(watermark, vouched + Deadlines.SLACK);
+    if (at.hasOpenLots()) {
+      long limit = waysIn.isShut() ? NEVER : Math.min(at.now(), owed.settledThrough());
+      watermark.advance(lanes.values(), limit);
+    } else {
+      watermark.advance(SaleTimes.all(at.now()));
     }
-    owed.forgetBefore(watermark);
-    advanceElsewhere(now);
+    owed.forgetBefore(watermark());
     stragglers.review(at, watermark, lanes.values());
-  }
-
-  /** A late bid waits for its end to become final, which must not hold up another sale's hammer. */
-  private void advanceElsewhere(long now) {
-    long vouched = waysIn.isShut() ? NEVER : Math.min(now, owed.settledThrough());
-    unansweredSales.clear();
-    for (TrackedLane lane : lanes.values()) {
-      if (lane.isLeased()) {
-        vouched = Math.min(vouched, lane.report.answeredElsewhere());
-        unansweredSales.addAll(lane.report.unansweredSales());
-      }
-    }
-    watermarkElsewhere = Math.max(watermark, vouched + Deadlines.SLACK);
   }
 
   private void waitFor(TrackedLane lane, Situation at) {
@@ -446,7 +428,7 @@ public final class Leases {
    */
   private void log(Situation at) {
     long spacing =
-        tableChanged ? 0 : watermark < at.wanted() ? Deadlines.SLACK : OwedTime.PIECE_MILLIS;
+        tableChanged ? 0 : watermark() < at.wanted() ? Deadlines.SLACK : OwedTime.PIECE_MILLIS;
     List<Gap> gaps = owed.pay(at.now(), spacing);
     committingGaps = at.hasOpenLots() && !gaps.isEmpty();
     if (committingGaps) {

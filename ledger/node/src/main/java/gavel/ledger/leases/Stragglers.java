@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The lanes that the shard's watermark has passed, as it does those with no lease. Bidders may stay
@@ -30,8 +31,8 @@ final class Stragglers {
     this.host = host;
   }
 
-  boolean areAny() {
-    return !answered.isEmpty();
+  Set<String> sales() {
+    return answered.keySet();
   }
 
   /** No end of this sale up to this time need wait for them. */
@@ -43,15 +44,12 @@ final class Stragglers {
   }
 
   /** Call after the shard's watermark has advanced. */
-  void review(Leases.Situation at, long watermark, Collection<TrackedLane> lanes) {
+  void review(Leases.Situation at, ShardWatermark watermark, Collection<TrackedLane> lanes) {
     reviewedAt = at.now();
     // A report that earns a gap must not let the end pass before that is logged.
     answered.keySet().removeIf(sale -> !owed.owesPiece(sale));
     List<TrackedLane> passed =
-        lanes.stream()
-            .filter(
-                lane -> mayHaveBids(lane) && lane.report.answered() + Deadlines.SLACK < watermark)
-            .toList();
+        lanes.stream().filter(lane -> mayHaveBids(lane) && isPassed(lane, watermark)).toList();
     if (passed.isEmpty() || !at.hasOpenLots()) {
       return;
     }
@@ -59,11 +57,16 @@ final class Stragglers {
     for (TrackedLane lane : passed) {
       long through = lane.report.answered();
       List<String> sales = salesByGateway.getOrDefault(lane.gateway(), List.of());
-      sales.forEach(sale -> answered.merge(sale, through, Math::min));
+      sales.forEach(sale -> answered.merge(sale, lane.report.answered(sale), Math::min));
       if (!sales.isEmpty() && through + Deadlines.SLACK < at.wanted()) {
         host.ask(lane.id());
       }
     }
+  }
+
+  private static boolean isPassed(TrackedLane lane, ShardWatermark watermark) {
+    long furthest = lane.isLeased() ? watermark.everySale() : watermark.bySale().shared();
+    return lane.report.answered() + Deadlines.SLACK < furthest;
   }
 
   /** A bidder's next connection may come to any of a gateway's lanes. */
@@ -79,6 +82,7 @@ final class Stragglers {
   private boolean mayHaveBids(TrackedLane lane) {
     Stage stage = lane.report.stage();
     return (stage == Stage.WAY_IN || stage == Stage.ASIDE)
+        && !lane.report.hasDied()
         && lane.isHeardWithin(Deadlines.LAST_WORD, reviewedAt);
   }
 }

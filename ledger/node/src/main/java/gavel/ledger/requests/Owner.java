@@ -6,6 +6,7 @@ import gavel.auction.Formats;
 import gavel.auction.OwnerCommands;
 import gavel.auction.bidding.Strikes;
 import gavel.auction.settlement.SettlementCommands;
+import gavel.auction.state.SaleTimes;
 import gavel.auction.state.Work;
 import gavel.consensus.Raft;
 import gavel.consensus.RaftRole;
@@ -81,7 +82,7 @@ public final class Owner {
   private final @Nullable SlowNews slowNews;
   private final @Nullable HammerQueue hammers;
   private long lastStamp;
-  private long lastHeard;
+  private SaleTimes lastHeard = SaleTimes.all(0);
   private int batchesInFlight;
 
   /** Whether the entry that records this take-over has been applied. */
@@ -395,9 +396,10 @@ public final class Owner {
     do {
       long arrived = gap || batch.isEmpty() ? now : batch.get(next).since() + toShardTime;
       lastStamp = Math.clamp(arrived + STAMP_SLACK_MILLIS, lastStamp, now);
-      lastHeard = finality == null ? lastStamp : Math.min(lastStamp, finality.through());
+      lastHeard = finality == null ? SaleTimes.all(lastStamp) : finality.through(lastStamp);
       Batch.Builder entry =
-          Batch.newBuilder().setStamp(lastStamp).setWatermarkLagMs(lastStamp - lastHeard);
+          Batch.newBuilder().setStamp(lastStamp).setWatermarkLagMs(lastStamp - lastHeard.shared());
+      lastHeard.behind().forEach((sale, heard) -> entry.putSaleLagsMs(sale, lastStamp - heard));
       int first = next;
       List<@Nullable ByteString> known = new ArrayList<>(batch.size() - first);
       Work work = auction == null ? null : auction.newWork();

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.auction.bidding.Strikes;
 import gavel.auction.catalogue.ImportSteps;
+import gavel.auction.state.SaleTimes;
 import gavel.ledger.closing.Finality;
 import gavel.ledger.closing.ShardClock;
 import gavel.ledger.replication.Replicas;
@@ -16,6 +17,7 @@ import gavel.protocol.auction.LotView;
 import gavel.protocol.bids.FlatBid;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -59,7 +61,9 @@ public final class Undecided {
   /** By sale. */
   private final Map<String, List<CommandQueue.Waiting>> behindStrikes = new TreeMap<>();
 
-  private long until;
+  /** By sale, the first time that must become final. */
+  private final Map<String, Long> until = new HashMap<>();
+
   private long gaps;
   private long expiredAt;
 
@@ -82,29 +86,31 @@ public final class Undecided {
     // entry, and no later time can become final while a bid holds back its lane's watermark.
     long lateness = clock.lateness(command.readAt());
     long readAt = command.readAt() - lateness + clock.now() - loop.millis();
-    long awaited = Math.max(Math.min(auction.nextDeadline(), readAt), auction.heard() + 1);
+    String sale = commandOf(command).getSale();
+    long awaited =
+        Math.max(Math.min(auction.nextDeadline(sale), readAt), auction.heard().of(sale) + 1);
     if (held.isEmpty()) {
-      until = awaited;
+      until.clear();
       gaps = auction.gaps();
     }
-    until = Math.min(until, awaited);
+    until.merge(sale, awaited, Math::min);
     if (command.answer() instanceof Vague vague
         && !command.sender().barred()
         && endsAfter(command, vague.from())) {
       // Nobody can know whether it was in time, so it is neither refused nor let win unanswered.
-      finality.oweShortGap(commandOf(command).getSale());
+      finality.oweShortGap(sale);
       finality.movedAnEnd(vague.lane());
     } else if (lateness > Deadlines.SLACK
         && !command.sender().barred()
         && endsAfter(command, command.readAt())) {
       // Likewise if this node's clock lost time. The watermark's slack covers a smaller loss.
-      finality.oweShortGap(commandOf(command).getSale());
+      finality.oweShortGap(sale);
     } else if (auction.format() < 5
         && isForAClient(command)
         && !command.sender().barred()
         && endsAfter(command, command.readAt())) {
       // Before format 5 the rules do not date a clerk's bid back, so the end must move for it.
-      finality.oweShortGap(commandOf(command).getSale());
+      finality.oweShortGap(sale);
     }
     if (held.size() < MAX_HELD) {
       held.add(new Held(command, result));
@@ -152,10 +158,12 @@ public final class Undecided {
   }
 
   /** Whether another entry would release the commands, after one that is final this far. */
-  boolean wantsEntry(long lastHeard) {
-    return !held.isEmpty()
-        && lastHeard < until
-        && until <= Math.min(finality.through(), clock.now());
+  boolean wantsEntry(SaleTimes lastHeard) {
+    return !held.isEmpty() && !decidesAny(lastHeard) && decidesAny(finality.through(clock.now()));
+  }
+
+  private boolean decidesAny(SaleTimes heard) {
+    return until.entrySet().stream().anyMatch(sale -> heard.of(sale.getKey()) >= sale.getValue());
   }
 
   /**
@@ -170,7 +178,7 @@ public final class Undecided {
         sales.remove();
       }
     }
-    if (!held.isEmpty() && (auction.heard() >= until || auction.gaps() != gaps)) {
+    if (!held.isEmpty() && (decidesAny(auction.heard()) || auction.gaps() != gaps)) {
       held.forEach(this::requeue);
       held.clear();
     }

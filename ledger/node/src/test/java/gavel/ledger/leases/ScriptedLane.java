@@ -57,11 +57,11 @@ final class ScriptedLane {
             laggedAt,
             now,
             Math.min(now, oldestBid),
-            Math.min(now, oldestBid),
-            List.of(),
+            Map.of(),
             Map.copyOf(turnedAway),
             Map.of(),
             lease == GatewayHeartbeat.Lease.LOST,
+            false,
             false,
             false,
             List.of()));
