@@ -7,13 +7,13 @@
 **Cause.** We looked only at clients' requests, and a quiet sale has none. But a live balancer also checks `/readyz`, whether or not anybody bids.
 
 **Fix.** A gateway learns the interval of the checks on its `--checks` port, once they have gone on for 10 s. After two intervals and a second without one it is no way in, and logs a warning.
-When they return it joins as after failing `/readyz`, and the time is given back. A client's request by way of the balancer counts as a check, and 35 s of such show that the checks were turned off. After a minute so does any other request, since the operator may have sent bidders round it.
+When they return it joins as after failing `/readyz`, and the time is given back. A client's request by way of the balancer counts as a check, and 35 s of such show that the checks were turned off. At first [other requests counted too](request-round-a-dead-balancer.md).
 
 **A first version** forgot the checks at the first request that came without them. A separately run test with HAProxy showed that a balancer passes clients before its first check, and after its last. A second failure within 10 s, or a soft stop, then went unnoticed for good.
 
 **Not chosen.** Checks on the clients' port are not counted, since scripts and people make them too, and stop when they like.
 
-**Cost.** If checks are turned off for good, lots can stay open until two clients' requests have come 35 s apart. A gateway that stalls for 3 s counts again only from its next request, or after its drain time.
+**Cost.** If checks are turned off for good, lots can stay open until clients have kept coming for 35 s. A gateway that stalls for 3 s counts again only from its next request, or after its drain time.
 
 **What remains.** In each of these a gateway receives exactly what it would in a quiet sale behind a sound balancer, where lots must close:
 

@@ -243,6 +243,21 @@ public final class Router {
     calls.start(new Call(Call.Kind.QUERY, sale, query, to(done)), permit);
   }
 
+  /** Holds a bid that anyone may have sent, unless its sale turns out not to exist. */
+  public Intake.Hold holdUnverified(String sale) {
+    Intake.Hold hold = intake().hold(sale);
+    if (shards.holding(sale) == null) {
+      owner(
+          sale,
+          outcome -> {
+            if (outcome instanceof Outcome.Failed<?>(Failure why) && why == Failure.NO_SUCH_SALE) {
+              hold.release();
+            }
+          });
+    }
+    return hold;
+  }
+
   /** Yields the sale's owner, confirmed by a quorum. */
   public void owner(String sale, Consumer<Outcome<ConfirmedOwner>> done) {
     calls.start(

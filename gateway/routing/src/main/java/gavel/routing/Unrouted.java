@@ -3,29 +3,37 @@ package gavel.routing;
 import gavel.protocol.wire.Watermark;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Gathers the bids that a lane has read but cannot yet route, for one watermark. They go by sale,
- * so that a forged token or a mistyped sale delays no other shard. Too many hold every shard.
+ * so that a forged token or a mistyped sale delays no other. Too many that have yet to be found
+ * hold every sale.
  */
 final class Unrouted {
   /** An owner looks each one up, and anyone can name them. */
   static final int MAX_SALES = 16;
 
-  private final int room;
+  private final Predicate<String> exists;
   private final Map<String, Long> bySale = new TreeMap<>();
+  private int room;
   private long anySale = Long.MAX_VALUE;
 
   /**
    * @param ownerReadsSales false for an owner of 0.4.0
+   * @param exists whether a sale is known to, and so needs no room
    */
-  Unrouted(boolean ownerReadsSales) {
+  Unrouted(boolean ownerReadsSales, Predicate<String> exists) {
+    this.exists = exists.and(_ -> ownerReadsSales);
     room = ownerReadsSales ? MAX_SALES : 0;
   }
 
   void add(String sale, long from) {
-    if (bySale.size() < room || bySale.containsKey(sale)) {
+    if (bySale.containsKey(sale) || exists.test(sale)) {
       bySale.merge(sale, from, Math::min);
+    } else if (room > 0) {
+      room--;
+      bySale.put(sale, from);
     } else {
       addUnread(from);
     }

@@ -136,7 +136,7 @@ final class Watermarks {
         Watermark.newBuilder().setLane(lane).setHeartbeat(node.heartbeat.getClock()).setSentAt(now);
     watermark.getWallClockBuilder().setGateway(gateway).setTime(loop.wallMillis());
     boolean readsSales = statesLeases(node.heartbeat);
-    var unrouted = new Unrouted(readsSales);
+    var unrouted = new Unrouted(readsSales, sale -> shards.holding(sale) != null);
     locating.report(unrouted);
     intake.report(unrouted);
     unrouted.report(watermark, clock);

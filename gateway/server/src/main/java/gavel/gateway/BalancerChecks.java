@@ -41,24 +41,16 @@ final class BalancerChecks {
     return isSteady() && now - Math.max(lastAt, lastVisit) > patience();
   }
 
-  long silentFor(long now) {
-    return now - lastAt;
-  }
-
   /**
    * Call if a client comes although the checks have stopped. A balancer that is starting or
    * stopping passes a few, so only a long run of them shows that its checks were turned off.
    */
   void visited(long now) {
-    firstVisit = Math.min(firstVisit, now);
+    firstVisit = now > lastVisit + LONGEST_INTERVAL_MILLIS ? now : Math.min(firstVisit, now);
     lastVisit = now;
     if (now - firstVisit > LONGEST_INTERVAL_MILLIS) {
-      forget();
+      count = 0;
     }
-  }
-
-  void forget() {
-    count = 0;
   }
 
   private boolean isSteady() {

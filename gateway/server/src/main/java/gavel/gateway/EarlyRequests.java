@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,9 +113,13 @@ final class EarlyRequests {
         .sum();
   }
 
-  /** Call when a bidder's command is whole. Places it if it may go ahead, and says if so. */
-  boolean placeLast(Commands commands) {
-    HttpRequest head = lastIfItMayGoAhead();
+  /**
+   * Call when a bidder's command is whole. Places it if it may go ahead, and says if so.
+   *
+   * @param isForeign whether a write that blocks bids cannot affect this one
+   */
+  boolean placeLast(Commands commands, Predicate<HttpRequest> isForeign) {
+    HttpRequest head = lastIfItMayGoAhead(isForeign);
     if (head == null) {
       return false;
     }
@@ -131,7 +136,7 @@ final class EarlyRequests {
     return true;
   }
 
-  private @Nullable HttpRequest lastIfItMayGoAhead() {
+  private @Nullable HttpRequest lastIfItMayGoAhead(Predicate<HttpRequest> isForeign) {
     HttpRequest last = null;
     boolean blocked = false;
     long bodyBytes = 0;
@@ -149,7 +154,7 @@ final class EarlyRequests {
             return null;
           }
           last = request;
-          blocked = blocksBids;
+          blocked = blocksBids && !isForeign.test(request);
           bodyBytes = 0;
         } else if (part instanceof HttpContent content) {
           bodyBytes += content.content().readableBytes();

@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -283,8 +284,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   }
 
   private void placeOrHold(HttpRequest request) {
-    boolean mayGoAhead = overtakable && lane.api().isBiddersCommand(request);
-    if (!mayGoAhead || !early.placeLast(this::placeEarly)) {
+    Predicate<HttpRequest> isForeign =
+        write -> keepsAlive(write) && lane.api().isForeignTo(write, request);
+    boolean mayGoAhead =
+        lane.api().isBiddersCommand(request)
+            && (overtakable || (current != null && isForeign.test(current)));
+    if (!mayGoAhead || !early.placeLast(this::placeEarly, isForeign)) {
       var writes =
           Stream.concat(Stream.of(staffWrite, current).filter(Objects::nonNull), early.blocking());
       early.holdLast(lane.api().holdIfBid(request, writes.toList()));

@@ -128,7 +128,7 @@ final class Lane {
     String path = new QueryStringDecoder(request.uri()).rawPath();
     // Only the API shows that clients have come: a balancer may check a page in place of /readyz.
     if (path.startsWith("/v1/")) {
-      wayIn.visitedFrom(channel.remoteAddress());
+      wayIn.visitedFrom(channel.remoteAddress(), () -> api().isStaff(request));
     }
     failIfDraining(path);
     switch (path) {
@@ -214,7 +214,7 @@ final class Lane {
 
   /** Does for a plain bid what {@link #handle} would. */
   void place(SocketChannel channel, Caller caller, BidRequest bid, BidReply reply) {
-    wayIn.visitedFrom(channel.remoteAddress());
+    wayIn.visitedFrom(channel.remoteAddress(), () -> false);
     long start = System.nanoTime();
     BidReply timed =
         (status, json) -> {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +42,6 @@ final class WayIn {
 
   // The requests since the last review, which are noted only while the balancer is down.
   private final AtomicBoolean visited = new AtomicBoolean();
-  private final AtomicBoolean bypassed = new AtomicBoolean();
   private volatile boolean balancerIsDown;
 
   // Only the first lane uses these.
@@ -60,10 +60,15 @@ final class WayIn {
     report(lane);
   }
 
-  /** Call on a client's request. One that came round the balancer says nothing of that. */
-  void visitedFrom(InetSocketAddress peer) {
+  /**
+   * Call on a client's request. One that came round the balancer says nothing of that, and staff go
+   * round one that is down.
+   */
+  void visitedFrom(InetSocketAddress peer, BooleanSupplier isStaff) {
     if (balancerIsDown) {
-      (mayBeBalancer(peer) ? visited : bypassed).set(true);
+      if (balancer.isAt(peer) || (mayBeBalancer(peer) && !isStaff.getAsBoolean())) {
+        visited.set(true);
+      }
     } else if (stage.get() == Stage.JOINING && mayBeBalancer(peer)) {
       move(Stage.JOINING, Stage.OPEN);
     }
@@ -121,13 +126,7 @@ final class WayIn {
     wasOpen |= stage.get() == Stage.OPEN;
   }
 
-  /** Clients that go round a balancer which has long been down may have been sent another way. */
   private void reviewBalancer(long now) {
-    boolean isReplaced =
-        bypassed.getAndSet(false) && checks.silentFor(now) > balancer.joining().toMillis();
-    if (isReplaced && checks.haveStopped(now)) {
-      checks.forget();
-    }
     if (visited.getAndSet(false) && checks.haveStopped(now)) {
       checks.visited(now);
     }

@@ -50,9 +50,18 @@ class BalancerChecksTest {
   @Test
   void clientsThatKeepComingShowThatOnlyTheChecksHaveEnded() {
     check(20, 1000);
+    for (long at = 6000; at <= 60_000; at += 6000) {
+      checks.visited(now + at);
+    }
+    assertThat(checks.haveStopped(now + HOUR)).isFalse();
+  }
+
+  @Test
+  void twoClientsFarApartDoNot() {
+    check(20, 1000);
     checks.visited(now + 6000);
     checks.visited(now + 60_000);
-    assertThat(checks.haveStopped(now + HOUR)).isFalse();
+    assertThat(checks.haveStopped(now + HOUR)).isTrue();
   }
 
   private void check(int count, long interval) {

@@ -151,18 +151,18 @@ class BidDatesTest extends GatewayFixture {
     assertThat(owner.watermark().getSalesInUseList()).containsExactly("s");
   }
 
-  /** An open bug: that house must not keep the sale open, so the bid is dated at its turn. */
   @Test
-  @Tag("known-limit")
-  void aBidBehindAnotherHousesWriteStillHoldsNoEnd() throws Exception {
-    giveTheSaleTo("another");
+  void aBidOvertakesAnotherHousesWrites() throws Exception {
+    String theirs = TOKENS.issue("another", "kit", Role.CLERK, Duration.ofHours(1));
+    String write = clerksBid().replaceFirst("Bearer .*", "Bearer " + theirs);
+    giveTheSaleTo("h");
     watching(stream(), "1");
     owner.hold();
-    socket().getOutputStream().write((clerksBid() + bidBy("b")).getBytes(UTF_8));
+    socket().getOutputStream().write((write + write + bidBy("b")).getBytes(UTF_8));
     owner.heldRequests.acquire();
     owner.watermark();
-    int held = owner.watermark().getUnroutedCount();
-    assertThatThrownBy(() -> assertThat(held).isOne()).isInstanceOf(AssertionError.class);
+    owner.watermark();
+    assertThat(owner.readTimes).hasSize(2);
     owner.resume();
   }
 

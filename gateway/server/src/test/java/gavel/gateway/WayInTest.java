@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.gateway.auth.Role;
 import gavel.protocol.wire.GatewayHeartbeat;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -73,6 +74,36 @@ class WayInTest extends GatewayFixture {
   @ValueSource(booleans = {true, false})
   void oneWhoseChecksStopCountsAgainOnlyWhenTheyOrClientsReturn(boolean checksReturn)
       throws Exception {
+    InetSocketAddress checks = loseTheBalancer();
+
+    do {
+      if (checksReturn) {
+        checkAfterASecond(checks);
+      } else {
+        get("/v1/gateways");
+      }
+    } while (!owner.hasAWayIn());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void requestsRoundADeadBalancerDoNotCount(boolean isNamed) throws Exception {
+    balancer = balancer.at(isNamed ? List.of("127.0.0.1") : List.of());
+    loseTheBalancer();
+    String clerk = TOKENS.issue("h", "kit", Role.CLERK, Duration.ofHours(1));
+    for (int step = 0; step < 70; step++) {
+      InetSocketAddress door = gateway.address();
+      var direct =
+          new Socket(door.getAddress(), door.getPort(), InetAddress.ofLiteral("127.0.0.2"), 0);
+      // With no address to go by, only staff are known not to be the balancer's bidders.
+      get(direct, "/v1/gateways", isNamed ? "" : "Authorization: Bearer " + clerk + "\r\n");
+      passASecond();
+      assertThat(owner.hasAWayIn()).isFalse();
+    }
+  }
+
+  /** Returns the address that it used to check. */
+  private InetSocketAddress loseTheBalancer() throws Exception {
     time.drained.complete(null);
     InetSocketAddress checks = gateway.address();
     balancer = balancer.checking(checks);
@@ -87,14 +118,7 @@ class WayInTest extends GatewayFixture {
       passASecond();
     }
     awaitWayIn(false);
-
-    do {
-      if (checksReturn) {
-        checkAfterASecond(checks);
-      } else {
-        get("/v1/gateways");
-      }
-    } while (!owner.hasAWayIn());
+    return checks;
   }
 
   private void checkAfterASecond(InetSocketAddress checks) throws Exception {
@@ -164,8 +188,12 @@ class WayInTest extends GatewayFixture {
   }
 
   private static String get(Socket socket, String path) throws IOException {
+    return get(socket, path, "");
+  }
+
+  private static String get(Socket socket, String path, String headers) throws IOException {
     try (socket) {
-      String request = "GET " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n";
+      String request = "GET " + path + " HTTP/1.1\r\n" + headers + "Connection: close\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8).substring(9, 12);
     }

@@ -153,7 +153,10 @@ public final class Api implements AutoCloseable {
         if (bytes > most) {
           throw Problem.tooLarge("the body is over this request's " + most + " bytes");
         }
-        var _ = new Request(head, new byte[0], tokens);
+        // Such a file waits for the clock once it has been read, and until then counts as public.
+        if (!tokens.isClockInDoubt() || !isBidOrFile(head)) {
+          var _ = new Request(head, new byte[0], tokens);
+        }
       }
     }
 
@@ -175,6 +178,18 @@ public final class Api implements AutoCloseable {
             && !(caller.role() == Role.BIDDER && isRouted(write, "/my/watchlist/{lot}"));
       } catch (Problem problem) {
         return KeyWait.helps(problem);
+      }
+    }
+
+    /** Whether the write is another house's, or its token is for another sale than the command. */
+    public boolean isForeignTo(HttpRequest write, HttpRequest command) {
+      try {
+        Caller by = verify(write);
+        var request = new Request(command, new byte[0], tokens);
+        return by != null
+            && !(by.house().equals(request.caller().house()) && by.covers(request.sale()));
+      } catch (Problem _) {
+        return false;
       }
     }
 

@@ -100,14 +100,15 @@ final class ApiCall {
         int bytes = HttpHeads.heapBytes(http.uri(), http.headers()) + body.length;
         Object from = sender.get();
         if (lane.keyWaitRoom().take(from, bytes)) {
-          KeyWait.outlast(
-              lane.loop(),
-              lane.router().intake().hold(Api.saleOfBid(http)),
-              () -> new Request(http, body, lane.tokens()),
-              () -> {
-                lane.keyWaitRoom().giveBack(from, bytes);
-                start(lane, http, body, client, null);
-              });
+          new KeyWait(lane.loop(), lane.router(), lane.tokens(), lane.keyWaitRoom())
+              .outlast(
+                  Api.saleOfBid(http),
+                  from,
+                  () -> new Request(http, body, lane.tokens()),
+                  () -> {
+                    lane.keyWaitRoom().giveBack(from, bytes);
+                    start(lane, http, body, client, null);
+                  });
           return;
         }
       }

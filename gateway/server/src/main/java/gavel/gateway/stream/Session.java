@@ -316,27 +316,28 @@ final class Session {
       throw KeyWait.problem("too many bids are waiting for the identity provider's keys");
     }
     bidsInFlight++;
-    KeyWait.outlast(
-        lane.loop,
-        lane.router.intake().hold(sale),
-        () -> lane.tokens.verify(token),
-        () -> {
-          bidsInFlight--;
-          lane.keyWaitRoom.giveBack(sender, bytes);
-          Fields message = Fields.parse(json);
-          try {
-            var checked = new Pass(lane, token);
-            if (token.equals(unchecked)) {
-              unchecked = null;
-              signIn(checked);
-            }
-            boolean signedIn = pass != null && pass.caller.equals(checked.caller);
-            place(checked, signedIn ? bidder : null, message);
-          } catch (Problem problem) {
-            socket.send(Messages.error(problem, message));
-            socket.pace();
-          }
-        });
+    new KeyWait(lane.loop, lane.router, lane.tokens, lane.keyWaitRoom)
+        .outlast(
+            sale,
+            sender,
+            () -> lane.tokens.verify(token),
+            () -> {
+              bidsInFlight--;
+              lane.keyWaitRoom.giveBack(sender, bytes);
+              Fields message = Fields.parse(json);
+              try {
+                var checked = new Pass(lane, token);
+                if (token.equals(unchecked)) {
+                  unchecked = null;
+                  signIn(checked);
+                }
+                boolean signedIn = pass != null && pass.caller.equals(checked.caller);
+                place(checked, signedIn ? bidder : null, message);
+              } catch (Problem problem) {
+                socket.send(Messages.error(problem, message));
+                socket.pace();
+              }
+            });
   }
 
   private static Caller current(Pass pass) {

@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JWSAlgorithm;
@@ -13,14 +14,17 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import gavel.gateway.Limits;
 import gavel.gateway.auth.IdentityProvider;
+import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,18 +38,18 @@ import org.junit.jupiter.api.Test;
 class KeyWaitApiTest extends ApiFixture {
   private final List<String> answers = new ArrayList<>();
   private ServerSocket silent;
+  private Tokens tokens;
   private String token;
+  private String path = LOT + "/bids";
   private Supplier<Object> sender = () -> "one address";
 
   @BeforeEach
   void trustASilentProvider() throws Exception {
     silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
     var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + silent.getLocalPort());
-    gateway =
-        gateway(
-            false,
-            new Tokens(
-                SECRETS, List.of(provider), () -> Instant.ofEpochMilli(ledger.wallMillis())));
+    tokens =
+        new Tokens(SECRETS, List.of(provider), () -> Instant.ofEpochMilli(ledger.wallMillis()));
+    gateway = gateway(false, tokens);
     var claims = new JWTClaimsSet.Builder().issuer("i").audience("a").subject("a");
     claims.claim("exp", ledger.wallMillis() / 1000 + 3600).claim("profile", "x".repeat(900));
     var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
@@ -77,7 +81,7 @@ class KeyWaitApiTest extends ApiFixture {
     assertThat(answers).isEmpty();
   }
 
-  /** An open bug. No lot in the shard closes while a watermark names a bid that is not routed. */
+  /** An open bug. No lot in its sale closes while a watermark names a bid that is not routed. */
   @Test
   @Tag("known-limit")
   void aTokenThatMayBeForgedStillHoldsUpCloses() {
@@ -90,6 +94,47 @@ class KeyWaitApiTest extends ApiFixture {
 
     assertThatThrownBy(() -> assertThat(holdsUpCloses()).isFalse())
         .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void aSenderWhoseTokenCameToNothingHoldsUpNoMoreCloses() {
+    ledger.wantsWatermarks = true;
+    timedSale("");
+    offer(1, 100);
+    ledger.pass(3000);
+    offer(1, 100);
+    ledger.pass(1000);
+    assertThat(holdsUpCloses()).isFalse();
+
+    sender = Object::new;
+    offer(1, 100);
+    ledger.pass(1000);
+    assertThat(holdsUpCloses()).isTrue();
+  }
+
+  @Test
+  void bidsInManySalesHoldUpNoOther() {
+    ledger.wantsWatermarks = true;
+    timedSale("");
+    for (int sale = 0; sale < 40; sale++) {
+      path = "/v1/sales/invented" + sale + "/lots/1/bids";
+      offer(1, 100);
+    }
+    ledger.pass(1000);
+    assertThat(answers).isEmpty();
+    assertThat(ledger.watermark.hasLocating()).isFalse();
+  }
+
+  @Test
+  void aLongFileOfBidsIsReadWhileTheClockIsInDoubt() {
+    String clerk = tokens.issue("h", "kit", Role.CLERK, Duration.ofHours(1));
+    var head =
+        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/sales/s/bids/import");
+    head.headers().set("Authorization", "Bearer " + clerk).set("Idempotency-Key", "k");
+    tokens.setClockDoubt(() -> Duration.ofHours(2).toMillis());
+
+    assertThatThrownBy(() -> tokens.verify(clerk)).hasMessageContaining("jumped");
+    assertThatCode(() -> gateway.requireFit(head, Route.SMALL_BODY + 1)).doesNotThrowAnyException();
   }
 
   /** An open bug. The lane asks for no time back, so the lot closes before any retry. */
@@ -141,8 +186,7 @@ class KeyWaitApiTest extends ApiFixture {
   private void offer(int bids, int bodyBytes) {
     for (int bid = 0; bid < bids; bid++) {
       var body = Unpooled.wrappedBuffer(new byte[bodyBytes]);
-      var request =
-          new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, LOT + "/bids", body);
+      var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, path, body);
       request.headers().set("Authorization", "Bearer " + token);
       for (int line = 0; line < 20; line++) {
         request.headers().add("Some-Header", "x".repeat(40));
