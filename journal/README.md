@@ -43,6 +43,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Leases: which gateways an end waits for](leases.md)
 - [A lease that expires where no word can reach its lane](lapsed-leases.md)
 - [A brief wait for a gateway that has no lease](stragglers.md)
+- [Ends become final sale by sale](finality-by-sale.md)
+- [What the loosened closing checks had hidden](strict-closing-checks.md)
 - [Why each exception to promise 7 is left](limits-of-promise-7.md)
 - [Binding a bid to what its bidder saw](bids-bound-to-what-was-seen.md)
 - [Striking a bid](striking-a-bid.md)

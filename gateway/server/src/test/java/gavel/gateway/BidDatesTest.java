@@ -94,6 +94,14 @@ class BidDatesTest extends GatewayFixture {
   }
 
   @Test
+  void aBidOvertakesAViewersPost() throws Exception {
+    String viewer = TOKENS.issue("h", "crm", Role.VIEWER, Duration.ofHours(1));
+    pipeline(
+        "POST /v1/events HTTP/1.1\r\nAuthorization: Bearer " + viewer + "\r\n\r\n" + bidBy("b"));
+    assertThat(owner.readTimes).hasSize(2).containsOnly(owner.readTimes.getFirst());
+  }
+
+  @Test
   void aClerksBidThatWaitsItsTurnKeepsItsDateAndSoDoesABidBehindIt() throws Exception {
     giveTheSaleTo("h");
     pipeline(clerksBid() + bidBy("b"));

@@ -127,7 +127,7 @@ final class Commissions {
         || (event.getType() == Event.Type.CLOSED && event.getStatus() == LotStatus.VOID);
   }
 
-  /** Whether staff lowered or struck a bid of this client's, in any offering of the lot. */
+  /** Whether staff lowered, cut or struck a bid of this client's, in any offering of the lot. */
   private static boolean wasCorrected(String bidder, Lot lot, Map<Lot, List<Event>> histories) {
     return histories.entrySet().stream()
         .filter(each -> firstOffering(each.getKey()).equals(firstOffering(lot)))
@@ -136,6 +136,7 @@ final class Commissions {
         .anyMatch(
             it ->
                 it.getType() == Event.Type.MAXIMUM_LOWERED
+                    || it.getType() == Event.Type.MAXIMUM_CUT
                     || it.getType() == Event.Type.BID_DROPPED);
   }
 

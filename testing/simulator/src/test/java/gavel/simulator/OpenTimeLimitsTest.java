@@ -93,16 +93,6 @@ class OpenTimeLimitsTest extends ClosingLot {
     assertStillFails(() -> assertThat(late).isLessThan(Punctuality.MAX_WAIT_MILLIS));
   }
 
-  @Test
-  void aClerksHeldBidInAnotherSaleStillMakesTheCloseLate() {
-    open(0);
-    String other = anotherSaleInTheShard();
-    at(-200, () -> cluster.gateways.getFirst().tell(it -> it.intake().hold(other).keepSaleOpen()));
-
-    long late = closed().getSettlement().getSettlement().getClosedAt() - end;
-    assertStillFails(() -> assertThat(late).isLessThan(Punctuality.MAX_WAIT_MILLIS));
-  }
-
   private List<String> ledgers() {
     return cluster.machines.stream().map(machine -> machine.name).toList();
   }

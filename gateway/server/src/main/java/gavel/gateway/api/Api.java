@@ -170,12 +170,12 @@ public final class Api implements AutoCloseable {
       return hasToken(head, Role.BIDDER::equals) && (isBid(head) || isRegistration(head));
     }
 
-    /** Whether a later bid's answer may depend on this write, as it cannot on a stranger's. */
+    /** Whether a later bid's answer may depend on this write, as it cannot on a viewer's. */
     public boolean mayAffectABid(HttpRequest write) {
       try {
         Caller caller = verify(write);
         return caller != null
-            && !(caller.role() == Role.BIDDER && isRouted(write, "/my/watchlist/{lot}"));
+            && (caller.role().includes(Role.CLERK) || isBid(write) || isRegistration(write));
       } catch (Problem problem) {
         return KeyWait.helps(problem);
       }
@@ -201,19 +201,21 @@ public final class Api implements AutoCloseable {
      */
     public Intake.@Nullable Hold holdIfBid(HttpRequest head, Collection<HttpRequest> writes) {
       try {
-        if (!isBidOrFile(head)) {
-          return null;
-        }
-        // No token can be judged just now, and no sender can bring that about.
-        if (tokens.isClockInDoubt()) {
-          return router.intake().hold(saleOfBid(head));
-        }
+        return isBidOrFile(head)
+            ? StaffHold.behind(this, saleOfBid(head), () -> clerkOf(head, writes))
+            : null;
+      } catch (Problem _) {
+        return null;
+      }
+    }
+
+    private @Nullable Caller clerkOf(HttpRequest head, Collection<HttpRequest> writes) {
+      try {
         var request = new Request(head, new byte[0], tokens);
         for (HttpRequest write : request.flag("dry_run") ? List.<HttpRequest>of() : writes) {
           Caller by = verify(write);
           if (by != null && by.role().includes(Role.CLERK) && by.covers(request.sale())) {
-            router.visit(request.sale());
-            return StaffHold.begin(this, request.sale(), by);
+            return by;
           }
         }
         return null;

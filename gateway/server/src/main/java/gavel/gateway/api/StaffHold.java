@@ -9,6 +9,8 @@ import gavel.routing.Intake;
 import gavel.routing.Outcome;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Protects a bid that waits in a gateway for as long as some work of a clerk's takes. The sale's
@@ -24,6 +26,33 @@ final class StaffHold {
     Intake.Hold hold = lane.router().intake().hold(sale);
     checkHouse(lane, sale, clerk, hold);
     return hold;
+  }
+
+  /**
+   * For a pipelined bid. While the clock is in doubt any is held, since no sender can bring that
+   * about.
+   *
+   * @param clerk gives the clerk that it waits for, or null if no token shows one
+   */
+  static Intake.@Nullable Hold behind(
+      Api.Lane lane, String sale, Supplier<@Nullable Caller> clerk) {
+    if (!lane.tokens().isClockInDoubt() && clerk.get() == null) {
+      return null;
+    }
+    Intake.Hold hold = lane.router().intake().hold(sale);
+    findClerk(lane, sale, clerk, hold);
+    return hold;
+  }
+
+  private static void findClerk(
+      Api.Lane lane, String sale, Supplier<@Nullable Caller> clerk, Intake.Hold hold) {
+    boolean inDoubt = lane.tokens().isClockInDoubt();
+    if (clerk.get() instanceof Caller found) {
+      lane.router().visit(sale);
+      checkHouse(lane, sale, found, hold);
+    } else if (inDoubt && hold.isWaiting()) {
+      lane.loop().schedule(RETRY_NANOS, () -> findClerk(lane, sale, clerk, hold));
+    }
   }
 
   /** Whether this answer leaves the bid to a retry, which may soon succeed. */

@@ -33,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** HTTP bids under a provider that never gives its keys. */
 class KeyWaitApiTest extends ApiFixture {
@@ -135,6 +137,24 @@ class KeyWaitApiTest extends ApiFixture {
 
     assertThatThrownBy(() -> tokens.verify(clerk)).hasMessageContaining("jumped");
     assertThatCode(() -> gateway.requireFit(head, Route.SMALL_BODY + 1)).doesNotThrowAnyException();
+  }
+
+  /** The longer jump puts the token itself in doubt. */
+  @ParameterizedTest
+  @ValueSource(longs = {30_000, 7_200_000})
+  void aClerksPipelinedBidKeepsItsSaleOpenThoughTheClockWasInDoubt(long jump) {
+    ledger.wantsWatermarks = true;
+    timedSale("");
+    var bid = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, path);
+    String clerk = tokens.issue("h", "kit", Role.CLERK, Duration.ofHours(1));
+    bid.headers().set("Authorization", "Bearer " + clerk).set("Idempotency-Key", "k");
+    tokens.setClockDoubt(() -> jump);
+    assertThat(gateway.holdIfBid(bid, List.of(bid))).isNotNull();
+    ledger.pass(1500);
+    tokens.setClockDoubt(() -> 0);
+    ledger.pass(1500);
+
+    assertThat(ledger.watermark.getKeptOpenCount()).isOne();
   }
 
   /** An open bug. The lane asks for no time back, so the lot closes before any retry. */
