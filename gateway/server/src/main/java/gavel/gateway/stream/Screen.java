@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +29,6 @@ final class Screen extends Swept {
 
   /** In place of a count of states, for a watch that has been told that there is no current lot. */
   private static final long SHOWN_NO_LOT = -1;
-
-  /** A pong does not list a sale whose time is this close to its own. */
-  private static final long SAME_TIME_MILLIS = 20;
 
   final Notices notices;
 
@@ -191,25 +187,7 @@ final class Screen extends Swept {
   }
 
   void pong(String id) {
-    lane.suspends.outlast(() -> sendUnlessEnded(pongFrame(id)));
-  }
-
-  private byte[] pongFrame(String id) {
-    long time = serverTime();
-    Map<String, Long> differing = new TreeMap<>();
-    for (String sale : sales()) {
-      long own = lane.router.serverTime(sale);
-      if (Math.abs(own - time) > SAME_TIME_MILLIS) {
-        differing.put(sale, own);
-      }
-    }
-    return Messages.pong(id, time, differing);
-  }
-
-  private void sendUnlessEnded(byte[] frame) {
-    if (!ended) {
-      send(frame, Turn.FIRST);
-    }
+    lane.pongs.send(this, id);
   }
 
   /** Has a beat sent, and says so, if the client watches and has long gone without the time. */
@@ -358,23 +336,16 @@ final class Screen extends Swept {
     }
     if (joinId != null && lane.batch.size() > queued) {
       if (lane.suspends.isSureOfTime()) {
-        lane.batch.add(pongFrame(joinId));
+        lane.batch.add(lane.pongs.frame(joinId, sales()));
       } else {
         pong(joinId);
       }
       joinId = null;
     }
     if (quietRounds >= Beats.QUIET_ROUNDS && !ended && lane.suspends.isSureOfTime()) {
-      lane.batch.add(Messages.beat(serverTime()));
+      lane.batch.add(Messages.beat(lane.pongs.timeFor(sales())));
       quietRounds = 0;
     }
-  }
-
-  /** The time of the one sale that it watches, or else the cluster's. */
-  long serverTime() {
-    return sales().size() == 1
-        ? lane.router.serverTime(sales().getFirst())
-        : lane.router.serverTime();
   }
 
   /** The sales that it watches. */

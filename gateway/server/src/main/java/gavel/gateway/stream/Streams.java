@@ -57,6 +57,7 @@ public final class Streams {
   final Sweeper sweeper;
   final OwedRetries owedRetries;
   final Suspends suspends;
+  final Pongs pongs;
   final QuickRefusal quickRefusal = new QuickRefusal();
   final TextFrames frames = new TextFrames();
   final PlainBids plainBids = new PlainBids();
@@ -100,6 +101,7 @@ public final class Streams {
     this.metrics = metrics;
     sweeper = new Sweeper(loop, input, runner, batch, metrics);
     suspends = new Suspends(loop, router::serverTimeHeardAt);
+    pongs = new Pongs(router, suspends);
     decoding =
         WebSocketDecoderConfig.newBuilder()
             .maxFramePayloadLength(limits.messageBytes())
