@@ -81,6 +81,30 @@ export const CONFIRMATIONS = {
     await fits(page, "staff-adjustments");
   },
 
+  async "a second adjustment keeps a waived tax on the hammer, with no premium to tax"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "both-waived");
+    await staff.write("PUT", sale.api, {
+      title: "Both waived",
+      currency: "GBP",
+      kind: "live",
+      registration: "open",
+      premium: [{ from: 0, bps: 2000 }],
+      tax_codes: [{ code: "vat", hammer_bps: 2000, premium_bps: 2000 }],
+    });
+    await sale.revise(1, { tax_code: "vat" });
+    await sale.bidUpTo("a", 1, 100);
+    for (const action of ["open", "hammer", "confirm"]) await sale.rostrum(1, action);
+    const waiver = { premium: 0, tax: 0, reason: "Export" };
+    await staff.write("POST", `${sale.api}/lots/1/adjustments`, waiver);
+    const page = await desk(world, "sales/both-waived/lots/1");
+    await press(page, "Adjust");
+    await page.getByLabel("The right hammer price").fill("90");
+    await page.getByLabel("Reason").fill("Misheard");
+    await confirm(page, "Adjust");
+    await sees(page, "tr", /After adjustment 2a£90.00£0.00£0.00£90.00/);
+  },
+
   async "a client's bid on a lot of pieces shows its total before it is entered"(world) {
     const sale = await liveSale(world, "chairs");
     await sale.revise(1, { quantity: 12 });

@@ -158,9 +158,10 @@ export class LotActions {
     const amount = ({ value }) => (value ? this.#money.parse(value) : undefined);
     const owed = debt(lot);
     const afterSale = !lot.settlement?.buyer;
+    const taxable = owed?.premium || this.#money.taxesHammer(lot.tax_code);
     const waived = [
       ...(owed?.premium === 0 && (afterSale || lot.settlement?.premium) ? [premium] : []),
-      ...(owed?.tax === 0 && owed.premium && (afterSale || lot.settlement?.tax) ? [tax] : []),
+      ...(owed?.tax === 0 && taxable && (afterSale || lot.settlement?.tax) ? [tax] : []),
     ];
     // An empty box would put a waived charge back. But a waiver was for that buyer alone.
     const untouched = new Set(waived);
