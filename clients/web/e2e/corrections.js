@@ -189,4 +189,20 @@ export const CORRECTIONS = {
     await desk.keyboard.press("Enter");
     await sees(clerk, ".queue li", /^2Jug 2Book £300$/);
   },
+
+  async "a lot that is offered again without its bids stays among a bidder's own"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "no-bids-carried");
+    await sale.bidUpTo("ada", 2, 300);
+    await staff.write("POST", `${sale.api}/lots/2/withdraw`, {});
+    const page = await sale.open("ada");
+    await page.evaluate(() => (location.hash = "lot=2"));
+    await sees(page, ".panel", "withdrawn");
+    const { version } = await sale.state(2);
+    await staff.write("POST", `${sale.api}/lots/2/reoffer`, { version, carry_bids: false });
+    await sees(page, ".panel", "Offered again as lot 2-R");
+    await page.evaluate(() => (location.hash = "lot=2-R"));
+    await press(page, "My bids");
+    await sees(page, "li", /Jug 2.*Withdrawn/i);
+  },
 };

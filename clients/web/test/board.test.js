@@ -180,3 +180,16 @@ test("a re-offer that a recovery has lost is no longer led to", () => {
     ["1", "1", ["1"]],
   );
 });
+
+test("a re-offer that keeps the lot's number but not its bids does not take its place", () => {
+  const old = { lot: "1", version: 5, status: "passed", reoffered_as: "1-R" };
+  const again = { lot: "1-R", version: 1, status: "open", reoffer_of: "1", number: "1" };
+  for (const states of [
+    [old, again],
+    [again, old],
+  ]) {
+    const board = new Board();
+    for (const each of states) board.takeState(/** @type {any} */ (each));
+    assert.deepEqual([board.latest("1"), board.lastOffering("1")], ["1", "1-R"]);
+  }
+});

@@ -185,7 +185,10 @@ export class Board {
     if (reoffered_as) this.#noteReoffer(lot, reoffered_as);
     if (reoffer_of) this.#noteReoffer(reoffer_of, lot);
     if (reoffered_as && state.bids_carried) this.#successors.set(lot, reoffered_as);
-    if (reoffer_of && state.number) this.#successors.set(reoffer_of, lot);
+    else if (reoffered_as) this.#successors.delete(lot);
+    // Until the earlier lot says, one that was open and has passed its number on seems carried.
+    if (reoffer_of && state.number && !isClosed(this.#lots.get(reoffer_of)?.status ?? "open"))
+      this.#successors.set(reoffer_of, lot);
     if (isNewer) this.#lots.set(lot, state);
     this.onchange();
   }

@@ -1,3 +1,4 @@
+import { isClosed } from "../client/board.js";
 import { path, Problem } from "../client/http.js";
 import { h } from "./dom.js";
 import { coalesced } from "./page.js";
@@ -254,6 +255,9 @@ export class Catalogue {
       this.#bases.set(entry.lot, basis);
     }
     this.#board.takeState(entry);
+    // Nobody watches a closed lot, and no edition names it when it is offered again.
+    const earlier = this.#board.state(entry.reoffer_of ?? "");
+    if (earlier && isClosed(earlier.status) && !earlier.reoffered_as) this.refresh(earlier.lot);
   }
 }
 
