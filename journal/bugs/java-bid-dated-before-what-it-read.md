@@ -25,6 +25,7 @@ The last reading from before a sleep is kept for the bids made then. A bid with 
 | The client kept one reading for all sales and gateways, and any answer from a slower clock replaced it | For 10 s, a sale's own answers date its bids (`SaleTimes`) |
 | The ledger takes the earlier of the date and the gateway's read less the age, and the read errs early too | Such a bid is sent with no age, since its date is certain |
 
+On real processes and a busy machine, a program changed the premium or a title and bid at once, 600 times. In three alternated pairs of runs, 53, 22 and 25 bids were refused as changed before these fixes, and none after.
 The stamp adds eight bytes to a reply, but nothing to bids' answers, which go in batches.
 
 **What no date can mend.** A program that learns of a change in some other way, and bids within a one-way trip of it, cannot be told from one that bid just before the change: the client's messages are the same,

@@ -25,6 +25,10 @@ With three gateways, three ledgers and the flood all on three cores, one bid sti
 **Fix.** Long commands take the same turns at each ledger (`ByteTurns`), before they join an owner's queue. None starts while 192 KiB are under way. In the simulator a bid then has at most four saves ahead of it, where it had 19 of 30.
 A file of bids takes no turn, since closes wait for it. At the gateway, lists and files take [other turns](imports-outside-the-budget.md).
 
+**On real processes it made no clear difference.** The same flood was run five times on each build, alternately, on three cores of a machine with a load average of 39 to 91.
+The longest time with no decision was 1.2 to 1.8 s before. After, it was 1.1 to 1.4 s four times, and once 3.3 s with one `outcome_unknown`. 86 to 264 saves were confirmed before, and 78 to 132 after.
+Three gateways let only six saves through anyway, while the flood sends 3 GB through the ledgers' own cores. So what is left looks like [starvation](times-missed-under-overload.md), though that run was not traced. The turns bound what more gateways or houses would add.
+
 A room that shrinks with the ledger's pace was planned, but not built. It would refuse an innocent import because of a flood, where a turn only delays it.
 
 **Cost.** A ledger works on one of the largest lots at a time, or three steps of imports. A short command can overtake a long one that has not been answered yet, as it always could through another lane.

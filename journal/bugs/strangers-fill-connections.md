@@ -20,7 +20,8 @@ anything. An HTTP connection that loses its place now also keeps its one bid. An
 
 **Pages' streams.** A browser can give a handshake no `Authorization` header. So a bidder's new stream was still refused if strangers filled the guests' places too, and seemed to have her own address,
 as behind a TCP balancer, or had one address each. A page that is refused now offers its token as a subprotocol, and is ranked by it as the Java client is.
-A gateway of 0.5.0 selects no subprotocol, for which Chromium fails the handshake. So only every other try bears the token, and never the first.
+A gateway of 0.5.0 selects no subprotocol, for which a browser fails the handshake. So only every other try bears the token, and never the first.
+In Chromium, against a gateway of 20 places and 70 strangers who kept dialling from the same address, the stream had not got in after 10 s in three tries of three. Now it took 0.2 to 0.6 s.
 
 **What is left.** A browser that asks for the page itself has no token to send, and no gateway sets a cookie. Its request has the same bytes as a stranger's, so no rule can prefer it.
 
