@@ -12,9 +12,13 @@
 | A rate | The disk still fills, only later |
 | Refuse everybody's catalogues on a nearly full disk | One house then stops the others from preparing sales, and so does a laptop that is full of other things |
 
-**Fix.** Each shard counts what each house has stored, apart from bids. A node with under 15% of its disk free, which is also when the alert fires, names in its heartbeats the houses that have stored more there than is left.
-The owners of its shards refuse those houses' sales, lots and lists with 413 `too_large`, before they are logged. So one house stops at 85% of the disk, or later if it has yet to take half of the room that it found.
+**Fix.** Each shard counts what each house has stored, apart from bids. A node whose disk is over half full names in its heartbeats the houses that have stored more there than half of what is left.
+The owners of its shards refuse those houses' sales, lots and lists with 413 `too_large`, before they are logged. With 20 GB free, that takes 10 GB of one house's catalogues.
 A follower must have its say, since shards of several owners share its disk. A key that has an answer still gets it, and nothing is recorded, so the same request passes once there is room.
+
+**A first attempt failed.** It refused only once the disk was 85% full, and the house had more than was left. Its test passed, but a real ledger on a volume of 1.2 GB still stopped under a house that kept importing.
+`gavel up` keeps the archive on the same disk, and that went on growing after the refusals, to 705 MB for 496 MB of data. So the rule now leaves room for two more copies.
+The same run then levelled off at 68%, and another house made a sale and took a bid.
 
 **Cost.** One more write in an entry that has staff's commands. The first version read and wrote the count for each record, and `CostTest` caught that. Counts begin at the upgrade to format 5, and ignore compression.
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each house has one sale, under its own name. That of "big" holds over 50 kB. */
 class DiskSharesTest {
-  private static final Space NEARLY_FULL = new Space(50_000, 1_000_000);
+  private static final Space FILLING = new Space(100_000, 250_000);
 
   private final CalmSale calm = new CalmSale(1, 3, false);
 
@@ -35,7 +35,7 @@ class DiskSharesTest {
   void aHouseThatHasMoreThanAnyReplicaHasLeftAddsNothingUntilThereIsRoom(int machine) {
     Command.Builder answered = lot("big", 10);
     assertThat(refusal(answered)).isEmpty();
-    report(machine, NEARLY_FULL);
+    report(machine, FILLING);
 
     Command.Builder more = lot("big", 11);
     assertThat(refusal(more)).isEqualTo("too_large");
@@ -43,7 +43,7 @@ class DiskSharesTest {
     assertThat(List.of(answered, bid("big"), sale("small"), lot("small", 0), bid("small")))
         .allSatisfy(command -> assertThat(refusal(command)).isEmpty());
 
-    report(machine, new Space(50_000, 200_000));
+    report(machine, new Space(100_000, 200_000));
     assertThat(refusal(more)).isEmpty();
   }
 

@@ -17,21 +17,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one house from filling the disks that all share. A node whose disk is nearly full names
- * each house that has stored more there than is left, and the owners of its shards take no more of
- * those houses' sales and lists.
+ * Keeps one house from filling the disks that all share. A node whose disk is over half full names
+ * each house whose records would not fit twice in what is left, and the owners of its shards take
+ * no more of those houses' sales and lists.
  */
 public final class DiskShares {
   /** Nothing was recorded. */
   public static final ByteString REFUSAL =
       Code.TOO_LARGE
-          .result("a disk is nearly full, and this house has had its share; tell the operator")
+          .result("a disk is filling, and this house has had its share; tell the operator")
           .toByteString();
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskShares.class);
 
-  /** As in the alert GavelDiskIsNearlyFull. */
-  private static final double LEAST_FREE = 0.15;
+  /** Compactions, and an archive on the same disk, make copies of what has been stored. */
+  private static final int COPIES = 2;
 
   private static final long REVIEW_MILLIS = 1_000;
 
@@ -53,11 +53,11 @@ public final class DiskShares {
     reviewAt = now + REVIEW_MILLIS;
     Database.Space space = services.keyspaces().space();
     List<String> houses =
-        space.free() < LEAST_FREE * space.size() ? housesOver(space.free()) : List.of();
+        space.free() < space.size() / 2 ? housesOver(space.free() / COPIES) : List.of();
     if (!overShare.containsAll(houses)) {
       LOG.atWarn()
           .addKeyValue("houses", houses)
-          .log("the disk is nearly full, so these houses may add no sales or lots");
+          .log("the disk is filling, so these houses may add no sales or lots");
     }
     overShare = houses;
   }
