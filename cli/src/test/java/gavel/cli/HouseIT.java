@@ -1,5 +1,8 @@
 package gavel.cli;
 
+import java.util.HashMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -162,9 +165,13 @@ class HouseIT {
     settleWith(north, norths);
     // One mark is for shard 0, and one for each other.
     int marks = shards();
-    await(
-        () ->
-            norths.bodies().stream().filter(it -> it.matches(".*\"rcv_[0-9].*")).count() == marks);
+    await(() -> marksOf(norths) == marks);
+    gavel("vouch", "--dir", dir, first, export("north", norths)).failedWithOneLine("lost its URL");
+    await(() -> failure("/v1/house").contains("lost-"));
+    String lost = failure("/v1/house").replaceFirst(".*(lost-\\S+).*", "$1");
+    settleWith(north, souths, Map.of("replaces", lost));
+    settleWith(north, norths);
+    await(() -> marksOf(souths) == marks);
     gavel("vouch", "--dir", dir, first, export("north", norths)).succeeded();
 
     withdraw(north, "n", 3);
@@ -250,22 +257,49 @@ class HouseIT {
     assertThat(south.get("/v1/sales/s").ok()).isTrue();
   }
 
-  @Test
-  void aRestoreShutsTheLostOwnersOutOfAFormerSystemToo() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHouseIsHeldUntilItsFormerSystemIsFencedOrReplaced(boolean isGone) throws Exception {
+    // An address that never took a call holds nothing up.
+    crm.refuses = "";
+    settleWith(north, crm);
     settleWith(north, norths);
     open(north, "n", 1);
     withdraw(north, "n", 1);
     await(() -> isSettled("1"));
-    settleWith(north, souths);
+    settleWith(north, souths, Map.of("new_secret", true));
     Path backup = temp.resolve("backup");
     gavel("backup", backup, "--dir", dir).succeeded();
     Run.discardCluster(dir);
     Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
 
     gavel("restore", backup, "--dir", dir, export("north", norths)).succeeded();
+    norths.refuses = "";
     gavel("up", "--dir", dir, "--detach").succeeded();
+    int marks = shards();
+    await(() -> marksOf(souths) == marks);
 
-    await(() -> norths.bodies().stream().anyMatch(it -> it.matches(".*\"rcv_[0-9]+_0_.*")));
+    vouchForNorth().failedWithOneLine("wait for a former address");
+    assertThat(north.api().get("/v1/sales/n/lots/1").status()).isEqualTo(503);
+    await(() -> failure("/v1/house").contains(norths.url()));
+
+    if (isGone) {
+      settleWith(north, souths, Map.of("replaces", norths.url()));
+    } else {
+      norths.refuses = "\0";
+      await(() -> marksOf(norths) == marks);
+      assertThat(norths.bodies()).anyMatch(it -> it.matches(".*\"rcv_[0-9]+_0_.*"));
+    }
+    vouchForNorth().succeeded();
+    assertThat(north.get("/v1/sales/n/lots/1").ok()).isTrue();
+  }
+
+  private Run vouchForNorth() throws Exception {
+    return gavel("vouch", "--dir", dir, export("north", norths), export("north", souths));
+  }
+
+  private static long marksOf(HouseSystem system) {
+    return system.bodies().stream().filter(it -> it.matches(".*\"rcv_[0-9].*")).count();
   }
 
   private int shards() throws Exception {
@@ -376,9 +410,10 @@ class HouseIT {
     withdraw(north, "n", 2);
     await(() -> norths.hung.get() > 0);
 
-    settleWith(north, souths);
+    settleWith(north, souths, Map.of("new_secret", true));
     withdraw(north, "n", 3);
     await(() -> isSettled("3"));
+    norths.secret = souths.secret;
     norths.mend();
     await(() -> isSettled("2"));
 
@@ -427,8 +462,14 @@ class HouseIT {
   }
 
   private static void settleWith(PatientApi house, HouseSystem system) throws Exception {
-    var answer =
-        house.sendJson("PUT", "/v1/house", Map.of("accounts", Map.of("url", system.url())));
+    settleWith(house, system, Map.of());
+  }
+
+  private static void settleWith(PatientApi house, HouseSystem system, Map<String, ?> more)
+      throws Exception {
+    Map<String, Object> accounts = new HashMap<>(more);
+    accounts.put("url", system.url());
+    var answer = house.sendJson("PUT", "/v1/house", Map.of("accounts", accounts));
     system.secret = answer.body().at("/accounts/secret").asString();
   }
 

@@ -1,5 +1,8 @@
 package gavel.cli.operator;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.Optional;
 import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
 import gavel.protocol.auction.Settlement;
@@ -42,21 +45,31 @@ final class HouseBookings {
   /** The cluster's books, and of each house's those bookings and marks that are its own. */
   ExportedBooks readWith(Path clusters) throws IOException {
     ExportedBooks first = ExportedBooks.read(clusters);
-    Set<Settlement> bookings = new LinkedHashSet<>();
+    Map<Settlement, Long> bookings = new LinkedHashMap<>();
     List<Settlement> marks = new ArrayList<>();
+    List<HandOver> newest = new ArrayList<>();
     long lastEpoch = first.lastEpoch();
     for (Source source : sources) {
       ExportedBooks own = ExportedBooks.read(source.path);
+      List<Settlement> its =
+          own.marks().stream().filter(it -> Marks.isFor(source.house, it)).toList();
+      // A system is known by its newest hand-over.
+      Optional<HandOver> system = HandOver.among(its).reversed().stream().findFirst();
+      system.ifPresent(newest::add);
       own.bookings().stream()
           .filter(it -> it.getHouse().equals(source.house))
-          .forEach(bookings::add);
-      own.marks().stream().filter(it -> Marks.isFor(source.house, it)).forEach(marks::add);
+          .forEach(it -> bookings.merge(it, system.map(HandOver::givenAt).orElse(0L), Math::max));
+      marks.addAll(its);
       lastEpoch = Math.max(lastEpoch, own.lastEpoch());
     }
     List<HandOver> shown = HandOver.among(marks);
+    List<HandOver> superseded = shown.stream().filter(it -> !newest.contains(it)).toList();
     return new ExportedBooks(
         withReceivers(first.bookings(), bookings),
-        oldestFirst(Stream.concat(first.marks().stream(), marks.stream()).distinct()),
+        oldestFirst(
+            Stream.concat(first.marks().stream(), marks.stream())
+                .distinct()
+                .filter(it -> HandOver.in(it).filter(superseded::contains).isEmpty())),
         first.unexported().stream().filter(it -> !shown.contains(it)).toList(),
         lastEpoch,
         first.bundled(),
@@ -69,13 +82,13 @@ final class HouseBookings {
     return !sources.isEmpty() && sources.stream().allMatch(it -> Files.isDirectory(it.path));
   }
 
-  /** Each says which receiver booked it, unless both did. Those are taken out of {@code houses}. */
-  static List<Settlement> withReceivers(List<Settlement> clusters, Set<Settlement> houses) {
+  /** Each says which receiver booked it, unless both did. Those are taken out of {@code houses}, which has the time of the address of each. */
+  static List<Settlement> withReceivers(List<Settlement> clusters, Map<Settlement, Long> houses) {
     List<Settlement> all = new ArrayList<>();
     for (Settlement each : clusters) {
-      all.add(houses.remove(each) ? each : each.toBuilder().setBookedByHouse(false).build());
+      all.add(houses.remove(each) != null ? each : each.toBuilder().setBookedByHouse(false).build());
     }
-    houses.forEach(each -> all.add(each.toBuilder().setBookedByHouse(true).build()));
+    houses.forEach((each, givenAt) -> all.add(each.toBuilder().setBookedByHouse(true).setAddressGivenAt(givenAt).build()));
     return oldestFirst(all.stream());
   }
 

@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import java.util.HashMap;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
@@ -95,7 +96,7 @@ final class Reconciling {
             String.join(" and ", left), obstacle(survey, held));
         return books;
       }
-      if (isLastWord && allSay(survey, held, LostAddress.ADVICE)) {
+      if (isLastWord && (allSay(survey, held, LostAddress.ADVICE) || allSay(survey, held, Marks.AWAITS_FORMER))) {
         throw new CommandFailure(obstacle(survey, held));
       }
       if (isLastWord && allSay(survey, held, Marks.AWAITS_EXPORT)) {
@@ -147,9 +148,7 @@ final class Reconciling {
 
   /** Then tells each shard that was waiting for the bookings that it has had all of its own. */
   private Map<Integer, List<String>> give(ExportedBooks books) throws InterruptedException {
-    for (HandOver each : HandOver.among(books.marks())) {
-      owners.askDirectory(Ask.newBuilder().setChangeHouse(each.asLostAddress()).build());
-    }
+    recordLostAddresses(books);
     shortfall.checkHouses(books);
     List<Settlement> bookings = books.bookings();
     Survey survey = ledgers.survey();
@@ -186,6 +185,21 @@ final class Reconciling {
     }
     requireAllTold();
     return holds;
+  }
+
+  /** One that is recorded gets a revision of today, which must not hide those that came after it. */
+  private void recordLostAddresses(ExportedBooks books) throws InterruptedException {
+    Map<String, Long> recorded = new HashMap<>();
+    for (HandOver each : HandOver.among(books.marks())) {
+      var lost = each.asLostAddress().toBuilder();
+      lost.getAccountsBuilder()
+          .setRevision(Math.max(each.revision(), recorded.getOrDefault(each.house(), 0L) + 1));
+      owners
+          .askDirectory(Ask.newBuilder().setChangeHouse(lost).build())
+          .getHouse()
+          .getChangesList()
+          .forEach(it -> recorded.put(each.house(), it.getRevision()));
+    }
   }
 
   private void requireAllTold() {

@@ -1,5 +1,7 @@
 package gavel.cli.operator;
 
+import java.util.Map;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.auction.Settlement;
@@ -15,10 +17,10 @@ class HouseBookingsTest {
   @Test
   void eachBookingSaysWhichReceiverHadItUnlessOneSystemIsBoth() {
     var clusters = List.of(booking(2).build(), booking(3).build());
-    var houses = new HashSet<>(List.of(booking(1).build(), booking(3).build()));
+    var houses = new HashMap<>(Map.of(booking(1).build(), 7L, booking(3).build(), 7L));
     assertThat(HouseBookings.withReceivers(clusters, houses))
         .containsExactly(
-            booking(1).setBookedByHouse(true).build(),
+            booking(1).setBookedByHouse(true).setAddressGivenAt(7).build(),
             booking(2).setBookedByHouse(false).build(),
             booking(3).build());
   }

@@ -1,5 +1,6 @@
 package gavel.ports;
 
+import java.util.stream.Stream;
 import gavel.protocol.auction.FeedEvent;
 import gavel.protocol.house.Endpoint;
 import java.util.List;
@@ -16,6 +17,17 @@ public interface HouseCalls {
           time < endpoint.getFormerUntil()
               ? List.of(endpoint.getSecret(), endpoint.getFormerSecret())
               : List.of(endpoint.getSecret()));
+    }
+
+    /** A former accounts system may have kept its secret, or have been given the present one's. */
+    public static Target of(Endpoint accounts, Endpoint present, long time) {
+      return new Target(
+          accounts.getUrl(),
+          Stream.of(accounts, present)
+              .flatMap(it -> of(it, time).secrets.stream())
+              .filter(secret -> !secret.isEmpty())
+              .distinct()
+              .toList());
     }
 
     /** Leaves out the secrets, and the URL, which may hold one. */

@@ -54,6 +54,9 @@ public final class HouseRecords {
   /** The first sale in each shard, for the houses that have been asked about. */
   private final Map<String, SortedMap<Integer, Fact>> shards = new HashMap<>();
 
+  /** Likewise. They lie among all of a house's changes, which may be many. */
+  private final Map<String, List<HouseChange>> accountsChanges = new HashMap<>();
+
   HouseRecords(Store store, BiConsumer<String, Consumer<Fact>> salesOf, LongSupplier restoredAt) {
     this.restoredAt = restoredAt;
     this.store = store;
@@ -114,6 +117,23 @@ public final class HouseRecords {
       }
     }
     return all;
+  }
+
+  /** Those that gave an address of the house's accounts system, oldest first. */
+  public List<HouseChange> accountsChanges(String house) {
+    return accountsChanges.computeIfAbsent(
+        house,
+        _ -> {
+          List<HouseChange> found = new ArrayList<>();
+          store.scan(
+              after(house, 0),
+              revisionKey(house, Long.MAX_VALUE),
+              (_, value) -> {
+                HouseChange change = change(value);
+                return !change.hasAccounts() || found.add(change);
+              });
+          return List.copyOf(found);
+        });
   }
 
   /** Whether the house's accounts system was last changed in this revision, or a later one. */
@@ -216,6 +236,9 @@ public final class HouseRecords {
 
   void remember(HouseChange change) {
     revisions.merge(change.getHouse(), change.getRevision(), Math::max);
+    if (change.hasAccounts()) {
+      accountsChanges.remove(change.getHouse());
+    }
   }
 
   void remember(String house, Fact sale) {
@@ -233,6 +256,7 @@ public final class HouseRecords {
   void forgetAll() {
     revisions.clear();
     shards.clear();
+    accountsChanges.clear();
   }
 
   static byte[] key(HouseChange change) {

@@ -75,6 +75,12 @@ final class BookedLots {
       lot.state.setSettlement(recover(sale, booking));
       sale.changed(lot);
     }
+    // The lost history may have given it to another address than this one would.
+    if (booking.getAddressGivenAt() > known.getAddressGivenAt()
+        && (mayOverrule(known) || known.getAddressGivenAt() != 0)) {
+      lot.state.getSettlementBuilder().setAddressGivenAt(booking.getAddressGivenAt());
+      sale.changed(lot);
+    }
     pendingSettlements.delivered(List.of(known.getSequence()));
     if (shard.rules().resendsToOneReceiver()
         && !pendingSettlements.isDelivered(lot.state.getResentAs())) {

@@ -86,7 +86,7 @@ public final class Disputes {
         .setSequence(PendingSettlements.told(settlement))
         .clearPublicSequence()
         .clearSequenceLost()
-        .clearBookedByHouse()
+        .clearBookedByHouse().clearAddressGivenAt()
         .build();
   }
 

@@ -1,5 +1,6 @@
 package gavel.auction.state;
 
+import gavel.protocol.auction.Settlement;
 import gavel.protocol.LostAddress;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.FormerAccounts;
@@ -35,22 +36,57 @@ public final class AccountsAddresses {
   }
 
   /** Empty for a lot that closed under the present address. */
-  static Optional<FormerAccounts> former(HouseState house, long closedAt) {
-    return house.getFormerAccountsList().stream()
-        .filter(it -> closedAt < it.getUntil())
-        .findFirst();
+  static Optional<FormerAccounts> former(HouseState house, Settlement close) {
+    // A recovery may have lost the moment of a move, so the books' word comes first.
+    return close.getAddressGivenAt() != 0
+        ? formerAt(house, close.getAddressGivenAt())
+        : house.getFormerAccountsList().stream()
+            .filter(it -> close.getClosedAt() < it.getUntil())
+            .findFirst();
+  }
+
+  /** The address that the directory had at this time. Empty for the present one. */
+  public static Optional<FormerAccounts> formerAt(HouseState house, long time) {
+    return house.getFormerAccountsList().stream().filter(it -> time < it.getLeftAt()).findFirst();
+  }
+
+  /** The addresses that these changes leave, in a shard that has no lots. */
+  public static HouseState after(List<HouseChange> changes) {
+    var house = HouseState.newBuilder();
+    for (HouseChange change : changes) {
+      if (isMove(house, change)) {
+        leave(house, change, 0);
+      }
+      replace(house, change);
+      house.setAccounts(change.getAccounts());
+    }
+    return house.build();
   }
 
   /** Takes a change, before its address becomes the present one. */
   static void follow(HouseState.Builder house, HouseChange change, Shard shard) {
-    Endpoint next = change.getAccounts();
-    if (!next.getUrl().equals(house.getAccounts().getUrl())) {
+    if (isMove(house, change)) {
       move(house, change, shard);
     }
+    replace(house, change);
+  }
+
+  /** A recovery records one lost address for each system. */
+  private static boolean isMove(HouseState.Builder house, HouseChange change) {
+    Endpoint next = change.getAccounts();
+    return LostAddress.is(next) || !next.getUrl().equals(house.getAccounts().getUrl());
+  }
+
+  private static void replace(HouseState.Builder house, HouseChange change) {
+    Endpoint next = change.getAccounts();
+    if (LostAddress.is(next)) {
+      return;
+    }
+    String replaced = change.getReplaced().getUrl();
     for (FormerAccounts.Builder former : house.getFormerAccountsBuilderList()) {
       String url = former.getAccounts().getUrl();
       boolean isThere = url.equals(next.getUrl());
-      if (isThere || List.of(url, former.getUrl()).contains(change.getReplaced().getUrl())) {
+      if (isThere || (!replaced.isEmpty() && List.of(url, former.getUrl()).contains(replaced))) {
         Set<String> booked = new LinkedHashSet<>(former.getBookedList());
         booked.addAll(change.getReplaced().getBookedList());
         former.setAccounts(next).clearHandedOver().clearBooked().addAllBooked(booked);
@@ -62,34 +98,49 @@ public final class AccountsAddresses {
   }
 
   private static void move(HouseState.Builder house, HouseChange change, Shard shard) {
-    // The change that gives a lost address again does not have the time of the move.
-    boolean wasLost = LostAddress.is(house.getAccounts());
-    if (mayHaveCharges(house, shard)) {
-      // A recovery may have lost an earlier copy, so later closes are the new address's.
-      long given = Math.min(change.getAt(), shard.now());
-      house
-          .addFormerAccountsBuilder()
-          .setAccounts(house.getAccounts())
-          .setUrl(house.getAccounts().getUrl())
-          .setHandedOver(house.getHandedOver())
-          .setUntil(Math.max(given, shard.state.getLastClosedAt() + 1))
-          .setGivenAt(house.getAccountsGivenAt())
-          .setLeftAt(change.getAt());
-    }
-    if (!wasLost) {
-      house.setAccountsGivenAt(change.getAt());
-    }
-    if (wasLost || change.getAt() <= shard.state.getLastRecoveredAt()) {
+    // A recovery may have lost an earlier copy, so later closes are the new address's.
+    long given = Math.min(change.getAt(), shard.now());
+    long until = Math.max(given, shard.state.getLastClosedAt() + 1);
+    leave(house, change, mayHaveCharges(house, shard) ? until : 0);
+    if (LostAddress.is(house.getAccounts()) || change.getAt() <= shard.state.getLastRecoveredAt()) {
       house.clearAccountsUnusedIn();
     } else {
       house.setAccountsUnusedIn(shard.state.getEpoch());
     }
   }
 
+  /** A change that gives a lost address again leaves none. */
+  private static void leave(HouseState.Builder house, HouseChange change, long until) {
+    Endpoint left = house.getAccounts();
+    if (LostAddress.is(left) && !LostAddress.is(change.getAccounts())) {
+      return;
+    }
+    if (house.hasAccounts()) {
+      house
+          .addFormerAccountsBuilder()
+          .setAccounts(left)
+          .setUrl(
+              LostAddress.is(left) ? LostAddress.name(house.getAccountsGivenAt()) : left.getUrl())
+          .setHandedOver(house.getHandedOver())
+          .setUntil(until)
+          .setGivenAt(house.getAccountsGivenAt())
+          .setLeftAt(change.getAt());
+    }
+    house.setAccountsGivenAt(change.getAt());
+  }
+
   /** A recovery may have lost the entry that says so. */
   private static boolean mayHaveCharges(HouseState.Builder house, Shard shard) {
-    return !house.getAccounts().getUrl().isEmpty()
-        && !(house.hasAccountsUnusedIn() && house.getAccountsUnusedIn() == shard.state.getEpoch());
+    return !house.hasAccountsUnusedIn() || house.getAccountsUnusedIn() != shard.state.getEpoch();
+  }
+
+  /** What an admin gives as {@code replaces} for an address that is in use. */
+  public static String name(HouseState house, Endpoint address) {
+    return house.getFormerAccountsList().stream()
+        .filter(it -> LostAddress.is(address) && it.getAccounts().equals(address))
+        .map(FormerAccounts::getUrl)
+        .findFirst()
+        .orElse(address.getUrl());
   }
 
   static void noteHandOver(HouseState.Builder house, long revision) {

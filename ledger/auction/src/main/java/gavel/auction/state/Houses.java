@@ -120,7 +120,7 @@ public final class Houses {
     HouseState house = of(charge.getHouse());
     return house.getFormerAccountsCount() == 0 || receiverOf(charge).isEmpty()
         ? Optional.empty()
-        : AccountsAddresses.former(house, closeOf(charge).getClosedAt());
+        : AccountsAddresses.former(house, closeOf(charge));
   }
 
   /** Where a charge goes, if its {@link #receiverOf receiver} is its house's own. */

@@ -1,5 +1,6 @@
 package gavel.auction.settlement;
 
+import gavel.protocol.LostAddress;
 import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
@@ -155,26 +156,69 @@ class ReceiverSwitchTest {
 
   @Test
   void aRecoveredCloseFromBeforeALostMoveStaysWithItsSystem() {
-    assertThat(addressAfterALostMoveFrom("first")).isEqualTo("first");
+    assertThat(addressOf(afterALostMoveFrom("first", "19:10:00"), "1")).isEqualTo("first");
   }
 
-  /** Pins a limit: an export has no URL, and an admin gives only the newest again. */
   @Test
-  @Tag("known-limit")
-  void itStillFollowsTheHouseIfThatSystemsAddressWasLostToo() {
-    assertThat(addressAfterALostMoveFrom("")).isEqualTo("second");
+  void itWaitsForAnAdminIfThatSystemsAddressWasLostToo() {
+    Saleroom room = afterALostMoveFrom("", "19:10:00");
+    assertThat(addressOf(room, "1")).isEmpty();
+
+    move(room, "second", "19:31:00");
+    assertThat(addressOf(room, "1")).isEmpty();
+
+    move(room, "first", "19:32:00", Replaced.newBuilder().setUrl(LostAddress.name(at("19:01:00"))));
+    move(room, "second", "19:33:00");
+    assertThat(addressOf(room, "1")).isEqualTo("first");
   }
 
-  private static String addressAfterALostMoveFrom(String url) {
-    Settlement booked = close(until("19:06:00"), "1").toBuilder().setBookedByHouse(true).build();
+  @Test
+  void aRecoveredCloseFromBetweenALostMoveAndItsCopyStaysWithItsSystem() {
+    assertThat(addressOf(afterALostMoveFrom("first", "19:04:00"), "1")).isEqualTo("first");
+  }
+
+  @Test
+  void aCloseThatIsRecoveredAfterTheCopiesStaysWithAnAddressThatSeemedUnused() {
     Saleroom room = until("19:01:00");
-    move(room, url, "19:01:00");
     room.entry(OwnerCommands.restored(1));
-    room.entry(OwnerCommands.booked(booked));
+    room.now = at("19:30:00");
+    move(room, "first", "19:02:00");
+    move(room, "second", "19:10:00");
+    room.entry(OwnerCommands.booked(bookedUnder("19:02:00")));
+
+    assertThat(addressOf(room, "1")).isEqualTo("first");
+  }
+
+  @Test
+  void aPendingCloseThatALostMoveTookAlongStaysWithTheSystemThatBookedIt() {
+    Saleroom room = until("19:01:00");
+    move(room, "first", "19:01:00");
+    room.runUntil(at("19:06:00"));
+    room.entry(OwnerCommands.restored(1));
+    room.entry(OwnerCommands.booked(bookedUnder("19:10:00")));
     room.now = at("19:30:00");
     move(room, "", "19:10:00");
     move(room, "second", "19:30:00");
-    return addressOf(room, "1");
+
+    assertThat(addressOf(room, "1")).isEqualTo("second");
+  }
+
+  private static Settlement bookedUnder(String givenAt) {
+    return close(until("19:06:00"), "1").toBuilder()
+        .setBookedByHouse(true)
+        .setAddressGivenAt(at(givenAt))
+        .build();
+  }
+
+  private static Saleroom afterALostMoveFrom(String url, String movedAt) {
+    Saleroom room = until("19:01:00");
+    move(room, url, "19:01:00");
+    room.entry(OwnerCommands.restored(1));
+    room.entry(OwnerCommands.booked(bookedUnder("19:01:00")));
+    room.now = at("19:30:00");
+    move(room, "", movedAt);
+    move(room, "second", "19:30:00");
+    return room;
   }
 
   @Test

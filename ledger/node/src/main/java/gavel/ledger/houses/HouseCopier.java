@@ -94,13 +94,7 @@ final class HouseCopier {
   }
 
   private HouseChange.Builder forShard(HouseChange change, HouseRecords directory) {
-    var copy = change.toBuilder().clearBy().clearKey().clearDigest().clearReason();
-    if (change.hasAccounts()) {
-      copy.getAccountsBuilder().setRevision(change.getRevision());
-    }
-    if (LostAddress.is(change.getAccounts())) {
-      copy.setAt(HandOver.givenAt(change));
-    }
+    var copy = HandOver.asCopied(change).toBuilder().clearBy().clearKey().clearDigest().clearReason();
     if (change.getWebhook().hasEndpoint()) {
       // So that a PUT which changes nothing still ends the webhook's rest.
       copy.getWebhookBuilder().getEndpointBuilder().setRevision(change.getRevision());

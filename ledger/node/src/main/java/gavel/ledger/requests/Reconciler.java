@@ -163,7 +163,11 @@ public final class Reconciler {
   }
 
   private Settlement inShardsFormat(Settlement booking) {
-    return auction.houses().isOpen() ? booking : booking.toBuilder().clearBookedByHouse().build();
+    var known = booking.toBuilder();
+    if (auction.format() < 5) {
+      known.clearAddressGivenAt();
+    }
+    return (auction.houses().isOpen() ? known : known.clearBookedByHouse()).build();
   }
 
   private ByteString booksGivenOrRead(Owner owner) {

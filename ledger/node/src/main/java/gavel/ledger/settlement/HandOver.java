@@ -1,5 +1,6 @@
 package gavel.ledger.settlement;
 
+import gavel.protocol.LostAddress;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.Endpoint;
@@ -38,10 +39,22 @@ public record HandOver(String house, long revision, long since) {
                 new HandOver(booking.getLot(), Long.parseLong(id.group(1)), booking.getClosedAt()));
   }
 
-  /** When the address was given that a change {@link #asLostAddress} stands for. */
-  public static long givenAt(HouseChange lost) {
-    Matcher id = ID.matcher(lost.getKey());
-    return id.matches() ? Long.parseLong(id.group(1)) / REVISIONS_A_MILLISECOND : lost.getAt();
+  public long givenAt() {
+    return revision / REVISIONS_A_MILLISECOND;
+  }
+
+  /** An address gets its revision, and a lost one the time of the change that it stands for. */
+  public static HouseChange asCopied(HouseChange change) {
+    if (!change.hasAccounts()) {
+      return change;
+    }
+    var copy = change.toBuilder();
+    copy.getAccountsBuilder().setRevision(change.getRevision());
+    Matcher id = ID.matcher(change.getKey());
+    if (LostAddress.is(change.getAccounts()) && id.matches()) {
+      copy.setAt(Long.parseLong(id.group(1)) / REVISIONS_A_MILLISECOND);
+    }
+    return copy.build();
   }
 
   /** Oldest first. */

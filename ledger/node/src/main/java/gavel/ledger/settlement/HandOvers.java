@@ -95,7 +95,7 @@ final class HandOvers {
 
     void tellHouse() {
       if (LostAddress.is(address)) {
-        end(LostAddress.ADVICE);
+        end(LostAddress.OF_FORMER);
         return;
       }
       if (address.getRevision() > 0
@@ -109,8 +109,8 @@ final class HandOvers {
         end("its settlements wait until its new address is archived");
         return;
       }
-      SettlementSink own =
-          services.houseCalls().accounts(house, Target.of(address, replica.wallTime()));
+      Target target = Target.of(address, houses.of(house).getAccounts(), replica.wallTime());
+      SettlementSink own = services.houseCalls().accounts(house, target);
       Consumer<Outcome> heard = ifBooked(own, "", this::tellCluster);
       send(own, outcome -> services.loop().execute(() -> heard.accept(outcome)));
     }

@@ -1,5 +1,9 @@
 package gavel.ledger.settlement;
 
+import java.util.stream.Stream;
+import gavel.protocol.house.HouseState;
+import gavel.protocol.house.HouseChange;
+import gavel.protocol.house.FormerAccounts;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.state.AccountsAddresses;
@@ -27,20 +31,24 @@ import java.util.function.LongSupplier;
 
 /**
  * Shuts a recovery's lost owners out of the houses' own receivers, by {@link Marks}. Every house
- * that has one is sent them, since the shard may have lost all trace of its sales.
+ * that has one is sent them, since the shard may have lost all trace of its sales. So are its former systems, which still take the charges of earlier lots.
  */
 final class HouseMarks {
   private static final long REST_MILLIS = 3000;
 
+  /** {@code formerUrl} is "" for a house's present one. */
+  private record Receiver(String house, String formerUrl) {}
+
   private final AuctionMachine auction;
   private final Services services;
   private final LongSupplier wallTime;
-  private final Set<String> resting = new HashSet<>();
+  private final Set<Receiver> resting = new HashSet<>();
 
-  /**
-   * By house, for {@link #answered}: what stands in the way, or "" once it has booked its marks.
-   */
-  private final Map<String, String> obstacles = new HashMap<>();
+  /** For {@link #answered}: what stands in the way, or "" once it has booked its marks. */
+  private final Map<Receiver, String> obstacles = new HashMap<>();
+
+  /** From the bookings. Only these systems can have been sent a charge. */
+  private List<HandOver> handOvers = List.of();
 
   private long answered;
 
@@ -55,13 +63,41 @@ final class HouseMarks {
     SortedMap<String, Endpoint> receivers = receivers();
     SortedSet<String> houses = new TreeSet<>(recovery.getHousesList());
     houses.addAll(receivers.keySet());
+    if (!marks.isEmpty()) {
+      handOvers = HandOver.among(marks);
+    }
     receivers.forEach(
         (house, address) -> {
-          if (!LostAddress.is(address) && marks.contains(Marks.of(recovery, shard, house))) {
+          if (!LostAddress.is(address)
+              && usedFormers(house).noneMatch(LostAddress::is)
+              && awaited(house)
+                  .allMatch(it -> marks.contains(Marks.of(recovery, shard, house, it.formerUrl)))) {
             houses.remove(house);
           }
         });
     return houses;
+  }
+
+  private Stream<Receiver> awaited(String house) {
+    return Stream.concat(Stream.of(""), usedFormers(house).map(Endpoint::getUrl))
+        .map(url -> new Receiver(house, url));
+  }
+
+  /** Those that a lost owner may have called, and that no admin has replaced. */
+  private Stream<Endpoint> usedFormers(String house) {
+    HouseState addresses = addresses(house);
+    return handOvers.stream()
+        .filter(it -> it.house().equals(house))
+        .flatMap(it -> AccountsAddresses.formerAt(addresses, it.givenAt()).stream())
+        .map(FormerAccounts::getAccounts)
+        .filter(it -> !it.equals(addresses.getAccounts()));
+  }
+
+  /** By the directory. Before format 5, no former address is called or can be replaced. */
+  private HouseState addresses(String house) {
+    List<HouseChange> changes =
+        auction.format() < 5 ? List.of() : services.houseRecords().get().accountsChanges(house);
+    return AccountsAddresses.after(changes.stream().map(HandOver::asCopied).toList());
   }
 
   /** Whether the hold must go on for a house's sake. */
@@ -76,59 +112,67 @@ final class HouseMarks {
     }
     receivers()
         .forEach(
-            (house, endpoint) -> {
-              if (!LostAddress.is(endpoint) && resting.add(house)) {
-                sendToFormer(owner, given, house, endpoint);
-                send(owner, given, house, endpoint);
-              }
+            (house, present) -> {
+              send(owner, given, new Receiver(house, ""), present, present);
+              AccountsAddresses.inUse(addresses(house))
+                  .filter(it -> !it.getUrl().equals(present.getUrl()))
+                  .forEach(it -> send(owner, given, new Receiver(house, it.getUrl()), it, present));
             });
   }
 
   /** Why the bookings cannot have every house's marks yet, or "" before that is known. */
   String trouble() {
     SortedMap<String, Endpoint> receivers = receivers();
-    Set<String> houses = receivers.keySet();
     for (var receiver : receivers.entrySet()) {
       String house = receiver.getKey();
-      String obstacle =
+      String atPresent =
           LostAddress.is(receiver.getValue())
               ? LostAddress.ADVICE
-              : obstacles.getOrDefault(house, "");
+              : obstacles.getOrDefault(new Receiver(house, ""), "");
+      String obstacle = atPresent.isEmpty() ? atFormer(house, false) : atPresent;
       if (!obstacle.isEmpty()) {
         return Troubles.ofHouse(house, obstacle);
       }
     }
-    return !houses.isEmpty() && obstacles.keySet().containsAll(houses) ? Marks.AWAITS_EXPORT : "";
+    boolean allBooked =
+        receivers.keySet().stream().flatMap(this::awaited).allMatch(obstacles::containsKey);
+    return !receivers.isEmpty() && allBooked ? Marks.AWAITS_EXPORT : "";
   }
 
-  private void send(Owner owner, BooksGiven given, String house, Endpoint endpoint) {
-    SettlementSink sink = sink(house, endpoint);
+  /** Why a former system of a held house has not booked its marks, or "". */
+  String atFormer(String house, boolean forAdmins) {
+    for (Endpoint former : usedFormers(house).toList()) {
+      String obstacle =
+          LostAddress.is(former)
+              ? LostAddress.OF_FORMER
+              : obstacles.getOrDefault(new Receiver(house, former.getUrl()), "");
+      if (!obstacle.isEmpty()) {
+        return Troubles.unfenced(
+            Troubles.nameOfFormer(addresses(house), former, forAdmins), obstacle);
+      }
+    }
+    return "";
+  }
+
+  private void send(
+      Owner owner, BooksGiven given, Receiver to, Endpoint address, Endpoint present) {
+    if (LostAddress.is(address) || !resting.add(to)) {
+      return;
+    }
+    SettlementSink sink =
+        services.houseCalls().accounts(to.house, Target.of(address, present, wallTime.getAsLong()));
     shutOut(
         owner,
         given,
-        house,
+        to,
         sink,
-        outcome -> services.loop().execute(() -> heard(given, house, sink, outcome)));
-  }
-
-  /**
-   * A former system may be gone for good, so nothing waits for it. Its marks have other ids, so
-   * that its export cannot pass for the present one's.
-   */
-  private void sendToFormer(Owner owner, BooksGiven given, String house, Endpoint present) {
-    AccountsAddresses.inUse(auction.houses().of(house))
-        .filter(it -> !LostAddress.is(it) && !it.getUrl().equals(present.getUrl()))
-        .forEach(it -> shutOut(owner, given, house + "\0former", sink(house, it), _ -> {}));
-  }
-
-  private SettlementSink sink(String house, Endpoint endpoint) {
-    return services.houseCalls().accounts(house, Target.of(endpoint, wallTime.getAsLong()));
+        outcome -> services.loop().execute(() -> heard(given, to, sink, outcome)));
   }
 
   private void shutOut(
-      Owner owner, BooksGiven given, String house, SettlementSink sink, Consumer<Outcome> done) {
+      Owner owner, BooksGiven given, Receiver to, SettlementSink sink, Consumer<Outcome> done) {
     long time = wallTime.getAsLong();
-    ByteString mark = Marks.of(given, owner.shard(), house).toByteString();
+    ByteString mark = Marks.of(given, owner.shard(), to.house, to.formerUrl).toByteString();
     Runnable ofShard = () -> sink.deliver(owner.shard(), owner.fencingToken(), time, mark, done);
     if (!given.getRestored() && !given.hasRestore()) {
       ofShard.run();
@@ -140,17 +184,17 @@ final class HouseMarks {
         Shards.DIRECTORY,
         Epoch.start(restore.getEpoch()),
         time,
-        Marks.of(restore, Shards.DIRECTORY, house).toByteString(),
+        Marks.of(restore, Shards.DIRECTORY, to.house, to.formerUrl).toByteString(),
         outcome ->
             services
                 .loop()
                 .execute(outcome == Outcome.BOOKED ? ofShard : () -> done.accept(outcome)));
   }
 
-  private void heard(BooksGiven given, String house, SettlementSink sink, Outcome outcome) {
+  private void heard(BooksGiven given, Receiver from, SettlementSink sink, Outcome outcome) {
     if (given.getId() == answered) {
       obstacles.put(
-          house,
+          from,
           switch (outcome) {
             case BOOKED -> "";
             case CONFLICT -> BooksCheck.MARK_REFUSED;
@@ -158,7 +202,7 @@ final class HouseMarks {
             case FAILED -> Troubles.failed(sink.lastFailure());
           });
     }
-    services.loop().schedule(REST_MILLIS * 1_000_000, () -> resting.remove(house));
+    services.loop().schedule(REST_MILLIS * 1_000_000, () -> resting.remove(from));
   }
 
   /**

@@ -18,6 +18,9 @@ public final class Marks {
   public static final String AWAITS_EXPORT =
       "the receiver has shut the lost owners out, but the bookings were exported before that";
 
+  /** Part of what it says while a house's former system has not. */
+  public static final String AWAITS_FORMER = "to book the recovery's marks";
+
   static final String PREFIX = "rcv_";
 
   private Marks() {}
@@ -40,10 +43,14 @@ public final class Marks {
         .build();
   }
 
-  /** The same for a house's own receiver, which other houses may share. */
-  static Settlement of(BooksGiven recovery, int shard, String house) {
+  /**
+   * The same for a house's own receiver, which other houses may share.
+   *
+   * @param formerUrl "" for its present one. No system's export can then pass for another's.
+   */
+  static Settlement of(BooksGiven recovery, int shard, String house, String formerUrl) {
     Settlement mark = of(recovery, shard);
-    String tag = tag(house);
+    String tag = (formerUrl.isEmpty() ? "" : tag(formerUrl)) + tag(house);
     return mark.toBuilder().setId(mark.getId() + tag).setLot(mark.getLot() + tag).build();
   }
 

@@ -1,5 +1,6 @@
 package gavel.ledger.settlement;
 
+import gavel.protocol.house.HouseState;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.settlement.Clearance;
@@ -193,24 +194,29 @@ public final class Settler {
 
   /** Why a house's own receivers are not booking, or "". It names URLs, so it is for admins. */
   public String trouble(String house) {
-    return destinations.stream()
-        .filter(it -> it.house().equals(house))
-        .map(it -> trouble(it, "the former address " + it.address().getUrl()))
+    return Stream.concat(
+            Stream.of(auction.holdsHouse(house) ? booksCheck.houses.atFormer(house, true) : ""),
+            destinations.stream()
+                .filter(it -> it.house().equals(house))
+                .map(it -> trouble(it, true)))
         .filter(trouble -> !trouble.isEmpty())
         .collect(Collectors.joining("; "));
   }
 
-  private String trouble(Destination to, String nameIfFormer) {
-    if (LostAddress.is(to.address())) {
+  private String trouble(Destination to, boolean forAdmins) {
+    HouseState house = auction.houses().of(to.house());
+    boolean isPresent = to.address().equals(house.getAccounts());
+    if (isPresent && LostAddress.is(to.address())) {
       return LostAddress.ADVICE;
     }
     String trouble =
-        handOvers.obstacle(to).isEmpty()
+        handOvers.obstacle(to).isEmpty() && !LostAddress.is(to.address())
             ? to.troubles()
                 .describe(auction::isDelivered, sink(to, replica.wallTime()).lastFailure())
             : handOvers.obstacle(to);
-    boolean isPresent = to.address().equals(auction.houses().of(to.house()).getAccounts());
-    return trouble.isEmpty() || isPresent ? trouble : Troubles.atFormer(nameIfFormer, trouble);
+    return trouble.isEmpty() || isPresent
+        ? trouble
+        : Troubles.atFormer(Troubles.nameOfFormer(house, to.address(), forAdmins), trouble);
   }
 
   /** Why settlements are not being booked, or "". */
@@ -223,7 +229,7 @@ public final class Settler {
         Stream.concat(
                 Stream.of(held),
                 destinations.stream()
-                    .map(it -> Troubles.ofHouse(it.house(), trouble(it, "a former address"))))
+                    .map(it -> Troubles.ofHouse(it.house(), trouble(it, false))))
             .filter(trouble -> !trouble.isEmpty())
             .distinct()
             .collect(Collectors.joining("; "));
@@ -234,9 +240,10 @@ public final class Settler {
     if (destination.isClusters()) {
       return services.accounts();
     }
+    Endpoint present = auction.houses().of(destination.house()).getAccounts();
     return services
         .houseCalls()
-        .accounts(destination.house(), HouseCalls.Target.of(destination.address(), time));
+        .accounts(destination.house(), HouseCalls.Target.of(destination.address(), present, time));
   }
 
   private void deliver(Owner owner, Destination destination, Settlement settlement, long time) {

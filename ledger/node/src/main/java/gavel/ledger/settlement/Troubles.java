@@ -1,5 +1,9 @@
 package gavel.ledger.settlement;
 
+import gavel.protocol.LostAddress;
+import gavel.protocol.house.HouseState;
+import gavel.protocol.house.Endpoint;
+import gavel.auction.state.AccountsAddresses;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.Settlement;
 import java.util.EnumMap;
@@ -26,6 +30,19 @@ final class Troubles {
     return ("the charges of lots that closed under %s wait for it, since it may have booked them, but"
             + " %s. If it is gone, the house's admin must name it as \"replaces\" in PUT /v1/house")
         .formatted(address, trouble);
+  }
+
+  static String unfenced(String address, String trouble) {
+    return ("the sales wait for %s %s, but %s. If it is stopped for"
+            + " good, the house's admin must name it as \"replaces\" in PUT /v1/house")
+        .formatted(address, Marks.AWAITS_FORMER, trouble);
+  }
+
+  /** A URL may hold a password, so only the house's admins are told it. */
+  static String nameOfFormer(HouseState house, Endpoint address, boolean forAdmins) {
+    return forAdmins || LostAddress.is(address)
+        ? "the former address " + AccountsAddresses.name(house, address)
+        : "a former address";
   }
 
   /** Returns whether this obstacle is a new one. */
