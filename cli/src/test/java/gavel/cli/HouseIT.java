@@ -257,6 +257,34 @@ class HouseIT {
     assertThat(south.get("/v1/sales/s").ok()).isTrue();
   }
 
+  @Test
+  void theWordForIncompleteBookingsReleasesOnlyTheHouseThatItNames() throws Exception {
+    settleWith(north, norths);
+    settleWith(south, souths);
+    open(north, "n", 1);
+    open(south, "s", 1);
+    withdraw(south, "s", 1);
+    await(() -> south.get("/v1/sales/s/summary").body().get("unsettled").asInt() == 0);
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    Run.discardCluster(dir);
+    Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
+
+    gavel("restore", backup, "--dir", dir, "--incomplete-bookings")
+        .failedWithOneLine("--house-bookings south=PATH");
+    gavel("restore", backup, "--dir", dir, "--incomplete-bookings", export("south", souths))
+        .succeeded();
+    norths.refuses = "";
+    souths.refuses = "";
+    gavel("up", "--dir", dir, "--detach").succeeded();
+    assertThat(south.api().get("/v1/sales/s").status()).isEqualTo(503);
+
+    assertThat(gavel("vouch", "--dir", dir, "--incomplete-house-bookings=south").succeeded())
+        .contains("The sales of north are still held");
+    assertThat(south.get("/v1/sales/s").ok()).isTrue();
+    assertThat(north.api().get("/v1/sales/n").status()).isEqualTo(503);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aHouseIsHeldUntilItsFormerSystemIsFencedOrReplaced(boolean isGone) throws Exception {

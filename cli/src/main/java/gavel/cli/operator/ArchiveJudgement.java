@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import gavel.protocol.directory.SalePlacement;
 import gavel.auction.AuctionMachine;
 import gavel.cli.CommandFailure;
 import gavel.directory.Shards;
@@ -53,6 +54,10 @@ final class ArchiveJudgement {
 
   boolean needsBookings() {
     return holdings.needsBookings() || !unarchived.isEmpty();
+  }
+
+  List<SalePlacement> sales() {
+    return holdings.facts().stream().map(it -> it.getSale()).toList();
   }
 
   /** Refuses whatever loss the operator has not accepted in so many words. */

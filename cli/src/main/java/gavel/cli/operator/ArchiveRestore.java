@@ -240,7 +240,7 @@ final class ArchiveRestore {
         holdings.plan(nodes, replicas, known, Instant.now(), new SecureRandom());
     if (books != null) {
       plan.addAllBookings(books.toRestore());
-      options.shortfall.toConfirm(books).ifPresent(plan::setToConfirm);
+      plan.setToConfirm(options.shortfall.toConfirm(books));
     }
     return plan;
   }
@@ -249,7 +249,7 @@ final class ArchiveRestore {
     ExportedBooks books = options.houses.readWith(bookings());
     options.shortfall.checkHouses(books);
     if (!options.shortfall.accepted) {
-      options.shortfall.check(books.bookings(), judgement.trial().settledLots());
+      options.shortfall.check(books.bookings(), judgement.trial().settledLots(), judgement.sales());
     }
     return books;
   }
@@ -289,7 +289,7 @@ final class ArchiveRestore {
                 : "Run '" + options.target.folder.command("up") + "', wait";
     out.printf("%s until 'gavel status' says healthy, then resume each paused sale.%n", start);
     if (plan.getToConfirm().getByMark()
-        || (plan.hasToConfirm() && !options.houses.sources.isEmpty())) {
+        || (plan.hasToConfirm() && options.houses.needMarks(plan.getToConfirm()))) {
       out.println(FileRestore.SECOND_EXPORT);
     }
   }

@@ -89,8 +89,8 @@ final class FileRestore {
       long last = digest(() -> restore.lastEpoch(backup.facts));
       long epoch = Recoveries.forRestore(Math.max(known, last), Instant.now());
       EpochLimit.check(epoch);
-      Optional<BooksGiven> toConfirm = shortfall.toConfirm(books);
-      boolean byMark = toConfirm.filter(BooksGiven::getByMark).isPresent();
+      BooksGiven toConfirm = shortfall.toConfirm(books);
+      boolean byMark = toConfirm.getByMark();
       backup.facts.replaceAll(fact -> restoredByMark(fact, byMark ? epoch : 0));
       backup.facts.replaceAll(this::withReplicas);
       boolean copy = !takeOver && !isInPlace(backup.facts);
@@ -112,9 +112,9 @@ final class FileRestore {
       }
       Map<String, Long> settled = new TreeMap<>();
       digest(() -> settled.putAll(restore.settledLots()));
-      shortfall.check(booked, settled);
+      shortfall.check(booked, settled, backup.facts.stream().map(Fact::getSale).toList());
       digest(() -> restore.releaseFinishedSales(workspace::breathe));
-      restore.booksRead(toConfirm);
+      restore.booksRead(Optional.of(toConfirm));
       note(epoch);
       workspace.await(workspace.keyspaces()::makeDurable);
       disk.finish(restore.finish(0));
@@ -134,7 +134,7 @@ final class FileRestore {
             "With no --take-over, it may be a rehearsal, so it calls no house's own accounts system or webhook. If it is none, start its ledgers with --call-houses %s.%n",
             clusterId);
       }
-      if (byMark || (toConfirm.isPresent() && !houses.sources.isEmpty())) {
+      if (byMark || houses.needMarks(toConfirm)) {
         out.println(SECOND_EXPORT);
       }
     }

@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import gavel.protocol.auction.BooksGiven;
 import java.util.Map;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -75,6 +76,11 @@ final class HouseBookings {
         first.bundled(),
         first.size(),
         first.digest());
+  }
+
+  /** Whether any must be exported again. */
+  boolean needMarks(BooksGiven recovery) {
+    return sources.stream().anyMatch(it -> !recovery.getIncompleteHousesList().contains(it.house));
   }
 
   /** Whether all are live folders of the bundled receiver, which may be read again for marks. */

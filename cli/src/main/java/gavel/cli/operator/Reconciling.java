@@ -164,7 +164,8 @@ final class Reconciling {
       }
     }
     Map<String, Long> settled = new TreeMap<>();
-    for (SalePlacement sale : owners.sales()) {
+    List<SalePlacement> sales = owners.sales();
+    for (SalePlacement sale : sales) {
       // A house that has gone on may have settled more since the export.
       List<String> only = holds.get(sale.getShard());
       if (only != null && (only.isEmpty() || only.contains(sale.getHouse()))) {
@@ -172,9 +173,9 @@ final class Reconciling {
         settled.put(sale.getSale(), tell(request).getSettledLots());
       }
     }
-    shortfall.check(bookings, settled);
+    shortfall.check(bookings, settled, sales);
     var last = Reconcile.newBuilder().setEpoch(epoch).addAllMarks(books.marks());
-    shortfall.toConfirm(books).ifPresent(last::setToConfirm);
+    last.setToConfirm(shortfall.toConfirm(books));
     for (int shard : holds.keySet()) {
       tell(last.clone().setShard(shard));
     }

@@ -1,5 +1,7 @@
 package gavel.cli.operator;
 
+import java.util.ArrayList;
+import gavel.protocol.directory.SalePlacement;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
@@ -22,30 +24,35 @@ final class Shortfall {
   @Option(
       names = "--incomplete-bookings",
       description =
-          "Go on although the bookings lack settled lots, or the receiver cannot confirm them. Any lot that they lack can be sold again.")
+          "Go on although the bookings lack settled lots, or the receiver cannot confirm them. Any lot that they lack can be sold again. It does not cover houses' own receivers.")
   boolean accepted;
 
-  /** What the receiver must confirm to be all, if it is to be asked. */
-  Optional<BooksGiven> toConfirm(ExportedBooks books) {
-    var given =
-        BooksGiven.newBuilder()
+  @Option(
+      names = "--incomplete-house-bookings",
+      paramLabel = "HOUSE",
+      description = "As --incomplete-bookings, for a house's own accounts systems.")
+  List<String> acceptedHouses = new ArrayList<>();
+
+  /** What the receiver must confirm to be all. */
+  BooksGiven toConfirm(ExportedBooks books) {
+    return BooksGiven.newBuilder()
             .setId(new SecureRandom().nextLong(1, Long.MAX_VALUE))
             .setAt(Instant.now().toEpochMilli())
             .setBookings(books.size())
             .setDigest(books.digest())
-            .setByMark(!books.bundled());
-    return accepted ? Optional.empty() : Optional.of(given.build());
+            .setByMark(!books.bundled() && !accepted).setIncomplete(accepted).addAllIncompleteHouses(acceptedHouses).build();
   }
 
   /** The ledgers may know nothing of a house's receiver, but the cluster's books name each one. */
   void checkHouses(ExportedBooks books) {
-    if (!books.unexported().isEmpty() && !accepted) {
+    List<HandOver> unexported =
+        books.unexported().stream().filter(it -> !acceptedHouses.contains(it.house())).toList();
+    if (!unexported.isEmpty()) {
       throw new CommandFailure(
           ("the bookings lack what houses' own accounts systems have booked. Give %s. If there is no"
-                  + " such export, give --incomplete-bookings")
+                  + " such export, give --incomplete-house-bookings HOUSE")
               .formatted(
-                  books.unexported().stream()
-                      .map(Shortfall::optionFor)
+unexported.stream()                      .map(Shortfall::optionFor)
                       .collect(joining(", and "))));
     }
   }
@@ -56,17 +63,23 @@ final class Shortfall {
   }
 
   /** {@code settledLots} has, by sale, how many lots are known to have been booked. */
-  void check(List<Settlement> bookings, Map<String, Long> settledLots) {
+  void check(List<Settlement> bookings, Map<String, Long> settledLots, List<SalePlacement> sales) {
+    Set<String> excused =
+        sales.stream()
+            .filter(it -> acceptedHouses.contains(it.getHouse()))
+            .map(SalePlacement::getSale)
+            .collect(toSet());
     Map<String, Set<String>> booked =
         bookings.stream()
             .collect(groupingBy(Settlement::getSale, mapping(Settlement::getLot, toSet())));
     settledLots.forEach(
         (sale, settled) -> {
           int found = booked.getOrDefault(sale, Set.of()).size();
-          if (found < settled && !accepted) {
+          if (found < settled && !accepted && !excused.contains(sale)) {
             throw new CommandFailure(
                 ("the bookings are incomplete: they have %d lots of sale %s, of which %d were"
-                        + " settled. Give whole ones, or if there are none, --incomplete-bookings")
+                        + " settled. Give whole ones, or if there are none, --incomplete-bookings or"
+ + " --incomplete-house-bookings")
                     .formatted(found, sale, settled));
           }
         });

@@ -1,5 +1,6 @@
 package gavel.ledger.requests;
 
+import java.util.TreeSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
@@ -147,7 +148,7 @@ public final class Reconciler {
     if (hold.getHousesCount() > 0 && request.getEpoch() > 0) {
       List<String> shown = new ArrayList<>(hold.getHousesList());
       if (request.hasToConfirm()) {
-        shown.removeAll(owner.unshownHouses(hold, request.getMarksList()));
+        shown.removeAll(unshown(owner, hold));
       }
       commands.add(OwnerCommands.releaseHouses(hold, request.getEpoch(), shown));
     }
@@ -175,11 +176,11 @@ public final class Reconciler {
       return OwnerCommands.booksRead(request.getEpoch());
     }
     List<Settlement> marks = request.getMarksList();
-    BooksGiven.Builder given = request.getToConfirm().toBuilder().setEpoch(request.getEpoch());
+    BooksGiven.Builder given = request.getToConfirm().toBuilder().clearIncomplete().clearIncompleteHouses().setEpoch(request.getEpoch());
     // No export has the marks of a recovery that the shard has yet to hear of.
     BooksGiven recovery = Objects.requireNonNullElse(auction.unconfirmedBooks(), given.build());
-    Set<String> unshown = owner.unshownHouses(recovery, marks);
-    if (marks.contains(Marks.of(recovery, request.getShard()))) {
+    Set<String> unshown = unshown(owner, recovery);
+    if (request.getToConfirm().getIncomplete() || marks.contains(Marks.of(recovery, request.getShard()))) {
       BooksGiven read =
           recovery.toBuilder().setEpoch(Math.min(recovery.getEpoch(), request.getEpoch())).build();
       return OwnerCommands.booksRead(
@@ -189,6 +190,12 @@ public final class Reconciler {
     Set<String> houses = owner.unshownHouses(recovery, List.of());
     given.addAllHouses(houses).setHousesShown(unshown.isEmpty() && !houses.isEmpty());
     return OwnerCommands.booksGiven(given.build());
+  }
+
+  private Set<String> unshown(Owner owner, BooksGiven recovery) {
+    Set<String> houses = new TreeSet<>(owner.unshownHouses(recovery, request.getMarksList()));
+    request.getToConfirm().getIncompleteHousesList().forEach(houses::remove);
+    return houses;
   }
 
   private void applied(

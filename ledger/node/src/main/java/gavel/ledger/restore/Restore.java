@@ -1,5 +1,7 @@
 package gavel.ledger.restore;
 
+import java.util.TreeSet;
+import gavel.ports.Release;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
@@ -211,20 +213,26 @@ public final class Restore {
 
   /** With books to confirm, every shard is held until they are known to be whole. */
   public void booksRead(Optional<BooksGiven> toConfirm) {
+    ByteString[] commands =
+        toConfirm.map(this::hold).orElse(List.of(OwnerCommands.booksRead(epoch))).toArray(ByteString[]::new);
+    homes.stream().filter(this::votesIn).forEach(shard -> apply(state(shard), commands));
+  }
+
+  private List<ByteString> hold(BooksGiven given) {
     Set<String> houses =
-        ((DirectoryMachine) state(Shards.DIRECTORY).machine()).houses().accounts().keySet();
-    ByteString command =
-        toConfirm
-            .map(
-                given ->
-                    OwnerCommands.restoreHeld(
-                        given.toBuilder()
-                            .setEpoch(epoch)
-                            .setNamesHouses(namesHouses)
-                            .addAllHouses(houses)
-                            .build()))
-            .orElse(OwnerCommands.booksRead(epoch));
-    homes.stream().filter(this::votesIn).forEach(shard -> apply(state(shard), command));
+        new TreeSet<>(((DirectoryMachine) state(Shards.DIRECTORY).machine()).houses().accounts().keySet());
+    given.getIncompleteHousesList().forEach(houses::remove);
+    BooksGiven restore =
+        given.toBuilder()
+            .setEpoch(epoch)
+            .setRestored(true)
+            .setNamesHouses(namesHouses && !houses.isEmpty())
+            .addAllHouses(houses)
+            .build();
+    ByteString held = OwnerCommands.restoreHeld(restore);
+    return given.getIncomplete()
+        ? List.of(held, OwnerCommands.booksRead(restore, houses, Release.FORMAT))
+        : List.of(held);
   }
 
   /** How many lots of each sale are known to have been booked. */

@@ -214,6 +214,10 @@ final class HouseMarks {
     auction.houses().all().entrySet().stream()
         .filter(house -> house.getValue().hasAccounts())
         .forEach(house -> all.putIfAbsent(house.getKey(), house.getValue().getAccounts()));
+    BooksGiven given = auction.unconfirmedBooks();
+    if (given != null) {
+      given.getIncompleteHousesList().forEach(all::remove);
+    }
     List<String> onlyHeld = auction.heldHouses().getHousesList();
     if (!onlyHeld.isEmpty()) {
       all.keySet().retainAll(onlyHeld);
