@@ -38,8 +38,12 @@ public final class Bookings {
   /** The highest fencing token that the bundled receiver has seen. A file has none, and gives 0. */
   public static long highestToken(Path source) throws IOException {
     return Files.isDirectory(source)
-        ? rows(source, "SELECT max(token) FROM fences", row -> row.getLong(1)).getFirst()
+        ? ask(source, database -> highestToken(database))
         : 0;
+  }
+
+  static long highestToken(SqliteDatabase books) throws SQLException {
+    return books.rows("SELECT max(token) FROM fences", row -> row.getLong(1)).getFirst();
   }
 
   /** See {@link LatestBookings}. */

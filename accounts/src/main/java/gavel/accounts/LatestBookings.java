@@ -23,9 +23,12 @@ import java.util.function.Supplier;
  * By shard, the time of the latest close or adjustment in the bundled receiver's books. An archive
  * that ends before it lacks something. It is asked for as harmlessly as an {@link Announcer} calls.
  */
-public final class LatestBookings {
+public record LatestBookings(Map<Integer, Instant> byShard, long highestToken) {
   /** In a request, the first shard that is wanted. In the answer, one "SHARD TIME" for each. */
   static final String HEADER = "Gavel-Latest";
+
+  /** In the answer, the highest fencing token that the receiver has seen. */
+  static final String TOKEN = HEADER + "-Token";
 
   private static final String SIGNATURE = HEADER + "-Signature";
   private static final String ID = "latest";
@@ -36,7 +39,6 @@ public final class LatestBookings {
   /** The receiver reads every booking. */
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  private LatestBookings() {}
 
   /** Marks, whose ids begin so, are not closes. */
   static NavigableMap<Integer, Instant> in(SqliteDatabase books, int firstShard)
@@ -69,7 +71,7 @@ public final class LatestBookings {
   }
 
   /** Empty if the receiver there is not the bundled one. It blocks. */
-  public static Optional<Map<Integer, Instant>> ask(
+  public static Optional<LatestBookings> ask(
       URI url, List<String> secrets, Supplier<List<X509Certificate>> authorities)
       throws IOException {
     var dialling = new Dialling("books", InetAddress::getAllByName, authorities);
@@ -80,7 +82,7 @@ public final class LatestBookings {
     }
   }
 
-  static Optional<Map<Integer, Instant>> ask(URI url, Signatures signatures, Dialling dialling)
+  static Optional<LatestBookings> ask(URI url, Signatures signatures, Dialling dialling)
       throws IOException {
     if (!Announcer.mayBeBundled(url)) {
       return Optional.empty();
@@ -88,6 +90,7 @@ public final class LatestBookings {
     var poster = new Poster("", url, dialling, TIMEOUT);
     var latest = new TreeMap<Integer, Instant>();
     List<String> page;
+    long token;
     do {
       FullHttpRequest request =
           request(poster, signatures, latest.isEmpty() ? 0 : latest.lastKey() + 1);
@@ -99,13 +102,14 @@ public final class LatestBookings {
       if (status != 200) {
         throw new IOException("HTTP " + status);
       }
+      token = Long.parseLong(answer.headers().get(TOKEN, "0"));
       page = answer.headers().getAll(HEADER);
       for (String value : page) {
         String[] shardAndTime = value.split(" ", 2);
         latest.put(Integer.parseInt(shardAndTime[0]), Instant.parse(shardAndTime[1]));
       }
     } while (page.size() == PAGE);
-    return Optional.of(latest);
+    return Optional.of(new LatestBookings(latest, token));
   }
 
   private static FullHttpRequest request(Poster poster, Signatures signatures, int firstShard) {

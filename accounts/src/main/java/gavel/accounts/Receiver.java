@@ -114,7 +114,8 @@ public final class Receiver implements AutoCloseable {
         FullHttpResponse response = response(200, "application/json", Map.of());
         response
             .headers()
-            .add(LatestBookings.HEADER, LatestBookings.answer(request, signatures, reports));
+            .add(LatestBookings.HEADER, LatestBookings.answer(request, signatures, reports))
+.add(LatestBookings.TOKEN, reports.highestToken());
         return response;
       }
       FullHttpResponse response = response(200, "application/json", route(request));

@@ -72,6 +72,10 @@ final class Reports implements AutoCloseable {
             sale));
   }
 
+  synchronized long highestToken() throws SQLException {
+    return Bookings.highestToken(database);
+  }
+
   synchronized Map<Integer, Instant> latest(int firstShard) throws SQLException {
     return LatestBookings.in(database, firstShard);
   }

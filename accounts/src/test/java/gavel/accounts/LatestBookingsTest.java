@@ -33,10 +33,10 @@ class LatestBookingsTest {
           expected.put(shard, Instant.ofEpochMilli(1000 + shard));
         }
         deliver(sink, 1, 1, sold(200).setClosedAt(5)).get();
-        deliver(sink, 1, 1, sold(201).setId("rcv_1_1").setClosedAt(9000)).get();
+        deliver(sink, 1, 7, sold(201).setId("rcv_1_1").setClosedAt(9000)).get();
       }
 
-      assertThat(LatestBookings.ask(url, List.of(SECRET), List::of)).contains(expected);
+      assertThat(LatestBookings.ask(url, List.of(SECRET), List::of)).contains(new LatestBookings(expected, 7));
       assertThat(Bookings.latest(data)).isEqualTo(expected);
       assertThatThrownBy(
               () -> LatestBookings.ask(url, List.of("whsec_" + "A".repeat(44)), List::of))

@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import tools.jackson.databind.json.JsonMapper;
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,6 +122,35 @@ class ArchiveIT {
     assertThat(Poll.until(PATIENCE, () -> isSettled(staff, 2))).isTrue();
 
     vouchForADiskThatLacksAClose(dir, folder, staff);
+  }
+
+  @Test
+  void restoresFromTheArchiveAndFromABackupEachOutrankTheOneBefore() throws Exception {
+    Path dir = temp.resolve("cluster");
+    Run.smallCluster(dir, "--ledgers=1");
+    awaitStatus(dir, "\"restorable\":true,\"lag_ms\":0");
+    String status = gavel("status", "--json", "--dir", dir).out();
+    String original = JsonMapper.shared().readTree(status).get("cluster_id").asString();
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    String archive = "--archive=" + dir.resolve("archive");
+
+    long first = epochOfRestore(dir, archive);
+    long second = epochOfRestore(dir, backup);
+    assertThat(second).isGreaterThan(first);
+
+    gavel("up", "--dir", dir, "--detach").succeeded();
+    awaitStatus(dir, "\"restorable\":true,\"lag_ms\":0");
+    assertThat(epochOfRestore(dir, archive, "--cluster", original)).isGreaterThan(second);
+  }
+
+  private long epochOfRestore(Path dir, Object... source) throws Exception {
+    Run.discardCluster(dir);
+    var folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
+    Files.move(folder.dataDir("ledger-1"), Files.createTempDirectory(temp, "lost").resolve("data"));
+    List<Object> words = new ArrayList<>(List.of("restore", "--dir", dir));
+    words.addAll(List.of(source));
+    return OperationsIT.epochIn(gavel(words.toArray()).succeeded());
   }
 
   /** The old disks may be the last good copy, and a seal would shut them out. */

@@ -203,7 +203,7 @@ class OperationsIT {
     return forged;
   }
 
-  private static long epochIn(String printed) {
+  static long epochIn(String printed) {
     return Long.parseLong(printed.replaceAll("(?s).* as epoch (\\d+).*", "$1"));
   }
 

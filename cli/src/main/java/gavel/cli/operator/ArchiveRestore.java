@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import java.util.Collections;
 import gavel.accounts.ServedCluster;
 import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
@@ -177,7 +178,13 @@ final class ArchiveRestore {
     judgement.requireKnownEnd();
     ExportedBooks books =
         judgement.needsBookings() || options.bookings != null ? books(judgement) : null;
-    EpochLimit.check(plan(before, books, nodes, last).getEpoch());
+    long lastEpoch =
+        Collections.max(List.of(
+                options.afterEpoch,
+                word.lastEpoch(),
+                lineage.lastEpoch(),
+                last.map(it -> it.plan().getEpoch()).orElse(0L)));
+    EpochLimit.check(plan(before, books, nodes, lastEpoch).getEpoch());
     judgement.trial();
     lineage.seal(cluster, last);
     Holdings sealed = holdings(cluster);
@@ -188,7 +195,7 @@ final class ArchiveRestore {
     out.printf(
         "The last entry%s is of %s. Whatever the lost cluster confirmed later may be gone.%n",
         until == 0 ? "" : " up to that time", Instant.ofEpochMilli(judgement.trial().lastStamp()));
-    RestorePlan plan = plan(sealed, books, nodes, last).setTarget(destination.describe()).build();
+    RestorePlan plan = plan(sealed, books, nodes, lastEpoch).setTarget(destination.describe()).build();
     return lineage.claim(plan, last);
   }
 
@@ -231,10 +238,8 @@ final class ArchiveRestore {
       Holdings holdings,
       @Nullable ExportedBooks books,
       List<NodeRecord> nodes,
-      Optional<Claim> last) {
-    long known =
-        Math.max(
-            last.map(it -> it.plan().getEpoch()).orElse(0L), books == null ? 0 : books.lastEpoch());
+      long lastEpoch) {
+    long known = Math.max(lastEpoch, books == null ? 0 : books.lastEpoch());
     int replicas = Objects.requireNonNullElse(options.replicas, 0);
     RestorePlan.Builder plan =
         holdings.plan(nodes, replicas, known, Instant.now(), new SecureRandom());

@@ -87,7 +87,7 @@ final class FileRestore {
       var restore = new Restore(node, clusterId, workspace.keyspaces());
       Contents backup = load(restore, workspace);
       long last = digest(() -> restore.lastEpoch(backup.facts));
-      long epoch = Recoveries.forRestore(Math.max(known, last), Instant.now());
+      long epoch = Recoveries.forRestoreOfBackup(Math.max(known, last), Instant.now());
       EpochLimit.check(epoch);
       BooksGiven toConfirm = shortfall.toConfirm(books);
       boolean byMark = toConfirm.getByMark();

@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import gavel.protocol.Epoch;
 import gavel.accounts.Bookings;
 import gavel.accounts.LatestBookings;
 import gavel.cli.CommandFailure;
@@ -19,10 +20,11 @@ import java.util.Optional;
  * its end.
  *
  * @param latest by shard
+ * @param lastEpoch the latest from which it has heard
  * @param unasked why there is no such word, or ""
  */
-record ReceiversWord(Map<Integer, Instant> latest, String unasked) {
-  static final ReceiversWord NOT_NEEDED = new ReceiversWord(Map.of(), "");
+record ReceiversWord(Map<Integer, Instant> latest, long lastEpoch, String unasked) {
+  static final ReceiversWord NOT_NEEDED = new ReceiversWord(Map.of(), 0, "");
 
   /** Fails if a receiver that could say is not heard, unless the operator accepts that. */
   static ReceiversWord ask(RestoreCommand options, Secrets secrets) throws IOException {
@@ -32,7 +34,7 @@ record ReceiversWord(Map<Integer, Instant> latest, String unasked) {
           options.data == null && target.folder.exists() ? ExportedBooks.in(target.folder) : null;
       return books == null || !Files.isDirectory(books)
           ? without("neither --ledger nor --dir leads to the receiver")
-          : new ReceiversWord(Bookings.latest(books), "");
+          : new ReceiversWord(Bookings.latest(books), Epoch.of(Bookings.highestToken(books)), "");
     }
     Optional<URI> url = receiverOf(target, secrets);
     if (url.isEmpty()) {
@@ -40,7 +42,7 @@ record ReceiversWord(Map<Integer, Instant> latest, String unasked) {
     }
     try {
       return LatestBookings.ask(url.get(), secrets.webhook(), secrets::authorities)
-          .map(latest -> new ReceiversWord(latest, ""))
+          .map(it -> new ReceiversWord(it.byShard(), Epoch.of(it.highestToken()), ""))
           .orElse(without("only the bundled receiver can say how far it has booked"));
     } catch (IOException e) {
       String silence =
@@ -58,7 +60,7 @@ record ReceiversWord(Map<Integer, Instant> latest, String unasked) {
   }
 
   private static ReceiversWord without(String why) {
-    return new ReceiversWord(Map.of(), why);
+    return new ReceiversWord(Map.of(), 0, why);
   }
 
   private static Optional<URI> receiverOf(TargetCluster target, Secrets secrets) {

@@ -113,7 +113,7 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--after-epoch",
       paramLabel = "N",
       description =
-          "With FILE: the epoch that the last restore or vouch printed, if that was in the last hour.")
+          "The epoch that the last restore or vouch printed, if neither the books nor the archive have heard from its cluster.")
   long afterEpoch;
 
   @Option(

@@ -27,6 +27,8 @@ public final class Recoveries {
   /** Over a cluster's life, owners change far less often. Twenty years of these fit in an epoch. */
   private static final Duration ELECTION = Duration.ofMillis(500);
 
+  private static final int UNSEEN_RECOVERIES = 12;
+
   private Recoveries() {}
 
   /** What survives cannot know of every epoch, so the clock is what tells them apart. */
@@ -37,6 +39,14 @@ public final class Recoveries {
   /** One step ahead of the clock, so as to outrank a vouch that has just been tried. */
   public static long forRestore(long known, Instant now) {
     return next(known, now.plus(STEP));
+  }
+
+  /**
+   * A backup's restore cannot see the archive, and a recovery from that leaves its epoch in the
+   * books only once it books something. Each takes one epoch, so this leaves room for a dozen.
+   */
+  public static long forRestoreOfBackup(long known, Instant now) {
+    return forRestore(known, now) + UNSEEN_RECOVERIES;
   }
 
   /** A vouch's token, which no owner has reached by now, whatever the disks remember. */

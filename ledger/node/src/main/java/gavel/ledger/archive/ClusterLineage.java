@@ -1,5 +1,7 @@
 package gavel.ledger.archive;
 
+import gavel.protocol.Epoch;
+import gavel.protocol.Shards;
 import com.google.protobuf.ByteString;
 import gavel.ports.ObjectStore;
 import gavel.protocol.archive.LoadReport;
@@ -100,6 +102,17 @@ public final class ClusterLineage {
     return Stream.iterate(id, it -> !it.isEmpty(), it -> parents.getOrDefault(it, ""))
         .limit(parents.size() + 1L)
         .anyMatch(ancestor::equals);
+  }
+
+  /** The latest in which any cluster has archived its directory here. */
+  public long lastEpoch() throws IOException {
+    long last = 0;
+    for (String cluster : parents().keySet()) {
+      for (String run : store.list(new ObjectNames(cluster).runs(Shards.DIRECTORY))) {
+        last = Math.max(last, Epoch.of(ObjectNames.tokenOfRun(run)));
+      }
+    }
+    return last;
   }
 
   /** The last restore of a cluster. Any earlier one has been shut out. */
