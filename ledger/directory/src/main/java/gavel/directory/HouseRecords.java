@@ -96,10 +96,10 @@ public final class HouseRecords {
   /** Whether a change was recorded before any sale of its house was placed in a shard. */
   public boolean precedesSalesIn(HouseChange change, int shard) {
     Fact first = shardsOf(change.getHouse()).get(shard);
-    byte[] recorded = store.get(key(change));
+    Fact recorded = factUnderKeyOf(change);
     return first != null
         && recorded != null
-        && fact(recorded).getRevision() < SaleLists.position(first);
+        && recorded.getRevision() < SaleLists.position(first);
   }
 
   /** Up to {@code max} of a house's changes after a revision, oldest first. */
@@ -198,6 +198,11 @@ public final class HouseRecords {
   /** What is recorded under a change's key, which may be another request's. */
   @Nullable HouseChange underKeyOf(HouseChange change) {
     return find(key(change));
+  }
+
+  @Nullable Fact factUnderKeyOf(HouseChange change) {
+    byte[] recorded = store.get(key(change));
+    return recorded == null ? null : fact(recorded);
   }
 
   /** The last change to the same subject, unless that deleted it. */

@@ -74,7 +74,7 @@ final class HouseRequests {
   void edit(HouseChange asked, Consumer<Answer> reply) {
     log.change(
         Change.newBuilder().setChangeHouse(asked).build(),
-        reply,
+        answer -> spread.await(answer, archived, reply),
         new HouseEdit(records.houses(), asked)::answer);
   }
 

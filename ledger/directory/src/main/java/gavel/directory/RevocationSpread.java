@@ -1,5 +1,7 @@
 package gavel.directory;
 
+import org.jspecify.annotations.Nullable;
+import gavel.protocol.house.HouseBidder;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
@@ -20,7 +22,7 @@ import java.util.function.Consumer;
 /**
  * Holds back the answer to a revocation until most nodes of each shard with the house's sales have
  * it on their disks. A shard that is then cut off from the directory takes commands only while it
- * has one of those nodes, from which its gateways read the list. The archive must have it too.
+ * has one of those nodes, from which its gateways read the list. The archive must have it too. A house's bar or erasure waits for the archive alone.
  */
 final class RevocationSpread {
   private static final long LOOK_NANOS = 40_000_000;
@@ -69,7 +71,7 @@ final class RevocationSpread {
   }
 
   void await(Answer answer, ArchivedRevisions archived, Consumer<Answer> reply) {
-    Fact fact = answer.hasRevocation() ? copy.factUnderKeyOf(answer.getRevocation()) : null;
+    Fact fact = awaitedBy(answer);
     if (fact == null) {
       reply.accept(answer);
       return;
@@ -80,13 +82,29 @@ final class RevocationSpread {
     }
   }
 
+  private @Nullable Fact awaitedBy(Answer answer) {
+    if (answer.hasRevocation()) {
+      return copy.factUnderKeyOf(answer.getRevocation());
+    }
+    return answer.getHouse().getChangesList().stream()
+        .filter(it -> it.hasBidder() && !isApproval(it.getBidder()))
+        .findFirst()
+        .map(copy.houses()::factUnderKeyOf)
+        .orElse(null);
+  }
+
+  /** These come in long lists, and to lose one lets nobody in. */
+  private static boolean isApproval(HouseBidder change) {
+    return !change.getErases() && change.getStatus() == HouseBidder.Status.APPROVED;
+  }
+
   private void look() {
     revisions.put(book.self().getName(), saved().getThrough());
     List<Wait> all = List.copyOf(waits);
     waits.clear();
     List<Runnable> replies = new ArrayList<>();
     for (Wait wait : all) {
-      List<String> laggards = laggards(wait.fact);
+      List<String> laggards = wait.fact.hasRevocation() ? laggards(wait.fact) : List.of();
       laggards.forEach(this::ask);
       boolean holds = wait.archived.has(wait.fact.getRevision()) && laggards.isEmpty();
       if (holds || loop.millis() >= wait.until) {

@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -349,25 +350,39 @@ class ArchiveRestoreTest {
 
   @Test
   void aRevocationIsConfirmedOnlyOnceARestoreWouldHaveIt() throws IOException {
+    var revocation = Revocation.newBuilder().setHouse(Messages.HOUSE).setName("ann").setKey("k");
+
+    assertThat(archivedOnceConfirmed(Ask.newBuilder().setRevoke(revocation))).anyMatch(Fact::hasRevocation);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BARRED, false", "NONE, false", "NONE, true"})
+  void soIsABarOrAnErasure(HouseBidder.Status status, boolean erases) throws IOException {
+    var change = HouseChange.newBuilder().setHouse(Messages.HOUSE).setKey("k");
+    change.getBidderBuilder().setBidder("ann").setStatus(status).setErases(erases);
+
+    assertThat(archivedOnceConfirmed(Ask.newBuilder().setChangeHouse(change))).anyMatch(Fact::hasHouseChange);
+  }
+
+  private static List<Fact> archivedOnceConfirmed(Ask.Builder ask) throws IOException {
     var sale = new ArchivedSale(1, 3);
     sale.awaitArchived();
     sale.store.health = SimStore.Health.DOWN;
     for (int i = 0; i < 10; i++) {
-      assertThat(confirmsRevocation(sale)).isFalse();
+      assertThat(confirms(sale, ask)).isFalse();
     }
     sale.store.health = SimStore.Health.UP;
-    sale.await(() -> confirmsRevocation(sale));
-
-    assertThat(sale.holdings(0).facts()).anyMatch(Fact::hasRevocation);
+    sale.await(() -> confirms(sale, ask));
+    return sale.holdings(0).facts();
   }
 
-  private static boolean confirmsRevocation(ArchivedSale sale) {
-    var revocation = Revocation.newBuilder().setHouse(Messages.HOUSE).setName("ann").setKey("k");
+  private static boolean confirms(ArchivedSale sale, Ask.Builder ask) {
     List<Answer> answers = new ArrayList<>();
     sale.operator.ask(
-        sale.machines.getFirst().name, Ask.newBuilder().setRevoke(revocation), answers::add);
+        sale.machines.getFirst().name, ask, answers::add);
     sale.await(() -> !answers.isEmpty());
-    return answers.getFirst().hasRevocation() && !answers.getFirst().getSpreading();
+    Answer answer = answers.getFirst();
+return (answer.hasRevocation() || answer.hasHouse()) && !answer.getSpreading();
   }
 
   private static void addWebhook(ArchivedSale sale) {

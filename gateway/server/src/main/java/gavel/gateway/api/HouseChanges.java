@@ -62,14 +62,16 @@ final class HouseChanges {
             outcome ->
                 call.step(
                     () -> {
-                      HousePage house = recorded(outcome);
+                      Answer answer = recorded(outcome);
+HousePage house = answer.getHouse();
                       HouseChange first = house.getChanges(0);
                       if (!HouseEdit.isCopy(asked.build(), first)) {
                         throw new Problem(
                             422, "key_reused", "the key was used for another request");
                       }
-                      HouseShards.awaitChange(
-                          call, house, first, () -> call.reply(render.apply(first)));
+if (!answer.getSpreading()) {
+HouseShards.awaitChange(call, house, first, () -> call.reply(render.apply(first)));
+} else if (call.isOverdue()) { throw HouseShards.notEverywhereYet(); } else { commit(call, asked, render); }
                     }));
   }
 
@@ -86,12 +88,12 @@ final class HouseChanges {
     return new Problem(404, "no_such_webhook", "the house has no webhook with this id");
   }
 
-  private static HousePage recorded(Outcome<Answer> outcome) {
+  private static Answer recorded(Outcome<Answer> outcome) {
     if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
       throw Problem.of(Failure.OUTCOME_UNKNOWN);
     }
     if (answer.hasHouse()) {
-      return answer.getHouse();
+      return answer;
     }
     throw switch (answer.getDetail()) {
       case "edited_meanwhile" ->
