@@ -1,7 +1,7 @@
 package gavel.ledger.archive;
 
 import gavel.protocol.Epoch;
-import gavel.protocol.Shards;
+import gavel.directory.Shards;
 import com.google.protobuf.ByteString;
 import gavel.ports.ObjectStore;
 import gavel.protocol.archive.LoadReport;
