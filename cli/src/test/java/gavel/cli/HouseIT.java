@@ -254,7 +254,7 @@ class HouseIT {
 
     assertThat(gavel("vouch", "--dir", dir, export("south", souths)).succeeded())
         .contains("The sales of north are still held");
-    assertThat(south.get("/v1/sales/s").ok()).isTrue();
+    assertThat(south.get("/v1/sales/s/lots/1").ok()).isTrue();
   }
 
   @Test
@@ -277,12 +277,12 @@ class HouseIT {
     norths.refuses = "";
     souths.refuses = "";
     gavel("up", "--dir", dir, "--detach").succeeded();
-    assertThat(south.api().get("/v1/sales/s").status()).isEqualTo(503);
+    assertThat(south.api().get("/v1/sales/s/lots/1").status()).isEqualTo(503);
 
     assertThat(gavel("vouch", "--dir", dir, "--incomplete-house-bookings=south").succeeded())
         .contains("The sales of north are still held");
-    assertThat(south.get("/v1/sales/s").ok()).isTrue();
-    assertThat(north.api().get("/v1/sales/n").status()).isEqualTo(503);
+    assertThat(south.get("/v1/sales/s/lots/1").ok()).isTrue();
+    assertThat(north.api().get("/v1/sales/n/lots/1").status()).isEqualTo(503);
   }
 
   @ParameterizedTest

@@ -36,8 +36,7 @@ import java.util.function.LongSupplier;
 final class HouseMarks {
   private static final long REST_MILLIS = 3000;
 
-  /** {@code formerUrl} is "" for a house's present one. */
-  private record Receiver(String house, String formerUrl) {}
+  private record Receiver(String house, String url) {}
 
   private final AuctionMachine auction;
   private final Services services;
@@ -70,17 +69,17 @@ final class HouseMarks {
         (house, address) -> {
           if (!LostAddress.is(address)
               && usedFormers(house).noneMatch(LostAddress::is)
-              && awaited(house)
-                  .allMatch(it -> marks.contains(Marks.of(recovery, shard, house, it.formerUrl)))) {
+              && awaited(house, address)
+                  .allMatch(it -> marks.contains(Marks.of(recovery, shard, house, it.url)))) {
             houses.remove(house);
           }
         });
     return houses;
   }
 
-  private Stream<Receiver> awaited(String house) {
-    return Stream.concat(Stream.of(""), usedFormers(house).map(Endpoint::getUrl))
-        .map(url -> new Receiver(house, url));
+  private Stream<Receiver> awaited(String house, Endpoint present) {
+    return Stream.concat(Stream.of(present), usedFormers(house))
+        .map(it -> new Receiver(house, it.getUrl()));
   }
 
   /** Those that a lost owner may have called, and that no admin has replaced. */
@@ -112,12 +111,9 @@ final class HouseMarks {
     }
     receivers()
         .forEach(
-            (house, present) -> {
-              send(owner, given, new Receiver(house, ""), present, present);
-              AccountsAddresses.inUse(addresses(house))
-                  .filter(it -> !it.getUrl().equals(present.getUrl()))
-                  .forEach(it -> send(owner, given, new Receiver(house, it.getUrl()), it, present));
-            });
+            (house, present) ->
+Stream.concat(Stream.of(present), AccountsAddresses.inUse(addresses(house)))
+                  .forEach(it -> send(owner, given, new Receiver(house, it.getUrl()), it, present)));
   }
 
   /** Why the bookings cannot have every house's marks yet, or "" before that is known. */
@@ -128,14 +124,14 @@ final class HouseMarks {
       String atPresent =
           LostAddress.is(receiver.getValue())
               ? LostAddress.ADVICE
-              : obstacles.getOrDefault(new Receiver(house, ""), "");
+              : obstacles.getOrDefault(new Receiver(house, receiver.getValue().getUrl()), "");
       String obstacle = atPresent.isEmpty() ? atFormer(house, false) : atPresent;
       if (!obstacle.isEmpty()) {
         return Troubles.ofHouse(house, obstacle);
       }
     }
     boolean allBooked =
-        receivers.keySet().stream().flatMap(this::awaited).allMatch(obstacles::containsKey);
+        receivers.entrySet().stream().flatMap(it -> awaited(it.getKey(), it.getValue())).allMatch(obstacles::containsKey);
     return !receivers.isEmpty() && allBooked ? Marks.AWAITS_EXPORT : "";
   }
 
@@ -172,7 +168,7 @@ final class HouseMarks {
   private void shutOut(
       Owner owner, BooksGiven given, Receiver to, SettlementSink sink, Consumer<Outcome> done) {
     long time = wallTime.getAsLong();
-    ByteString mark = Marks.of(given, owner.shard(), to.house, to.formerUrl).toByteString();
+    ByteString mark = Marks.of(given, owner.shard(), to.house, to.url).toByteString();
     Runnable ofShard = () -> sink.deliver(owner.shard(), owner.fencingToken(), time, mark, done);
     if (!given.getRestored() && !given.hasRestore()) {
       ofShard.run();
@@ -184,7 +180,7 @@ final class HouseMarks {
         Shards.DIRECTORY,
         Epoch.start(restore.getEpoch()),
         time,
-        Marks.of(restore, Shards.DIRECTORY, to.house, to.formerUrl).toByteString(),
+        Marks.of(restore, Shards.DIRECTORY, to.house, to.url).toByteString(),
         outcome ->
             services
                 .loop()

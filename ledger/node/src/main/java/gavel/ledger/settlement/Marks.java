@@ -44,13 +44,12 @@ public final class Marks {
   }
 
   /**
-   * The same for a house's own receiver, which other houses may share.
-   *
-   * @param formerUrl "" for its present one. No system's export can then pass for another's.
+   * The same for a house's own receiver, which other houses may share. Each URL has its own, so
+   * that no system's export can pass for another's.
    */
-  static Settlement of(BooksGiven recovery, int shard, String house, String formerUrl) {
+  static Settlement of(BooksGiven recovery, int shard, String house, String url) {
     Settlement mark = of(recovery, shard);
-    String tag = (formerUrl.isEmpty() ? "" : tag(formerUrl)) + tag(house);
+    String tag = tag(url) + tag(house);
     return mark.toBuilder().setId(mark.getId() + tag).setLot(mark.getLot() + tag).build();
   }
 
