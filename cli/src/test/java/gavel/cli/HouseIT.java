@@ -1,5 +1,8 @@
 package gavel.cli;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import gavel.accounts.Receiver;
 import java.util.HashMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -476,6 +479,34 @@ class HouseIT {
     await(() -> north.get("/v1/sales/n/summary").body().get("unsettled").asInt() == 0);
     assertThat(lotsOf(souths)).containsExactlyInAnyOrder("2", "4");
     assertThat(lotsOf(norths)).containsExactly("1");
+  }
+
+  @Test
+  void aBundledReceiverIsWatchedAsAHousesOwnToo() throws Exception {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.range());
+    String url = "http://127.0.0.1:%d/v1/settlements".formatted(address.getPort());
+    var given = north.sendJson("PUT", "/v1/house", Map.of("accounts", Map.of("url", url)));
+    var secrets = List.of(given.body().at("/accounts/secret").asString());
+    open(north, "n", 2);
+    try (var _ = Receiver.start(address, null, temp.resolve("lost"), secrets, "", (it, _) -> it)) {
+      withdraw(north, "n", 1);
+      await(() -> isSettled("1"));
+    }
+
+    Path empty = temp.resolve("empty");
+    try (var _ = Receiver.start(address, null, empty, secrets, "", (it, _) -> it)) {
+      withdraw(north, "n", 2);
+      await(() -> isSettled("2") && failure("/v1/house").contains("with --house north"));
+      gavel("resend", "--dir", dir).succeeded();
+      LocalCluster.stop(folder, "ledger-1");
+      gavel("start", "ledger-1", "--dir", dir).succeeded();
+      await(() -> gavel("status", "--dir", dir).out().contains("BOOKINGS ARE LOST"));
+
+      gavel("resend", "--dir", dir, "--house", "north").succeeded();
+      await(() -> failure("/v1/house").isEmpty());
+      await(() -> north.get("/v1/sales/n/summary").body().get("unsettled").asInt() == 0);
+      assertThat(Bookings.read(empty)).filteredOn(it -> !Marks.isMark(it)).hasSize(2);
+    }
   }
 
   private boolean isSettled(String lot) throws InterruptedException {

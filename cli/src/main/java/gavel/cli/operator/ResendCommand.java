@@ -82,7 +82,7 @@ public final class ResendCommand implements Callable<Integer> {
     }
     announce(owners, true);
     for (SalePlacement sale : owners.sales()) {
-      resend(owners, sale, "");
+      resend(owners, sale);
     }
     announce(owners, false);
     for (String each : others) {
@@ -105,11 +105,13 @@ public final class ResendCommand implements Callable<Integer> {
                   + " twice; give --since with the time at which its present system took over: %s")
               .formatted(addresses.stream().map(ResendCommand::describe).collect(joining(", "))));
     }
+    announce(owners, true);
     for (SalePlacement sale : owners.sales()) {
       if (houses(sale).anyMatch(house::equals)) {
-        resend(owners, sale, house);
+        resend(owners, sale);
       }
     }
+    announce(owners, false);
   }
 
   private static void requireFormat(int format) {
@@ -156,16 +158,19 @@ public final class ResendCommand implements Callable<Integer> {
   }
 
   /** Only a resend that ran to its end lets the shards stop reporting lost books. */
-  private static void announce(Owners owners, boolean begins) throws InterruptedException {
+  private void announce(Owners owners, boolean begins) throws InterruptedException {
     for (int shard : owners.shardsForSales()) {
-      var word = Reconcile.newBuilder().setShard(shard).setResending(begins);
+      var word = request(shard).setResending(begins);
       owners.ask(shard, Ask.newBuilder().setReconcile(word));
     }
   }
 
-  private void resend(Owners owners, SalePlacement sale, String house) throws InterruptedException {
-    var step = Reconcile.newBuilder().setShard(sale.getShard()).setResend(sale.getSale());
-    step.setResendHouse(house).setResendSince(since == null ? 0 : since.toEpochMilli());
+  private Reconcile.Builder request(int shard) {
+    return Reconcile.newBuilder().setShard(shard).setResendHouse(house == null ? "" : house).setResendSince(since == null ? 0 : since.toEpochMilli());
+  }
+
+  private void resend(Owners owners, SalePlacement sale) throws InterruptedException {
+    var step = request(sale.getShard()).setResend(sale.getSale());
     do {
       step.setAfter(owners.ask(sale.getShard(), Ask.newBuilder().setReconcile(step)).getNext());
     } while (!step.getAfter().isEmpty());

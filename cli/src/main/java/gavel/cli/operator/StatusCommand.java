@@ -351,7 +351,7 @@ public final class StatusCommand implements Callable<Integer> {
       return "SALES ARE HELD: a recovery is not finished. If that lasts, run 'gavel vouch' with fresh bookings.";
     }
     if (status.shards.stream().anyMatch(Shard::booksLost)) {
-      return "BOOKINGS ARE LOST: start the receiver on the newest copy of its books, and run 'gavel resend'.";
+      return "BOOKINGS ARE LOST: start the receiver on the newest copy of its books, and run 'gavel resend', with --house if it is a house's own.";
     }
     List<String> houses =
         status.shards.stream().flatMap(it -> it.heldHouses.stream()).distinct().sorted().toList();

@@ -58,7 +58,7 @@ public interface HouseCalls {
    */
   @Nullable String refusal(String url);
 
-  /** A house's own accounts system. Only its {@code deliver} and {@code lastFailure} are used. */
+  /** A house's own accounts system. */
   SettlementSink accounts(String house, Target target);
 
   EventSink webhook(String house, String id, Target target);

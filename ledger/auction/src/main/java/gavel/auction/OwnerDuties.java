@@ -53,7 +53,7 @@ final class OwnerDuties {
     this.houses = houses;
     shard = workingSet.shard;
     disputes = new Disputes(workingSet);
-    positions = new BooksPositions(shard.state);
+    positions = new BooksPositions(workingSet);
   }
 
   Result apply(OwnerCommand command) {
@@ -68,12 +68,12 @@ final class OwnerDuties {
               command.getCloseDue(), settlements::closeOnTime, installer, commands::advance);
       case SETTLED -> {
         pendingSettlements.confirmed(command.getSettled().getSequencesList());
-        positions.note(command.getSettled());
+        positions.note(command.getHouseReceiver(), command.getSettled());
       }
       case REFUSED -> pendingSettlements.refused(command.getRefused());
       case RESENDING -> {
-        positions.resending(command.getResending());
-        if (command.getResending()) {
+        positions.resending(command.getHouseReceiver(), command.getResending());
+        if (command.getResending() && !command.hasHouseReceiver()) {
           workingSet.houses.forgetHandOvers();
           new Resending(workingSet, pendingSettlements).queueHandOvers(command.getHandOversList());
         }

@@ -1,5 +1,12 @@
 package gavel.auction.settlement;
 
+import gavel.protocol.auction.OwnerCommand.HouseReceiver;
+import java.util.Objects;
+import gavel.protocol.auction.store.WatchedBooks;
+import gavel.protocol.house.HouseState;
+import gavel.auction.state.Keys;
+import gavel.auction.state.WorkingSet;
+import gavel.auction.state.AccountsAddresses;
 import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.store.ShardRecord;
@@ -8,31 +15,65 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Books that have passed through all of these positions have all that the shard has settled. */
-public record BooksPositions(ShardRecord.Builder shard) {
-  List<BooksPosition> all() {
-    return furthest(shard.getBooksBeforeResendList().stream(), shard.getBooksReachedList());
+/**
+ * Books that have passed through all of a receiver's positions have all that the shard has settled
+ * there. The cluster's receiver has no house.
+ */
+public record BooksPositions(WorkingSet workingSet) {
+  /** A house's receiver could name a new run in every answer. */
+  private static final int MAX_OF_A_HOUSE = 32;
+
+  List<BooksPosition> all(HouseReceiver of) {
+    WatchedBooks books = read(of);
+    return furthest(books.getBeforeResendList().stream(), books.getReachedList());
   }
 
-  public void note(OwnerCommand.Settled settled) {
+  public void note(HouseReceiver of, OwnerCommand.Settled settled) {
+    WatchedBooks books = read(of);
     var unchecked =
-        shard.getBooksReachedList().stream().filter(it -> !settled.getPassedList().contains(it));
-    List<BooksPosition> reached = furthest(unchecked, settled.getReachedList());
-    shard.clearBooksReached().addAllBooksReached(reached);
+        books.getReachedList().stream().filter(it -> !settled.getPassedList().contains(it));
+    save(of, furthest(unchecked, settled.getReachedList()), books.getBeforeResendList());
   }
 
   /** A whole resend makes good what was lost before it began, but not what was lost during it. */
-  public void resending(boolean begins) {
-    List<BooksPosition> before = all();
-    shard.clearBooksBeforeResend();
-    if (begins) {
-      shard.clearBooksReached().addAllBooksBeforeResend(before);
+  public void resending(HouseReceiver to, boolean begins) {
+    HouseState house = workingSet.houses.of(to.getHouse());
+    for (String url : AccountsAddresses.urlsSince(house, to.getSince())) {
+      HouseReceiver each = to.toBuilder().setUrl(url).build();
+      if (begins) {
+        save(each, List.of(), all(each));
+      } else {
+        save(each, read(each).getReachedList(), List.of());
+      }
     }
   }
 
   /** As a restore did in format 4, though it may not have read the books. */
   public void forget() {
-    shard.clearBooksReached().clearBooksBeforeResend();
+    save(HouseReceiver.getDefaultInstance(), List.of(), List.of());
+  }
+
+  private WatchedBooks read(HouseReceiver of) {
+    if (of.getHouse().isEmpty()) {
+      return WatchedBooks.newBuilder()
+          .addAllReached(workingSet.shard.state.getBooksReachedList())
+          .addAllBeforeResend(workingSet.shard.state.getBooksBeforeResendList())
+          .build();
+    }
+    return Objects.requireNonNullElse(
+        workingSet.records.find(Keys.houseBooks(of.getHouse(), of.getUrl()), WatchedBooks.parser()),
+        WatchedBooks.getDefaultInstance());
+  }
+
+  private void save(HouseReceiver of, List<BooksPosition> reached, List<BooksPosition> beforeResend) {
+    if (of.getHouse().isEmpty()) {
+      workingSet.shard.state.clearBooksReached().addAllBooksReached(reached);
+      workingSet.shard.state.clearBooksBeforeResend().addAllBooksBeforeResend(beforeResend);
+      return;
+    }
+    var books = WatchedBooks.newBuilder().addAllBeforeResend(beforeResend);
+    reached.stream().limit(MAX_OF_A_HOUSE).forEach(books::addReached);
+    workingSet.records.put(Keys.houseBooks(of.getHouse(), of.getUrl()), books.build());
   }
 
   /** The furthest of each run. */

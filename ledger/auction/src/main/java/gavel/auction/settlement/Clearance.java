@@ -1,5 +1,6 @@
 package gavel.auction.settlement;
 
+import gavel.protocol.auction.OwnerCommand.HouseReceiver;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Shard;
 import gavel.auction.state.WorkingSet;
@@ -18,11 +19,13 @@ public final class Clearance {
   private final Disputes disputes;
   private final Reoffers reoffers;
   private final LostVoids lostVoids;
+  private final BooksPositions positions;
 
   public Clearance(WorkingSet workingSet, PendingSettlements pendingSettlements) {
     shard = workingSet.shard;
     this.pendingSettlements = pendingSettlements;
     disputes = new Disputes(workingSet);
+    positions = new BooksPositions(workingSet);
     reoffers = new Reoffers(workingSet);
     lostVoids = new LostVoids(workingSet, pendingSettlements);
   }
@@ -59,9 +62,9 @@ public final class Clearance {
   /**
    * What the books must have passed through to take this. A re-offer needs them to have its void.
    */
-  public List<BooksPosition> presumedBy(Settlement pending) {
+  public List<BooksPosition> presumedBy(Settlement pending, HouseReceiver at) {
     return pending.getOutcome() == LotStatus.SOLD && lostVoids.mayHaveReoffers(pending.getSale())
-        ? booksPositions()
+        ? booksPositions(at)
         : List.of();
   }
 
@@ -108,8 +111,8 @@ public final class Clearance {
   }
 
   /** Books that have passed through these have all that the shard has settled. */
-  public List<BooksPosition> booksPositions() {
-    return new BooksPositions(shard.state).all();
+  public List<BooksPosition> booksPositions(HouseReceiver of) {
+    return positions.all(of);
   }
 
   /**

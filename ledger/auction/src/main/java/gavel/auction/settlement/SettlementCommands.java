@@ -1,5 +1,6 @@
 package gavel.auction.settlement;
 
+import gavel.protocol.auction.OwnerCommand.HouseReceiver;
 import static gavel.auction.OwnerCommands.command;
 
 import com.google.protobuf.ByteString;
@@ -14,14 +15,16 @@ public final class SettlementCommands {
   /** In an older format, every replica ignores what is new here. */
   public static final int FORMAT = 4;
 
+  public static final HouseReceiver CLUSTERS_RECEIVER = HouseReceiver.getDefaultInstance();
+
   private SettlementCommands() {}
 
   /** {@link OwnerCommands#settled}, with where the books stood. */
   public static ByteString settled(
-      List<Long> sequences, List<BooksPosition> reached, List<BooksPosition> passed) {
+      HouseReceiver at, List<Long> sequences, List<BooksPosition> reached, List<BooksPosition> passed) {
     var settled = OwnerCommand.Settled.newBuilder().addAllSequences(sequences);
     return command(
-        OwnerCommand.newBuilder().setSettled(settled.addAllReached(reached).addAllPassed(passed)));
+        about(at).setSettled(settled.addAllReached(reached).addAllPassed(passed)));
   }
 
   /** The receiver has answered 422 to this pending settlement. */
@@ -32,6 +35,16 @@ public final class SettlementCommands {
   /** A resend of every sale begins, or all of it has been queued. */
   public static ByteString resending(boolean begins, List<Settlement> handOvers) {
     return command(OwnerCommand.newBuilder().setResending(begins).addAllHandOvers(handOvers));
+  }
+
+  /** The same for a house's own receivers. */
+  public static ByteString resendingTo(HouseReceiver to, boolean begins) {
+    return command(about(to).setResending(begins));
+  }
+
+  private static OwnerCommand.Builder about(HouseReceiver receiver) {
+    var command = OwnerCommand.newBuilder();
+    return receiver.getHouse().isEmpty() ? command : command.setHouseReceiver(receiver);
   }
 
   /** The restore of this epoch may not have shut out the shards that its backup lacks. */

@@ -28,6 +28,18 @@ public final class AccountsAddresses {
         .distinct();
   }
 
+  /** Where a resend from this time goes. */
+  public static List<String> urlsSince(HouseState house, long since) {
+    return Stream.concat(
+            Stream.of(house.getAccounts()),
+            house.getFormerAccountsList().stream()
+                .filter(it -> Math.max(it.getLeftAt() - 1, it.getReplacedAt()) >= since)
+                .map(FormerAccounts::getAccounts))
+        .map(Endpoint::getUrl)
+        .distinct()
+        .toList();
+  }
+
   public static boolean isHandedOver(HouseState house, Endpoint address) {
     return address.equals(house.getAccounts())
         ? house.getHandedOver()

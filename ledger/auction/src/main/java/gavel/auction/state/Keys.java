@@ -65,6 +65,11 @@ public final class Keys {
     return new Keys('>').text(id);
   }
 
+  /** The WatchedBooks of a house's own receiver. */
+  public static Keys houseBooks(String house, String url) {
+    return new Keys('%').text(house).text(url);
+  }
+
   /** By lot, sequence and id: a booked Settlement of a lot that the sale does not have. */
   public static Keys keptBookings(String sale) {
     return new Keys('b').text(sale);

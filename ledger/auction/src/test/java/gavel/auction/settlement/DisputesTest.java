@@ -1,5 +1,6 @@
 package gavel.auction.settlement;
 
+import static gavel.auction.settlement.SettlementCommands.CLUSTERS_RECEIVER;
 import static gavel.auction.Saleroom.accepted;
 import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.code;
@@ -235,7 +236,7 @@ class DisputesTest {
     BooksPosition withVoid = reach(1, 1);
     Settlement charge = sendable(sell(room, "1-R", "ann")).getFirst();
 
-    assertThat(room.machine.clearance().presumedBy(charge)).containsExactly(withVoid);
+    assertThat(room.machine.clearance().presumedBy(charge, CLUSTERS_RECEIVER)).containsExactly(withVoid);
   }
 
   @Test
@@ -244,23 +245,23 @@ class DisputesTest {
     reach(1, 4);
     room.entry(SettlementCommands.resending(true, List.of()));
     BooksPosition during = reach(2, 1);
-    assertThat(room.machine.clearance().booksPositions()).containsExactly(before, during);
+    assertThat(room.machine.clearance().booksPositions(CLUSTERS_RECEIVER)).containsExactly(before, during);
 
     room.entry(SettlementCommands.resending(false, List.of()));
 
-    assertThat(room.machine.clearance().booksPositions()).containsExactly(during);
+    assertThat(room.machine.clearance().booksPositions(CLUSTERS_RECEIVER)).containsExactly(during);
   }
 
   @Test
   void aRestoreRemembersWhereTheBooksStood() {
     BooksPosition before = reach(1, 5);
     room.entry(OwnerCommands.restored(1));
-    assertThat(room.machine.clearance().booksPositions()).containsExactly(before);
+    assertThat(room.machine.clearance().booksPositions(CLUSTERS_RECEIVER)).containsExactly(before);
   }
 
   private BooksPosition reach(long run, long bookings) {
     var position = BooksPosition.newBuilder().setRun(run).setBookings(bookings).build();
-    room.entry(SettlementCommands.settled(List.of(), List.of(position), List.of()));
+    room.entry(SettlementCommands.settled(CLUSTERS_RECEIVER, List.of(), List.of(position), List.of()));
     return position;
   }
 

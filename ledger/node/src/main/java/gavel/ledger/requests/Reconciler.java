@@ -58,9 +58,10 @@ public final class Reconciler {
     } else if (auction.format() < 3) {
       reply.accept(unavailable(request, "waits until every ledger node has been upgraded"));
     } else if (request.hasResending()) {
+      var to = OwnerCommand.HouseReceiver.newBuilder().setHouse(request.getResendHouse()).setSince(request.getResendSince()).build();
       owner.enqueue(
-          SettlementCommands.resending(
-              request.getResending(), HandOver.marksMade(auction.houses().all())),
+          to.getHouse().isEmpty() ? SettlementCommands.resending(
+              request.getResending(), HandOver.marksMade(auction.houses().all())) : SettlementCommands.resendingTo(to, request.getResending()),
           (status, _) ->
               reply.accept(
                   status == Status.OK

@@ -112,7 +112,7 @@ final class BooksCheck {
 
   private void shutOut(
       BooksGiven given, BooksGiven recovery, int shard, long fencingToken, Consumer<Outcome> then) {
-    Consumer<Outcome> done = books.hearing(then);
+    Consumer<Outcome> done = books.hearing(services.accounts(), then);
     long time = wallTime.getAsLong();
     if (given.getByMark()) {
       ByteString mark = Marks.of(recovery, shard).toByteString();

@@ -1,5 +1,8 @@
 package gavel.ledger.settlement;
 
+import gavel.protocol.auction.OwnerCommand.HouseReceiver;
+import java.util.function.Supplier;
+import gavel.protocol.auction.Settlement;
 import com.google.protobuf.ByteString;
 import gavel.auction.settlement.Clearance;
 import gavel.auction.settlement.SettlementCommands;
@@ -20,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices when the bundled receiver loses what it has confirmed. The entry that settles a lot also
+ * Notices when a bundled receiver, the cluster's or a house's, loses what it has confirmed. The entry that settles a lot also
  * logs where the books stood, and the owner keeps asking whether they have passed through there.
  * Other receivers give no position, so their losses go unnoticed.
  */
@@ -33,7 +36,8 @@ public final class BooksWatch {
 
   private final Clearance clearance;
   private final Loop loop;
-  private final SettlementSink accounts;
+  private final HouseReceiver receiver;
+  private final Supplier<SettlementSink> sink;
   private final LongSupplier wallTime;
 
   /** By run, the most bookings in an answer that has yet to be logged. */
@@ -43,15 +47,16 @@ public final class BooksWatch {
   private boolean lost;
   private long restsUntil = Long.MIN_VALUE;
 
-  BooksWatch(Clearance clearance, Loop loop, SettlementSink accounts, LongSupplier wallTime) {
+  BooksWatch(Clearance clearance, Loop loop, HouseReceiver receiver, Supplier<SettlementSink> sink, LongSupplier wallTime) {
     this.clearance = clearance;
     this.loop = loop;
-    this.accounts = accounts;
+    this.receiver = receiver;
+    this.sink = sink;
     this.wallTime = wallTime;
   }
 
   /** Takes a call's outcome to the loop, and notes where a confirmation left the books. */
-  Consumer<Outcome> hearing(Consumer<Outcome> then) {
+  Consumer<Outcome> hearing(SettlementSink accounts, Consumer<Outcome> then) {
     return outcome -> {
       Position position = outcome == Outcome.BOOKED ? accounts.position() : null;
       loop.execute(
@@ -79,23 +84,31 @@ public final class BooksWatch {
             .map(it -> BooksPosition.newBuilder().setRun(it.getKey()).setBookings(it.getValue()))
             .map(BooksPosition.Builder::build)
             .toList();
-    ByteString command = SettlementCommands.settled(sequences, positions, passed);
+    ByteString command = SettlementCommands.settled(receiver, sequences, positions, passed);
     reached.clear();
     passed = List.of();
     return command;
   }
 
   /** It lasts until a check passes, as one does once a resend has replaced the positions. */
-  boolean areLost() {
-    return lost;
+  String loss() {
+    String option = receiver.getHouse().isEmpty() ? "" : " with --house " + receiver.getHouse();
+    return lost ? LOST + option : "";
+  }
+
+  List<Position> presumedBy(Settlement pending) {
+    return forSink(clearance.presumedBy(pending, receiver));
   }
 
   void drive(int shard, long fencingToken) {
     if (loop.millis() < restsUntil) {
       return;
     }
-    accounts.announce(wallTime.getAsLong());
-    List<BooksPosition> asked = clearance.booksPositions();
+    SettlementSink accounts = sink.get();
+    if (receiver.getHouse().isEmpty()) {
+      accounts.announce(wallTime.getAsLong());
+    }
+    List<BooksPosition> asked = clearance.booksPositions(receiver);
     if (asked.isEmpty() && !lacksFirstPosition()) {
       answered(asked, Outcome.BOOKED);
       return;
@@ -107,7 +120,7 @@ public final class BooksWatch {
         wallTime.getAsLong(),
         forSink(asked),
         asked.isEmpty()
-            ? hearing(_ -> answered(asked, Outcome.BOOKED))
+            ? hearing(accounts, _ -> answered(asked, Outcome.BOOKED))
             : outcome -> loop.execute(() -> answered(asked, outcome)));
   }
 
@@ -115,10 +128,10 @@ public final class BooksWatch {
    * Lots that were settled before positions were logged are watched from the books' present one.
    */
   private boolean lacksFirstPosition() {
-    return clearance.holdsDisputedCharges() && clearance.hasSettled() && accounts.isBundled();
+    return clearance.holdsDisputedCharges() && clearance.hasSettled() && sink.get().isBundled();
   }
 
-  static List<Position> forSink(List<BooksPosition> positions) {
+  private static List<Position> forSink(List<BooksPosition> positions) {
     return positions.stream().map(it -> new Position(it.getRun(), it.getBookings())).toList();
   }
 
@@ -129,11 +142,9 @@ public final class BooksWatch {
       // They lie on one history, so the furthest stands for all of them.
       var furthestFirst = Comparator.comparingLong(BooksPosition::getBookings).reversed();
       passed = asked.stream().sorted(furthestFirst).skip(1).toList();
-    } else if (outcome == Outcome.CONFLICT) {
-      if (!lost) {
-        LOG.error(LOST);
-      }
+    } else if (outcome == Outcome.CONFLICT && !lost) {
       lost = true;
+      LOG.error(loss());
     }
   }
 }

@@ -8,8 +8,9 @@ import gavel.protocol.house.Endpoint;
  *
  * @param house whose own receiver it is, or "" for the cluster's
  * @param address of a house's own
+ * @param books shared by those with one URL
  */
-record Destination(String house, Endpoint address, DeliveryWindow window, Troubles troubles) {
+record Destination(String house, Endpoint address, DeliveryWindow window, Troubles troubles, BooksWatch books) {
   boolean isClusters() {
     return house.isEmpty();
   }

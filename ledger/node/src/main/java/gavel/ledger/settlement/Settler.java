@@ -1,5 +1,9 @@
 package gavel.ledger.settlement;
 
+import gavel.protocol.auction.OwnerCommand.HouseReceiver;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import gavel.protocol.house.HouseState;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
@@ -58,20 +62,20 @@ public final class Settler {
     this.replica = replica;
     this.services = services;
     clearance = auction.clearance();
-    destinations = List.of(destination("", Endpoint.getDefaultInstance()));
-    books = new BooksWatch(clearance, services.loop(), services.accounts(), replica::wallTime);
+    books = new BooksWatch(clearance, services.loop(), SettlementCommands.CLUSTERS_RECEIVER, services::accounts, replica::wallTime);
+    destinations = List.of(destination("", Endpoint.getDefaultInstance(), books));
     booksCheck = new BooksCheck(auction, services, replica::wallTime, books);
     fenceProbe = new FenceProbe(clearance, services, replica::wallTime);
     handOvers = new HandOvers(auction.houses(), replica, services, books);
   }
 
-  private Destination destination(String house, Endpoint address) {
+  private Destination destination(String house, Endpoint address, BooksWatch watch) {
     var window =
         new DeliveryWindow(
             this::archivedSettlements,
             pending -> goesTo(pending, house, address),
             clearance::mustWait);
-    return new Destination(house, address, window, new Troubles());
+    return new Destination(house, address, window, new Troubles(), watch);
   }
 
   private boolean goesTo(Settlement pending, String house, Endpoint address) {
@@ -106,6 +110,7 @@ public final class Settler {
     }
     booksCheck.drive(owner);
     books.drive(owner.shard(), owner.fencingToken());
+    watchHousesBooks(owner);
     fenceProbe.drive(owner);
     if (disputesEnded != clearance.disputesEnded()) {
       disputesEnded = clearance.disputesEnded();
@@ -140,6 +145,18 @@ public final class Settler {
     }
   }
 
+  /** Their positions are logged ahead of the entry that settles the lots. */
+  private void watchHousesBooks(Owner owner) {
+    for (Destination to : destinations) {
+      if (!to.isClusters() && !LostAddress.is(to.address())) {
+        to.books().drive(owner.shard(), owner.fencingToken());
+        if (to.books().hasNews() && auction.format() >= 5) {
+          owner.enqueue(to.books().settled(List.of()), (_, _) -> {});
+        }
+      }
+    }
+  }
+
   /** An archive that is lost or replaced no longer has what it had. */
   private boolean isStillArchived() {
     return services.mayCallReceiver().test(replica)
@@ -166,7 +183,19 @@ public final class Settler {
     return known.stream()
         .filter(it -> it.address().equals(address))
         .findFirst()
-        .orElseGet(() -> destination(house, address));
+        .orElseGet(() -> destination(house, address, watch(known, house, address.getUrl())));
+  }
+
+  private BooksWatch watch(List<Destination> known, String house, String url) {
+    Predicate<Destination> isThere = it -> it.house().equals(house) && it.address().getUrl().equals(url);
+    Supplier<SettlementSink> sink =
+        () -> sink(destinations.stream().filter(isThere).findFirst().orElseThrow(), replica.wallTime());
+    var receiver = HouseReceiver.newBuilder().setHouse(house).setUrl(url).build();
+    return known.stream()
+        .filter(isThere)
+        .findFirst()
+        .map(Destination::books)
+        .orElseGet(() -> new BooksWatch(clearance, services.loop(), receiver, sink, replica::wallTime));
   }
 
   private boolean hasWork() {
@@ -225,15 +254,14 @@ public final class Settler {
       return booksCheck.trouble();
     }
     String held = auction.heldHouses().getHousesCount() == 0 ? "" : booksCheck.houses.trouble();
-    String pending =
-        Stream.concat(
-                Stream.of(held),
-                destinations.stream()
-                    .map(it -> Troubles.ofHouse(it.house(), trouble(it, false))))
-            .filter(trouble -> !trouble.isEmpty())
-            .distinct()
-            .collect(Collectors.joining("; "));
-    return books.areLost() ? BooksWatch.LOST + (pending.isEmpty() ? "" : "; " + pending) : pending;
+    return Stream.of(
+            destinations.stream().map(it -> it.books().loss()),
+            Stream.of(held),
+            destinations.stream().map(it -> Troubles.ofHouse(it.house(), trouble(it, false))))
+        .flatMap(Function.identity())
+        .filter(trouble -> !trouble.isEmpty())
+        .distinct()
+        .collect(Collectors.joining("; "));
   }
 
   private SettlementSink sink(Destination destination, long time) {
@@ -271,20 +299,16 @@ public final class Settler {
         });
   }
 
-  /** Only the books of the cluster's receiver are watched. */
   private void post(Owner owner, Destination destination, Settlement settlement, long time) {
     Consumer<Outcome> done = outcome -> delivered(owner, destination, settlement, outcome);
-    boolean watched = destination.isClusters();
-    sink(destination, time)
-        .deliver(
-            replica.shard(),
-            owner.fencingToken(),
-            time,
-            settlement.toByteString(),
-            watched ? BooksWatch.forSink(clearance.presumedBy(settlement)) : List.of(),
-            watched
-                ? books.hearing(done)
-                : outcome -> services.loop().execute(() -> done.accept(outcome)));
+    SettlementSink sink = sink(destination, time);
+    sink.deliver(
+        replica.shard(),
+        owner.fencingToken(),
+        time,
+        settlement.toByteString(),
+        destination.books().presumedBy(settlement),
+        destination.books().hearing(sink, done));
   }
 
   private void delivered(

@@ -1,5 +1,6 @@
 package gavel.ledger.settlement;
 
+import static gavel.auction.settlement.SettlementCommands.CLUSTERS_RECEIVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -25,12 +26,12 @@ class BooksWatchTest {
     apply(OwnerCommands.upgrade());
     apply(SettlementCommands.resending(true, List.of(new HandOver("north", 1, 1).mark())));
     apply(OwnerCommands.settled(List.of(1L)));
-    var watch = new BooksWatch(auction.clearance(), new AtOnce(), new Books(bundled), () -> 0);
+    var watch = new BooksWatch(auction.clearance(), new AtOnce(), CLUSTERS_RECEIVER, () -> new Books(bundled), () -> 0);
 
     watch.drive(1, 1);
     apply(watch.settled(List.of()));
 
-    assertThat(auction.clearance().booksPositions())
+    assertThat(auction.clearance().booksPositions(CLUSTERS_RECEIVER))
         .map(BooksPosition::getBookings)
         .isEqualTo(bundled ? List.of(3L) : List.of());
   }
