@@ -43,6 +43,9 @@ public final class VouchCommand implements Callable<Integer> {
   /** For owners to find that the archive has left the books nothing to add. */
   private static final Duration RELEASE_WAIT = Duration.ofSeconds(15);
 
+  /** Each waits 3 s for a node that is silent, and not at all for one that refuses the connection. */
+  private static final int SURVEYS = 10;
+
   @Spec CommandSpec spec;
   @Mixin TargetCluster target;
   @Mixin Shortfall shortfall;
@@ -94,7 +97,7 @@ public final class VouchCommand implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     try (Ledgers ledgers = target.connect()) {
-      Survey survey = withLostNodesBack(ledgers);
+      Survey survey = patientSurvey(ledgers);
       Map<String, NodeStatus> statuses = survey.statuses();
       boolean fromArchive = !withoutArchive && Vouching.hasArchive(statuses);
       boolean needsBooks = !fromArchive || bookings != null || receiverDrained;
@@ -169,6 +172,20 @@ public final class VouchCommand implements Callable<Integer> {
           "give --bookings, so that no lot that the accounts system has booked is sold again");
     }
     return bookings == null ? ExportedBooks.in(target.folder) : bookings;
+  }
+
+  /** A node that is only slow must not be offered for {@code --lost}, which gives up its disk. */
+  private Survey patientSurvey(Ledgers ledgers) throws InterruptedException {
+    Survey survey = withLostNodesBack(ledgers);
+    for (int i = 1; i < SURVEYS && lacksANode(survey); i++) {
+      survey = withLostNodesBack(ledgers);
+    }
+    return survey;
+  }
+
+  private boolean lacksANode(Survey survey) {
+    var vouching = new Vouching(lost, survey.statuses(), survey.shards(), 0, false, Instant.now());
+    return survey.statuses().isEmpty() || vouching.absentees(survey.statuses()).isPresent();
   }
 
   /** An emptied node cannot find its cluster by itself if all of its seeds were emptied too. */

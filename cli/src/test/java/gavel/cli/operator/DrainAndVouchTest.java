@@ -99,6 +99,24 @@ class DrainAndVouchTest {
     assertThat(printed.toString()).contains("The charges of sale spring wait", "An admin releases");
   }
 
+  @Test
+  void aVouchAsksAgainBeforeItGivesUpOnANode() throws Exception {
+    var quick = new Ledger("a", 0, Integer.MAX_VALUE);
+    var slow = new Ledger("b", 0, Integer.MAX_VALUE);
+    quick.awaited = List.of("b");
+    slow.awaited = List.of("a");
+    slow.unansweredLooks = 2;
+    var printed = new StringWriter();
+    var vouch = new CommandLine(new VouchCommand());
+    vouch.setOut(new PrintWriter(printed)).setErr(new PrintWriter(printed, true));
+    String books = "--bookings=" + Files.createFile(temp.resolve("books"));
+
+    int status = vouch.execute(books, "--ledger=" + quick.address + "," + slow.address, secrets());
+
+    assertThat(printed.toString()).contains("They have owners again");
+    assertThat(status).isZero();
+  }
+
   private static String clusterOf(long epoch) {
     return "%016x".formatted(epoch);
   }
@@ -112,7 +130,12 @@ class DrainAndVouchTest {
     final String address;
     private final String name;
     private final long epoch;
+    private int looks;
     private int looksBeforeTheElection;
+    volatile int unansweredLooks;
+
+    /** Other voters, for which it waits until it is vouched for. */
+    volatile List<String> awaited = List.of();
 
     Ledger(String name, long epoch, int looksBeforeTheElection) throws IOException {
       this.name = name;
@@ -138,7 +161,12 @@ class DrainAndVouchTest {
       }
       var answer = Answer.newBuilder();
       if (message.getControl().getAsk().hasInspect()) {
-        answer.setInspection(inspection());
+        if (looks++ >= unansweredLooks) {
+          answer.setInspection(inspection());
+        }
+      } else if (message.getControl().getAsk().hasVouch()) {
+        awaited = List.of();
+        looksBeforeTheElection = 0;
       } else {
         asked.add(name);
 
@@ -160,7 +188,7 @@ class DrainAndVouchTest {
         replica
             .setOwner(owner)
             .setLeader(name)
-            .setProven(true)
+            .setProven(awaited.isEmpty()).setLastIndex(1).addAllVoters(awaited)
             .addVoters(name)
             .addAllDisputes(disputes);
         var record = inspection.addShardsBuilder().setShard(shard).setIndex(1);
