@@ -37,9 +37,7 @@ public final class Bookings {
 
   /** The highest fencing token that the bundled receiver has seen. A file has none, and gives 0. */
   public static long highestToken(Path source) throws IOException {
-    return Files.isDirectory(source)
-        ? ask(source, database -> highestToken(database))
-        : 0;
+    return Files.isDirectory(source) ? ask(source, database -> highestToken(database)) : 0;
   }
 
   static long highestToken(SqliteDatabase books) throws SQLException {

@@ -39,7 +39,6 @@ public record LatestBookings(Map<Integer, Instant> byShard, long highestToken) {
   /** The receiver reads every booking. */
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-
   /** Marks, whose ids begin so, are not closes. */
   static NavigableMap<Integer, Instant> in(SqliteDatabase books, int firstShard)
       throws SQLException {

@@ -115,7 +115,7 @@ public final class Receiver implements AutoCloseable {
         response
             .headers()
             .add(LatestBookings.HEADER, LatestBookings.answer(request, signatures, reports))
-.add(LatestBookings.TOKEN, reports.highestToken());
+            .add(LatestBookings.TOKEN, reports.highestToken());
         return response;
       }
       FullHttpResponse response = response(200, "application/json", route(request));

@@ -154,7 +154,9 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   @Override
   public OptionalLong latestBooking(int shard) throws IOException {
     return LatestBookings.ask(url, signatures, dialling)
-        .map(latest -> OptionalLong.of(latest.byShard().getOrDefault(shard, Instant.EPOCH).toEpochMilli()))
+        .map(
+            latest ->
+                OptionalLong.of(latest.byShard().getOrDefault(shard, Instant.EPOCH).toEpochMilli()))
         .orElse(OptionalLong.empty());
   }
 

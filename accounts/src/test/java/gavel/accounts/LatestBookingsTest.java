@@ -36,7 +36,8 @@ class LatestBookingsTest {
         deliver(sink, 1, 7, sold(201).setId("rcv_1_1").setClosedAt(9000)).get();
       }
 
-      assertThat(LatestBookings.ask(url, List.of(SECRET), List::of)).contains(new LatestBookings(expected, 7));
+      assertThat(LatestBookings.ask(url, List.of(SECRET), List::of))
+          .contains(new LatestBookings(expected, 7));
       assertThat(Bookings.latest(data)).isEqualTo(expected);
       assertThatThrownBy(
               () -> LatestBookings.ask(url, List.of("whsec_" + "A".repeat(44)), List::of))

@@ -1,6 +1,5 @@
 package gavel.cli;
 
-import tools.jackson.databind.json.JsonMapper;
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A local cluster loses every ledger's disk, with the archive that it has by default. */
 @Tag("faults")

@@ -1,31 +1,33 @@
 package gavel.cli;
 
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import gavel.accounts.Receiver;
-import java.util.HashMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import gavel.accounts.Bookings;
+import gavel.accounts.Receiver;
 import gavel.ledger.settlement.Marks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -371,9 +373,13 @@ class HouseIT {
     var hook = north.sendJson("PUT", "/v1/webhooks/crm", Map.of("url", norths.url()));
     norths.secret = hook.body().get("secret").asString();
     crm.secret = norths.secret;
-    for (int n = 0; n < 600; n++) {
-      assertThat(north.sendJson("POST", "/v1/bidders/b" + n + "/erase", WHY).ok()).isTrue();
-    }
+    assertThat(
+            IntStream.range(0, 600)
+                .mapToObj(n -> "/v1/bidders/b" + n + "/erase")
+                .gather(
+                    Gatherers.mapConcurrent(
+                        30, it -> assertDoesNotThrow(() -> north.sendJson("POST", it, WHY).ok()))))
+        .containsOnly(true);
     assertThat(north.sendJson("PUT", "/v1/webhooks/crm", Map.of("url", crm.url())).ok()).isTrue();
     for (int n = 0; n < 400; n++) {
       open(south, "s" + n, 1);

@@ -1,6 +1,5 @@
 package gavel.cli.operator;
 
-import gavel.protocol.directory.SalePlacement;
 import gavel.auction.AuctionMachine;
 import gavel.cli.CommandFailure;
 import gavel.directory.Shards;
@@ -9,6 +8,7 @@ import gavel.ledger.archive.ShardLoader;
 import gavel.ledger.replication.ShardState;
 import gavel.ports.ObjectStore;
 import gavel.protocol.archive.RestorePlan;
+import gavel.protocol.directory.SalePlacement;
 import gavel.storage.ArchiveLoader;
 import gavel.storage.ScratchDatabase;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package gavel.cli.operator;
 
-import java.util.Collections;
 import gavel.accounts.ServedCluster;
 import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -179,7 +179,8 @@ final class ArchiveRestore {
     ExportedBooks books =
         judgement.needsBookings() || options.bookings != null ? books(judgement) : null;
     long lastEpoch =
-        Collections.max(List.of(
+        Collections.max(
+            List.of(
                 options.afterEpoch,
                 word.lastEpoch(),
                 lineage.lastEpoch(),
@@ -195,7 +196,8 @@ final class ArchiveRestore {
     out.printf(
         "The last entry%s is of %s. Whatever the lost cluster confirmed later may be gone.%n",
         until == 0 ? "" : " up to that time", Instant.ofEpochMilli(judgement.trial().lastStamp()));
-    RestorePlan plan = plan(sealed, books, nodes, lastEpoch).setTarget(destination.describe()).build();
+    RestorePlan plan =
+        plan(sealed, books, nodes, lastEpoch).setTarget(destination.describe()).build();
     return lineage.claim(plan, last);
   }
 
@@ -235,10 +237,7 @@ final class ArchiveRestore {
   }
 
   private RestorePlan.Builder plan(
-      Holdings holdings,
-      @Nullable ExportedBooks books,
-      List<NodeRecord> nodes,
-      long lastEpoch) {
+      Holdings holdings, @Nullable ExportedBooks books, List<NodeRecord> nodes, long lastEpoch) {
     long known = Math.max(lastEpoch, books == null ? 0 : books.lastEpoch());
     int replicas = Objects.requireNonNullElse(options.replicas, 0);
     RestorePlan.Builder plan =

@@ -1,20 +1,18 @@
 package gavel.cli.operator;
 
-import gavel.protocol.auction.BooksGiven;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Optional;
 import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
+import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -88,13 +86,19 @@ final class HouseBookings {
     return !sources.isEmpty() && sources.stream().allMatch(it -> Files.isDirectory(it.path));
   }
 
-  /** Each says which receiver booked it, unless both did. Those are taken out of {@code houses}, which has the time of the address of each. */
+  /**
+   * Each says which receiver booked it, unless both did. Those are taken out of {@code houses},
+   * which has the time of the address of each.
+   */
   static List<Settlement> withReceivers(List<Settlement> clusters, Map<Settlement, Long> houses) {
     List<Settlement> all = new ArrayList<>();
     for (Settlement each : clusters) {
-      all.add(houses.remove(each) != null ? each : each.toBuilder().setBookedByHouse(false).build());
+      all.add(
+          houses.remove(each) != null ? each : each.toBuilder().setBookedByHouse(false).build());
     }
-    houses.forEach((each, givenAt) -> all.add(each.toBuilder().setBookedByHouse(true).setAddressGivenAt(givenAt).build()));
+    houses.forEach(
+        (each, givenAt) ->
+            all.add(each.toBuilder().setBookedByHouse(true).setAddressGivenAt(givenAt).build()));
     return oldestFirst(all.stream());
   }
 

@@ -1,10 +1,10 @@
 package gavel.cli.operator;
 
-import gavel.protocol.Epoch;
 import gavel.accounts.Bookings;
 import gavel.accounts.LatestBookings;
 import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Inspect;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package gavel.cli.operator;
 
-import java.util.HashMap;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
@@ -20,6 +19,7 @@ import gavel.protocol.directory.SalePlacement;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,7 +96,9 @@ final class Reconciling {
             String.join(" and ", left), obstacle(survey, held));
         return books;
       }
-      if (isLastWord && (allSay(survey, held, LostAddress.ADVICE) || allSay(survey, held, Marks.AWAITS_FORMER))) {
+      if (isLastWord
+          && (allSay(survey, held, LostAddress.ADVICE)
+              || allSay(survey, held, Marks.AWAITS_FORMER))) {
         throw new CommandFailure(obstacle(survey, held));
       }
       if (isLastWord && allSay(survey, held, Marks.AWAITS_EXPORT)) {
@@ -188,7 +190,9 @@ final class Reconciling {
     return holds;
   }
 
-  /** One that is recorded gets a revision of today, which must not hide those that came after it. */
+  /**
+   * One that is recorded gets a revision of today, which must not hide those that came after it.
+   */
   private void recordLostAddresses(ExportedBooks books) throws InterruptedException {
     Map<String, Long> recorded = new HashMap<>();
     for (HandOver each : HandOver.among(books.marks())) {

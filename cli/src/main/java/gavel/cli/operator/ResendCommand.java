@@ -166,7 +166,10 @@ public final class ResendCommand implements Callable<Integer> {
   }
 
   private Reconcile.Builder request(int shard) {
-    return Reconcile.newBuilder().setShard(shard).setResendHouse(house == null ? "" : house).setResendSince(since == null ? 0 : since.toEpochMilli());
+    return Reconcile.newBuilder()
+        .setShard(shard)
+        .setResendHouse(house == null ? "" : house)
+        .setResendSince(since == null ? 0 : since.toEpochMilli());
   }
 
   private void resend(Owners owners, SalePlacement sale) throws InterruptedException {

@@ -1,7 +1,5 @@
 package gavel.cli.operator;
 
-import java.util.ArrayList;
-import gavel.protocol.directory.SalePlacement;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
@@ -11,11 +9,12 @@ import gavel.cli.CommandFailure;
 import gavel.ledger.settlement.HandOver;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.directory.SalePlacement;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine.Option;
 
@@ -36,11 +35,14 @@ final class Shortfall {
   /** What the receiver must confirm to be all. */
   BooksGiven toConfirm(ExportedBooks books) {
     return BooksGiven.newBuilder()
-            .setId(new SecureRandom().nextLong(1, Long.MAX_VALUE))
-            .setAt(Instant.now().toEpochMilli())
-            .setBookings(books.size())
-            .setDigest(books.digest())
-            .setByMark(!books.bundled() && !accepted).setIncomplete(accepted).addAllIncompleteHouses(acceptedHouses).build();
+        .setId(new SecureRandom().nextLong(1, Long.MAX_VALUE))
+        .setAt(Instant.now().toEpochMilli())
+        .setBookings(books.size())
+        .setDigest(books.digest())
+        .setByMark(!books.bundled() && !accepted)
+        .setIncomplete(accepted)
+        .addAllIncompleteHouses(acceptedHouses)
+        .build();
   }
 
   /** The ledgers may know nothing of a house's receiver, but the cluster's books name each one. */
@@ -51,9 +53,7 @@ final class Shortfall {
       throw new CommandFailure(
           ("the bookings lack what houses' own accounts systems have booked. Give %s. If there is no"
                   + " such export, give --incomplete-house-bookings HOUSE")
-              .formatted(
-unexported.stream()                      .map(Shortfall::optionFor)
-                      .collect(joining(", and "))));
+              .formatted(unexported.stream().map(Shortfall::optionFor).collect(joining(", and "))));
     }
   }
 
@@ -79,7 +79,7 @@ unexported.stream()                      .map(Shortfall::optionFor)
             throw new CommandFailure(
                 ("the bookings are incomplete: they have %d lots of sale %s, of which %d were"
                         + " settled. Give whole ones, or if there are none, --incomplete-bookings or"
- + " --incomplete-house-bookings")
+                        + " --incomplete-house-bookings")
                     .formatted(found, sale, settled));
           }
         });

@@ -43,7 +43,9 @@ public final class VouchCommand implements Callable<Integer> {
   /** For owners to find that the archive has left the books nothing to add. */
   private static final Duration RELEASE_WAIT = Duration.ofSeconds(15);
 
-  /** Each waits 3 s for a node that is silent, and not at all for one that refuses the connection. */
+  /**
+   * Each waits 3 s for a node that is silent, and not at all for one that refuses the connection.
+   */
   private static final int SURVEYS = 10;
 
   @Spec CommandSpec spec;

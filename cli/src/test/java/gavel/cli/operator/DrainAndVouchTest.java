@@ -188,7 +188,8 @@ class DrainAndVouchTest {
         replica
             .setOwner(owner)
             .setLeader(name)
-            .setProven(awaited.isEmpty()).setLastIndex(1).addAllVoters(awaited)
+            .setProven(awaited.isEmpty())
+            .addAllVoters(awaited)
             .addVoters(name)
             .addAllDisputes(disputes);
         var record = inspection.addShardsBuilder().setShard(shard).setIndex(1);

@@ -1,10 +1,10 @@
 package gavel.ports;
 
-import java.util.stream.Stream;
 import gavel.protocol.auction.FeedEvent;
 import gavel.protocol.house.Endpoint;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The way out to the URLs that houses give. Each has its own share of calls. None blocks. */

@@ -1,7 +1,7 @@
 package gavel.protocol;
 
-import java.time.Instant;
 import gavel.protocol.house.Endpoint;
+import java.time.Instant;
 
 /** A house is known to have its own accounts system, but a recovery has lost where that is. */
 public final class LostAddress {

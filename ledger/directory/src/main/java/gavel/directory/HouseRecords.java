@@ -97,9 +97,7 @@ public final class HouseRecords {
   public boolean precedesSalesIn(HouseChange change, int shard) {
     Fact first = shardsOf(change.getHouse()).get(shard);
     Fact recorded = factUnderKeyOf(change);
-    return first != null
-        && recorded != null
-        && recorded.getRevision() < SaleLists.position(first);
+    return first != null && recorded != null && recorded.getRevision() < SaleLists.position(first);
   }
 
   /** Up to {@code max} of a house's changes after a revision, oldest first. */

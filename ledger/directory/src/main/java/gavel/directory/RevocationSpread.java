@@ -1,7 +1,5 @@
 package gavel.directory;
 
-import org.jspecify.annotations.Nullable;
-import gavel.protocol.house.HouseBidder;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
@@ -10,6 +8,7 @@ import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.ShardRecord;
+import gavel.protocol.house.HouseBidder;
 import gavel.protocol.wire.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,11 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back the answer to a revocation until most nodes of each shard with the house's sales have
  * it on their disks. A shard that is then cut off from the directory takes commands only while it
- * has one of those nodes, from which its gateways read the list. The archive must have it too. A house's bar or erasure waits for the archive alone.
+ * has one of those nodes, from which its gateways read the list. The archive must have it too. A
+ * house's bar or erasure waits for the archive alone.
  */
 final class RevocationSpread {
   private static final long LOOK_NANOS = 40_000_000;

@@ -1,6 +1,5 @@
 package gavel.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +31,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every disk is lost, and running nodes load the archive. */
@@ -352,7 +352,8 @@ class ArchiveRestoreTest {
   void aRevocationIsConfirmedOnlyOnceARestoreWouldHaveIt() throws IOException {
     var revocation = Revocation.newBuilder().setHouse(Messages.HOUSE).setName("ann").setKey("k");
 
-    assertThat(archivedOnceConfirmed(Ask.newBuilder().setRevoke(revocation))).anyMatch(Fact::hasRevocation);
+    assertThat(archivedOnceConfirmed(Ask.newBuilder().setRevoke(revocation)))
+        .anyMatch(Fact::hasRevocation);
   }
 
   @ParameterizedTest
@@ -361,7 +362,8 @@ class ArchiveRestoreTest {
     var change = HouseChange.newBuilder().setHouse(Messages.HOUSE).setKey("k");
     change.getBidderBuilder().setBidder("ann").setStatus(status).setErases(erases);
 
-    assertThat(archivedOnceConfirmed(Ask.newBuilder().setChangeHouse(change))).anyMatch(Fact::hasHouseChange);
+    assertThat(archivedOnceConfirmed(Ask.newBuilder().setChangeHouse(change)))
+        .anyMatch(Fact::hasHouseChange);
   }
 
   private static List<Fact> archivedOnceConfirmed(Ask.Builder ask) throws IOException {
@@ -378,11 +380,10 @@ class ArchiveRestoreTest {
 
   private static boolean confirms(ArchivedSale sale, Ask.Builder ask) {
     List<Answer> answers = new ArrayList<>();
-    sale.operator.ask(
-        sale.machines.getFirst().name, ask, answers::add);
+    sale.operator.ask(sale.machines.getFirst().name, ask, answers::add);
     sale.await(() -> !answers.isEmpty());
     Answer answer = answers.getFirst();
-return (answer.hasRevocation() || answer.hasHouse()) && !answer.getSpreading();
+    return (answer.hasRevocation() || answer.hasHouse()) && !answer.getSpreading();
   }
 
   private static void addWebhook(ArchivedSale sale) {

@@ -63,15 +63,20 @@ final class HouseChanges {
                 call.step(
                     () -> {
                       Answer answer = recorded(outcome);
-HousePage house = answer.getHouse();
+                      HousePage house = answer.getHouse();
                       HouseChange first = house.getChanges(0);
                       if (!HouseEdit.isCopy(asked.build(), first)) {
                         throw new Problem(
                             422, "key_reused", "the key was used for another request");
                       }
-if (!answer.getSpreading()) {
-HouseShards.awaitChange(call, house, first, () -> call.reply(render.apply(first)));
-} else if (call.isOverdue()) { throw HouseShards.notEverywhereYet(); } else { commit(call, asked, render); }
+                      if (!answer.getSpreading()) {
+                        HouseShards.awaitChange(
+                            call, house, first, () -> call.reply(render.apply(first)));
+                      } else if (call.isOverdue()) {
+                        throw HouseShards.notEverywhereYet();
+                      } else {
+                        commit(call, asked, render);
+                      }
                     }));
   }
 

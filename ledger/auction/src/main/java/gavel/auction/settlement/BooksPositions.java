@@ -1,18 +1,17 @@
 package gavel.auction.settlement;
 
-import gavel.protocol.auction.OwnerCommand.HouseReceiver;
-import java.util.Objects;
-import gavel.protocol.auction.store.WatchedBooks;
-import gavel.protocol.house.HouseState;
+import gavel.auction.state.AccountsAddresses;
 import gavel.auction.state.Keys;
 import gavel.auction.state.WorkingSet;
-import gavel.auction.state.AccountsAddresses;
 import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.OwnerCommand;
-import gavel.protocol.auction.store.ShardRecord;
+import gavel.protocol.auction.OwnerCommand.HouseReceiver;
+import gavel.protocol.auction.store.WatchedBooks;
+import gavel.protocol.house.HouseState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -65,7 +64,8 @@ public record BooksPositions(WorkingSet workingSet) {
         WatchedBooks.getDefaultInstance());
   }
 
-  private void save(HouseReceiver of, List<BooksPosition> reached, List<BooksPosition> beforeResend) {
+  private void save(
+      HouseReceiver of, List<BooksPosition> reached, List<BooksPosition> beforeResend) {
     if (of.getHouse().isEmpty()) {
       workingSet.shard.state.clearBooksReached().addAllBooksReached(reached);
       workingSet.shard.state.clearBooksBeforeResend().addAllBooksBeforeResend(beforeResend);

@@ -1,6 +1,5 @@
 package gavel.auction.settlement;
 
-import gavel.protocol.auction.OwnerCommand.HouseReceiver;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Shard;
 import gavel.auction.state.WorkingSet;
@@ -8,6 +7,7 @@ import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.Dispute;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.OwnerCommand.HouseReceiver;
 import gavel.protocol.auction.Settlement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -86,7 +86,8 @@ public final class Disputes {
         .setSequence(PendingSettlements.told(settlement))
         .clearPublicSequence()
         .clearSequenceLost()
-        .clearBookedByHouse().clearAddressGivenAt()
+        .clearBookedByHouse()
+        .clearAddressGivenAt()
         .build();
   }
 

@@ -1,12 +1,12 @@
 package gavel.auction.settlement;
 
-import gavel.protocol.auction.OwnerCommand.HouseReceiver;
 import static gavel.auction.OwnerCommands.command;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.OwnerCommands;
 import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.OwnerCommand;
+import gavel.protocol.auction.OwnerCommand.HouseReceiver;
 import gavel.protocol.auction.Settlement;
 import java.util.List;
 
@@ -21,10 +21,12 @@ public final class SettlementCommands {
 
   /** {@link OwnerCommands#settled}, with where the books stood. */
   public static ByteString settled(
-      HouseReceiver at, List<Long> sequences, List<BooksPosition> reached, List<BooksPosition> passed) {
+      HouseReceiver at,
+      List<Long> sequences,
+      List<BooksPosition> reached,
+      List<BooksPosition> passed) {
     var settled = OwnerCommand.Settled.newBuilder().addAllSequences(sequences);
-    return command(
-        about(at).setSettled(settled.addAllReached(reached).addAllPassed(passed)));
+    return command(about(at).setSettled(settled.addAllReached(reached).addAllPassed(passed)));
   }
 
   /** The receiver has answered 422 to this pending settlement. */

@@ -1,7 +1,7 @@
 package gavel.auction.state;
 
-import gavel.protocol.auction.Settlement;
 import gavel.protocol.LostAddress;
+import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.FormerAccounts;
 import gavel.protocol.house.HouseChange;

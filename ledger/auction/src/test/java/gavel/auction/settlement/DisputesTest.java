@@ -1,6 +1,5 @@
 package gavel.auction.settlement;
 
-import static gavel.auction.settlement.SettlementCommands.CLUSTERS_RECEIVER;
 import static gavel.auction.Saleroom.accepted;
 import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.code;
@@ -17,6 +16,7 @@ import static gavel.auction.settlement.Histories.reoffer;
 import static gavel.auction.settlement.Histories.reofferedAs9000;
 import static gavel.auction.settlement.Histories.sell;
 import static gavel.auction.settlement.Histories.sendable;
+import static gavel.auction.settlement.SettlementCommands.CLUSTERS_RECEIVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.auction.OwnerCommands;
@@ -236,7 +236,8 @@ class DisputesTest {
     BooksPosition withVoid = reach(1, 1);
     Settlement charge = sendable(sell(room, "1-R", "ann")).getFirst();
 
-    assertThat(room.machine.clearance().presumedBy(charge, CLUSTERS_RECEIVER)).containsExactly(withVoid);
+    assertThat(room.machine.clearance().presumedBy(charge, CLUSTERS_RECEIVER))
+        .containsExactly(withVoid);
   }
 
   @Test
@@ -245,7 +246,8 @@ class DisputesTest {
     reach(1, 4);
     room.entry(SettlementCommands.resending(true, List.of()));
     BooksPosition during = reach(2, 1);
-    assertThat(room.machine.clearance().booksPositions(CLUSTERS_RECEIVER)).containsExactly(before, during);
+    assertThat(room.machine.clearance().booksPositions(CLUSTERS_RECEIVER))
+        .containsExactly(before, during);
 
     room.entry(SettlementCommands.resending(false, List.of()));
 
@@ -261,7 +263,8 @@ class DisputesTest {
 
   private BooksPosition reach(long run, long bookings) {
     var position = BooksPosition.newBuilder().setRun(run).setBookings(bookings).build();
-    room.entry(SettlementCommands.settled(CLUSTERS_RECEIVER, List.of(), List.of(position), List.of()));
+    room.entry(
+        SettlementCommands.settled(CLUSTERS_RECEIVER, List.of(), List.of(position), List.of()));
     return position;
   }
 

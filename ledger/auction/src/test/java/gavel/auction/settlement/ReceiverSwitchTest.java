@@ -1,6 +1,5 @@
 package gavel.auction.settlement;
 
-import gavel.protocol.LostAddress;
 import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
@@ -9,13 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.house.HouseDesk;
+import gavel.protocol.LostAddress;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.house.Replaced;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A house gives its own receiver at 19:10, and a recovery loses the shard's copy of that. */

@@ -1,9 +1,9 @@
 package gavel.ledger.archive;
 
-import gavel.protocol.Epoch;
-import gavel.directory.Shards;
 import com.google.protobuf.ByteString;
+import gavel.directory.Shards;
 import gavel.ports.ObjectStore;
+import gavel.protocol.Epoch;
 import gavel.protocol.archive.LoadReport;
 import gavel.protocol.archive.Remarks;
 import gavel.protocol.archive.RestorePlan;

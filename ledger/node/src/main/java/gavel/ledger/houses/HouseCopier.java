@@ -6,7 +6,6 @@ import gavel.directory.Shards;
 import gavel.ledger.Services;
 import gavel.ledger.requests.Owner;
 import gavel.ledger.settlement.HandOver;
-import gavel.protocol.LostAddress;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.wire.Reply.Status;
@@ -94,7 +93,8 @@ final class HouseCopier {
   }
 
   private HouseChange.Builder forShard(HouseChange change, HouseRecords directory) {
-    var copy = HandOver.asCopied(change).toBuilder().clearBy().clearKey().clearDigest().clearReason();
+    var copy =
+        HandOver.asCopied(change).toBuilder().clearBy().clearKey().clearDigest().clearReason();
     if (change.getWebhook().hasEndpoint()) {
       // So that a PUT which changes nothing still ends the webhook's rest.
       copy.getWebhookBuilder().getEndpointBuilder().setRevision(change.getRevision());

@@ -1,6 +1,5 @@
 package gavel.ledger.requests;
 
-import java.util.TreeSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Logs the bookings that an operator gives a shard's owner after a vouch, or a resend. */
@@ -58,10 +58,16 @@ public final class Reconciler {
     } else if (auction.format() < 3) {
       reply.accept(unavailable(request, "waits until every ledger node has been upgraded"));
     } else if (request.hasResending()) {
-      var to = OwnerCommand.HouseReceiver.newBuilder().setHouse(request.getResendHouse()).setSince(request.getResendSince()).build();
+      var to =
+          OwnerCommand.HouseReceiver.newBuilder()
+              .setHouse(request.getResendHouse())
+              .setSince(request.getResendSince())
+              .build();
       owner.enqueue(
-          to.getHouse().isEmpty() ? SettlementCommands.resending(
-              request.getResending(), HandOver.marksMade(auction.houses().all())) : SettlementCommands.resendingTo(to, request.getResending()),
+          to.getHouse().isEmpty()
+              ? SettlementCommands.resending(
+                  request.getResending(), HandOver.marksMade(auction.houses().all()))
+              : SettlementCommands.resendingTo(to, request.getResending()),
           (status, _) ->
               reply.accept(
                   status == Status.OK
@@ -177,11 +183,16 @@ public final class Reconciler {
       return OwnerCommands.booksRead(request.getEpoch());
     }
     List<Settlement> marks = request.getMarksList();
-    BooksGiven.Builder given = request.getToConfirm().toBuilder().clearIncomplete().clearIncompleteHouses().setEpoch(request.getEpoch());
+    BooksGiven.Builder given =
+        request.getToConfirm().toBuilder()
+            .clearIncomplete()
+            .clearIncompleteHouses()
+            .setEpoch(request.getEpoch());
     // No export has the marks of a recovery that the shard has yet to hear of.
     BooksGiven recovery = Objects.requireNonNullElse(auction.unconfirmedBooks(), given.build());
     Set<String> unshown = unshown(owner, recovery);
-    if (request.getToConfirm().getIncomplete() || marks.contains(Marks.of(recovery, request.getShard()))) {
+    if (request.getToConfirm().getIncomplete()
+        || marks.contains(Marks.of(recovery, request.getShard()))) {
       BooksGiven read =
           recovery.toBuilder().setEpoch(Math.min(recovery.getEpoch(), request.getEpoch())).build();
       return OwnerCommands.booksRead(

@@ -1,7 +1,5 @@
 package gavel.ledger.restore;
 
-import java.util.TreeSet;
-import gavel.ports.Release;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
@@ -17,6 +15,7 @@ import gavel.ledger.replication.ShardState;
 import gavel.ledger.requests.Reconciler;
 import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
+import gavel.ports.Release;
 import gavel.protocol.Epoch;
 import gavel.protocol.LostAddress;
 import gavel.protocol.auction.BooksGiven;
@@ -44,6 +43,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 
 /**
@@ -214,13 +214,17 @@ public final class Restore {
   /** With books to confirm, every shard is held until they are known to be whole. */
   public void booksRead(Optional<BooksGiven> toConfirm) {
     ByteString[] commands =
-        toConfirm.map(this::hold).orElse(List.of(OwnerCommands.booksRead(epoch))).toArray(ByteString[]::new);
+        toConfirm
+            .map(this::hold)
+            .orElse(List.of(OwnerCommands.booksRead(epoch)))
+            .toArray(ByteString[]::new);
     homes.stream().filter(this::votesIn).forEach(shard -> apply(state(shard), commands));
   }
 
   private List<ByteString> hold(BooksGiven given) {
     Set<String> houses =
-        new TreeSet<>(((DirectoryMachine) state(Shards.DIRECTORY).machine()).houses().accounts().keySet());
+        new TreeSet<>(
+            ((DirectoryMachine) state(Shards.DIRECTORY).machine()).houses().accounts().keySet());
     given.getIncompleteHousesList().forEach(houses::remove);
     BooksGiven restore =
         given.toBuilder()

@@ -1,8 +1,5 @@
 package gavel.ledger.settlement;
 
-import gavel.protocol.auction.OwnerCommand.HouseReceiver;
-import java.util.function.Supplier;
-import gavel.protocol.auction.Settlement;
 import com.google.protobuf.ByteString;
 import gavel.auction.settlement.Clearance;
 import gavel.auction.settlement.SettlementCommands;
@@ -12,20 +9,23 @@ import gavel.ports.SettlementSink;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.ports.SettlementSink.Position;
 import gavel.protocol.auction.BooksPosition;
+import gavel.protocol.auction.OwnerCommand.HouseReceiver;
+import gavel.protocol.auction.Settlement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices when a bundled receiver, the cluster's or a house's, loses what it has confirmed. The entry that settles a lot also
- * logs where the books stood, and the owner keeps asking whether they have passed through there.
- * Other receivers give no position, so their losses go unnoticed.
+ * Notices when a bundled receiver, the cluster's or a house's, loses what it has confirmed. The
+ * entry that settles a lot also logs where the books stood, and the owner keeps asking whether they
+ * have passed through there. Other receivers give no position, so their losses go unnoticed.
  */
 public final class BooksWatch {
   /** Begins the trouble that a shard reports meanwhile. */
@@ -47,7 +47,12 @@ public final class BooksWatch {
   private boolean lost;
   private long restsUntil = Long.MIN_VALUE;
 
-  BooksWatch(Clearance clearance, Loop loop, HouseReceiver receiver, Supplier<SettlementSink> sink, LongSupplier wallTime) {
+  BooksWatch(
+      Clearance clearance,
+      Loop loop,
+      HouseReceiver receiver,
+      Supplier<SettlementSink> sink,
+      LongSupplier wallTime) {
     this.clearance = clearance;
     this.loop = loop;
     this.receiver = receiver;

@@ -10,7 +10,8 @@ import gavel.protocol.house.Endpoint;
  * @param address of a house's own
  * @param books shared by those with one URL
  */
-record Destination(String house, Endpoint address, DeliveryWindow window, Troubles troubles, BooksWatch books) {
+record Destination(
+    String house, Endpoint address, DeliveryWindow window, Troubles troubles, BooksWatch books) {
   boolean isClusters() {
     return house.isEmpty();
   }

@@ -117,7 +117,9 @@ final class HandOvers {
 
     private void tellCluster() {
       String waitsFor = "the cluster's receiver must first book the hand-over to this house, but ";
-      send(services.accounts(), books.hearing(services.accounts(), ifBooked(services.accounts(), waitsFor, this::log)));
+      send(
+          services.accounts(),
+          books.hearing(services.accounts(), ifBooked(services.accounts(), waitsFor, this::log)));
     }
 
     private void log() {

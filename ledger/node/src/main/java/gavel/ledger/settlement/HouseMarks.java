@@ -1,9 +1,5 @@
 package gavel.ledger.settlement;
 
-import java.util.stream.Stream;
-import gavel.protocol.house.HouseState;
-import gavel.protocol.house.HouseChange;
-import gavel.protocol.house.FormerAccounts;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.state.AccountsAddresses;
@@ -18,6 +14,9 @@ import gavel.protocol.LostAddress;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.Endpoint;
+import gavel.protocol.house.FormerAccounts;
+import gavel.protocol.house.HouseChange;
+import gavel.protocol.house.HouseState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,10 +27,12 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Shuts a recovery's lost owners out of the houses' own receivers, by {@link Marks}. Every house
- * that has one is sent them, since the shard may have lost all trace of its sales. So are its former systems, which still take the charges of earlier lots.
+ * that has one is sent them, since the shard may have lost all trace of its sales. So are its
+ * former systems, which still take the charges of earlier lots.
  */
 final class HouseMarks {
   private static final long REST_MILLIS = 3000;
@@ -112,8 +113,9 @@ final class HouseMarks {
     receivers()
         .forEach(
             (house, present) ->
-Stream.concat(Stream.of(present), AccountsAddresses.inUse(addresses(house)))
-                  .forEach(it -> send(owner, given, new Receiver(house, it.getUrl()), it, present)));
+                Stream.concat(Stream.of(present), AccountsAddresses.inUse(addresses(house)))
+                    .forEach(
+                        it -> send(owner, given, new Receiver(house, it.getUrl()), it, present)));
   }
 
   /** Why the bookings cannot have every house's marks yet, or "" before that is known. */
@@ -131,7 +133,9 @@ Stream.concat(Stream.of(present), AccountsAddresses.inUse(addresses(house)))
       }
     }
     boolean allBooked =
-        receivers.entrySet().stream().flatMap(it -> awaited(it.getKey(), it.getValue())).allMatch(obstacles::containsKey);
+        receivers.entrySet().stream()
+            .flatMap(it -> awaited(it.getKey(), it.getValue()))
+            .allMatch(obstacles::containsKey);
     return !receivers.isEmpty() && allBooked ? Marks.AWAITS_EXPORT : "";
   }
 

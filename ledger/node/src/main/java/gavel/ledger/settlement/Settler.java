@@ -1,10 +1,5 @@
 package gavel.ledger.settlement;
 
-import gavel.protocol.auction.OwnerCommand.HouseReceiver;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import gavel.protocol.house.HouseState;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.settlement.Clearance;
@@ -18,14 +13,19 @@ import gavel.ports.SettlementSink;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.LostAddress;
 import gavel.protocol.auction.BooksGiven;
+import gavel.protocol.auction.OwnerCommand.HouseReceiver;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.Endpoint;
+import gavel.protocol.house.HouseState;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -62,7 +62,13 @@ public final class Settler {
     this.replica = replica;
     this.services = services;
     clearance = auction.clearance();
-    books = new BooksWatch(clearance, services.loop(), SettlementCommands.CLUSTERS_RECEIVER, services::accounts, replica::wallTime);
+    books =
+        new BooksWatch(
+            clearance,
+            services.loop(),
+            SettlementCommands.CLUSTERS_RECEIVER,
+            services::accounts,
+            replica::wallTime);
     destinations = List.of(destination("", Endpoint.getDefaultInstance(), books));
     booksCheck = new BooksCheck(auction, services, replica::wallTime, books);
     fenceProbe = new FenceProbe(clearance, services, replica::wallTime);
@@ -187,15 +193,20 @@ public final class Settler {
   }
 
   private BooksWatch watch(List<Destination> known, String house, String url) {
-    Predicate<Destination> isThere = it -> it.house().equals(house) && it.address().getUrl().equals(url);
+    Predicate<Destination> isThere =
+        it -> it.house().equals(house) && it.address().getUrl().equals(url);
     Supplier<SettlementSink> sink =
-        () -> sink(destinations.stream().filter(isThere).findFirst().orElseThrow(), replica.wallTime());
+        () ->
+            sink(
+                destinations.stream().filter(isThere).findFirst().orElseThrow(),
+                replica.wallTime());
     var receiver = HouseReceiver.newBuilder().setHouse(house).setUrl(url).build();
     return known.stream()
         .filter(isThere)
         .findFirst()
         .map(Destination::books)
-        .orElseGet(() -> new BooksWatch(clearance, services.loop(), receiver, sink, replica::wallTime));
+        .orElseGet(
+            () -> new BooksWatch(clearance, services.loop(), receiver, sink, replica::wallTime));
   }
 
   private boolean hasWork() {

@@ -1,11 +1,11 @@
 package gavel.ledger.settlement;
 
-import gavel.protocol.LostAddress;
-import gavel.protocol.house.HouseState;
-import gavel.protocol.house.Endpoint;
 import gavel.auction.state.AccountsAddresses;
 import gavel.ports.SettlementSink.Outcome;
+import gavel.protocol.LostAddress;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.house.Endpoint;
+import gavel.protocol.house.HouseState;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Predicate;

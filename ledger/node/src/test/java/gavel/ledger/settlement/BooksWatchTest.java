@@ -26,7 +26,13 @@ class BooksWatchTest {
     apply(OwnerCommands.upgrade());
     apply(SettlementCommands.resending(true, List.of(new HandOver("north", 1, 1).mark())));
     apply(OwnerCommands.settled(List.of(1L)));
-    var watch = new BooksWatch(auction.clearance(), new AtOnce(), CLUSTERS_RECEIVER, () -> new Books(bundled), () -> 0);
+    var watch =
+        new BooksWatch(
+            auction.clearance(),
+            new AtOnce(),
+            CLUSTERS_RECEIVER,
+            () -> new Books(bundled),
+            () -> 0);
 
     watch.drive(1, 1);
     apply(watch.settled(List.of()));
