@@ -145,7 +145,7 @@ Each time all 2,000,001 open lots came back, and none of 29 booked lots was miss
 ## Tests
 
 Every second seed of the simulator has an archive, whose store goes down, slows and loses replies. At random moments the whole archive is restored in memory: it must have every booked close, and the same bytes as any replica at that entry.
-`ArchiveTest` and `ArchiveRestoreTest` script the rest, and `ArchiveIT` runs real processes.
+The simulator's `Archive*Test` classes script the rest, and `ArchiveIT` runs real processes.
 
 `testing/archive-drills/run` has the longer plays. These passed on a folder and on SeaweedFS 4.18: a restore whose command and nodes are killed again and again, a frozen cluster that wakes after a restore and a rival, and a vouch with no bookings.
 A store that is down, slow and losing replies was played on SeaweedFS. A damaged segment, old disks, and a power cut with silent nodes were played on a folder.

@@ -12,4 +12,4 @@ Deferring only the adoption would have let the script finish, but the restarted 
 
 **Limit.** Moving or dropping an archive is unhealthy until `gavel archive --renew`, as is adding one after a drop. Those restarts must wait for `/readyz` alone.
 
-**Test.** `ArchiveTest.aFirstArchiveBeginsOnceEveryLedgerHasItAndHoldsNothingUpUntilThen`.
+**Test.** `ArchivePolicyTest.aFirstArchiveBeginsOnceEveryLedgerHasItAndHoldsNothingUpUntilThen`.

@@ -10,4 +10,4 @@
 
 **Cost.** A folder has no order, so each page scans the stream's whole directory. Pages are of 50,000 names for that reason: with 10,000, finding the end of a day-old run would have taken over 40 scans.
 
-**Test.** `ArchiveTest.noListingGrowsWithTheArchive`.
+**Test.** `ArchiveUpkeepTest.noListingGrowsWithTheArchive`.

@@ -10,4 +10,4 @@
 
 **Cost.** A running node with no replicas is not waited for either. If it comes to own a shard without the option, that shard settles nothing, and the status says why.
 
-**Test.** `ArchiveTest.aFirstArchiveDoesNotWaitForALedgerThatWasLostAndReplaced`.
+**Test.** `ArchivePolicyTest.aFirstArchiveDoesNotWaitForALedgerThatWasLostAndReplaced`.

@@ -12,4 +12,4 @@ Comparing entries' digests was rejected: the entry has often left the memory by 
 
 **Cost.** One more note at each change of owner. A run that 0.5.0 wrote has no tenure, and is compared by terms until its shard has a newer one.
 
-**Test.** `ArchiveTest.oldDisksThatFormedAGroupNeverSettle`.
+**Test.** `ArchivePowerCutTest.oldDisksThatFormedAGroupNeverSettle`.

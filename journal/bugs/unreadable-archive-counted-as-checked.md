@@ -10,4 +10,4 @@
 
 **Cost.** Damage at the archive's very end used to mend itself at the next change of owner. It now holds up that shard's settlements until the renewal.
 
-**Tests.** `ArchiveTest.ownersThatCannotReadTheArchiveSettleOnlyOnceItIsRenewed` and `oldDisksThatFormedAGroupNeverSettle`.
+**Tests.** `ArchivePolicyTest.ownersThatCannotReadTheArchiveSettleOnlyOnceItIsRenewed` and `oldDisksThatFormedAGroupNeverSettle`.

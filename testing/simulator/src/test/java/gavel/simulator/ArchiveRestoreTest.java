@@ -66,8 +66,7 @@ class ArchiveRestoreTest {
     var sale = new ArchivedSale(millis, 3);
     long price = sale.bid();
     sale.awaitArchived();
-    sale.machines.forEach(machine -> machine.stop(false));
-    sale.machines.forEach(sale::empty);
+    sale.loseEveryDisk();
     sale.world.run(500);
     ClusterLineage.Claim claim = sale.claim(sale.machines, 0);
     sale.order(sale.machines, claim);
@@ -104,10 +103,8 @@ class ArchiveRestoreTest {
   @ValueSource(ints = {1, 2, 3})
   void aFrozenClusterThatWakesSealedCallsNoReceiverOrWebhook(int seed) throws IOException {
     var sale = new ArchivedSale(seed, 3);
-    sale.cluster.receiver.health = Receiver.Health.DOWN;
     addWebhook(sale);
-    Lot closed = sale.closeOne();
-    sale.awaitArchived();
+    Lot closed = sale.pendingClose();
     List<SimProcess> frozen =
         sale.machines.stream().map(it -> Objects.requireNonNull(it.running()).process()).toList();
     frozen.forEach(SimProcess::pause);
@@ -140,7 +137,7 @@ class ArchiveRestoreTest {
     var sale = new ArchivedSale(3, 3);
     long price = sale.bid();
     sale.awaitArchived();
-    sale.machines.forEach(machine -> machine.stop(false));
+    sale.cutPower();
     sale.world.run(100);
     var parents = new TreeMap<>(sale.store.objects);
     sale.loseEverythingAndRestore();
@@ -151,7 +148,7 @@ class ArchiveRestoreTest {
       sale.awaitArchived();
     } else {
       sale.awaitArchived();
-      sale.machines.forEach(machine -> machine.stop(false));
+      sale.cutPower();
       sale.world.run(100);
       sale.store.objects.keySet().removeIf(it -> it.contains("/runs/") && !parents.containsKey(it));
     }
@@ -192,8 +189,7 @@ class ArchiveRestoreTest {
   @Test
   void aSaleThatTheDirectorysArchiveLacksIsFoundInItsShard() throws IOException {
     var sale = new ArchivedSale(4, 3);
-    sale.awaitArchived();
-    Set<String> before = Set.copyOf(sale.store.objects.keySet());
+    Set<String> before = sale.archivedObjects();
     List<String> sales = List.of("a", "b", "c", "d");
     sales.forEach(sale::open);
     sale.awaitArchived();
@@ -219,8 +215,7 @@ class ArchiveRestoreTest {
     var bar = HouseBidder.newBuilder().setStatus(HouseBidder.Status.BARRED);
     change(sale, HouseChange.newBuilder().setBidder(bar.setBidder("ann")));
     change(sale, HouseChange.newBuilder().setWebhook(webhook.setId("old")));
-    sale.awaitArchived();
-    Set<String> before = Set.copyOf(sale.store.objects.keySet());
+    Set<String> before = sale.archivedObjects();
     change(sale, HouseChange.newBuilder().setBidder(bar.setBidder("ben")));
     change(sale, HouseChange.newBuilder().setWebhook(webhook.clone().setDeleted(true)));
     change(sale, HouseChange.newBuilder().setWebhook(webhook.setId("new")));
@@ -263,7 +258,7 @@ class ArchiveRestoreTest {
   /** Of all that the directory's owner has archived, only these objects are left. */
   private static void stopWithTheDirectoryBehind(ArchivedSale sale, Set<String> kept)
       throws IOException {
-    sale.machines.forEach(machine -> machine.stop(false));
+    sale.cutPower();
     sale.world.run(100);
     String stream =
         sale.holdings(0).sources().firstEntry().getValue().getRun().replaceAll(".*-", "");
@@ -285,8 +280,7 @@ class ArchiveRestoreTest {
     sale.store.objects.keySet().stream()
         .filter(it -> damaged && it.contains("/log/") && !earlier.contains(it))
         .forEach(sale.store.damaged::add);
-    sale.machines.forEach(machine -> machine.stop(false));
-    sale.machines.forEach(sale::empty);
+    sale.loseEveryDisk();
 
     assertThat(sale.holdings(until).needsBookings()).isTrue();
     assertThatThrownBy(() -> sale.holdings(World.EPOCH)).hasMessageContaining("no snapshot");
@@ -306,8 +300,7 @@ class ArchiveRestoreTest {
     }
     for (var price : prices.entrySet()) {
       sale.awaitArchived();
-      sale.machines.forEach(machine -> machine.stop(false));
-      sale.machines.forEach(sale::empty);
+      sale.loseEveryDisk();
       sale.finish(sale.machines, sale.claim(sale.machines, price.getKey()));
 
       assertThat(sale.view(LOT).getPrice()).isEqualTo(price.getValue());
@@ -317,10 +310,8 @@ class ArchiveRestoreTest {
   @Test
   void aLostClusterThatCannotReachTheStoreCallsNoReceiverOrWebhook() throws IOException {
     var sale = new ArchivedSale(1, 3);
-    sale.cluster.receiver.health = Receiver.Health.DOWN;
     addWebhook(sale);
-    Lot closed = sale.closeOne();
-    sale.awaitArchived();
+    Lot closed = sale.pendingClose();
     sale.store.health = SimStore.Health.DOWN;
     sale.claim(sale.machines, 0);
     sale.world.run(Deadlines.ARCHIVE_WAIT);
@@ -334,10 +325,8 @@ class ArchiveRestoreTest {
   @Test
   void aLiveClusterCallsThemAgainOnceTheStoreAnswers() {
     var sale = new ArchivedSale(1, 3);
-    sale.cluster.receiver.health = Receiver.Health.DOWN;
     addWebhook(sale);
-    Lot closed = sale.closeOne();
-    sale.awaitArchived();
+    Lot closed = sale.pendingClose();
     sale.store.health = SimStore.Health.DOWN;
     sale.world.run(20_000);
     sale.cluster.receiver.health = Receiver.Health.UP;
@@ -405,7 +394,7 @@ class ArchiveRestoreTest {
     sale.settleOne();
     sale.bid();
     sale.awaitArchived();
-    sale.machines.forEach(machine -> machine.stop(false));
+    sale.cutPower();
     sale.world.run(100);
     Map<Integer, RestorePlan.Source> sources = sale.holdings(0).sources();
     List<Long> whole = indexes(sale, sources);

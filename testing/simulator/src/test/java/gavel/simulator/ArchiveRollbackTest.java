@@ -21,7 +21,7 @@ class ArchiveRollbackTest {
   @ValueSource(ints = {1, 20})
   void currentDisksAreNotTakenForOldOnes(int ownersSince) {
     var sale = new ArchivedSale(1, 3);
-    Set<String> copy = copyOf(sale);
+    Set<String> copy = sale.archivedObjects();
     for (int i = 0; i < ownersSince; i++) {
       restartOwner(sale);
       sale.awaitArchived();
@@ -39,15 +39,13 @@ class ArchiveRollbackTest {
   @Test
   void aSealIsSeenThoughTheStoreHasFewerControlsThanItHad() throws IOException {
     var sale = new ArchivedSale(2, 3);
-    Set<String> copy = copyOf(sale);
+    Set<String> copy = sale.archivedObjects();
     var lineage = new ClusterLineage(sale.store);
     lineage.call(lineage.latest(""), sale.world.split());
     sale.world.run(15_000);
     sale.store.objects.keySet().retainAll(copy);
     sale.settleOne();
-    sale.cluster.receiver.health = Receiver.Health.DOWN;
-    Lot closed = sale.closeOne();
-    sale.awaitArchived();
+    Lot closed = sale.pendingClose();
     sale.claim(sale.machines, 0);
     sale.world.run(15_000);
     sale.cluster.receiver.health = Receiver.Health.UP;
@@ -59,10 +57,8 @@ class ArchiveRollbackTest {
   @Test
   void anIdleNodeSoonSeesThatTheStoreHasLostAPendingClose() {
     var sale = new ArchivedSale(3, 3);
-    Set<String> copy = copyOf(sale);
-    sale.cluster.receiver.health = Receiver.Health.DOWN;
-    Lot closed = sale.closeOne();
-    sale.awaitArchived();
+    Set<String> copy = sale.archivedObjects();
+    Lot closed = sale.pendingClose();
     sale.store.objects.keySet().retainAll(copy);
     sale.store.unwritable = name -> name.contains("/snapshots/");
     sale.world.run(Deadlines.ARCHIVE_WAIT);
@@ -75,10 +71,8 @@ class ArchiveRollbackTest {
   @Test
   void aPendingCloseThatTheStoreLostWaitsToBeArchivedAgain() {
     var sale = new ArchivedSale(3, 3);
-    Set<String> copy = copyOf(sale);
-    sale.cluster.receiver.health = Receiver.Health.DOWN;
-    Lot closed = sale.closeOne();
-    sale.awaitArchived();
+    Set<String> copy = sale.archivedObjects();
+    Lot closed = sale.pendingClose();
     sale.store.objects.keySet().retainAll(copy);
     sale.store.unwritable = name -> name.contains("/snapshots/");
     sale.bid();
@@ -101,7 +95,7 @@ class ArchiveRollbackTest {
     long before = sale.world.time();
     sale.world.run(1000);
     long lastKept = sale.bid();
-    Set<String> copy = copyOf(sale);
+    Set<String> copy = sale.archivedObjects();
     sale.bid();
     sale.awaitArchived();
     long until = within ? sale.world.time() : before;
@@ -109,8 +103,7 @@ class ArchiveRollbackTest {
     sale.store.objects.keySet().retainAll(copy);
     sale.settleOne();
     sale.awaitArchived();
-    sale.machines.forEach(machine -> machine.stop(false));
-    sale.machines.forEach(sale::empty);
+    sale.loseEveryDisk();
 
     assertThat(sale.holdings(until).gaps().stream().anyMatch(it -> it.contains("between")))
         .isEqualTo(within);
@@ -157,7 +150,7 @@ class ArchiveRollbackTest {
   }
 
   private static void vouchWithALaggingStore(ArchivedSale sale) {
-    Set<String> copy = copyOf(sale);
+    Set<String> copy = sale.archivedObjects();
     Machine survivor = sale.machines.getFirst();
     List<SimNetwork.Cut> cuts = Disaster.isolate(sale.cluster, survivor);
     sale.settleOne();
@@ -189,11 +182,6 @@ class ArchiveRollbackTest {
     sale.awaitArchived();
 
     assertThat(sale.holdings(until).gaps()).isNotEmpty();
-  }
-
-  private static Set<String> copyOf(ArchivedSale sale) {
-    sale.awaitArchived();
-    return Set.copyOf(sale.store.objects.keySet());
   }
 
   private static void restartOwner(ArchivedSale sale) {

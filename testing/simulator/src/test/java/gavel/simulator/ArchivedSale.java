@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.archive.ClusterLineage;
@@ -29,6 +30,8 @@ import java.util.function.Consumer;
 /** A cluster with an archive and one timed sale. Nobody ever gives it the bookings. */
 final class ArchivedSale {
   static final Lot LOT = new Lot("sale", "1");
+
+  static final int A_WHILE_MILLIS = 15_000;
 
   final World world;
   final Cluster cluster;
@@ -151,6 +154,40 @@ final class ArchivedSale {
     machine.start();
   }
 
+  /** The names that the store has once it has caught up. */
+  Set<String> archivedObjects() {
+    awaitArchived();
+    return Set.copyOf(store.objects.keySet());
+  }
+
+  /** A close that is archived, and waits only for the receiver, which is left down. */
+  Lot pendingClose() {
+    cluster.receiver.health = Receiver.Health.DOWN;
+    Lot closed = closeOne();
+    awaitArchived();
+    return closed;
+  }
+
+  void cutPower() {
+    machines.forEach(machine -> machine.stop(false));
+  }
+
+  void restartAll() {
+    cutPower();
+    machines.forEach(Machine::start);
+    world.run(A_WHILE_MILLIS);
+  }
+
+  void loseEveryDisk() {
+    cutPower();
+    machines.forEach(this::empty);
+  }
+
+  void vouchForDisks() {
+    Ask.Builder word = Ask.newBuilder().setNoOldDisks(Ask.Empty.getDefaultInstance());
+    machines.forEach(machine -> operator.ask(machine.name, word, _ -> {}));
+  }
+
   /** Seals the archive and claims it, as the command does. */
   ClusterLineage.Claim claim(List<Machine> onto, long until) throws IOException {
     var lineage = new ClusterLineage(store);
@@ -192,8 +229,7 @@ final class ArchivedSale {
   }
 
   void loseEverythingAndRestore() throws IOException {
-    machines.forEach(machine -> machine.stop(false));
-    machines.forEach(this::empty);
+    loseEveryDisk();
     finish(machines, claim(machines, 0));
   }
 
