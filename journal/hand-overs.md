@@ -29,7 +29,7 @@ The invariant is that **a house's address is sent no settlement until the archiv
 - A resend or a restore makes them again, since the cluster's receiver may then have other books.
 
 A recovery refuses unless each hand-over in the cluster's books is also in some house's export. For one that its directory lacks, it records an address with no URL. That sends the house's closes to no receiver, and
-holds the sales like any house whose marks are missing. `--incomplete-bookings` lifts the hold, and the house's charges still wait for its admin.
+holds the sales like any house whose marks are missing. `--incomplete-house-bookings` lifts the hold, and the house's charges still wait for its admin.
 
 The mark could have carried the URL and the secret, so that no admin is needed. But the cluster's receiver would then be able to sign charges to every house.
 
@@ -88,6 +88,5 @@ The owner adds it when it logs the hold, so old logs replay as before. It is sen
 ## Limits
 
 - Another house may take the id of a held house's lost sale, if the first export has no booking of it. The second export's bookings of that sale are then reported as not restored.
-- `--incomplete-bookings` releases all held houses, and not one alone.
 
 **Tests.** `HouseIT` has the refusals and one whole restore, in which another house settles meanwhile and the hold outlasts a restore from the archive. `HeldHouseTest` has the rules. `testing/house-drills/run` plays both rows above by a backup, by `--until` and by a vouch. The simulator's `ONE_SETTLEMENT` checks the order of the calls.

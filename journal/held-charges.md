@@ -67,7 +67,7 @@ while the receiver is down can arrive before the next check. Now the charge carr
 
 Books that 0.4.0 wrote are watched [from the upgrade](bugs/lost-books-unwatched.md).
 
-**What is left.** A house's own receiver gives no position, so its losses are not noticed. If it is given books of another history, a re-offer can be booked there beside the first sale. The resend's 422 shows it, and the house must credit one buyer.
+**What is left.** Any receiver but the bundled one gives no position, so its losses are not noticed. If it is given books of another history, a re-offer can be booked there beside the first sale. The resend's 422 shows it, and the house must credit one buyer.
 
 ## A separate attempt to break it
 

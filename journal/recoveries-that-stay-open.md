@@ -27,7 +27,11 @@ Since `x` may be any id, being right in A means refusing every new sale until No
 
 **A replaced close: no fix that keeps hammers falling.** A close that was announced and then lost with every disk that had it leaves no trace, so the lot closes again. That is prevented only if no close is announced until something outside the ledgers has it, and then an outage of that thing stops every sale.
 
-**Another receiver's lost books: not proven, and still open.** The table's argument is too strong. By the documented rules, a known id gets 2xx under any token and an unknown one gets 412 under a stale token, so a repeat with token 0 is a question that books nothing.
+**Another receiver's lost books: no fix short of sending everything again.** By the documented rules, an answer depends only on the tokens and on the booking with the request's own id.
+In run A the books lose booking X, as they do if a copy from just before X is put back and later charges are booked on top. In run B they lose nothing. Every request that is not for X gets one answer in both.
+X may be any booking, and the copy may be put back at any time, so a sender that misses no loss must go on asking about every booking. That is `gavel resend`, for ever.
+
+A watch for some losses is possible. By the same rules, a known id gets 2xx under any token and an unknown one gets 412 under a stale token, so a repeat with token 0 is a question that books nothing.
 That was tried by hand on the scripts' receiver, after a mark to restore its token:
 
 | The books | The answer for the last confirmed charge |

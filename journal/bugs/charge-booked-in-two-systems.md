@@ -20,6 +20,6 @@ An address that never booked a shard's [hand-over](../hand-overs.md) was sent no
 
 **Cost.** A house that only renames its system must say `replaces`, or earlier lots' adjustments wait. Its `failure` and the status say so.
 
-**What is left.** A recovery can [lose the move itself](lost-move-charged-twice.md), or fail to [fence a former system](former-system-was-not-fenced.md). A former address keeps its secret, since a new one is often meant to shut that system's keeper out of the next.
+**What followed.** A recovery could [lose the move itself](lost-move-charged-twice.md) or fail to [fence a former system](former-system-was-not-fenced.md), which also [lacked a new secret](former-system-lacked-the-new-secret.md).
 
 **Tests.** `HouseIT.anUnansweredChargeStaysWithTheSystemThatMayHaveBookedIt`, and `ReceiverSwitchTest`.

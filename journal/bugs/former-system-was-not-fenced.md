@@ -6,8 +6,14 @@
 
 **Cause.** Former addresses now get charges, but a recovery's marks went only to the present one.
 
-**Fix.** They get marks too, under other ids.
+**The first fix** sent them marks and did not wait, since a former system is often gone. One that was down during the recovery could still book a late call.
 
-**What is left.** The hold does not wait for those, since a former system is often gone, and every later recovery would then need `--incomplete-bookings`. One that is down during the recovery can still book a late call.
+**Fix.** The house is held until the exports have the marks of every address that can have been called. Gavel already had the word for a system that is gone, `replaces`, and it is needed once, not at each recovery.
 
-**Test.** `HouseIT.aRestoreShutsTheLostOwnersOutOfAFormerSystemToo`.
+- The addresses come from the directory, since a shard may have lost every sale of the house.
+- Only those with a hand-over in the books count, so a mistyped URL holds nothing up. Of two addresses in one export, only the newer counts.
+- Each URL has marks of its own. At first only former ones did. The test then gave a former system's URL for a moment, it booked the present one's marks, and its export could have passed for that one's.
+
+**Cost.** A house that shut a system down and never said `replaces` is held after a recovery until its admin does. Its `failure` says so.
+
+**Test.** `HouseIT.aHouseIsHeldUntilItsFormerSystemIsFencedOrReplaced`.

@@ -4,10 +4,27 @@
 
 **How it showed.** After a backup, a lot was booked in one system, and the house moved to another. Once the backup was restored, the lot's adjustment went to the second.
 
-**Cause.** A lost address had only the recovery's time, so the first system's lots were taken to end with the backup.
+**Cause.** A lot's system was worked out from the time of its close and the times of the moves, which are what a recovery loses. The exports say which system booked each charge, and that was thrown away as they were merged.
 
-**Fix.** The hand-over in the books has the move's revision, and revisions follow the time. A shard's copy of a lost address now has that time.
+**The first fix** gave a lost address the time in its hand-over. That left four ways to the wrong system:
 
-**What is left.** If the first system's address is lost too, its lots go to the newest, because an admin gives only that one again. So does a lot that closed in the moment between the `PUT` and its shard's copy. Keeping with each booking which export had it would mend the second, and was not built.
+- Both addresses were lost, and the admin gave only the newest again.
+- The lot closed between the `PUT` and its shard's copy.
+- The lot was pending at an unused address, and the lost history had moved it.
+- After a vouch, the shard copied both addresses before it was given the bookings, and forgot the first as never used.
 
-**Test.** `ReceiverSwitchTest.aRecoveredCloseFromBeforeALostMoveStaysWithItsSystem`. Its neighbour pins what is left.
+**Fix.** A system is known by the newest hand-over in its export, and each recovered close keeps that hand-over's time. The close then goes to the address that the directory had at that time.
+A recovery records one lost address for each system, and a shard forgets no address. A lost former address has a name such as `lost-2030-03-17T17:46:40.123Z`, and its charges wait until an admin gives that as `replaces`.
+
+A vouch also recorded only the oldest lost address, since that record took a revision of today and so seemed newer than the rest. That was seen in the code.
+
+| Option | Why not |
+|---|---|
+| Put the URL in the hand-over | It may hold a password, and the cluster's receiver books the hand-over too |
+| Ask each address whether it has the close, under a stale token | A receiver that has lost its tokens would book the question |
+
+**Cost.** One more `PUT` for each lost former system, or two if it is to stay in use.
+
+**What it rests on.** The address that an admin gives again is taken for the newest lost system's, as `replaces` would be.
+
+**Tests.** `ReceiverSwitchTest` has each of the four. `HouseIT.aRestoreFromBeforeAHousesSystemsAsksForTheirBookingsAndChargesNoOtherReceiver` loses both addresses on real processes, and `testing/house-drills/run` does so by a vouch too.

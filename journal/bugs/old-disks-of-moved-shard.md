@@ -52,6 +52,9 @@ Old disks can be told only by something that did not go back with them. There ar
 
 - **The archive.** A disk that no witness speaks for now waits for the store, where it used to go on after 3 s. A power cut that takes the store too therefore stops bids until it returns, or until `gavel vouch --no-old-disks`.
   `ArchivePowerCutTest.oldDisksFormNoGroupWhileTheStoreIsDown` shows it. Three tests there relied on going on, and now give that word.
+  One of them required that a power cut of all three nodes and the store stops no bid. No system can pass both it and this one, since the nodes hold the same bytes and hear the same things.
+  The same goes for two reboots beside a node that never stopped, which cannot tell that they were down from its having been cut off (`twoOldDisksFormNoGroupWithANodeThatWasCutOffWhileTheStoreIsDown`).
+  The old check stands for every other case: `aPowerCutStopsNoBidIfItSparesMostNodesOrTheStore` and `aLongStopWithNoRebootNeedsNoStore`.
   A separately run test found that an empty mount point passed for an answer, so the store must now be the one that the disk names. And `StoredDataIT` found that a cluster of one replica, copied without its archive, never started. Such a cluster is exempt, as from the other waits.
 - **The rest of the machine.** Every ledger now keeps the note of peers that a sole founder did, beside its secrets. A noted node that the disk does not know is waited for like an unknown seed.
   `FormerMembersTest.oldDisksWaitForLaterNodesThatTheirMachinesHaveNoted` shows it. The script no longer showed the bug, and now discards the notes too.

@@ -10,7 +10,7 @@
 
 **Cost.** The answer comes about a quarter of a second later, and is 503 `outcome_unknown` while the store is down.
 
-**What is left.** Bars and erasures do not wait. Houses send them by the hundred, so they would first need the archive to stop gathering for them, which was not built.
+**What is left.** [Bars and erasures](restore-lost-a-confirmed-bar.md) were mended later.
 A backup cannot be mended at all: with every process and disk gone, "revoked after the backup" and "never revoked" leave the same bytes. `restore_loses_revocation` shows that.
 
 **Test.** `ArchiveRestoreTest.aRevocationIsConfirmedOnlyOnceARestoreWouldHaveIt`.
