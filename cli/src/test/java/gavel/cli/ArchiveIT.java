@@ -234,7 +234,7 @@ class ArchiveIT {
     return staff.get(path).body().path("status").asString("").equals("settled");
   }
 
-  private static void awaitStatus(Path dir, String words) throws InterruptedException {
+  static void awaitStatus(Path dir, String words) throws InterruptedException {
     PatientApi.first(
         () -> {
           try {

@@ -506,7 +506,7 @@ class HouseIT {
       gavel("resend", "--dir", dir).succeeded();
       LocalCluster.stop(folder, "ledger-1");
       gavel("start", "ledger-1", "--dir", dir).succeeded();
-      await(() -> gavel("status", "--dir", dir).out().contains("BOOKINGS ARE LOST"));
+      ArchiveIT.awaitStatus(dir, "\"books_lost\":true");
 
       gavel("resend", "--dir", dir, "--house", "north").succeeded();
       await(() -> failure("/v1/house").isEmpty());
