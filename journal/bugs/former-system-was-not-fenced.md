@@ -12,7 +12,7 @@
 
 - The addresses come from the directory, since a shard may have lost every sale of the house.
 - Only those with a hand-over in the books count, so a mistyped URL holds nothing up. Of two addresses in one export, only the newer counts.
-- Each URL has marks of its own. At first only former ones did. The test then gave a former system's URL for a moment, it booked the present one's marks, and its export could have passed for that one's.
+- Each URL has marks of its own. At first only former ones did. But an admin who gives a lost former URL again makes it the present one for a moment, and its export could then have passed for the real present one's.
 
 **Cost.** A house that shut a system down and never said `replaces` is held after a recovery until its admin does. Its `failure` says so.
 

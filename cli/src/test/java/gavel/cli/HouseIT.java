@@ -177,7 +177,7 @@ class HouseIT {
     settleWith(north, souths, Map.of("replaces", lost));
     settleWith(north, norths);
     await(() -> marksOf(souths) == marks);
-    gavel("vouch", "--dir", dir, first, export("north", norths)).succeeded();
+    vouchForNorth().succeeded();
 
     withdraw(north, "n", 3);
     await(() -> lotsOf(norths).size() == 2);
@@ -506,7 +506,7 @@ class HouseIT {
       gavel("resend", "--dir", dir).succeeded();
       LocalCluster.stop(folder, "ledger-1");
       gavel("start", "ledger-1", "--dir", dir).succeeded();
-      ArchiveIT.awaitStatus(dir, "\"books_lost\":true");
+      ArchiveIT.awaitStatus(dir, "with --house north");
 
       gavel("resend", "--dir", dir, "--house", "north").succeeded();
       await(() -> failure("/v1/house").isEmpty());

@@ -238,8 +238,8 @@ public final class Settler {
             Stream.of(auction.holdsHouse(house) ? booksCheck.houses.atFormer(house, true) : ""),
             destinations.stream()
                 .filter(it -> it.house().equals(house))
-                .map(it -> trouble(it, true)))
-        .filter(trouble -> !trouble.isEmpty())
+                .flatMap(it -> Stream.of(it.books().loss(), trouble(it, true))))
+        .filter(trouble -> !trouble.isEmpty()).distinct()
         .collect(Collectors.joining("; "));
   }
 
