@@ -15,6 +15,8 @@
 
 **Fix.** A system is known by the newest hand-over in its export, and each recovered close keeps that hand-over's time. The close then goes to the address that the directory had at that time.
 A recovery records one lost address for each system, and a shard forgets no address. A lost former address has a name such as `lost-2030-03-17T17:46:40.123Z`, and its charges wait until an admin gives that as `replaces`.
+A recovered adjustment keeps its own system's time, and the lot's later adjustments follow the newest of those, since a lost `replaces` may have moved them.
+Another separately run test had meanwhile shown three more results of the old reckoning: a move that took two `PUT`s was dated by the second, and a resend both took a lost lot's adjustment to the wrong system and left out a moved one.
 
 A vouch also recorded only the oldest lost address, since that record took a revision of today and so seemed newer than the rest. That was seen in the code.
 

@@ -1,24 +1,12 @@
 package gavel.simulator;
 
 import static gavel.simulator.ArchivedSale.A_WHILE_MILLIS;
-import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import gavel.ledger.archive.Holdings;
-import gavel.ledger.archive.ShardLoader;
-import gavel.ports.ObjectStore;
-import gavel.protocol.directory.Ask;
-import gavel.protocol.directory.ReplicaStatus;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,6 +1,5 @@
 package gavel.simulator;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.archive.ClusterLineage;
@@ -24,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 

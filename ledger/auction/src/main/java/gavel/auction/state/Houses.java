@@ -118,9 +118,20 @@ public final class Houses {
 
   private Optional<FormerAccounts> formerOf(Settlement charge) {
     HouseState house = of(charge.getHouse());
-    return house.getFormerAccountsCount() == 0 || receiverOf(charge).isEmpty()
-        ? Optional.empty()
-        : AccountsAddresses.former(house, closeOf(charge));
+    if (house.getFormerAccountsCount() == 0 || receiverOf(charge).isEmpty()) {
+      return Optional.empty();
+    }
+    // A lost history may have given the lot's charges to another system.
+    if (!charge.getAdjusts().isEmpty() && adjustedUnder(charge.getAdjusts()) != 0) {
+      long own = adjustedUnder(charge.getId());
+      return AccountsAddresses.formerAt(house, own == 0 ? adjustedUnder(charge.getAdjusts()) : own);
+    }
+    return AccountsAddresses.former(house, closeOf(charge));
+  }
+
+  private long adjustedUnder(String id) {
+    String givenAt = records.findId(Keys.adjustedUnder(id));
+    return givenAt.isEmpty() ? 0 : Long.parseLong(givenAt);
   }
 
   /** Where a charge goes, if its {@link #receiverOf receiver} is its house's own. */
@@ -159,7 +170,16 @@ public final class Houses {
     if (shard.rules().resendsToOneReceiver() && booking.getBookedByHouse()) {
       shard.state.setLastRecoveredAt(
           Math.max(booking.getClosedAt(), shard.state.getLastRecoveredAt()));
-      if (formerOf(booking).filter(it -> it.getReplacedAt() <= booking.getClosedAt()).isPresent()) {
+      long givenAt = booking.getAddressGivenAt();
+      if (givenAt != 0 && !booking.getAdjusts().isEmpty()) {
+        for (String id : List.of(booking.getId(), booking.getAdjusts())) {
+          records.putId(Keys.adjustedUnder(id), "" + Math.max(givenAt, adjustedUnder(id)));
+        }
+      }
+      if (givenAt == 0
+          && formerOf(booking)
+              .filter(it -> it.getReplacedAt() <= booking.getClosedAt())
+              .isPresent()) {
         delivered(booking);
       }
     }

@@ -65,6 +65,14 @@ public final class Keys {
     return new Keys('>').text(id);
   }
 
+  /**
+   * As text, the address_given_at of a recovered adjustment. Under a close's id it is the latest of
+   * those of its lot.
+   */
+  static Keys adjustedUnder(String id) {
+    return new Keys('&').text(id);
+  }
+
   /** The WatchedBooks of a house's own receiver. */
   public static Keys houseBooks(String house, String url) {
     return new Keys('%').text(house).text(url);

@@ -230,6 +230,29 @@ class ReceiverSwitchTest {
     assertThat(resent(room, resend().setHouse(HOUSE).setSince(at("20:00:00")))).hasSize(1);
   }
 
+  @Test
+  void aRecoveredAdjustmentShowsThatALostMoveTookItsLotAlong() {
+    Saleroom lost = afterAReplacement();
+    Settlement booked = Histories.books(Histories.adjust(lost, 90)).getFirst();
+
+    Saleroom room = until("19:01:00");
+    move(room, "first", "19:01:00");
+    Histories.books(Histories.sell(room, "1", "ann"));
+    room.entry(OwnerCommands.restored(2));
+    room.entry(
+        OwnerCommands.booked(
+            booked.toBuilder().setBookedByHouse(true).setAddressGivenAt(at("20:00:00")).build()));
+    move(room, "", "20:00:00");
+    move(room, "second", "20:10:00");
+
+    room.entry(OwnerCommands.resend(resend().setHouse(HOUSE).setSince(at("20:00:00"))));
+    Histories.adjust(room, 80);
+    assertThat(room.machine.pendingSettlements(0, 10))
+        .noneMatch(it -> it.getAdjusts().isEmpty())
+        .map(it -> room.machine.houses().addressOf(it).getUrl())
+        .containsExactly("second", "second");
+  }
+
   private static Saleroom afterAReplacement() {
     Saleroom room = until("19:01:00");
     move(room, "first", "19:01:00");

@@ -239,7 +239,8 @@ public final class Settler {
             destinations.stream()
                 .filter(it -> it.house().equals(house))
                 .flatMap(it -> Stream.of(it.books().loss(), trouble(it, true))))
-        .filter(trouble -> !trouble.isEmpty()).distinct()
+        .filter(trouble -> !trouble.isEmpty())
+        .distinct()
         .collect(Collectors.joining("; "));
   }
 
