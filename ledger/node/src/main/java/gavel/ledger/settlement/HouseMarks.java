@@ -216,7 +216,7 @@ final class HouseMarks {
         .forEach(house -> all.putIfAbsent(house.getKey(), house.getValue().getAccounts()));
     BooksGiven given = auction.unconfirmedBooks();
     if (given != null) {
-      given.getIncompleteHousesList().forEach(all::remove);
+      all.keySet().removeAll(given.getIncompleteHousesList());
     }
     List<String> onlyHeld = auction.heldHouses().getHousesList();
     if (!onlyHeld.isEmpty()) {
