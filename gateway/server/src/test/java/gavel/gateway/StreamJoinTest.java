@@ -152,6 +152,19 @@ class StreamJoinTest extends GatewayFixture {
   }
 
   @Test
+  void aWinnerIsToldOfAnAdjustmentThatCrossesItsTabsReturn() throws Exception {
+    var sold = lot("1", 5).setLeader("a").setStatus(LotStatus.SOLD);
+    owner.set(sold);
+    BlockingStream a =
+        joined(token("a") + ",'follow':['1']", "signed_in", "standing 1 v5", "won 1 v5");
+    owner.set(sold.setLeader("b").setAdjustments(1));
+    a.send(join("'lots':['1']"));
+    expect(a, "standing 1 v5", "lot 1 v5");
+    a.send(json("{'type':'ping'}"));
+    expect(a, "outbid 1 v5", "pong");
+  }
+
+  @Test
   void aLaterJoinEndsTheWatchesThatItLeavesOut() throws IOException {
     BlockingStream a = joined("'lots':['1']", "lot 1 v1");
     a.send(join("'lots':['2']"));

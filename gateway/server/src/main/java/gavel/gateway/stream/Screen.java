@@ -131,12 +131,13 @@ final class Screen extends Swept {
     for (Watch watch : List.copyOf(watches.values())) {
       boolean follows = followed.contains(watch.feed.topic);
       watch.followed &= follows;
-      if (watch.visible && !watched.contains(watch.feed.topic)) {
+      boolean shows = watched.contains(watch.feed.topic);
+      if (watch.visible && !shows) {
         visible--;
         watch.visible = false;
         watch.followed = false;
       }
-      if (!follows && !isNeeded(watch)) {
+      if (!follows && !shows && !isNeeded(watch)) {
         end(watch);
       }
     }

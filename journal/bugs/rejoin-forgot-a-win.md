@@ -1,0 +1,11 @@
+# A join forgot that its stream had been told of a win
+
+**Found by** a separately run check of clients' records, under faults.
+
+**How it showed.** A stream was told `won`, and then moved the lot from `follow` to `lots`, as a tab does when it is shown again. Staff adjusted the lot to another buyer before its state came. The stream got a true standing, but no `outbid`.
+
+**Cause.** A join ended every watch that was no longer followed and not yet shown, and then started a new one, which knew nothing of the win.
+
+**Fix.** A watch that the join lists in either way goes on. **Cost:** none.
+
+**Test.** `StreamJoinTest.aWinnerIsToldOfAnAdjustmentThatCrossesItsTabsReturn`.
