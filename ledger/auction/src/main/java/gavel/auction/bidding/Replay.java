@@ -168,14 +168,18 @@ final class Replay {
     return null;
   }
 
-  /** A bid that is taken from the leader becomes a rival, which their maximum has yet to answer. */
+  /** The leader has yet to answer a bid that is taken from them, or that is freed of a cut. */
   boolean makesLeaderAct() {
     Timeline timeline = workingSet.history.of(sale, old);
     return progress.getOnlyRenames()
         && !keepsHammer()
         && command.getReoffer().getPaddlesList().stream()
             .map(paddle -> timeline.find(paddle.getSequence()))
-            .anyMatch(bid -> bid != null && bid.getBidder().equals(old.state.getLeader()));
+            .anyMatch(
+                bid ->
+                    bid != null
+                        && (bid.getBidder().equals(old.state.getLeader())
+                            || sale.increments().next(bid.getAmount()) > old.state.getPrice()));
   }
 
   /** Whether more of the old lot's history has yet to be read. */

@@ -116,6 +116,15 @@ class RoomReplayTest {
   }
 
   @Test
+  void soIsOneThatMeetsABidWhichIsFreedOfItsCut() {
+    long slip = commission(11, 500);
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(100))));
+    accepted(room.max("p13", "1", 800));
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p13").setLimit(pounds(200))));
+    assertThat(correct(slip, 12)).isEqualTo("OPEN p12 220");
+  }
+
+  @Test
   void aBuyerWhoWasNamedAtTheHammerKeepsItAndAReopeningStillTakesTheNameBack() {
     long under = hand(11, 100);
     hand(0, 110);
