@@ -68,7 +68,7 @@ record Run(int status, String out, String err) {
   }
 
   String succeeded() {
-    assertThat(status).as(err).isZero();
+    assertThat(status).as("%s%s", err, out).isZero();
     return out;
   }
 

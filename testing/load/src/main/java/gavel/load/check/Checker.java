@@ -106,9 +106,10 @@ public final class Checker {
     for (Replay replay : replays) {
       State state = finalState.lots().get(replay.lot().index()).state();
       if (replay.close() == null) {
-        continue;
-      }
-      if (state.version() == replay.version()) {
+        long endsIn = state.endsAt() - recording.start() / 1000;
+        findings.add(
+            ONE_CLOSE, replay.lot() + " never closed; its end is " + endsIn + " ms into the run");
+      } else if (state.version() == replay.version()) {
         replay.checkShown(state);
       } else {
         findings.add(

@@ -72,9 +72,6 @@ public final class Replay {
         findings.add(RECEIPTS, lot + " decided one key twice: " + event);
       }
     }
-    if (close == null) {
-      findings.add(ONE_CLOSE, lot + " never closed");
-    }
   }
 
   private void accepted(Event event) {

@@ -135,7 +135,7 @@ class CheckerTest {
   @Test
   void catchesALotThatNeverCloses() {
     run.history.removeLast();
-    assertCaught(ONE_CLOSE, "never closed");
+    assertCaught(ONE_CLOSE, "never closed; its end is 3000 ms into the run");
   }
 
   @Test
