@@ -48,6 +48,8 @@ In run 6 one cell filled to its last place, far past 85%, while the others stood
 - A real page asks for a new list after it reconnects, and the load tool's page does not. Pages that were sent away therefore stayed in their cell.
 - The cell's list may have been stale. The lists were not recorded, which is the first thing to change.
 
+The first was later [reproduced on one machine, and fixed](bugs/empty-gateways-hid-a-full-cell.md).
+
 ## One lane or two
 
 Run 7 was slower to the screen than [the two-lane runs](separate-machines.md#300000-pages) of 875 to 944 ms, and quicker for receipts. Its machines were slower too: the bare loop wrote 84,000 times a second, against 95,000.

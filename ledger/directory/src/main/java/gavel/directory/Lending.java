@@ -97,13 +97,19 @@ final class Lending {
         Comparator.<Gateway, Boolean>comparing(it -> it.roomUpTo(lendUpTo) <= 0)
             .thenComparing(it -> it.offer.getCell().compareTo(cell) < 0)
             .thenComparing(it -> it.offer.getCell()));
+    // The cell's other room may be at gateways that keep no clients, so each that is out of places
+    // has a stand-in, for those clients to try next.
+    long standIns = home.stream().filter(Gateway::isOutOfPlaces).count();
     for (Gateway lender : lenders) {
       long spare = lender.roomUpTo(lendUpTo);
       if ((wanted > 0 || lacking > 0) && (spare > 0 || home.isEmpty())) {
         add(weights, lender, spare);
         lacking -= Math.max(0, spare);
         wanted--;
+      } else if (standIns > 0) {
+        add(weights, lender, 0);
       }
+      standIns--;
     }
     Targets.Builder targets = Targets.newBuilder();
     weights.forEach(

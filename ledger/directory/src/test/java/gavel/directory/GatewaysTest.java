@@ -32,10 +32,11 @@ class GatewaysTest {
     return weights;
   }
 
-  /** They come a thousand at a time, and share themselves out by the list. */
-  private void arrive(String cell, int crowd) {
+  /** They come a thousand at a time, and share themselves out by the list, but for the sick. */
+  private void arrive(String cell, int crowd, String... sick) {
     for (int come = 0; come < crowd; come += 1000) {
       Map<String, Integer> weights = weights(cell);
+      weights.keySet().removeAll(List.of(sick));
       long total = weights.values().stream().mapToLong(weight -> weight).sum();
       offers.forEach(
           (name, offer) ->
@@ -79,6 +80,25 @@ class GatewaysTest {
         (name, offer) -> offer.setPlaces(19_000).setCapacity(name.startsWith("a") ? 15_000 : 5000));
     arrive("a", 144_000);
     assertThat(offers.values()).allMatch(it -> it.getClients() > 9000 && it.getClients() < 18_000);
+  }
+
+  @Test
+  void aGatewayThatKeepsNoClientsDoesNotHideThatItsCellIsFull() {
+    offers.forEach(
+        (name, offer) ->
+            offer
+                .setPlaces(19_000)
+                .setCapacity(19_000)
+                .setClients(name.startsWith("a") ? 0 : 12_000));
+    arrive("a", 50_000, "a1");
+    assertThat(offers.values()).allMatch(it -> it.getClients() < 18_000);
+  }
+
+  @Test
+  void aStandInGetsFewClientsWhileTheCellHasRoom() {
+    var clients = Map.of("a1", 8000, "a2", 2650, "a3", 2650);
+    offers.forEach((name, it) -> it.setPlaces(9000).setClients(clients.getOrDefault(name, 5000)));
+    assertThat(weights("a")).isEqualTo(Map.of("a1", 1, "a2", 5000, "a3", 5000, "b1", 90));
   }
 
   @Test
