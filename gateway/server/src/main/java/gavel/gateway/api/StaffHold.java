@@ -47,7 +47,8 @@ final class StaffHold {
   private static void findClerk(
       Api.Lane lane, String sale, Supplier<@Nullable Caller> clerk, Intake.Hold hold) {
     boolean inDoubt = lane.tokens().isClockInDoubt();
-    if (clerk.get() instanceof Caller found) {
+    Caller found = clerk.get();
+    if (found != null) {
       lane.router().visit(sale);
       checkHouse(lane, sale, found, hold);
     } else if (inDoubt && hold.isWaiting()) {

@@ -50,7 +50,8 @@ public record KeyWait(Loop loop, Router router, Tokens tokens, KeyWaitRoom room)
     loop.schedule(
         PAUSE_NANOS,
         () -> {
-          if (!hold.isOver() && problemOf(verify) instanceof Problem problem && helps(problem)) {
+          Problem problem = problemOf(verify);
+          if (!hold.isOver() && problem != null && helps(problem)) {
             await(hold, verify, place);
           } else {
             hold.resume(place);

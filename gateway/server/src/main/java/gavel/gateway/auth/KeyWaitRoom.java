@@ -39,7 +39,8 @@ public final class KeyWaitRoom {
   }
 
   boolean hasLatelyFailed(Object sender, long now) {
-    return failedAt.getIfPresent(sender) instanceof Long at && now - at < DISTRUST_MILLIS;
+    Long at = failedAt.getIfPresent(sender);
+    return at != null && now - at < DISTRUST_MILLIS;
   }
 
   public synchronized void giveBack(Object sender, long bytes) {
