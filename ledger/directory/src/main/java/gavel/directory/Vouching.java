@@ -56,7 +56,8 @@ public final class Vouching {
         .forEach(
             (shard, replicas) -> {
               ShardRecord record = recorded.getOrDefault(shard, ShardRecord.getDefaultInstance());
-              if (isStuck(replicas.values()) && record.getState() != ShardRecord.State.ABANDONED) {
+              if (isStuck(replicas, statuses.keySet())
+                  && record.getState() != ShardRecord.State.ABANDONED) {
                 waivers.put(shard, plan(shard, record, replicas, now));
               }
             });
@@ -235,9 +236,15 @@ public final class Vouching {
     return shards;
   }
 
-  private static boolean isStuck(Collection<ReplicaStatus> replicas) {
+  /** An emptied node has no replica of a shard until a member has called it about that one. */
+  private static boolean isStuck(Map<String, ReplicaStatus> byNode, Set<String> answering) {
+    Collection<ReplicaStatus> replicas = byNode.values();
+    boolean someVoterHasNone =
+        replicas.stream()
+            .flatMap(replica -> replica.getVotersList().stream())
+            .anyMatch(voter -> answering.contains(voter) && !byNode.containsKey(voter));
     return replicas.stream().noneMatch(ReplicaStatus::getOwner)
-        && replicas.stream().anyMatch(replica -> !replica.getProven())
+        && (someVoterHasNone || replicas.stream().anyMatch(replica -> !replica.getProven()))
         && replicas.stream().anyMatch(replica -> replica.getFencingToken() > 0);
   }
 
