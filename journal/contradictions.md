@@ -19,7 +19,7 @@ Each was checked against the code and the manual of 0.6.0.
 |---|---|---|
 | No charge is booked in two places | A second `PUT` sent pending settlements to the new address | Mended. They stay with the former system until the house says that it is replaced |
 | A revocation holds within 5 s | Not at a gateway that is cut off, or a receiver without `--ledger` | Mended. It is confirmed only once the sales' ledgers have it, and the receiver asks the ledgers that call it. [One case](bugs/revoked-behind-a-cut.md) of a cut is open |
-| A sick gateway delays only the sales in which it has bidders, outside its cell | A guest's lease covers its whole shard | Its lag, and the gap when its lease expires, do reach the shard's other sales. The lease is what protects a first bid in one of those, so narrowing it would lose bids |
+| A sick gateway delays only the sales in which it has bidders, outside its cell | A guest's lease covers its whole shard | Its lag, and the gap when its lease expires, do reach the shard's other sales. The lease is what protects a first bid in one of those, so narrowing it would lose bids. The code was not changed, and the page now promises less |
 
 ## The code was right, and a page left something out
 
