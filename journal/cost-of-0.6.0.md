@@ -27,4 +27,12 @@ Later fixes added a little more to each bid: two writes to small maps at the gat
 
 The fixes after those (`f4e7ae22`) add a look-up for each new bid of a bidder who has a watch list. Against `3ecdb17f`, bid-to-screen p99 was 159, 151 and 145 ms against 141, 140 and 138, which is 8% more. Receipt p99 was 20, 16 and 17 against 21, 20 and 16, and the CPU time 4% less.
 
+Two more batches were timed, each on one machine. The first adds the shard's time to each reply, turns for long commands, and a look-up for each append. The second makes ends final sale by sale. In both, the later median lies inside the earlier range for bid-to-screen p99, and the CPU time is 3 to 4% more.
+
+| ms | `36c30f47` | `35dd9cd4` | `35dd9cd4` again | `d867d971` |
+|---|---|---|---|---|
+| Bid-to-screen p50 | 73, 67, 61 | 68, 75, 67 | 77, 79, 82 | 80, 79, 73 |
+| Bid-to-screen p99 | 166, 149, 137 | 157, 180, 150 | 171, 207, 207 | 182, 173, 162 |
+| Receipt p99 | 18, 15, 14 | 20, 16, 15 | 32, 22, 25 | 25, 16, 15 |
+
 A failover, the peak rate of bids and the times of imports were not measured.

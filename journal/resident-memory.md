@@ -77,3 +77,16 @@ No promise was broken, and no process stopped.
 
 Files and threads were level throughout: 119 to 128 and 39 to 41 in a ledger, and 95 to 97 and 25 to 27 in a gateway.
 **Memory was not.** One ledger and one gateway gained about 1 MB a minute in the second hour. I did not count live objects, so this does not tell a leak from a heap that grew while it was starved.
+
+## Counting what is live
+
+The same load ran for 36 minutes on `f5570da8`, on three cores, with a count of live objects every 500 s. Each count is a full collection, so the resident figures may be a little low.
+
+| MB at minute | 8 | 17 | 25 | 33 |
+|---|---|---|---|---|
+| A gateway, live | 27 | 27 | 18 | 19 |
+| The same, resident | 361 | 400 | 402 | 402 |
+| A ledger, live | 40 | 72 | 103 | 128 |
+| The same, resident | 301 | 349 | 386 | 431 |
+
+The gateway leaks no objects. What grows most in the ledger is log entries, and decoded lots and bidders. Those have budgets of 64 and 128 MB, which had not filled, so this run is too short to show them level.

@@ -12,6 +12,7 @@ The tool read the ten refusals that it reported between 8.35 and 9.64 s, 1.9 s o
 Two other runs reported `disconnected`. A bidder gives up after 5 s and drops its own connection, which is a demand on speed.
 
 **Fix.** Each attempt records the last moment at which the tool had read all its input, and the check uses that. While the tool keeps up this is one poll before the reading, so the check is as strict as it was, and a gateway that is slow to send a 503 still fails it.
+A second reader pointed out that a lagging tool would then excuse a late 503 in silence. So a refusal that is in doubt still fails the run, as such, except with `--any-speed`.
 With `--any-speed` a bidder never gives up, so any dropped connection is the gateway's doing, and fails the run.
 
-**Tests.** `InTimeCheckTest.allowsA503ThatLayUnreadAtTheBidder` and `catchesA503ThatTheGatewayWasSlowToSend`.
+**Tests.** `InTimeCheckTest.allowsA503ThatMayHaveLainUnreadOnlyAtAnySpeed` and `catchesA503ThatTheGatewayWasSlowToSend`.

@@ -74,6 +74,7 @@ final class Run implements AutoCloseable {
       throws IOException, InterruptedException {
     RunClock clock = new RunClock(Duration.ZERO);
     createSales(timers);
+    boolean anySpeed = fault != null && fault.isForAnySpeed();
     long start;
     double settled;
     CpuMeter meter;
@@ -82,7 +83,7 @@ final class Run implements AutoCloseable {
         fault.prepare(staff, workload, clock);
       }
       // Every worker reads this machine's clock.
-      launch(0, 1, _ -> true, Duration.ZERO, Duration.ZERO, fault != null && fault.isForAnySpeed());
+      launch(0, 1, _ -> true, Duration.ZERO, Duration.ZERO, anySpeed);
       workers.awaitReady(CONNECT_LIMIT);
       start = Math.max(clock.now() + lead(), RunClock.micros(notBefore)) / 1000 * 1000;
       new Catalogue(staff).createLots(workload, start);
@@ -105,6 +106,7 @@ final class Run implements AutoCloseable {
     }
     return judge(
         start,
+        anySpeed,
         (recording, report) -> {
           if (!gateways.isEmpty()) {
             report.figures().cores("gateway", meter.cores());
@@ -157,7 +159,7 @@ final class Run implements AutoCloseable {
   }
 
   int merge(Instant startAt) throws IOException, InterruptedException {
-    return judge(RunClock.micros(startAt), (_, _) -> {});
+    return judge(RunClock.micros(startAt), false, (_, _) -> {});
   }
 
   private static void requireFuture(Instant startAt) {
@@ -226,12 +228,12 @@ final class Run implements AutoCloseable {
     return clock.now() - due;
   }
 
-  private int judge(long start, BiConsumer<Recording, Report> more)
+  private int judge(long start, boolean anySpeed, BiConsumer<Recording, Report> more)
       throws IOException, InterruptedException {
     Recording recording = Recording.read(workload, start, folder);
     FinalState finalState =
         new Audit(staff, workload).read(recording.bids(), Instant.now().plus(patience));
-    Verdict verdict = Checker.check(recording, finalState);
+    Verdict verdict = Checker.check(recording, finalState, anySpeed);
     Report report = Report.of(recording, verdict, target.secure());
     more.accept(recording, report);
     Figures figures = report.figures();

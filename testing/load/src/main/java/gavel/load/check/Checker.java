@@ -50,7 +50,8 @@ public final class Checker {
             .toList();
   }
 
-  public static Verdict check(Recording recording, FinalState finalState) {
+  /** Only with {@code anySpeed} may the workers have been too slow to judge a refusal. */
+  public static Verdict check(Recording recording, FinalState finalState, boolean anySpeed) {
     Checker checker = new Checker(recording, finalState);
     // Order on each connection is checked by the workers, as the messages arrive.
     recording
@@ -62,7 +63,7 @@ public final class Checker {
     checker.checkNotices();
     GroupCheck.run(checker.replays, checker.findings);
     SettlementCheck.run(checker.replays, finalState, checker.findings);
-    int lateRefusals = InTimeCheck.run(recording, checker.replays, checker.findings);
+    int lateRefusals = InTimeCheck.run(recording, checker.replays, checker.findings, anySpeed);
     return new Verdict(checker.findings, checker.replays, lateRefusals);
   }
 

@@ -46,6 +46,7 @@ final class InTimeCheck {
   private final Findings findings;
   private final Map<Sale, Offset> offsets = new HashMap<>();
   private int lateRefusals;
+  private int unjudged;
 
   private InTimeCheck(Recording recording, List<Replay> replays, Findings findings) {
     this.recording = recording;
@@ -54,10 +55,16 @@ final class InTimeCheck {
   }
 
   /** Returns how many of the bids that were refused as closed were written in time. */
-  static int run(Recording recording, List<Replay> replays, Findings findings) {
+  static int run(Recording recording, List<Replay> replays, Findings findings, boolean anySpeed) {
     InTimeCheck check = new InTimeCheck(recording, replays, findings);
     recording.bids().forEach(check::compareClocks);
     recording.bids().forEach(check::judge);
+    if (check.unjudged > 0 && !anySpeed) {
+      findings.add(
+          IN_TIME,
+          check.unjudged
+              + " bids may have been shut out, but this tool read their 503s too late to tell");
+    }
     return check.lateRefusals;
   }
 
@@ -93,8 +100,9 @@ final class InTimeCheck {
     long ahead = Math.max(offset.atLeast(), offset.atMost()) + 2 * recording.clockUncertainty();
     Refused bid = new Refused(copies, end, end - ahead);
     lateRefusals += copies.stream().anyMatch(bid::writtenInTime) ? 1 : 0;
+    unjudged += copies.stream().anyMatch(copy -> isInDoubt(bid, copy)) ? 1 : 0;
     copies.stream()
-        .filter(copy -> readInTime(bid, copy))
+        .filter(copy -> readInTime(bid, copy, copy.arrivedAfter()))
         .findFirst()
         .ifPresent(
             copy ->
@@ -116,16 +124,20 @@ final class InTimeCheck {
     }
 
     /** A bidder who is slow to read a 503, or dawdles after it, is owed nothing. */
-    boolean owedTime(Attempt shed) {
+    boolean owedTime(Attempt shed, long arrived) {
       return shed.status() == 503
-          && shed.arrivedAfter() > end - NEAR
+          && arrived > end - NEAR
           && copies.stream()
               .anyMatch(copy -> copy.sent() > shed.sent() && copy.sent() <= shed.ended() + PROMPT);
     }
   }
 
-  private boolean readInTime(Refused bid, Attempt copy) {
-    if (!isClosed(copy) && !bid.owedTime(copy)) {
+  private boolean isInDoubt(Refused bid, Attempt copy) {
+    return readInTime(bid, copy, copy.ended()) && !readInTime(bid, copy, copy.arrivedAfter());
+  }
+
+  private boolean readInTime(Refused bid, Attempt copy, long arrived) {
+    if (!isClosed(copy) && !bid.owedTime(copy, arrived)) {
       return false;
     }
     if (bid.copies().stream().noneMatch(any -> received(any).isPresent())) {

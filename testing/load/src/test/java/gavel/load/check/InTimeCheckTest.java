@@ -89,13 +89,16 @@ class InTimeCheckTest {
 
   @Test
   void catchesA503ThatTheGatewayWasSlowToSend() {
+    run.anySpeed = true;
     assertCaught(shed(100, 2_800), closed(3_000, 3_000, 3_020));
   }
 
   @Test
-  void allowsA503ThatLayUnreadAtTheBidder() {
+  void allowsA503ThatMayHaveLainUnreadOnlyAtAnySpeed() {
     var unread =
         new Attempt(100_000, 100_000, 0, true, 900_000, 2_800_000, 503, "overloaded", "{}");
+    assertCaught(unread, closed(3_000, 3_000, 3_020));
+    run.anySpeed = true;
     assertAllowed(unread, closed(3_000, 3_000, 3_020));
   }
 

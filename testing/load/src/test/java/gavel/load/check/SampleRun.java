@@ -61,6 +61,7 @@ final class SampleRun {
   final List<Notice> notices = new ArrayList<>();
   final List<Booking> bookings = new ArrayList<>();
   final Map<Integer, Answer> retries = new HashMap<>();
+  boolean anySpeed;
   State finalState = new State(5, "sold", 30_000, 30_100, 3, true, 3_000);
   @Nullable Settlement settlement = new Settlement("s1", true, "b2", 30_000, 7_350, 1_470, 38_820);
 
@@ -182,6 +183,6 @@ final class SampleRun {
             List.of());
     FinalState books =
         new FinalState(List.of(new LotBook(history, finalState, settlement)), bookings, retries);
-    return Checker.check(Recording.of(new Workload(PLAN), 0, List.of(trace)), books);
+    return Checker.check(Recording.of(new Workload(PLAN), 0, List.of(trace)), books, anySpeed);
   }
 }
