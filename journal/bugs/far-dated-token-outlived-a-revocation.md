@@ -20,4 +20,6 @@ A request by someone who has been revoked before costs one more hash look-up.
 | Refuse every such token | A provider that writes milliseconds would sign nobody in |
 | End for good a date that is first shown after the revocation | A gateway whose own clock is days slow, until that is corrected, would end good tokens everywhere. And a thief need only not show it, which is [the case with no fix](fast-clock-outlived-a-revocation.md) |
 
-**Tests.** `RevocationApiTest.aTokenThatIsDatedOverADayAheadEndsWhetherOrNotItWasShown`, and the next.
+**A gap,** found by a separately run test of this fix. A token that the second rule refused was not remembered, so it outlived a further revocation. Its date is now noted first.
+
+**Tests.** `RevocationApiTest.aTokenThatIsDatedOverADayAheadEndsWhetherOrNotItWasShown`, and the next two.

@@ -49,10 +49,12 @@ sealed interface Client {
 
   private static @Nullable String tokenIn(HttpHeaders headers) {
     String protocols = headers.get(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL);
-    Matcher offered = protocols == null ? null : TOKEN_AS_PROTOCOL.matcher(protocols);
-    return offered != null && offered.find()
-        ? offered.group(1)
-        : Tokens.bearer(headers.get(HttpHeaderNames.AUTHORIZATION));
+    String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+    if (authorization != null || protocols == null) {
+      return Tokens.bearer(authorization);
+    }
+    Matcher offered = TOKEN_AS_PROTOCOL.matcher(protocols);
+    return offered.find() ? offered.group(1) : null;
   }
 
   /** The header is as {@link RemoteEnd} left it. */

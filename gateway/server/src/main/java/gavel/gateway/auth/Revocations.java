@@ -187,15 +187,15 @@ public final class Revocations {
   }
 
   private void checkDate(Person person, long date, long now) {
+    if (date > now) {
+      shown.note(person, date, now);
+    }
     Revoked revoked = dates.get(person);
     if (revoked != null && date > revoked.at() && DatesAhead.isFar(date, now)) {
       throw new Problem(
           401,
           "token_revoked",
           "the token is dated over a day ahead, so it counts as older than a revocation");
-    }
-    if (date > now) {
-      shown.note(person, date, now);
     }
   }
 

@@ -122,6 +122,20 @@ class RevocationApiTest extends ApiFixture {
   }
 
   @Test
+  void soDoesOneThatWasRefusedWhenItWasShown() {
+    gateway = following(Duration.ZERO);
+    revoke(ALICE).is(200);
+    Instant date = Instant.ofEpochMilli(ledger.wallMillis() + 30_000).plus(Duration.ofDays(1));
+    String token =
+        new Tokens(SECRETS, List.of(), () -> date)
+            .issue("h", "alice", Role.BIDDER, Duration.ofHours(1));
+    get("/v1/me", token).is(401, "code=token_revoked");
+    revoke(ALICE).is(200);
+    ledger.pass(60_000);
+    areRevoked(token);
+  }
+
+  @Test
   void aRetryEndsNoLaterTokenFromAFastClock() {
     gateway = behind;
     keyed("alice").is(200);
