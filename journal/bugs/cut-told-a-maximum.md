@@ -23,6 +23,8 @@ So there is one event for each such change, and its place depends on nothing sec
 
 Keeping the limit itself on the lot would have been simpler, but misses a limit that is raised and then lowered to what it was.
 
+A separately run attempt to break this found that a lowered reserve checked only a maximum that covered it, so the event told that much. One that stays unmet now gives the event either way, and the next bid gives it again.
+
 **Cost.** A new type of event, in format 5. In a sale with a default limit, an accepted bid looks up its lot's leader twice more, and a lot that was led before the upgrade gets one such event.
 A cut that an earlier release recorded has no counterpart, so it can still be told for what it is.
 

@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier fix](paddle-correction-lifts-hammer.md) stopped checking other bids when only a name changes. But a bid that is taken from the leader becomes a rival, so her maximum acted further than it ever had, unchecked.
 
-**Fix.** In that case, before the hammer, the leader's maximum is first cut on the old lot, as any rival's bid would have had it cut. It is then replayed at what is left. Nobody else's maximum can go further than it did, since all of those were used up.
+**Fix.** In that case, before the hammer, the leader's maximum is first cut on the old lot, as any rival's bid would have had it cut. It is then replayed at what is left.
 
 A separately run attempt to break this found a second way in: the corrected bid had been cut for the wrong paddle, and came back whole against a third bidder's maximum. So any corrected bid that could raise the price now has the leader checked.
 

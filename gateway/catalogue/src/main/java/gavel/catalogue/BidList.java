@@ -28,9 +28,9 @@ public final class BidList {
   private static final List<Field> FIELDS =
       List.of(LOT, BIDDER, PADDLE, AMOUNT, KIND, SOURCE, Amounts.CURRENCY);
 
-  /** A heading whose sign for "number" is all that tells it from a plain Bidder. */
+  /** A heading whose sign or remark is all that tells it from a plain Bidder. */
   private static final Pattern NUMBERED =
-      Pattern.compile("(?s)(?=.*(?:[#№]|\\bno\\b))\\P{L}*bidder(?!\\P{L}*id).*");
+      Pattern.compile("(?s)(?=.*[#№(\\[])\\P{L}*bidder(?!\\P{L}*id).*");
 
   private final Table table;
   private final Amounts amounts;

@@ -115,7 +115,7 @@ class AccessApiTest extends ApiFixture {
     List<String> bidders = IntStream.range(0, 201).mapToObj("{'bidder':'b%d'}"::formatted).toList();
     post(SALE + "/bidders", admin, bidders.toString()).is(201);
     get("/v1/sales", admin).is(200, "sales/0/sale=s", "sales/0/title=T");
-    get(SALE, admin).is(503, "code=importing");
+    get(SALE + "/summary", admin).is(503, "code=importing");
   }
 
   @Test

@@ -324,7 +324,7 @@ class FilesAndEditsApiTest extends ApiFixture {
     for (String sign : List.of("№", "#:", "(#)", "_#", " #")) {
       bids("", file.replace("#", sign)).is(422);
     }
-    for (String heading : List.of("# Bidder", "#Bidder", "Bidder (No)")) {
+    for (String heading : List.of("# Bidder", "#Bidder", "Bidder (No)", "Bidder (Nr)")) {
       bids("", file.replace("Bidder #", heading)).is(422);
     }
     bids("?map=Bidder%20%23:Paddle", file).is(200, "accepted=1");

@@ -166,6 +166,21 @@ class TimetableApiTest extends ApiFixture {
     assertThat(ends()).hasSize(3).allMatch(end -> end.contains(" 8T"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesANeighbourThatIsVoidOrWasPutOffAlreadyHideOne(boolean isVoid) {
+    lots(FIRST, THREE).is(200);
+    if (isVoid) {
+      post(SALE + "/lots/2/reoffer", admin, "{}").is(200);
+    } else {
+      lots("", TIMED.replaceAll("(?m)^[13],.*\n", "")).is(200);
+    }
+    post(SALE + "/lots/3/reoffer", admin, "{}").is(200);
+    lots("", TIMED.replaceAll("(?m)^3,.*\n", "")).is(422);
+    lots("", TIMED).is(200);
+    assertThat(ends()).hasSize(3).allMatch(end -> end.contains(" 8T"));
+  }
+
   @Test
   void oneLotCanBeMovedPastAReofferAndItsNeighbours() {
     lots(FIRST, THREE).is(200);

@@ -253,10 +253,15 @@ public final class Bidding {
 
   /** Runs the last step of a bid again, for a reserve that has been lowered. */
   void meetReserve(Sale sale, Lot lot) {
+    long checked = lot.state.getLimitChecked();
     if (lot.maximumCoversUnmetReserve()) {
       eligibility.cutMaximum(sale, lot);
       lot.meetReserve();
+    } else if (!lot.reserveMet()) {
+      eligibility.recordNoCut(sale, lot);
     }
+    // A maximum under the reserve may yet be cut, and a viewer must not learn which kind this is.
+    lot.state.setLimitChecked(checked);
   }
 
   private Refusal.@Nullable Builder checkLot(Sale sale, Lot lot, BidKind kind) {

@@ -172,18 +172,22 @@ public final class Eligibility {
     return !leader.hasLimit() && before != lot.state.getLimitChecked();
   }
 
+  /** Or the mere place of a cut in the history would tell a viewer that the limit was reached. */
+  void recordNoCut(Sale sale, Lot lot) {
+    if (noteCheck(sale, lot)) {
+      var checked = Event.newBuilder().setType(Event.Type.MAXIMUM_CHECKED);
+      workingSet.history.add(sale, lot, checked.setBidder(lot.state.getLeader()));
+    }
+  }
+
   /** Call before the leader's maximum moves the price. Watchers can see nothing of a cut. */
   void cutMaximum(Sale sale, Lot lot) {
     MaximumCut cut = dueCut(sale, lot);
-    boolean hadLessRoom = noteCheck(sale, lot);
     if (cut == null) {
-      if (hadLessRoom) {
-        // Or the mere place of a cut in the history would tell a viewer that the limit was reached.
-        var checked = Event.newBuilder().setType(Event.Type.MAXIMUM_CHECKED);
-        workingSet.history.add(sale, lot, checked.setBidder(lot.state.getLeader()));
-      }
+      recordNoCut(sale, lot);
       return;
     }
+    noteCheck(sale, lot);
     Bidder leader = workingSet.bidder(sale, lot.state.getLeader());
     leader.commit(sale, lot.whole(cut.getMaximum() - lot.state.getMaximum()));
     lot.state.setMaximum(cut.getMaximum());

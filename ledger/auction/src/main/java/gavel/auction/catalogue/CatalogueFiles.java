@@ -77,7 +77,7 @@ final class CatalogueFiles {
     }
     boolean takenOut = before != null && turns.isTakenOut(sale, id);
     if (before != null && sale.isTimed() && movesLater(sale, before, spec.getEndsAt())) {
-      new LeftBehind(workingSet, sale).putOff(row, spec.getEndsAt());
+      new LeftBehind(workingSet, sale).putOff(spec.getEndsAt());
       if (takenOut) {
         cells.moveTurn(spec.getEndsAt());
       }

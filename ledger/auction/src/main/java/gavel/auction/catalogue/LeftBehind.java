@@ -14,8 +14,8 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a re-offer that a file would leave at its old time while it puts off the lots around it. A
- * house's file does not know of re-offers, so each is looked for in the place of its first offer.
+ * Finds a re-offer that a file would leave at its old time while it puts other lots off. A house's
+ * file does not know of re-offers, so each is looked for in the place of its first offer.
  */
 final class LeftBehind {
   /** Counts the reads that even a short lot takes. */
@@ -35,8 +35,7 @@ final class LeftBehind {
   }
 
   /** Call for a row that gives its lot a later turn. */
-  void putOff(ImportRow.Builder row, long end) {
-    row.setPutOffTo(end);
+  void putOff(long end) {
     long nextTurn = sale.state.getImportOrBuilder().getTimetable().getNext();
     state.setUntil(Math.max(state.getUntil(), Math.max(end + 1, nextTurn)));
   }
@@ -57,7 +56,7 @@ final class LeftBehind {
     if (problems.any() || bytes >= Work.STEP_BYTES) {
       return problems.any();
     }
-    if (state.getLastRowTo() != 0 && !state.getLeavesOthers()) {
+    if (state.getPastARow() && !state.getLeavesOthers()) {
       refuse(problems);
     }
     return true;
@@ -78,18 +77,15 @@ final class LeftBehind {
     ImportRow row = rowOf(offers, latest);
     if (row != null) {
       // A file that leaves other lots before its first row is for a later part of the sale.
-      boolean amongRows = state.hasLastRowTo() || !state.getLeavesOthers();
-      boolean allMove =
-          row.getPutOffTo() != 0 && (!state.hasLastRowTo() || state.getLastRowTo() != 0);
-      if (amongRows && (allMove || state.getLastRowTo() > state.getReofferEnd())) {
+      if (state.getPastARow() || !state.getLeavesOthers()) {
         refuse(problems);
       }
-      state.setLastRowTo(row.getPutOffTo()).clearReoffer().clearLeavesOthers();
+      state.setPastARow(true).clearReoffer().clearLeavesOthers();
     } else if (!latest.isClosed() && latest.state.getEndsAt() < state.getUntil()) {
       if (offers.size() == 1) {
         state.setLeavesOthers(true);
-      } else if (state.getReoffer().isEmpty() || latest.state.getEndsAt() < state.getReofferEnd()) {
-        state.setReoffer(latest.id()).setReofferEnd(latest.state.getEndsAt());
+      } else {
+        state.setReoffer(latest.id());
       }
     }
   }

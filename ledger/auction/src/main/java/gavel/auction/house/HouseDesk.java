@@ -70,7 +70,9 @@ public final class HouseDesk {
     }
     boolean adds =
         switch (command.getBodyCase()) {
-          case PUT_SALE, PUT_LOT, PUT_LOTS, PUT_BIDDERS, IMPORT_STEP, RENUMBER_LOT -> true;
+          case PUT_SALE, PUT_LOT, PUT_LOTS, PUT_BIDDERS, RENUMBER_LOT -> true;
+          case IMPORT_STEP ->
+              command.getImportStep().hasLots() || command.getImportStep().hasBidders();
           default -> false;
         };
     if (!adds || !these.contains(command.getActor().getHouse())) {

@@ -23,9 +23,9 @@ class CutMaximumTest {
   private static final Actor VIEWER = Saleroom.actor("vic", Actor.Role.VIEWER);
 
   @ParameterizedTest
-  @ValueSource(strings = {"default", "own", "purchase", "reoffer"})
+  @ValueSource(strings = {"default", "own", "purchase", "reoffer", "reserve"})
   void aViewerSeesTheSameWhetherOrNotAMaximumWasCutToTheDefaultLimit(String cause) {
-    assertThat(seen(cause, 900)).isEqualTo(seen(cause, 300));
+    assertThat(seen(cause, 900)).isEqualTo(seen(cause, 700)).isEqualTo(seen(cause, 300));
   }
 
   @Test
@@ -47,7 +47,7 @@ class CutMaximumTest {
     var room =
         Saleroom.of(
             terms().setDefaultLimit(pounds(limit)),
-            lot("1").setEndsAt(Saleroom.at("22:00:00")),
+            lot("1").setEndsAt(Saleroom.at("22:00:00")).setReserve(pounds(1000)),
             lot("2"));
     if (cause.equals("own")) {
       accepted(room.put(BidderSpec.newBuilder().setBidder("ada").setLimit(pounds(1000))));
@@ -70,6 +70,10 @@ class CutMaximumTest {
       reoffer.getReofferBuilder().setLot("1").setCarryBids(true);
       accepted(room.send(reoffer));
       lot = "1-R";
+    } else if (cause.equals("reserve")) {
+      var lower = room.staff();
+      lower.getLowerReserveBuilder().setLot("1").setReserve(pounds(800));
+      accepted(room.send(lower));
     }
     accepted(room.max("ben", lot, 200));
     var own = room.ask(query(Query.Kind.MY_BIDS).setBidder("ada")).getMyBids().getBidsList();
