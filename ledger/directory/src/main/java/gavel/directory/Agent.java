@@ -16,6 +16,7 @@ import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Orders;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.Vouch;
 import gavel.protocol.wire.Locate;
@@ -317,6 +318,10 @@ public final class Agent {
   /** The nodes that hold a sale, if this node's copy knows of it. */
   public List<Node> replicasOf(String sale) {
     return locator.replicasOf(sale);
+  }
+
+  public @Nullable SalePlacement placementOf(String sale) {
+    return copy.sale(sale);
   }
 
   public @Nullable String addressOf(String name) {

@@ -1,6 +1,7 @@
 package gavel.simulator;
 
 import com.google.protobuf.ByteString;
+import gavel.directory.Agent;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Database;
 import gavel.ports.CellNames;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every machine and gateway of one run. */
@@ -68,23 +70,36 @@ final class Cluster {
         new Gateway(
             network, evidence, name, scenario.ledgers().subList(0, seeds), "", tier.lanes(), cell);
     gateway.isGuestIn = sale -> hasReplicaOutside(sale, cell.name());
-    gateway.replicasOf = this::replicasOf;
+    gateway.replicasOf = this::votersOf;
     return gateway;
   }
 
-  /** As most nodes have them. One that lags behind a move may differ. */
-  private List<String> replicasOf(String sale) {
-    List<List<String>> views = viewsOfReplicas(sale);
+  /** As most replicas have them. One that lags behind a move may differ. */
+  private List<String> votersOf(String sale) {
+    List<List<String>> views =
+        agents()
+            .map(agent -> agent.placementOf(sale))
+            .filter(Objects::nonNull)
+            .limit(1)
+            .flatMap(placed -> shards().getOrDefault(placed.getShard(), Map.of()).values().stream())
+            .map(replica -> replica.getVotersList().stream().sorted().toList())
+            .filter(names -> !names.isEmpty())
+            .toList();
     return views.stream()
         .max(Comparator.comparingInt(view -> Collections.frequency(views, view)))
         .orElse(List.of());
   }
 
-  private List<List<String>> viewsOfReplicas(String sale) {
+  private Stream<Agent> agents() {
     return machines.stream()
         .map(Machine::running)
         .filter(Objects::nonNull)
-        .map(running -> running.node().agent().replicasOf(sale))
+        .map(running -> running.node().agent());
+  }
+
+  private List<List<String>> viewsOfReplicas(String sale) {
+    return agents()
+        .map(agent -> agent.replicasOf(sale))
         .map(nodes -> nodes.stream().map(Node::getName).sorted().toList())
         .filter(names -> !names.isEmpty())
         .toList();

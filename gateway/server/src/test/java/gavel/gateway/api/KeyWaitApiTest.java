@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeyWaitApiTest extends ApiFixture {
   private final List<String> answers = new ArrayList<>();
   private ServerSocket silent;
-  private Tokens tokens;
+  private Tokens trusting;
   private String token;
   private String path = LOT + "/bids";
   private Supplier<Object> sender = () -> "one address";
@@ -51,7 +51,7 @@ class KeyWaitApiTest extends ApiFixture {
     var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + silent.getLocalPort());
     tokens =
         new Tokens(SECRETS, List.of(provider), () -> Instant.ofEpochMilli(ledger.wallMillis()));
-    gateway = gateway(false, tokens);
+    gateway = gateway(false, trusting);
     var claims = new JWTClaimsSet.Builder().issuer("i").audience("a").subject("a");
     claims.claim("exp", ledger.wallMillis() / 1000 + 3600).claim("profile", "x".repeat(900));
     var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
@@ -129,13 +129,13 @@ class KeyWaitApiTest extends ApiFixture {
 
   @Test
   void aLongFileOfBidsIsReadWhileTheClockIsInDoubt() {
-    String clerk = tokens.issue("h", "kit", Role.CLERK, Duration.ofHours(1));
+    String clerk = trusting.issue("h", "kit", Role.CLERK, Duration.ofHours(1));
     var head =
         new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/sales/s/bids/import");
     head.headers().set("Authorization", "Bearer " + clerk).set("Idempotency-Key", "k");
-    tokens.setClockDoubt(() -> Duration.ofHours(2).toMillis());
+    trusting.setClockDoubt(() -> Duration.ofHours(2).toMillis());
 
-    assertThatThrownBy(() -> tokens.verify(clerk)).hasMessageContaining("jumped");
+    assertThatThrownBy(() -> trusting.verify(clerk)).hasMessageContaining("jumped");
     assertThatCode(() -> gateway.requireFit(head, Route.SMALL_BODY + 1)).doesNotThrowAnyException();
   }
 
@@ -146,12 +146,12 @@ class KeyWaitApiTest extends ApiFixture {
     ledger.wantsWatermarks = true;
     timedSale("");
     var bid = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, path);
-    String clerk = tokens.issue("h", "kit", Role.CLERK, Duration.ofHours(1));
+    String clerk = trusting.issue("h", "kit", Role.CLERK, Duration.ofHours(1));
     bid.headers().set("Authorization", "Bearer " + clerk).set("Idempotency-Key", "k");
-    tokens.setClockDoubt(() -> jump);
+    trusting.setClockDoubt(() -> jump);
     assertThat(gateway.holdIfBid(bid, List.of(bid))).isNotNull();
     ledger.pass(1500);
-    tokens.setClockDoubt(() -> 0);
+    trusting.setClockDoubt(() -> 0);
     ledger.pass(1500);
 
     assertThat(ledger.watermark.getKeptOpenCount()).isOne();
