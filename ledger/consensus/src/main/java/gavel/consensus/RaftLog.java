@@ -10,7 +10,6 @@ import gavel.protocol.raft.Position;
 import gavel.protocol.raft.Save;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,8 +29,8 @@ final class RaftLog {
   private record Spilled(int entryBytes, Supplier<ByteString> command) {}
 
   private final List<Entry> entries = new ArrayList<>();
-  // The commands that the host keeps, by the emptied entries that stand for them.
-  private final IdentityHashMap<Entry, Spilled> spilled = new IdentityHashMap<>();
+  // The commands that the host keeps, by index. Their entries here are emptied.
+  private final NavigableMap<Long, Spilled> spilled = new TreeMap<>();
   // The membership at the base, and each later one, by index.
   private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
   // For each save under way, by id: how much of today's log it makes durable.
@@ -298,23 +297,22 @@ final class RaftLog {
 
   void spill(long index, Supplier<ByteString> command) {
     Entry emptied = held(index).toBuilder().clearCommand().build();
-    spilled.put(emptied, new Spilled(sizeOf(held(index)), command));
+    spilled.put(index, new Spilled(sizeOf(held(index)), command));
     range(index - 1, index).set(0, emptied);
   }
 
   boolean hasSpilledAfter(long index) {
-    return !spilled.isEmpty()
-        && range(index, lastIndex()).reversed().stream().anyMatch(spilled::containsKey);
+    return spilled.higherKey(index) != null;
   }
 
   Entry entry(long index) {
     Entry entry = held(index);
-    Spilled rest = spilled.isEmpty() ? null : spilled.get(entry);
+    Spilled rest = spilled.isEmpty() ? null : spilled.get(index);
     return rest == null ? entry : entry.toBuilder().setCommand(rest.command().get()).build();
   }
 
   private int sizeOf(Entry held) {
-    Spilled rest = spilled.isEmpty() ? null : spilled.get(held);
+    Spilled rest = spilled.isEmpty() ? null : spilled.get(held.getIndex());
     return rest == null ? held.getSerializedSize() : rest.entryBytes();
   }
 
@@ -331,7 +329,7 @@ final class RaftLog {
       bytes -= sizeOf(entry);
     }
     if (!spilled.isEmpty()) {
-      range.forEach(spilled::remove);
+      range.forEach(entry -> spilled.remove(entry.getIndex()));
     }
     range.clear();
   }
