@@ -49,7 +49,7 @@ class KeyWaitApiTest extends ApiFixture {
   void trustASilentProvider() throws Exception {
     silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
     var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + silent.getLocalPort());
-    tokens =
+    trusting =
         new Tokens(SECRETS, List.of(provider), () -> Instant.ofEpochMilli(ledger.wallMillis()));
     gateway = gateway(false, trusting);
     var claims = new JWTClaimsSet.Builder().issuer("i").audience("a").subject("a");
