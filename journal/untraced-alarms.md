@@ -1,0 +1,55 @@
+# The alarms that were never traced
+
+Earlier fault tests left alarms with no record and no cause. This is what came of raising them again on 0.6.0. All runs had at most five cores of a busy machine, which is fewer than most of the drills need, so they say little about times.
+No record showed a lost receipt, a second close or a wrong booking.
+
+## Came back, with a cause
+
+| Alarm | What the record showed |
+|---|---|
+| [A simulated evening with 40% of packets lost](leases.md#every-sickness-on-many-seeds) breaks `IN_TIME` | One of 204 again, now seed 60. The lane's lease expired at 16.73 s, with a gap that moved the end to 18.74. It read the sale's first bid at 18.54, and refused it at 18.80. That is [a sale's first request at a gateway with no lease](limits-of-promise-7.md). The check excuses a lane only from 2 s after it learns of the loss, and is unchanged |
+| In the `restore` drill, bids that were in time get `closed` | Nine did. Each got 503 `recovering` while its sale was paused, over 100 s before the lot's end, and the checker next sent it 54 to 59 s after that end. The check of promise 7 rightly passes them, but the figure `late refusals` counts them |
+| That drill misses its other aims | Sales are held until the restore has been copied. Its 13 shards were copied one after another, in about 40 s beside another test, which was the whole phase. The command itself took 5.8 s |
+| `process-faults-5` ends with lots open | 542 were, and none was more than about 2 s past its end when its sale was read. A restart took 10 to 18 s, where the timetable allows a few, so kills overlapped and so much time was given back that the recorder gave up. Its three other failed checks named lots that were open then, or closed while it read. The rest held over 1,768,361 requests |
+| [Two cores fail the full storm](installing.md) with a killed owner | Twice of two, with 17,667 and 22,762 violations. Each figure is exactly that run's count of failed attempts, of which this fault allows none. Every bid was answered. With `--any-speed` a third run had no violation. Six nodes and the tool share the cores, and answered 1,000 to 1,400 bids a second of 6,667. That is far more errors than the first time, and I did not run 0.5.0 beside it |
+
+The `restore` drill cannot meet its aims as they stand, since they allow no `recovering`, which the manual promises. Allowing it would loosen the drill, so I left it for a second reader.
+
+## Came back, and is explained in part
+
+**Errors that take over 3 s.** Each attempt now records [when the tool last had read all its input](bugs/load-tool-read-refusals-late.md), which gives the least that an error can have taken.
+
+| Run | Errors | Read after over 3 s | The slowest | The tool's longest stall | Over 3 s by that bound |
+|---|---|---|---|---|---|
+| `close-overloaded` | 92,058 | 34,706 | 5.9 s | 3.9 s | None; the most is 1.5 s |
+| `bench/outages --unbounded-retries` | 4,645,318 | 2,168,664 | 46 s | 16 s | 11,192, up to 22 s |
+
+Twelve of the 51 busiest bidders, among 2,000, had 8,475 of those 11,192. A gateway [stops reading a stream](../docs/limits.md#streams) whose client is far behind with its answers, which would explain them. No capture shows that, nor that the others came in time.
+Neither run had a violation or an unanswered bid.
+
+## Did not come back
+
+| Alarm | Runs |
+|---|---|
+| `close-overloaded` breaks promise 7 | One, with 92,058 `overloaded` and no violation, so the promise has now been checked under overload. The first alarm's description fits [the tool's late reading](bugs/load-tool-read-refusals-late.md) |
+| Simulator seed 872 | Seeds 860 to 889 pass. A seed plays other faults on other code, so this says little |
+| [Failovers of 30 s on slow disks](bugs/no-election-on-slow-disks.md) | 100 simulated ones, with three of five replicas left and that mixture of disks. The longest took 15.3 s, or six syncs |
+
+## Not run again
+
+| Alarm | Why |
+|---|---|
+| A page got an update with no state | It was seen once on 500 machines |
+| 280 ms on a narrow link; 44 watchers who left; two slow runs at 30,000 bids a second; 42,394 bids turned away at 45,000; three violations on eight starved gateways, and their crowd that never got in | Each needs eight cores or more |
+| The evenings' alarms: widened rules, closes within 2 s of a 503, and [two rare ones](two-false-alarms.md); one 503 after 3.3 s | Those scripts are not in the repository. The answers without `Reconnect` have [a likely cause, which is fixed](bugs/sent-away-after-the-lease-was-back.md) |
+
+## The lot that never closed
+
+[This](stricter-gate.md#two-alarms-on-a-starved-machine) is still not traced. About 25 repeats and 300 simulated seeds closed.
+I read the leases, the owner's queue and closer, the shard's clock, and a lane's watermarks, markers and deferrals for a state that can stick, and found none. One stuck gateway would not be enough, since it would lose its lease. The owner's own commands are never refused, so `Leases.committing` ends with a commit or with the term.
+
+The record says less than it seemed to. The failed test printed no figures, and an unanswered bid is no violation, so it is not known that every bid was answered. Nor is it known that the lot was overdue.
+The tool waits about two minutes, and a minute of outage or refusals rightly moves an end by two: when I stalled every sync for 70 s on that build, the end moved to 143 s.
+That is only a lead. The owner was read 8 s after the pause, so the trouble would have had to begin later, with the lot still open. My three forced runs did not give the same output.
+
+The alarm now says where the lot's end was, and a failed test prints the figures.
