@@ -166,6 +166,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Two rare alarms from separate checkers](two-false-alarms.md)
 - [What the loosened checks had hidden](loosened-checks.md)
 - [A stricter gate](stricter-gate.md)
+- [The alarms that were never traced](untraced-alarms.md)
 - [What became of each known bug and lead](known-bugs-of-0.3.0.md)
 - [Reading the code against the promises](review.md)
 - [Where the manual of 0.5.0 contradicted itself](contradictions.md)

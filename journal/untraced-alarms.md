@@ -10,7 +10,8 @@ No record showed a lost receipt, a second close or a wrong booking.
 | [A simulated evening with 40% of packets lost](leases.md#every-sickness-on-many-seeds) breaks `IN_TIME` | One of 204 again, now seed 60. The lane's lease expired at 16.73 s, with a gap that moved the end to 18.74. It read the sale's first bid at 18.54, and refused it at 18.80. That is [a sale's first request at a gateway with no lease](limits-of-promise-7.md). The check excuses a lane only from 2 s after it learns of the loss, and is unchanged |
 | In the `restore` drill, bids that were in time get `closed` | Nine did. Each got 503 `recovering` while its sale was paused, over 100 s before the lot's end, and the checker next sent it 54 to 59 s after that end. The check of promise 7 rightly passes them, but the figure `late refusals` counts them |
 | That drill misses its other aims | Sales are held until the restore has been copied. Its 13 shards were copied one after another, in about 40 s beside another test, which was the whole phase. The command itself took 5.8 s |
-| `process-faults-5` ends with lots open | 542 were, and none was more than about 2 s past its end when its sale was read. A restart took 10 to 18 s, where the timetable allows a few, so kills overlapped and so much time was given back that the recorder gave up. Its three other failed checks named lots that were open then, or closed while it read. The rest held over 1,768,361 requests |
+| `process-faults-5` ends with lots open | 542 were, and none was more than about 2 s past its end when its sale was read. A restart took 10 to 18 s, where the timetable allows a few, so kills overlapped and so much time was given back that the recorder gave up. Its three other failed checks named lots that were open then, or closed while it read. The rest held over 1,768,361 requests. Of its storms, one left 520,137 bids unanswered, and two could not begin |
+| Pausing two of five replicas costs 1.5 to 3.2 s | Six such pauses at 600 bids a second, on three cores, cost 0.8 to 1.8 s. Nearly all of that passed before the new owners took over, which began after 0.6 to 1.6 s. The likely cause is the longer silence that a node asks for on a crowded machine (`CpuContention`), which is not logged |
 | [Two cores fail the full storm](installing.md) with a killed owner | Twice of two, with 17,667 and 22,762 violations. Each figure is exactly that run's count of failed attempts, of which this fault allows none. Every bid was answered. With `--any-speed` a third run had no violation. Six nodes and the tool share the cores, and answered 1,000 to 1,400 bids a second of 6,667. That is far more errors than the first time, and I did not run 0.5.0 beside it |
 
 The `restore` drill cannot meet its aims as they stand, since they allow no `recovering`, which the manual promises. Allowing it would loosen the drill, so I left it for a second reader.
@@ -32,6 +33,8 @@ Neither run had a violation or an unanswered bid.
 | Alarm | Runs |
 |---|---|
 | `close-overloaded` breaks promise 7 | One, with 92,058 `overloaded` and no violation, so the promise has now been checked under overload. The first alarm's description fits [the tool's late reading](bugs/load-tool-read-refusals-late.md) |
+| Decisions without a quorum; an end that moved 281 ms too far; requests with no final answer | None of these in the checker's record of that `process-faults-5`, nor in its six disk outages alone on three replicas, with 325,800 requests. I had left out the step that copies a disk, so the two old ones were empty |
+| A killed restore says that a cluster exists | One run of the drill, with four kills, passed its stricter check |
 | Simulator seed 872 | Seeds 860 to 889 pass. A seed plays other faults on other code, so this says little |
 | [Failovers of 30 s on slow disks](bugs/no-election-on-slow-disks.md) | 100 simulated ones, with three of five replicas left and that mixture of disks. The longest took 15.3 s, or six syncs |
 
