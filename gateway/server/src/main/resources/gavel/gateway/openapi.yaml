@@ -1793,6 +1793,7 @@ components:
         by: {type: string}
         reason: {type: string}
         override: {type: boolean}
+        unconfirmed: {type: boolean, description: It is from the last moments before a vouch and may never have been answered.}
         carried_from: {type: integer, format: int64, description: This event's sequence on the lot that was re-offered.}
         shift_ms: {type: integer, format: int64}
         with_lot: {type: string, description: "The lot of its closing group whose extension this follows, or the new id of a deleted lot that was renumbered."}

@@ -260,10 +260,18 @@ public final class Queries {
         after,
         event ->
             page.add(
-                Long.toString(event.getSequence()), query.getNames() ? named(sale, event) : event));
+                Long.toString(event.getSequence()),
+                marked(query.getNames() ? named(sale, event) : event)));
     return Result.newBuilder()
         .setHistory(EventPage.newBuilder().addAllEvents(page.items).setNext(page.next()))
         .build();
+  }
+
+  private Event marked(Event event) {
+    return workingSet.shard.state.getUnconfirmedList().stream()
+            .anyMatch(span -> span.getFrom() <= event.getAt() && event.getAt() <= span.getThrough())
+        ? event.toBuilder().setUnconfirmed(true).build()
+        : event;
   }
 
   private Event named(Sale sale, Event event) {
@@ -284,7 +292,7 @@ public final class Queries {
         move ->
             (move.getType() != Event.Type.BID_ACCEPTED && move.getType() != Event.Type.ASK_SET)
                 || (before != 0 && move.getSequence() >= before)
-                || page.add(Long.toString(move.getSequence()), move);
+                || page.add(Long.toString(move.getSequence()), marked(move));
     Timeline timeline = workingSet.history.of(sale, lot);
     long from = timeline.find(before) == null ? Moves.newest(lot) : before;
     if (Moves.walk(timeline, from, Moves.MAX_READ, add) != 0) {

@@ -26,12 +26,12 @@ import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.Withdraw;
+import gavel.protocol.disk.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -118,8 +118,7 @@ class OverruledTailTest {
 
   /** One disk cannot tell a bid that was never committed from one that has a receipt. */
   @Test
-  @Tag("known-limit")
-  void aBidThatOnlyTheTailHeldStaysInTheHistory() {
+  void aBidThatOnlyTheTailHeldIsMarkedUnconfirmed() {
     sell(real, "bob");
     accepted(survivor.max("ann", "1", 200));
 
@@ -130,8 +129,29 @@ class OverruledTailTest {
     assertThat(lines(survivor)).isEqualTo(lines(real));
     assertThat(survivor.history("1"))
         .filteredOn(event -> event.getType() == Event.Type.BID_ACCEPTED)
+        .allMatch(Event::getUnconfirmed)
         .map(Event::getBidder)
         .containsExactly("ann");
+  }
+
+  @Test
+  void theMarkReachesBackToTheLastKnownCommitAndNoFurther() {
+    survivor.now += 100;
+    accepted(survivor.max("ann", "1", 200));
+    survivor.now += 100;
+    accepted(survivor.max("bob", "1", 400));
+    survivor.machine.apply(
+        1, Batch.newBuilder().setStamp(survivor.now + 100).setUncommittedMs(100).build());
+
+    vouch();
+    survivor.entry(OwnerCommands.booksRead(EPOCH));
+    accepted(survivor.resume());
+    accepted(survivor.max("cat", "1", 800));
+
+    assertThat(survivor.history("1"))
+        .filteredOn(Event::getUnconfirmed)
+        .map(Event::getBidder)
+        .containsExactly("bob");
   }
 
   @Test
