@@ -3,6 +3,7 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -108,6 +109,15 @@ final class Evening {
 
   Operator.Survey survey() {
     return answer(operator::survey);
+  }
+
+  void bid() {
+    bidders.bid(lot());
+  }
+
+  List<Event> history() {
+    Result result = answer(done -> clients.query(Messages.query(Query.Kind.HISTORY, lot()), done));
+    return result.getHistory().getEventsList();
   }
 
   long version() {

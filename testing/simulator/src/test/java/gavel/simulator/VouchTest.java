@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.Link;
 import gavel.protocol.Epoch;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Message;
@@ -14,6 +15,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A and B take bids while C is cut off. Then disks are lost, and an operator vouches. */
 class VouchTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void everyBidThatOnlyTheSurvivorLoggedIsMarkedUnconfirmed(int seed) {
+    var evening = new Evening(seed, 3).withBids();
+    int confirmed = evening.history().size();
+    boolean aOwns =
+        Cluster.replicasOn(evening.a).stream()
+            .anyMatch(it -> it.getOwner() && it.getOpenLots() > 0);
+    Machine follower = aOwns ? evening.b : evening.a;
+    follower.disk.stall();
+    for (int bid = 0; bid < 6; bid++) {
+      evening.bid();
+      evening.world.run(50);
+    }
+    List.of(follower, evening.c).forEach(evening::empty);
+    follower.disk.unstall();
+    evening.reconnect();
+    evening.vouch(follower, evening.c);
+    evening.world.run(30_000);
+
+    List<Event> history = evening.history();
+    assertThat(history.subList(0, confirmed)).noneMatch(Event::getUnconfirmed);
+    assertThat(history.subList(confirmed, history.size()))
+        .anyMatch(Event::getUnconfirmed)
+        .allMatch(it -> it.getUnconfirmed() == (Epoch.of(it.getVersion()) == 0));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void itWaitsForANodeThatOnlyTheOperatorCanReach(int seed) {
