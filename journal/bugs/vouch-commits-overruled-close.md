@@ -27,7 +27,7 @@ No receiver written to the guide can, and an adjustment does that job afterwards
 At first the close was still shown until the books were read, so Ann's screen would say that she had won. Showing the lot as open instead would be wrong for a close that
 stands. So a shard that a vouch holds refuses reads of lots, and watches. Until [a later fix](restored-on-every-machine.md) it did so only with something undelivered.
 
-**What is left.** Bids that only the tail holds stay in the history.
+**What is left.** Bids that only the tail holds stay in the history, [marked as unconfirmed](uncommitted-bids-looked-confirmed.md).
 
 **Cost.** Such a shard's screens are stale until the recovery is finished.
 

@@ -158,6 +158,7 @@ public final class AuctionMachine implements StateMachine {
     shard.salesWithGaps.clear();
     long closes = shard.state.getSettlements();
     boolean newEpoch = shard.followToken(fencingToken);
+    shard.state.setUncommittedMs(batch.getUncommittedMs());
     shard.beginEntry(stamp, heardBy(batch));
     List<ByteString> results = new ArrayList<>(entry.size());
     long answerBytes = 0;
@@ -438,6 +439,11 @@ public final class AuctionMachine implements StateMachine {
   /** Ends up to these times are final. */
   public SaleTimes heard() {
     return shard.heard();
+  }
+
+  /** For a batch with this stamp that follows others which have yet to be applied. */
+  public long uncommittedMillis(long stamp) {
+    return shard.rules().marksUnconfirmed() ? stamp - shard.heard().earliest() : 0;
   }
 
   /** False before format 4, whose leases are only in their owner's memory. */

@@ -317,6 +317,11 @@ public record Rules(
     return format >= 5;
   }
 
+  /** Events that may have been uncommitted at a vouch are marked. */
+  public boolean marksUnconfirmed() {
+    return format >= 5;
+  }
+
   /** A place in the feed says where its epoch began. */
   public boolean tracesFeedEpochs() {
     return format >= 5;

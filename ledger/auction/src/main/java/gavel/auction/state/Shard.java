@@ -262,6 +262,12 @@ public final class Shard {
       }
       state.setRecovered(epoch).setAwaitsBooks(true).clearBooksGiven();
       vouchInEntry = rules().tracesFeedEpochs();
+      if (rules().marksUnconfirmed()) {
+        state
+            .addUnconfirmedBuilder()
+            .setFrom(Math.min(heard().earliest(), now() - state.getUncommittedMs()))
+            .setThrough(now());
+      }
     }
     boolean later = rules().followsEpochs() && epoch > state.getEpoch();
     if (later) {

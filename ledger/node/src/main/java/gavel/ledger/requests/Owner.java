@@ -414,6 +414,9 @@ public final class Owner {
               Math.clamp(lastStamp - toShardTime - command.readAt(), 0, Integer.MAX_VALUE));
         }
       }
+      if (auction != null && !inFlight.isEmpty()) {
+        entry.setUncommittedMs(auction.uncommittedMillis(lastStamp));
+      }
       long index = raft.propose(entry.build().toByteString());
       boolean last = next == batch.size();
       inFlight.add(new Proposal(index, batch.subList(first, next), known, last, now - toShardTime));
