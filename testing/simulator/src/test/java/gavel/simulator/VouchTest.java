@@ -29,6 +29,8 @@ class VouchTest {
       evening.bid();
       evening.world.run(50);
     }
+    // An owner that kept running would refill the others, and need no vouch.
+    evening.reboot(aOwns ? evening.a : evening.b);
     List.of(follower, evening.c).forEach(evening::empty);
     follower.disk.unstall();
     evening.reconnect();
