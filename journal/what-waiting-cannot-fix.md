@@ -10,7 +10,7 @@ They are deterministic but for chance, so they act alike in both. If they ever s
 | C is dead, and A reboots | A and C commit while B lags. C is cut off, and A reboots on an older disk. [More](waiting-for-a-minority.md) | `waits_for_a_minority.py`; `RecoveryTest` |
 | C is dead, and A and B are both stopped for 10 s | Meanwhile a vouch went on from C, which is now silent | `AbsenceTest.twoNodesWhoseLongPausesOverlapWaitForTheThird`; `aStoppedMajorityThatAVouchNamedLostFormsNoSecondGroup` |
 | With no archive, three of five nodes return from a power cut, or a seed never existed | The silent ones hold the shards by now, and these disks are old. [More](bugs/silent-nodes-stop-all.md) | `two_silent_nodes_stop_all.py`, `silent_seed_stops_all.py`; `FormerMembersTest` |
-| A and B reboot while the archive's store is down. C never stops | C is cut off, A and B commit, and both reboot on disks from before that | `ArchiveTest.twoRebootedNodesWaitForTheStoreThoughTheThirdNeverStopped`; `aMemberThatNeverStoppedCannotSpeakForTheDisksOfTheOthers` |
+| A and B reboot while the archive's store is down. C never stops | C is cut off, A and B commit, and both reboot on disks from before that | `ArchivePowerCutTest.twoRebootedNodesWaitForTheStoreThoughTheThirdNeverStopped`; `aMemberThatNeverStoppedCannotSpeakForTheDisksOfTheOthers` |
 
 For the last row, the plan was to let a member that never stopped stand in for the store. The second test plays that out, by giving the word that ends the wait, and the lot's price falls. C's own disk is current, but C knows nothing of what it missed.
 Its count of the others' syncs does not help either, since the copies are from after it last heard them. So the wait stays.

@@ -17,4 +17,8 @@ Only a third party could tell it. With an archive that could be the store, but b
 Such a majority settles nothing once it has read the archive. `aMajorityThatAVouchNamedLostGoesOnIfItWasOnlyCutOff` shows the rest, and the runbook's first step is to power it off.
 
 **A second fix.** An owner that had read the vouch's fence in the archive said so in the status, and went on giving receipts. It now becomes unproven, as does each successor, until they are no quorum. That needs no lease, so no bid waits for the store.
-`ArchiveTest.ownersThatAVouchNamedAsLostSettleNothingAndStopOnceTheyReadTheArchive` shows it. For a majority that reaches no archive, [there is no fix](../what-waiting-cannot-fix.md).
+`ArchiveVouchTest.ownersThatAVouchNamedAsLostSettleNothingAndStopOnceTheyReadTheArchive` shows it. For a majority that reaches no archive, [there is no fix](../what-waiting-cannot-fix.md).
+
+A separate review of that test found a hole. If the survivor owned the shard, it refilled the emptied nodes, and no fence was written. The woken owner saw a history that it lacked, and still gave receipts.
+It now stops too, if a member is silent. It first confirms itself with a quorum, so that an owner that was merely replaced keeps its vote. `ownersThatAVouchNamedAsLostGiveNoReceiptIfTheyWakeBesideTheStore` shows it.
+A bid can still get a receipt before the owner has read the archive.

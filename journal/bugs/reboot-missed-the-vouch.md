@@ -8,3 +8,5 @@
 
 **Fix.** The reboot comes at the same times, or as soon as every shard has an owner if that is sooner, which is before the operator has seen it done.
 It first stopped at the first owner, and a second reader found that narrower than the old test.
+
+`aRebootAtAFixedTimeNeedsASecondVouchOnlyIfTheFirstHadFinished` keeps the first timing. It allows a second vouch only if every shard had an owner before the reboot, and the node then waits for the lost one alone.

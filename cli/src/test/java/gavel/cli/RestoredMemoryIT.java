@@ -1,7 +1,6 @@
 package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,18 +37,32 @@ class RestoredMemoryIT extends SingleLedgers {
     start(0, 1);
 
     assertThat(awaitLog("read the log")).contains("witnessed=\"false\"");
+    assertWaitsForTheThird();
   }
 
   /** A time namespace gives the ledger the clock that a restored virtual machine would. */
   @Test
   void aClockThatHasGoneBackIsFoundOut() throws Exception {
-    assumeTrue(withClockPutBack(new ProcessBuilder("true")).start().waitFor() == 0);
+    if (withClockPutBack(new ProcessBuilder("true")).start().waitFor() != 0) {
+      Gate.skipOutside("this user cannot make a time namespace");
+    }
     found();
     stopAll();
     start(1);
     launch(withClockPutBack(ledger(0)), "disk 0");
 
     assertThat(awaitLog("or a later state of this one")).contains("witnessed=\"true\"");
+    assertWaitsForTheThird();
+  }
+
+  private void assertWaitsForTheThird() throws Exception {
+    // A slow machine can only hide an election, and not cause one.
+    Thread.sleep(4000);
+    for (String log : List.of("disk 0.log", "disk 1.log")) {
+      assertThat(temp.resolve(log)).content().doesNotContain("owning");
+    }
+    start(2);
+    awaitStatus("Healthy");
   }
 
   private static ProcessBuilder withClockPutBack(ProcessBuilder process) {

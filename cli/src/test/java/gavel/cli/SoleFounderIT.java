@@ -29,6 +29,7 @@ class SoleFounderIT extends SingleLedgers {
     found("new disk");
 
     assertThat(operate("init").err()).contains("not founding", address(1), address(2));
+    assertThat(awaitStatus("not founding", "Healthy")).contains(address(1), address(2));
     operate("vouch", "--no-old-disks").failedWithOneLine("waiting for that word");
     join(1);
     join(2);

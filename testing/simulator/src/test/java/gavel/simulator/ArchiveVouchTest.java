@@ -4,7 +4,12 @@ import static gavel.simulator.ArchivedSale.A_WHILE_MILLIS;
 import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.auction.Result;
+import gavel.protocol.directory.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,13 +53,47 @@ class ArchiveVouchTest {
   void ownersThatAVouchNamedAsLostSettleNothingAndStopOnceTheyReadTheArchive() {
     var sale = new ArchivedSale(7, 3);
     sale.awaitArchived();
-    // The sale's own owner would refill the emptied nodes, and the sale would need no vouch.
+    SimStore.Health usual = sale.store.health;
+    wakeTheLost(sale, false, SimStore.Health.DOWN);
+    Lot closed = sale.closeOne();
+    sale.store.health = usual;
+    Set<String> troubles = new HashSet<>();
+    for (int millis = 0; millis < A_WHILE_MILLIS; millis++) {
+      sale.world.run(1);
+      sale.owners().forEach(owner -> troubles.add(owner.getTrouble()));
+    }
+
+    assertThat(sale.isBooked(closed)).isFalse();
+    assertThat(troubles).anyMatch(it -> it.contains("shut this owner out"));
+    assertThat(sale.replicas())
+        .anyMatch(it -> it.getArchive().getTrouble().contains("lacks entries that the archive has"))
+        .noneMatch(ReplicaStatus::getOwner);
+  }
+
+  /** A survivor that owns the sale refills the emptied nodes, so its shard gets no fence. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownersThatAVouchNamedAsLostGiveNoReceiptIfTheyWakeBesideTheStore(boolean survivorOwns) {
+    var sale = new ArchivedSale(7, 3);
+    sale.awaitArchived();
+    wakeTheLost(sale, survivorOwns, sale.store.health);
+    List<Result> answers = new ArrayList<>();
+    sale.bid(answers::add);
+    sale.world.run(2 * A_WHILE_MILLIS);
+
+    assertThat(answers).noneMatch(Result::hasReceipt);
+    assertThat(sale.replicas()).isNotEmpty().noneMatch(ReplicaStatus::getOwner);
+  }
+
+  /** Two machines are frozen, replaced and vouched for. They wake while the third is down. */
+  private static void wakeTheLost(ArchivedSale sale, boolean survivorOwns, SimStore.Health store) {
     Machine survivor =
         sale.machines.stream()
             .filter(
                 it ->
                     Cluster.replicasOn(it).stream()
-                        .noneMatch(r -> r.getOwner() && r.getOpenLots() > 0))
+                            .anyMatch(r -> r.getOwner() && r.getOpenLots() > 0)
+                        == survivorOwns)
             .toList()
             .getLast();
     List<Machine> lost = sale.machines.stream().filter(it -> it != survivor).toList();
@@ -64,23 +103,19 @@ class ArchiveVouchTest {
     sale.world.run(3000);
     sale.operator.vouch(
         lost.stream().map(it -> it.name).toList(), () -> survivor.running() != null);
-    sale.resume();
+    if (survivorOwns) {
+      sale.bid();
+      sale.awaitArchived();
+    } else {
+      sale.resume();
+    }
     sale.cutPower();
-    SimStore.Health usual = sale.store.health;
-    sale.store.health = SimStore.Health.DOWN;
+    sale.store.health = store;
     for (int i = 0; i < lost.size(); i++) {
       lost.get(i).revertTo(frozen.get(i));
       lost.get(i).start();
     }
     sale.cluster.restartGateway(0, true);
     sale.cluster.restartGateway(1, true);
-    Lot closed = sale.closeOne();
-    sale.store.health = usual;
-    sale.world.run(A_WHILE_MILLIS);
-
-    assertThat(sale.isBooked(closed)).isFalse();
-    assertThat(sale.replicas())
-        .anyMatch(it -> !it.getProven())
-        .noneMatch(it -> it.getOwner() && it.getOpenLots() + it.getUnsettledLots() > 0);
   }
 }

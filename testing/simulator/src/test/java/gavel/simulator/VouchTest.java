@@ -83,6 +83,34 @@ class VouchTest {
     assertThat(evening.version() - version - lift).as("a pause, and its end").isEqualTo(2);
   }
 
+  /**
+   * One that comes after the command has ended is a new fault, beside a node that is still lost.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aRebootAtAFixedTimeNeedsASecondVouchOnlyIfTheFirstHadFinished(int seed) {
+    var evening = new Evening(seed, 3).withBids();
+    long version = evening.version();
+    evening.a.stop(false);
+    List.of(evening.b, evening.c).forEach(evening::reboot);
+    evening.reconnect();
+
+    evening.vouch(evening.a);
+    evening.world.run(500 + 200L * seed);
+    boolean finished = everyShardHasAnOwner(evening);
+    evening.reboot(evening.b);
+    if (finished) {
+      evening.world.run(10_000);
+      assertThat(Cluster.replicasOn(evening.b))
+          .isNotEmpty()
+          .allMatch(it -> it.getProven() || it.getAwaitedList().equals(List.of(evening.a.name)));
+      evening.vouch(evening.a);
+    }
+
+    evening.assertNothingIsLost();
+    assertThat(Epoch.of(evening.version())).isGreaterThan(Epoch.of(version));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aSecondEmptyDiskMustBeNamed(int seed) {

@@ -1,5 +1,6 @@
 package gavel.ledger.archive;
 
+import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.consensus.Raft;
 import gavel.directory.Shards;
@@ -12,6 +13,7 @@ import gavel.protocol.Epoch;
 import gavel.protocol.archive.ArchiveNote;
 import gavel.protocol.archive.Run;
 import gavel.protocol.raft.Position;
+import gavel.protocol.wire.Reply.Status;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +50,7 @@ final class Succession {
   private final Services services;
   private @Nullable VouchEnd vouchEnd;
   private boolean asking;
+  private boolean confirming;
   private boolean checked;
   private boolean contradicted;
   private boolean damage;
@@ -113,11 +116,8 @@ final class Succession {
   }
 
   void advance() {
-    if (isFenced() && isOwning()) {
-      // Its receipts would be lost. It now needs every member, and so the vouch's survivors.
-      LOG.atError().addKeyValue("shard", replica.shard()).log(trouble());
-      replica.drive(Raft::distrust);
-      return;
+    if (!confirming && isOwning() && (isFenced() || (contradicted && someMemberIsSilent()))) {
+      stopServing();
     }
     if (vouchEnd != null && awaitsBooks()) {
       vouchEnd.advance();
@@ -166,6 +166,30 @@ final class Succession {
                 stream.failed(failure);
               }
             });
+  }
+
+  /** With all of them present, a survey would only prove this disk again. */
+  private boolean someMemberIsSilent() {
+    return replica.raft().peers().stream().anyMatch(peer -> !peer.active());
+  }
+
+  /** Its receipts would be lost. Once unproven it needs every member, and so those who went on. */
+  private void stopServing() {
+    // An owner that has merely been replaced, and does not know it yet, fails this read.
+    confirming = true;
+    owner.read(
+        () -> ByteString.EMPTY,
+        (status, _) ->
+            services
+                .loop()
+                .execute(
+                    () -> {
+                      confirming = false;
+                      if (status == Status.OK && isOwning()) {
+                        LOG.atError().addKeyValue("shard", replica.shard()).log(trouble());
+                        replica.drive(Raft::distrust);
+                      }
+                    }));
   }
 
   private Found find(Controls controls) throws IOException {

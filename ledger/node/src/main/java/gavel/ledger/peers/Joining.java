@@ -219,10 +219,18 @@ public final class Joining {
       await("not joining until the seeds are members of one cluster: " + canvass.claims());
     } else if (founders.isEmpty()) {
       await(
-          "no seed that answers is in a cluster; to join one, give --seed a node of it or pin its id, or to found one, run gavel init");
+          "no seed that answers is in a cluster; to join one, give --seed a node of it or pin its id, or to found one, run gavel init"
+              + notedPeers());
     } else {
       considerFounding(canvass, waited);
     }
+  }
+
+  private String notedPeers() {
+    List<String> noted = own.lastPeers().stream().map(Node::getAddress).toList();
+    return noted.isEmpty()
+        ? ""
+        : "; not founding one while its former peers are silent: " + String.join(", ", noted);
   }
 
   /** Until a founding is over its id can be lost with one disk, so only its voters take it. */
