@@ -72,7 +72,6 @@ function particulars({ sale }, event) {
   const notes = [
     event.source,
     event.carried_from && !event.code && "carried over",
-    event.unconfirmed && "unconfirmed",
     event.override && "override",
     moved && `open lots end ${duration(moved)} later`,
     result.replaceAll("_", " "),

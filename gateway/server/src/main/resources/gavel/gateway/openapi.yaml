@@ -1793,7 +1793,6 @@ components:
         by: {type: string}
         reason: {type: string}
         override: {type: boolean}
-        unconfirmed: {type: boolean, description: It is from the last moments before a vouch and may never have been answered.}
         carried_from: {type: integer, format: int64, description: This event's sequence on the lot that was re-offered.}
         shift_ms: {type: integer, format: int64}
         with_lot: {type: string, description: "The lot of its closing group whose extension this follows, or the new id of a deleted lot that was renumbered."}
@@ -2238,6 +2237,7 @@ components:
       additionalProperties: false
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        unconfirmed: {type: array, items: {type: integer, format: int64}, description: The sequences of events from just before a vouch that may never have been answered.}
         next: {type: [string, "null"]}
     SalePage:
       type: object

@@ -3,7 +3,7 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.auction.Command;
-import gavel.protocol.auction.Event;
+import gavel.protocol.auction.EventPage;
 import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -115,9 +115,9 @@ final class Evening {
     bidders.bid(lot());
   }
 
-  List<Event> history() {
+  EventPage history() {
     Result result = answer(done -> clients.query(Messages.query(Query.Kind.HISTORY, lot()), done));
-    return result.getHistory().getEventsList();
+    return result.getHistory();
   }
 
   long version() {

@@ -19,7 +19,7 @@ class VouchTest {
   @ValueSource(ints = {0, 1})
   void everyBidThatOnlyTheSurvivorLoggedIsMarkedUnconfirmed(int seed) {
     var evening = new Evening(seed, 3).withBids();
-    int confirmed = evening.history().size();
+    int confirmed = evening.history().getEventsCount();
     boolean aOwns =
         Cluster.replicasOn(evening.a).stream()
             .anyMatch(it -> it.getOwner() && it.getOpenLots() > 0);
@@ -37,11 +37,15 @@ class VouchTest {
     evening.vouch(follower, evening.c);
     evening.world.run(30_000);
 
-    List<Event> history = evening.history();
-    assertThat(history.subList(0, confirmed)).noneMatch(Event::getUnconfirmed);
-    assertThat(history.subList(confirmed, history.size()))
-        .anyMatch(Event::getUnconfirmed)
-        .allMatch(it -> it.getUnconfirmed() == (Epoch.of(it.getVersion()) == 0));
+    var history = evening.history();
+    assertThat(history.getUnconfirmedList())
+        .isNotEmpty()
+        .isEqualTo(
+            history.getEventsList().stream()
+                .skip(confirmed)
+                .filter(it -> Epoch.of(it.getVersion()) == 0)
+                .map(Event::getSequence)
+                .toList());
   }
 
   @ParameterizedTest

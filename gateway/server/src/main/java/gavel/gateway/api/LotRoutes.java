@@ -146,7 +146,15 @@ final class LotRoutes {
 
   static FullHttpResponse events(Result result) {
     var page = result.getHistory();
-    return Responses.page("events", page.getEventsList(), LotJson::event, page.getNext());
+    return Responses.ok(
+        out -> {
+          out.objects("events", page.getEventsList(), LotJson::event)
+              .textOrNull("next", page.getNext());
+          if (page.getUnconfirmedCount() > 0) {
+            out.numbers(
+                "unconfirmed", page.getUnconfirmedList().stream().map(Math::toIntExact).toList());
+          }
+        });
   }
 
   static void put(ApiCall call) {

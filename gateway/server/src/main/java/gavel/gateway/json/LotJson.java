@@ -160,9 +160,6 @@ public final class LotJson {
     if (event.getType() == Event.Type.BID_ACCEPTED) {
       out.text("standing", event.getLeading() ? "leading" : "outbid");
     }
-    if (event.getUnconfirmed()) {
-      out.flag("unconfirmed", true);
-    }
     if (event.getOverride()) {
       out.flag("override", true);
     }

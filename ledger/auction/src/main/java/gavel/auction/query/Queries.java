@@ -260,18 +260,21 @@ public final class Queries {
         after,
         event ->
             page.add(
-                Long.toString(event.getSequence()),
-                marked(query.getNames() ? named(sale, event) : event)));
-    return Result.newBuilder()
-        .setHistory(EventPage.newBuilder().addAllEvents(page.items).setNext(page.next()))
-        .build();
+                Long.toString(event.getSequence()), query.getNames() ? named(sale, event) : event));
+    return Result.newBuilder().setHistory(eventPage(page)).build();
   }
 
-  private Event marked(Event event) {
+  private EventPage.Builder eventPage(Page<Event> page) {
+    return EventPage.newBuilder()
+        .addAllEvents(page.items)
+        .setNext(page.next())
+        .addAllUnconfirmed(
+            page.items.stream().filter(this::isUnconfirmed).map(Event::getSequence).toList());
+  }
+
+  private boolean isUnconfirmed(Event event) {
     return workingSet.shard.state.getUnconfirmedList().stream()
-            .anyMatch(span -> span.getFrom() <= event.getAt() && event.getAt() <= span.getThrough())
-        ? event.toBuilder().setUnconfirmed(true).build()
-        : event;
+        .anyMatch(span -> span.getFrom() <= event.getAt() && event.getAt() <= span.getThrough());
   }
 
   private Event named(Sale sale, Event event) {
@@ -292,15 +295,13 @@ public final class Queries {
         move ->
             (move.getType() != Event.Type.BID_ACCEPTED && move.getType() != Event.Type.ASK_SET)
                 || (before != 0 && move.getSequence() >= before)
-                || page.add(Long.toString(move.getSequence()), marked(move));
+                || page.add(Long.toString(move.getSequence()), move);
     Timeline timeline = workingSet.history.of(sale, lot);
     long from = timeline.find(before) == null ? Moves.newest(lot) : before;
     if (Moves.walk(timeline, from, Moves.MAX_READ, add) != 0) {
       return Code.TOO_LARGE.result("the lot has too many bids to list; read its history");
     }
-    return Result.newBuilder()
-        .setHistory(EventPage.newBuilder().addAllEvents(page.items).setNext(page.next()))
-        .build();
+    return Result.newBuilder().setHistory(eventPage(page)).build();
   }
 
   private Result settlement(Sale sale, String id) {

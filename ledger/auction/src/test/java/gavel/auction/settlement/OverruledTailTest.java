@@ -127,9 +127,8 @@ class OverruledTailTest {
     survivor.entry(OwnerCommands.booksRead(EPOCH));
 
     assertThat(lines(survivor)).isEqualTo(lines(real));
-    assertThat(survivor.history("1"))
+    assertThat(unconfirmed())
         .filteredOn(event -> event.getType() == Event.Type.BID_ACCEPTED)
-        .allMatch(Event::getUnconfirmed)
         .map(Event::getBidder)
         .containsExactly("ann");
   }
@@ -148,10 +147,7 @@ class OverruledTailTest {
     accepted(survivor.resume());
     accepted(survivor.max("cat", "1", 800));
 
-    assertThat(survivor.history("1"))
-        .filteredOn(Event::getUnconfirmed)
-        .map(Event::getBidder)
-        .containsExactly("bob");
+    assertThat(unconfirmed()).map(Event::getBidder).containsExactly("bob");
   }
 
   @Test
@@ -392,6 +388,13 @@ class OverruledTailTest {
   private List<Settlement> sendable() {
     return survivor.machine.pendingSettlements(0, 1000).stream()
         .filter(it -> !survivor.mustWait(it))
+        .toList();
+  }
+
+  private List<Event> unconfirmed() {
+    var page = survivor.ask(query(Query.Kind.HISTORY).setLot("1")).getHistory();
+    return page.getEventsList().stream()
+        .filter(it -> page.getUnconfirmedList().contains(it.getSequence()))
         .toList();
   }
 
