@@ -151,8 +151,7 @@ final class LotRoutes {
           out.objects("events", page.getEventsList(), LotJson::event)
               .textOrNull("next", page.getNext());
           if (page.getUnconfirmedCount() > 0) {
-            out.numbers(
-                "unconfirmed", page.getUnconfirmedList().stream().map(Math::toIntExact).toList());
+            out.numbers("unconfirmed", page.getUnconfirmedList());
           }
         });
   }

@@ -121,10 +121,10 @@ public final class JsonWriter {
     return this;
   }
 
-  public JsonWriter numbers(String name, Iterable<Integer> values) {
+  public JsonWriter numbers(String name, Iterable<? extends Number> values) {
     out.writeArrayPropertyStart(name);
-    for (int value : values) {
-      out.writeNumber(value);
+    for (Number value : values) {
+      out.writeNumber(value.longValue());
     }
     out.writeEndArray();
     return this;
