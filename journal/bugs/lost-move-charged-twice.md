@@ -19,6 +19,7 @@ A recovered adjustment keeps its own system's time, and the lot's later adjustme
 Another separately run test had meanwhile shown three more results of the old reckoning: a move that took two `PUT`s was dated by the second, and a resend both took a lost lot's adjustment to the wrong system and left out a moved one.
 
 A vouch also recorded only the oldest lost address, since that record took a revision of today and so seemed newer than the rest. That was seen in the code.
+So was that `gavel resend` listed a lost address under the time of the house's first, which was the wrong `--since`. It now gives the hand-over's.
 
 | Option | Why not |
 |---|---|

@@ -187,6 +187,15 @@ class HouseIT {
     assertThat(lotsOf(souths)).containsExactly("1");
     assertThat(lotsOf(norths)).containsExactly("2", "3");
     assertThat(clustersLots()).containsExactlyInAnyOrder(shared + "/1", "new/1");
+
+    await(() -> isSettled("3"));
+    norths.loseBooks();
+    String listed = gavel("resend", "--dir", dir, "--house", "north").err();
+    String since = listed.replaceFirst("(?s).*was lost,? from (\\S+Z).*", "$1");
+    gavel("resend", "--dir", dir, "--house", "north", "--since", since).succeeded();
+    await(() -> north.get("/v1/sales/n/summary").body().get("unsettled").asInt() == 0);
+    assertThat(Instant.parse(since)).isAfter(between);
+    assertThat(lotsOf(norths)).containsExactlyInAnyOrder("2", "3");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import gavel.ledger.settlement.HandOver;
 import static java.util.stream.Collectors.joining;
 
 import gavel.auction.settlement.SettlementCommands;
@@ -133,8 +134,8 @@ public final class ResendCommand implements Callable<Integer> {
       for (HouseChange change : page.getChangesList()) {
         read.getHistoryBuilder().setSince(change.getRevision());
         if (change.hasAccounts()
-            && (addresses.isEmpty() || !url(addresses.getLast()).equals(url(change)))) {
-          addresses.add(change);
+            && (addresses.isEmpty() || url(change).isEmpty() || !url(addresses.getLast()).equals(url(change)))) {
+          addresses.add(HandOver.asCopied(change));
         }
       }
     } while (page.getMore());
@@ -146,11 +147,8 @@ public final class ResendCommand implements Callable<Integer> {
   }
 
   private static String describe(HouseChange change) {
-    return url(change).isEmpty()
-        ? "an address that was lost, from "
-            + Instant.ofEpochMilli(change.getAccounts().getSince())
-            + " or later"
-        : url(change) + " from " + Instant.ofEpochMilli(change.getAt());
+    String address = url(change).isEmpty() ? "an address that was lost" : url(change);
+    return address + " from " + Instant.ofEpochMilli(change.getAt());
   }
 
   private static Stream<String> houses(SalePlacement sale) {
