@@ -13,6 +13,8 @@ Becoming unproven first, and being let back in afterwards, would have been simpl
 
 **A wrong first version** took any heartbeat for an answer. One that had waited in a link through the pause said nothing of an absence, and counted as a no.
 
+A separately run test then paused a node for 4 s more, just after it had woken. That used up the 3 s, which now count only while the node runs. `AbsenceTest.aSecondPauseDoesNotUseUpTheTimeForAnswers` shows it.
+
 **Cost.** A lost node that was stopped can rejoin another that was named as lost and never stopped. That is the [running lost majority](lost-majority-returns.md) again, by one more road.
 
 **Tests.** `AbsenceTest.aLongStopOrPauseBesideADeadNodeNeedsNoVouch`, and `twoNodesWhoseLongPausesOverlapWaitForTheThird` for the other side.

@@ -116,6 +116,23 @@ class AbsenceTest {
     site.assertNothingIsLost();
   }
 
+  @Test
+  void aSecondPauseDoesNotUseUpTheTimeForAnswers() {
+    var site = new Site(0, 3).founded().bid();
+    site.c.stop(false);
+    SimProcess sleeper = Objects.requireNonNull(site.a.running()).process();
+    for (int millis : List.of(A_WHILE_MILLIS + 1000, 4000)) {
+      sleeper.pause();
+      site.world.run(millis);
+      List<SimNetwork.Cut> cuts = Disaster.isolate(site.cluster, site.a);
+      sleeper.resume();
+      site.world.run(30);
+      cuts.forEach(site.cluster.network::mend);
+    }
+
+    assertGoesOn(site, site.a);
+  }
+
   private static void assertGoesOn(Site site, Machine machine) {
     site.world.run(A_WHILE_MILLIS);
     assertThat(Cluster.replicasOn(machine))

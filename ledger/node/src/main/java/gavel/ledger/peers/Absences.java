@@ -44,7 +44,7 @@ public final class Absences {
 
   private long ranAt = Long.MAX_VALUE;
   private long leftAt;
-  private long returnedAt;
+  private long waited;
   private boolean inQuestion;
 
   /** Only the time between two starts is read from the wall clock, which may be stepped. */
@@ -68,12 +68,14 @@ public final class Absences {
     ranAt = loop.millis();
     if (ranAt - LONG_MILLIS >= before) {
       leftAt = inQuestion ? leftAt : before;
-      returnedAt = ranAt;
+      waited = 0;
       inQuestion = true;
       heard.clear();
       answers.clear();
       return Step.ASK_FELLOWS;
     }
+    // No answer can be read in a further pause, so most of that does not count.
+    waited += Math.min(ranAt - before, Deadlines.PEER_HEARTBEAT);
     return inQuestion ? judge(fellows.get()) : Step.NONE;
   }
 
@@ -83,8 +85,7 @@ public final class Absences {
       return Step.NONE;
     }
     inQuestion =
-        ranAt - returnedAt < Deadlines.RELINK
-            && fellows.stream().allMatch(voters -> makeQuorum(voters, true));
+        waited < Deadlines.RELINK && fellows.stream().allMatch(voters -> makeQuorum(voters, true));
     return inQuestion ? Step.NONE : Step.DISTRUST_DISK;
   }
 
