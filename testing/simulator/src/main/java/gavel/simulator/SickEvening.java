@@ -76,7 +76,7 @@ final class SickEvening {
             ? () -> {}
             : new SickGateway(evening.cluster, GATEWAYS - 1, sickness)::cure;
     evening.world.run(millis);
-    Punctuality seen = evening.measure();
+    Punctuality seen = evening.measure(withClients && sickness != null);
     cure.run();
     evening.audit();
     return seen;
@@ -146,7 +146,7 @@ final class SickEvening {
         });
   }
 
-  private Punctuality measure() {
+  private Punctuality measure(boolean mayWait) {
     var seen = new Punctuality(from, until);
     Map<String, Integer> shards = new HashMap<>();
     plannedEnds.forEach(
@@ -154,7 +154,8 @@ final class SickEvening {
           long end = Objects.requireNonNull(evidence.newestView(lot)).getEndsAt();
           long needed =
               waits.needed(lot.sale(), shards.computeIfAbsent(lot.sale(), this::shardOf), end);
-          seen.addLot(lot.sale(), planned, end, needed, evidence.firstSeenClosed(lot));
+          seen.addLot(
+              lot.sale(), planned, end, mayWait ? needed : 0, evidence.firstSeenClosed(lot));
         });
     hammers.forEach(seen::addHammer);
     return seen;
