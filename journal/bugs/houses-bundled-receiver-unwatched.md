@@ -11,6 +11,8 @@ They have a record of their own, since the shard's is written with bids. A house
 
 **Cost.** One call every 2 s from each shard to each such receiver, and one short command for each batch of its bookings. Books from before 0.6.0 are watched from their next charge.
 
+**What is left.** A separately run test found two faults, too late for an attempt. After a restore or a change of URL, the books are unwatched until their next charge. And a house's resend repeats only its newest hand-over, so a later recovery asks for a mark that no export has. `ReceiverSwitchTest` pins the change of URL and the resend.
+
 Other receivers give no position, and [cannot be watched](../recoveries-that-stay-open.md#which-of-these-are-proven).
 
 **Test.** `HouseIT.aBundledReceiverIsWatchedAsAHousesOwnToo`.

@@ -10,6 +10,8 @@
 
 Keeping the old meaning, with a narrower option beside it, would have left the dangerous word as the one that the messages and old runbooks name.
 
+A separately run test of the fix found that the option still waived the count of a house's settled lots, so its old export passed and a lot was sold twice. It no longer does for a house that has a hand-over (`ShortfallTest`).
+
 **Cost.** A rehearsal must name each house that has its own receiver, or that house stays held.
 
 **Test.** `HouseIT.theWordForIncompleteBookingsReleasesOnlyTheHouseThatItNames`.

@@ -252,9 +252,7 @@ final class ArchiveRestore {
   private ExportedBooks books(ArchiveJudgement judgement) throws IOException {
     ExportedBooks books = options.houses.readWith(bookings());
     options.shortfall.checkHouses(books);
-    if (!options.shortfall.accepted) {
-      options.shortfall.check(books.bookings(), judgement.trial().settledLots(), judgement.sales());
-    }
+    options.shortfall.check(books, judgement.trial().settledLots(), judgement.sales());
     return books;
   }
 

@@ -112,7 +112,7 @@ final class FileRestore {
       }
       Map<String, Long> settled = new TreeMap<>();
       digest(() -> settled.putAll(restore.settledLots()));
-      shortfall.check(booked, settled, backup.facts.stream().map(Fact::getSale).toList());
+      shortfall.check(books, settled, backup.facts.stream().map(Fact::getSale).toList());
       digest(() -> restore.releaseFinishedSales(workspace::breathe));
       restore.booksRead(Optional.of(toConfirm));
       note(epoch);

@@ -175,7 +175,7 @@ final class Reconciling {
         settled.put(sale.getSale(), tell(request).getSettledLots());
       }
     }
-    shortfall.check(bookings, settled, sales);
+    shortfall.check(books, settled, sales);
     var last = Reconcile.newBuilder().setEpoch(epoch).addAllMarks(books.marks());
     last.setToConfirm(shortfall.toConfirm(books));
     for (int shard : holds.keySet()) {

@@ -1,10 +1,10 @@
 package gavel.cli.operator;
 
-import gavel.ledger.settlement.HandOver;
 import static java.util.stream.Collectors.joining;
 
 import gavel.auction.settlement.SettlementCommands;
 import gavel.cli.CommandFailure;
+import gavel.ledger.settlement.HandOver;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Reconcile;
 import gavel.protocol.directory.SalePlacement;
@@ -134,7 +134,9 @@ public final class ResendCommand implements Callable<Integer> {
       for (HouseChange change : page.getChangesList()) {
         read.getHistoryBuilder().setSince(change.getRevision());
         if (change.hasAccounts()
-            && (addresses.isEmpty() || url(change).isEmpty() || !url(addresses.getLast()).equals(url(change)))) {
+            && (addresses.isEmpty()
+                || url(change).isEmpty()
+                || !url(addresses.getLast()).equals(url(change)))) {
           addresses.add(HandOver.asCopied(change));
         }
       }

@@ -13,9 +13,11 @@ import gavel.protocol.directory.SalePlacement;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import picocli.CommandLine.Option;
 
 /** Refuses bookings that lack what the ledgers know was booked, since they may lack more. */
@@ -63,19 +65,20 @@ final class Shortfall {
   }
 
   /** {@code settledLots} has, by sale, how many lots are known to have been booked. */
-  void check(List<Settlement> bookings, Map<String, Long> settledLots, List<SalePlacement> sales) {
-    Set<String> excused =
-        sales.stream()
-            .filter(it -> acceptedHouses.contains(it.getHouse()))
-            .map(SalePlacement::getSale)
-            .collect(toSet());
+  void check(ExportedBooks books, Map<String, Long> settledLots, List<SalePlacement> sales) {
+    Set<String> withOwn =
+        HandOver.among(books.marks()).stream().map(HandOver::house).collect(toSet());
+    Map<String, String> houses = new HashMap<>();
+    sales.forEach(it -> houses.put(it.getSale(), it.getHouse()));
+    Predicate<String> isExcused =
+        house -> acceptedHouses.contains(house) || (accepted && !withOwn.contains(house));
     Map<String, Set<String>> booked =
-        bookings.stream()
+        books.bookings().stream()
             .collect(groupingBy(Settlement::getSale, mapping(Settlement::getLot, toSet())));
     settledLots.forEach(
         (sale, settled) -> {
           int found = booked.getOrDefault(sale, Set.of()).size();
-          if (found < settled && !accepted && !excused.contains(sale)) {
+          if (found < settled && !isExcused.test(houses.getOrDefault(sale, ""))) {
             throw new CommandFailure(
                 ("the bookings are incomplete: they have %d lots of sale %s, of which %d were"
                         + " settled. Give whole ones, or if there are none, --incomplete-bookings or"
