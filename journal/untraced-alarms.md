@@ -56,3 +56,10 @@ The tool waits about two minutes, and a minute of outage or refusals rightly mov
 That is only a lead. The owner was read 8 s after the pause, so the trouble would have had to begin later, with the lot still open. My three forced runs did not give the same output.
 
 The alarm now says where the lot's end was, and a failed test prints the figures.
+
+## The other drills
+
+From 0.5.0, `clients` passed, and so did `data` after a kill and from a backup. Of the house drills, `evening`, `rehearsal`, `lost_sales` and `backup-0` were run, and passed.
+
+**`roll` failed,** with storms of 3,000 bids. All seven storms passed, and no answer differed. It then kills each ledger as soon as the last has started, and each was down for up to 19 s.
+The second came back unproven, since the first had only just started when it went, and the third was dead by then. Nothing was served for 150 s, until the drill gave up. That is [a known stop](waiting-for-a-minority.md). The drill is unchanged.
