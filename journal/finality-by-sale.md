@@ -27,5 +27,6 @@ A gap or a recovery's pause copies the list, so a sale that was still waiting ge
 **Cost.** A watermark carries a time for each sale with unanswered bids. The cost to a storm was not measured with this change.
 
 **What remains.** A lane that lags as a whole, or has input that it has not decoded, may hold a bid in any sale, so all wait for it while it has a lease.
+That holds for a guest too, though the manual says that a guest delays only its bidders' sales. No fix was tried.
 
 **Tests.** `SalesApartTest`, and `LiveHammerTest.aHammerDoesNotWaitForAnotherSalesHeldBid`.

@@ -10,6 +10,7 @@ Most arguments have one form: two runs give a process the same inputs, and in on
 | More input follows a bid in a short stall | [The kernel keeps one time](bugs/short-stall-dated-bids-late.md), so the bid looks like a late one | `WatermarksTest` |
 | A bid is behind its sender's backlog | [A stranger's flood looks the same](bugs/waiting-bids-lost-their-turn.md) | `BusyLaneTest` |
 | A provider is down, and has a new key | A forged token names an unknown key too. Time for one is time for the other, for as long as the provider is down | `KeyWaitApiTest` |
+| A bid with a new key shares a forger's address | [It looks like the forger's next](bugs/forged-tokens-delayed-closes.md), and waiting for those lets one address make every close late | `KeyWaitApiTest` |
 | A balancer sends nobody | [So does a quiet sale](bugs/lots-closed-behind-a-dead-balancer.md) | The gateway's `WayInTest` |
 | The last 100 ms | Two machines know each other's time only to within a round trip, so some margin is needed | `OpenTimeLimitsTest` |
 | A retry comes over 2 s after a 503 | Until it comes, its bidder looks like one who has gone | `OpenTimeLimitsTest` |
@@ -19,7 +20,7 @@ These cost time, and lose no bid:
 
 | Delay | Why it stays |
 |---|---|
-| A forged token holds closes for up to 2.3 s | Until the keys have been fetched it may be a true one with a new key, whose bid would be lost |
+| A forged token holds its sale's closes for up to 2.3 s | Until the keys have been fetched it may be a true one with a new key, whose bid would be lost |
 | A flood at a gateway without TLS holds closes | Any connection that has not been accepted may hold a bid |
 | Ledgers start with fast clocks, and are then corrected | While they are most of the clocks that have been heard, this is the case above. Afterwards stamps cannot go back, since receipts bear them. Waiting for every gateway before the first stamp would help only where the gateways outvote the ledgers, and would slow every restart. It was not built |
 | [A sale gets time that it was not owed](bugs/outage-moved-lots-not-due.md), soon after an upgrade | A fix exists: one scan of every lot at the upgrade. It was not built. The case needs data from before 0.5.0 and over 1,000 overdue lots |
