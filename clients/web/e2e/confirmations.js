@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { Http } from "../src/client/http.js";
+import { expectedToFail } from "../test/expected-failure.js";
 import { fits, press, sees } from "./browser.js";
 import { desk, soldLot } from "./desk.js";
 import { liveSale } from "./live-sale.js";
@@ -26,6 +27,38 @@ async function loseAnswers(page, url, save) {
   await save();
   await sees(page, ".fault", "may or may not have been done");
   await page.unrouteAll({ behavior: "wait" });
+}
+
+/**
+ * Waives a sold lot's premium and tax, sets the rate on hammer prices, and types a new price.
+ * @param {World} world
+ * @param {string} id
+ * @param {number} laterBps
+ */
+async function adjustAfterAWaiver(world, id, laterBps) {
+  const { staff } = world.cluster;
+  const sale = await liveSale(world, id);
+  /** @param {number} hammer_bps */
+  const setTax = (hammer_bps) =>
+    staff.write("PUT", sale.api, {
+      title: "Both waived",
+      currency: "GBP",
+      kind: "live",
+      registration: "open",
+      premium: [{ from: 0, bps: 2000 }],
+      tax_codes: [{ code: "vat", hammer_bps, premium_bps: 2000 }],
+    });
+  await setTax(2000);
+  await sale.revise(1, { tax_code: "vat" });
+  await sale.bidUpTo("a", 1, 100);
+  for (const action of ["open", "hammer", "confirm"]) await sale.rostrum(1, action);
+  const waiver = { premium: 0, tax: 0, reason: "Export" };
+  await staff.write("POST", `${sale.api}/lots/1/adjustments`, waiver);
+  await setTax(laterBps);
+  const page = await desk(world, `sales/${id}/lots/1`);
+  await press(page, "Adjust");
+  await page.getByLabel("The right hammer price").fill("90");
+  return page;
 }
 
 /** What the staff pages confirm, and what they must not hide. @type {Record<string, (world: World) => Promise<void>>} */
@@ -82,28 +115,20 @@ export const CONFIRMATIONS = {
   },
 
   async "a second adjustment keeps a waived tax on the hammer, with no premium to tax"(world) {
-    const { staff } = world.cluster;
-    const sale = await liveSale(world, "both-waived");
-    await staff.write("PUT", sale.api, {
-      title: "Both waived",
-      currency: "GBP",
-      kind: "live",
-      registration: "open",
-      premium: [{ from: 0, bps: 2000 }],
-      tax_codes: [{ code: "vat", hammer_bps: 2000, premium_bps: 2000 }],
-    });
-    await sale.revise(1, { tax_code: "vat" });
-    await sale.bidUpTo("a", 1, 100);
-    for (const action of ["open", "hammer", "confirm"]) await sale.rostrum(1, action);
-    const waiver = { premium: 0, tax: 0, reason: "Export" };
-    await staff.write("POST", `${sale.api}/lots/1/adjustments`, waiver);
-    const page = await desk(world, "sales/both-waived/lots/1");
-    await press(page, "Adjust");
-    await page.getByLabel("The right hammer price").fill("90");
+    const page = await adjustAfterAWaiver(world, "both-waived", 2000);
     await page.getByLabel("Reason").fill("Misheard");
     await confirm(page, "Adjust");
     await sees(page, "tr", /After adjustment 2a£90.00£0.00£0.00£90.00/);
   },
+
+  "it does so after the tax's rate was cut": expectedToFail(
+    "the page infers a waiver from today's rates, and not from the buyer's",
+    async (world) => {
+      const page = await adjustAfterAWaiver(world, "rate-cut", 0);
+      const tax = await page.getByRole("textbox", { name: /^Tax/ }).last().inputValue();
+      return () => assert.equal(tax, "0");
+    },
+  ),
 
   async "a client's bid on a lot of pieces shows its total before it is entered"(world) {
     const sale = await liveSale(world, "chairs");

@@ -75,14 +75,17 @@ final class BidDates {
   }
 
   /**
-   * For an attempt that is sent now. A bid that follows an answer about its sale is dated by that
-   * alone, since an age or another clock could put it before a change that the answer showed.
+   * For an attempt that is sent now. A bid that follows an answer about its sale is dated no
+   * earlier than that, since an age or another clock could put it before a change that the answer
+   * showed.
    */
   Map<String, String> headers(String sale, Moment made) {
     OptionalLong reached = sales.reachedBy(sale, made);
-    return reached.isPresent()
-        ? Map.of("Made-At", Long.toString(reached.getAsLong()))
-        : headers(made);
+    if (reached.isEmpty()) {
+      return headers(made);
+    }
+    long estimate = readingInStepWith(made).map(known -> known.earliest(made)).orElse(0L);
+    return Map.of("Made-At", Long.toString(Math.max(reached.getAsLong(), estimate)));
   }
 
   /**

@@ -57,13 +57,20 @@ class BidDatesTest {
   }
 
   @Test
-  void aBidThatFollowsAnAnswerAboutItsSaleIsDatedByThatAlone() {
+  void aBidThatFollowsAnAnswerAboutItsSaleIsDatedNoEarlier() {
     hearOverLink(0, 0, 200);
     dates.sales.add("/v1/sales/s/lots/1", shifted(-5, -5), SERVER_TIME - 5);
     dates.sales.add("/v1/sales/s", shifted(-1, -1), SERVER_TIME - 50);
     dates.sales.add("/v1/sales/s", shifted(1, 1), SERVER_TIME + 50);
     assertThat(dates.headers("s", now)).isEqualTo(Map.of("Made-At", "" + (SERVER_TIME - 1)));
     assertThat(dates.headers("t", now)).containsEntry("Made-At", "" + (SERVER_TIME - 200));
+  }
+
+  @Test
+  void aSlowAnswerAboutItsSaleDoesNotBackdateABid() {
+    hearOverLink(0, 10, 10);
+    dates.sales.add("/v1/sales/s/lots/2", now, SERVER_TIME - 4000);
+    assertThat(dates.headers("s", now)).containsEntry("Made-At", "" + (SERVER_TIME - 10));
   }
 
   /** Pins a limit: a bid is refused so soon after a change that its client was never shown. */

@@ -182,6 +182,19 @@ class TimetableApiTest extends ApiFixture {
   }
 
   @Test
+  void aWithdrawnLotIsOfferedAgainOnTheDayToWhichItsSaleWasPutOff() {
+    lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/2/withdraw", admin, "{}").is(200);
+    lots("", TIMED).is(200);
+    post(SALE + "/lots/2/reoffer", admin, "{}").is(200);
+    assertThat(ends())
+        .filteredOn(end -> end.startsWith("2-R"))
+        .singleElement()
+        .asString()
+        .contains(" 8T");
+  }
+
+  @Test
   void oneLotCanBeMovedPastAReofferAndItsNeighbours() {
     lots(FIRST, THREE).is(200);
     post(SALE + "/lots/2/reoffer", admin, "{}").is(200);

@@ -5,6 +5,7 @@ import gavel.auction.catalogue.Problems;
 import gavel.auction.catalogue.Registry;
 import gavel.auction.catalogue.Revisions;
 import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.catalogue.Turns;
 import gavel.auction.query.Views;
 import gavel.auction.settlement.Reoffers;
 import gavel.auction.settlement.Settlements;
@@ -350,7 +351,8 @@ public final class Corrections {
       spec.setOpening(reoffer.getOpening());
     }
     if (sale.isTimed() && reoffer.getEndsAt() == 0) {
-      spec.setEndsAt(Math.max(lot.state.getEndsAt(), clock(sale) + REOFFER_MS));
+      long end = Math.max(lot.state.getEndsAt(), new Turns(workingSet).movedEnd(sale, lot.id()));
+      spec.setEndsAt(Math.max(end, clock(sale) + REOFFER_MS));
     }
     return spec.build();
   }

@@ -24,21 +24,21 @@ import org.jspecify.annotations.Nullable;
  * Where a timed sale's lots stand in its timetable. A group shares one turn. A withdrawn or void
  * lot keeps a turn, which files move though its entry is fixed.
  */
-final class Turns {
+public final class Turns {
   /** Bounds the look at lots that a file leaves out between two of its rows. */
   private static final int MAX_SKIPPED = 8;
 
   private final WorkingSet workingSet;
 
-  Turns(WorkingSet workingSet) {
+  public Turns(WorkingSet workingSet) {
     this.workingSet = workingSet;
   }
 
   /** A lot's end with the pauses and gaps since it was given, but without its extensions. */
   long planned(Sale sale, LotSpec given) {
-    FileCells moved = movedTurn(sale, given.getLot());
-    if (moved != null) {
-      return moved.getTurn() + sale.state.getShift() - moved.getShiftAtTurn();
+    long moved = movedEnd(sale, given.getLot());
+    if (moved != 0) {
+      return moved;
     }
     if (!workingSet.shard.rules().shiftsTimetables() || sale.state.getShift() == 0) {
       return given.getEndsAt();
@@ -49,6 +49,12 @@ final class Turns {
     return lot.isClosed() && lot.state.hasShiftWhenGiven()
         ? shifted
         : Math.min(shifted, lot.state.getEndsAt());
+  }
+
+  /** When a lot that was taken out would now end, if files have moved its turn. Otherwise 0. */
+  public long movedEnd(Sale sale, String id) {
+    FileCells moved = movedTurn(sale, id);
+    return moved == null ? 0 : moved.getTurn() + sale.state.getShift() - moved.getShiftAtTurn();
   }
 
   /** Whether staff have taken the lot out of the sale, so that only its turn can move. */

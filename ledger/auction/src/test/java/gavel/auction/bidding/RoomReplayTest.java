@@ -24,6 +24,7 @@ import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -122,6 +123,26 @@ class RoomReplayTest {
     accepted(room.max("p13", "1", 800));
     accepted(room.put(BidderSpec.newBuilder().setBidder("p13").setLimit(pounds(200))));
     assertThat(correct(slip, 12)).isEqualTo("OPEN p12 220");
+  }
+
+  /** An open bug: the first replay forgets the uncut maximum, so p12 loses with a bid of 900. */
+  @Test
+  @Tag("known-limit")
+  void aSecondCorrectionKeepsTheWrongBiddersCut() {
+    long other = hand(13, 100);
+    commission(11, 900);
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(200))));
+    hand(13, 300);
+    assertThat(correct(other, 14)).isEqualTo("OPEN p13 300");
+    var slip =
+        room.history("1-R").stream()
+            .filter(event -> event.getBidder().equals("p11"))
+            .findFirst()
+            .orElseThrow();
+    var again = Reoffer.newBuilder().setLot("1-R").setNewLot("9").setCarryBids(true);
+    again.addPaddlesBuilder().setSequence(slip.getSequence()).setPaddle(12);
+    accepted(room.send(room.staff().setReoffer(again)));
+    assertThat(room.view("9").getLeader()).isEqualTo("p13");
   }
 
   @Test
