@@ -9,3 +9,5 @@
 **Fix.** A watch that the join lists in either way goes on. **Cost:** none.
 
 **Test.** `StreamJoinTest.aWinnerIsToldOfAnAdjustmentThatCrossesItsTabsReturn`.
+
+**Still open.** A separately run test found that the win is still forgotten if the join asks for the lot as the sale's current one. `Screen.keepOnly` ends the lot's own watch before the new one exists. The standing is right, but no `outbid` comes. `StreamJoinTest.itIsNotIfTheTabAsksForTheCurrentLot` pins it.

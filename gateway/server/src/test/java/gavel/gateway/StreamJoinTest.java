@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -162,6 +163,21 @@ class StreamJoinTest extends GatewayFixture {
     expect(a, "standing 1 v5", "lot 1 v5");
     a.send(json("{'type':'ping'}"));
     expect(a, "outbid 1 v5", "pong");
+  }
+
+  /** An open bug: {@code outbid} should come before the pong. */
+  @Test
+  @Tag("known-limit")
+  void itIsNotIfTheTabAsksForTheCurrentLot() throws Exception {
+    var sold = lot("1", 5).setLeader("a").setStatus(LotStatus.SOLD);
+    owner.set(sold);
+    BlockingStream a =
+        joined(token("a") + ",'follow':['1']", "signed_in", "standing 1 v5", "won 1 v5");
+    owner.set(sold.setLeader("b").setAdjustments(1));
+    owner.set(sold.setTurn(1));
+    a.send(join("'lots':['']"));
+    expect(a, "standing 1 v5", "lot 1 v5");
+    expectNothing(a);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -192,6 +193,28 @@ class TimetableApiTest extends ApiFixture {
         .singleElement()
         .asString()
         .contains(" 8T");
+  }
+
+  /** An open bug: the file should move the second re-offer, or be refused. */
+  @Test
+  @Tag("known-limit")
+  void aFileThatNamesAVoidReofferLeavesItsSuccessorBehind() {
+    lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/2/reoffer", admin, "{}").is(200);
+    post(SALE + "/lots/2-R/reoffer", admin, "{}").is(200);
+    lots("", TIMED.replace("2,b", "2-R,b")).is(200);
+    assertThat(ends()).contains("1 8T19:00", "2-R-R 1T19:01");
+  }
+
+  /** An open bug: the re-offer should end on the same day as the rest. */
+  @Test
+  @Tag("known-limit")
+  void aReofferThatIsNamedInTwoWaysIsPutOffTwice() {
+    lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/2/reoffer", admin, "{}").is(200);
+    lots(FIRST.replace("01T", "02T"), THREE.replace("2,b", "2-R,b")).is(200);
+    lots(FIRST.replace("01T", "03T"), THREE).is(200);
+    assertThat(ends()).contains("1 3T19:00", "2-R 4T19:01");
   }
 
   @Test

@@ -2,6 +2,7 @@ package gavel.gateway.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import gavel.gateway.ClientMemory;
@@ -12,6 +13,7 @@ import gavel.gateway.json.Fields;
 import gavel.gateway.stream.Sweeper.Turn;
 import gavel.ports.Link;
 import gavel.ports.Loop;
+import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Screens on a lane whose time stands still, and whose sweep runs only when a test says. */
@@ -94,6 +97,22 @@ class ScreenTest implements Pressure {
 
   private Screen screen() {
     return new Screen(lane, new SendQueue(new EmbeddedChannel(), () -> {}));
+  }
+
+  /** An open bug. Watches are let in before their lots' states are charged. */
+  @Test
+  @Tag("known-limit")
+  void strangersWhoAllJoinAtOnceStillTakeABiddersRoom() {
+    lane.memory.charge(480 << 20);
+    List<Feed> feeds = new ArrayList<>();
+    while (lane.memory.hasRoom(false, false)) {
+      feeds.add(lane.feeds.acquire(Messages.topic("s", "" + feeds.size())));
+    }
+    ByteString state = LotView.newBuilder().setTitle("t".repeat(800)).build().toByteString();
+    feeds.forEach(feed -> feed.updated(state));
+
+    assertThatThrownBy(() -> assertThat(lane.memory.hasRoom(true, true)).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

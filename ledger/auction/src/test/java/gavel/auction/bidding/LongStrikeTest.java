@@ -26,12 +26,14 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.Withdraw;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -133,6 +135,25 @@ class LongStrikeTest {
     room.closeDue();
     assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.SOLD);
     assertThat(room.view("").getLot()).isEqualTo("1-R");
+  }
+
+  /** An open bug: the withdrawal came in time, and should count. */
+  @Test
+  @Tag("known-limit")
+  void aWithdrawalThatWaitsPastItsLotsEndIsRefused() {
+    long end = room.now + 10 * Saleroom.MINUTE;
+    room.open(
+        terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)),
+        lot("1"),
+        lot("2").setEndsAt(end));
+    bid(0, 3000);
+    room.runUntil(end - 1);
+    room.send(strike());
+    var withdrawal = room.staff().setWithdraw(Withdraw.newBuilder().setLot("2"));
+    assertThat(room.send(withdrawal).toByteString()).isEqualTo(Strikes.WAIT);
+    room.tickUntil(end + 1);
+    room.closeDue();
+    assertThat(room.send(withdrawal).getRefusal().getCode()).isEqualTo("closed");
   }
 
   @Test

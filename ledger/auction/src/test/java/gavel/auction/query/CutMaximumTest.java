@@ -47,7 +47,9 @@ class CutMaximumTest {
     var room =
         Saleroom.of(
             terms().setDefaultLimit(pounds(limit)),
-            lot("1").setEndsAt(Saleroom.at("22:00:00")).setReserve(pounds(1000)),
+            lot("1")
+                .setEndsAt(Saleroom.at("22:00:00"))
+                .setReserve(pounds(cause.equals("reserve") ? 1000 : 0)),
             lot("2"));
     if (cause.equals("own")) {
       accepted(room.put(BidderSpec.newBuilder().setBidder("ada").setLimit(pounds(1000))));
