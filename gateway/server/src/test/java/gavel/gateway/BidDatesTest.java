@@ -130,24 +130,57 @@ class BidDatesTest extends GatewayFixture {
 
   @Test
   void aBidBehindThoseThatAClerksWriteHeldUpIsHeldToo() throws Exception {
+    Socket socket = bidBehindOneThatWasHeldUpIn("s");
+    assertBidsKeepTheirDates(socket, 4);
+  }
+
+  @Test
+  void aBidOvertakesOneThatWaitsInAnotherSale() throws Exception {
+    bidBehindOneThatWasHeldUpIn("t");
+    int placed = owner.readTimes.size();
+    owner.resume();
+    assertThat(placed).isEqualTo(3);
+  }
+
+  /** The last bid is read once the clerk's write has been answered. */
+  private Socket bidBehindOneThatWasHeldUpIn(String sale) throws Exception {
     giveTheSaleTo("h");
     watching(stream(), "1");
     owner.hold();
     Socket socket = socket();
     String refused = clerksBid().replace("amount", "amoxnt");
-    socket
-        .getOutputStream()
-        .write((bidBy("a") + refused + bidBy("b") + bidBy("c")).getBytes(UTF_8));
+    String heldUp = bidBy("c").replace("sales/s/", "sales/" + sale + "/");
+    socket.getOutputStream().write((bidBy("a") + refused + bidBy("b") + heldUp).getBytes(UTF_8));
     owner.heldRequests.acquire();
     owner.answerOldest();
     owner.heldRequests.acquire();
-    socket.getOutputStream().write(bidBy("d").replace("sales/s/", "sales/t/").getBytes(UTF_8));
-    Watermark mark;
-    do {
-      mark = owner.watermark();
-    } while (mark.getUnroutedCount() < 2);
-    assertThat(mark.getUnrouted(1).getSale()).isEqualTo("t");
-    owner.resume();
+    socket.getOutputStream().write((bidBy("d") + LAST).getBytes(UTF_8));
+    owner.watermark();
+    owner.watermark();
+    return socket;
+  }
+
+  @Test
+  void aBidOvertakesAViewersBid() throws Exception {
+    String viewer = TOKENS.issue("h", "crm", Role.VIEWER, Duration.ofHours(1));
+    assertThat(pipeline(bidBy("c").replaceFirst("Bearer .*", "Bearer " + viewer) + bidBy("b")))
+        .isEqualTo("201 403 409 200");
+    assertThat(owner.readTimes).hasSize(2).containsOnly(owner.readTimes.getFirst());
+  }
+
+  @Test
+  void aClerksBidKeepsItsDateBehindAnotherHousesClerk() throws Exception {
+    String theirs = TOKENS.issue("another", "kit", Role.CLERK, Duration.ofHours(1));
+    String write = clerksBid().replaceFirst("Bearer .*", "Bearer " + theirs);
+    giveTheSaleTo("h");
+    watching(stream(), "1");
+    owner.hold();
+    Socket socket = socket();
+    socket.getOutputStream().write((write + clerksBid() + LAST).getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    owner.watermark();
+    owner.watermark();
+    assertBidsKeepTheirDates(socket, 2);
   }
 
   @Test
@@ -172,6 +205,14 @@ class BidDatesTest extends GatewayFixture {
     owner.watermark();
     assertThat(owner.readTimes).hasSize(2);
     owner.resume();
+  }
+
+  private void assertBidsKeepTheirDates(Socket socket, int bids) throws Exception {
+    long readBy = owner.watermark().getHeartbeat();
+    time.passForRequests(Duration.ofMillis(400));
+    owner.answerHeld();
+    statusesOn(socket);
+    assertThat(owner.readTimes).hasSize(bids).allMatch(date -> date < readBy + Deadlines.SLACK);
   }
 
   private void giveTheSaleTo(String house) {

@@ -102,6 +102,18 @@ class WayInTest extends GatewayFixture {
     }
   }
 
+  /** An open bug: a staff page's first request bears no token, so it looks like a bidder's. */
+  @Test
+  @Tag("known-limit")
+  void aStaffPageThatGoesRoundADeadUnnamedBalancerStillCounts() throws Exception {
+    loseTheBalancer();
+    String clerk = TOKENS.issue("h", "kit", Role.CLERK, Duration.ofHours(1));
+    do {
+      assertThat(get("/v1/gateways")).isEqualTo("200");
+      get(socket(), "/v1/gateways", "Authorization: Bearer " + clerk + "\r\n");
+    } while (!owner.hasAWayIn());
+  }
+
   /** Returns the address that it used to check. */
   private InetSocketAddress loseTheBalancer() throws Exception {
     time.drained.complete(null);

@@ -174,20 +174,22 @@ public final class Api implements AutoCloseable {
     public boolean mayAffectABid(HttpRequest write) {
       try {
         Caller caller = verify(write);
-        return caller != null
-            && (caller.role().includes(Role.CLERK) || isBid(write) || isRegistration(write));
+        return caller != null && (caller.role().includes(Role.CLERK) || isBiddersCommand(write));
       } catch (Problem problem) {
         return KeyWait.helps(problem);
       }
     }
 
-    /** Whether the write is another house's, or its token is for another sale than the command. */
+    /** Whether the write is another house's, or is confined to another sale than the command's. */
     public boolean isForeignTo(HttpRequest write, HttpRequest command) {
       try {
         Caller by = verify(write);
         var request = new Request(command, new byte[0], tokens);
-        return by != null
-            && !(by.house().equals(request.caller().house()) && by.covers(request.sale()));
+        if (by != null && !sharesSale(by, request)) {
+          return true;
+        }
+        return isBiddersCommand(write)
+            && !new Request(write, new byte[0], tokens).sale().equals(request.sale());
       } catch (Problem _) {
         return false;
       }
@@ -214,7 +216,7 @@ public final class Api implements AutoCloseable {
         var request = new Request(head, new byte[0], tokens);
         for (HttpRequest write : request.flag("dry_run") ? List.<HttpRequest>of() : writes) {
           Caller by = verify(write);
-          if (by != null && by.role().includes(Role.CLERK) && by.covers(request.sale())) {
+          if (by != null && by.role().includes(Role.CLERK) && sharesSale(by, request)) {
             return by;
           }
         }
@@ -222,6 +224,10 @@ public final class Api implements AutoCloseable {
       } catch (Problem _) {
         return null;
       }
+    }
+
+    private static boolean sharesSale(Caller other, Request request) {
+      return other.house().equals(request.caller().house()) && other.covers(request.sale());
     }
 
     private boolean hasToken(HttpRequest head, Predicate<Role> ofRole) {

@@ -58,9 +58,12 @@ public final class LaneLink {
     return watermark != null && watermark.hasVisits();
   }
 
-  /** Whether that is of an earlier or a later process under this gateway's name. */
-  boolean isOfAnotherRun(LaneLink other) {
-    return link.peer().equals(other.link.peer()) && run() != other.run();
+  /** Whether that is of a later process under this gateway's name, or an earlier that crashed. */
+  boolean isOfLaterOrCrashedRun(LaneLink other) {
+    boolean wasStopped = other.watermark != null && other.watermark.getStopping();
+    return link.peer().equals(other.link.peer())
+        && run() != other.run()
+        && (other.heardAt > heardAt || !wasStopped);
   }
 
   private long run() {

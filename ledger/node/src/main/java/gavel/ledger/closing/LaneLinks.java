@@ -38,9 +38,9 @@ public final class LaneLinks {
     return byLane.values();
   }
 
-  /** A cut closes a link too, so it takes a gateway that has restarted, just before or since. */
+  /** A cut closes a link too, so it takes a restart since, or a crash just before. */
   boolean hasDied(LaneLink lane) {
-    return lane.closed && byLane.values().stream().anyMatch(lane::isOfAnotherRun);
+    return lane.closed && byLane.values().stream().anyMatch(lane::isOfLaterOrCrashedRun);
   }
 
   public @Nullable LaneLink of(long lane) {
