@@ -61,5 +61,5 @@ All six tests passed on four cores that they shared with a soak. Then two failed
 **Promise 7, in the full storm.** Bids got 503 within 1.5 s of the end, and their retries got `closed`. Each of the ten that were printed had its 503 over 3 s after it was written. The check assumes that a 503 reaches its client within 0.5 s, which is a demand on speed that I had missed.
 I first loosened the check, without showing that the end was right. That is undone, and [the alarm is traced](bugs/load-tool-read-refusals-late.md).
 
-**A lot never closed,** with five replicas and a paused owner. This is [not traced](untraced-alarms.md#the-lot-that-never-closed). Four plain repeats and five with frozen gateways and busy cores all closed.
+**A lot never closed,** with five replicas and a paused owner. This is [not traced](untraced-alarms.md#the-lot-that-never-closed). Four plain repeats and five with frozen gateways and busy cores all closed. So did 19 more beside busy loops, eight of them meant to lengthen the pause, and 300 simulated runs in which every process was starved.
 One of those found [another bug](bugs/gap-made-an-empty-version.md).
