@@ -27,13 +27,14 @@ final class StoredArchives {
   static ClusterFile restore(Path archive, Path dir, String source) throws Exception {
     ClusterFolder folder = unpack(archive, dir);
     Files.move(folder.dataDir("ledger-1"), dir.resolve("lost"));
-    Run first = gavel("restore", source, "--incomplete-bookings", "--dir", dir);
+    String house = "--incomplete-house-bookings=demo";
+    Run first = gavel("restore", source, "--incomplete-bookings", house, "--dir", dir);
     if (source.startsWith("--archive")) {
       first.succeeded();
     } else {
       first.failedWithOneLine("may have been altered");
       String digest = first.err().strip().replaceAll(".* --digest ", "--digest=");
-      gavel("restore", source, digest, "--incomplete-bookings", "--dir", dir).succeeded();
+      gavel("restore", source, digest, "--incomplete-bookings", house, "--dir", dir).succeeded();
     }
     return up(folder, dir);
   }
