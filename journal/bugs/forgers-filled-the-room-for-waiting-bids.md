@@ -10,7 +10,6 @@
 
 **Cost.** The rooms are a quarter larger, so that one address has as much as before. A smaller share was tried, and did not hold a browser's bid from each connection behind one address.
 
-**What is left.** Forgers who share the bidder's address, or have many addresses, can still keep her out. Until the keys come, nothing else tells her token from theirs.
-So whatever is done for her is done for them: keeping every bid needs memory without bound, and giving time back for a refusal lets anyone extend any lot.
+**What is left.** Forgers who share the bidder's address, or have many addresses, can still keep her out of the room. Her retry [is now in time](forger-lost-a-neighbours-bid.md), which we first thought impossible.
 
 **Test.** `KeyWaitApiTest.forgersLeaveRoomForABidFromAnotherAddress`.

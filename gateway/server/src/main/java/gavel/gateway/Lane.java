@@ -70,7 +70,7 @@ final class Lane {
     this.turnstile = turnstile;
     this.wayIn = wayIn;
     wayIn.add(api);
-    rates = new RequestRates(limits.requestsPerSecond(), api.tokens());
+    rates = new RequestRates(limits.requestsPerSecond());
     api.router().onLeaseLost(streams::leaseLost);
   }
 
@@ -173,8 +173,13 @@ final class Lane {
   private void handleWithinRate(
       SocketChannel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
     long now = api.loop().nanos();
-    TokenBucket bucket = rates.of(request.headers(), channel.remoteAddress().getAddress(), now);
+    Client client =
+        Client.of(request.headers(), channel.remoteAddress().getAddress(), api.tokens());
+    TokenBucket bucket = rates.of(client, now);
     if (!RequestRates.admit(bucket, now)) {
+      if (client instanceof Client.Network) {
+        api.turnedAwayUnchecked(request);
+      }
       reply.accept(Api.response(rates.refusal()));
       return;
     }

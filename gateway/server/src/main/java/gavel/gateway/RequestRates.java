@@ -1,10 +1,7 @@
 package gavel.gateway;
 
-import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.TokenBucket;
-import io.netty.handler.codec.http.HttpHeaders;
-import java.net.InetAddress;
 import java.util.LinkedHashMap;
 
 /** The allowances of one lane's HTTP clients. Used only on that lane. */
@@ -19,18 +16,11 @@ final class RequestRates {
   private static final int ANSWER_BYTES = 16 << 10;
 
   private final int perSecond;
-  private final Tokens tokens;
   private final LinkedHashMap<Client, TokenBucket> latestLast =
       new LinkedHashMap<>(16, 0.75f, true);
 
-  RequestRates(int perSecond, Tokens tokens) {
+  RequestRates(int perSecond) {
     this.perSecond = perSecond;
-    this.tokens = tokens;
-  }
-
-  /** The allowance that a request from this peer draws on. */
-  TokenBucket of(HttpHeaders headers, InetAddress peer, long now) {
-    return of(Client.of(headers, peer, tokens), now);
   }
 
   TokenBucket of(Client client, long now) {

@@ -20,7 +20,7 @@ class RequestRatesTest {
   private static final long SECOND = 1_000_000_000;
   private static final String PUBLIC = "203.0.113.1";
 
-  private final RequestRates rates = new RequestRates(100, TOKENS);
+  private final RequestRates rates = new RequestRates(100);
 
   @Test
   void aFloodGetsItsBurstAndThenItsRate() {
@@ -107,7 +107,7 @@ class RequestRatesTest {
   }
 
   private TokenBucket of(HttpHeaders headers, String peer) {
-    return rates.of(headers, InetAddress.ofLiteral(peer), 0);
+    return rates.of(Client.of(headers, InetAddress.ofLiteral(peer), TOKENS), 0);
   }
 
   private static HttpHeaders signedIn(String house, String name, Role role, int hours) {

@@ -117,7 +117,7 @@ public final class Api implements AutoCloseable {
         uploads,
         saveTurns,
         gatherings,
-        keyWaitRoom,
+        new KeyWait(loop, router, tokens, keyWaitRoom),
         router,
         new Steering(loop, router, config.cell()),
         loop);
@@ -139,7 +139,7 @@ public final class Api implements AutoCloseable {
       Uploads uploads,
       SaveTurns saveTurns,
       Gatherings gatherings,
-      KeyWaitRoom keyWaitRoom,
+      KeyWait keyWait,
       Router router,
       Steering steering,
       Loop loop) {
@@ -208,6 +208,14 @@ public final class Api implements AutoCloseable {
             : null;
       } catch (Problem _) {
         return null;
+      }
+    }
+
+    /** Call on telling a request whose token has not been found good to try again. */
+    public void turnedAwayUnchecked(HttpRequest head) {
+      String token = Tokens.bearer(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+      if (token != null && isBidOrFile(head)) {
+        keyWait.turnedAway(saleOfBid(head), token);
       }
     }
 

@@ -98,19 +98,12 @@ final class ApiCall {
     } catch (Problem problem) {
       if (sender != null && KeyWait.helps(problem) && Api.isBidOrFile(http)) {
         int bytes = HttpHeads.heapBytes(http.uri(), http.headers()) + body.length;
-        Object from = sender.get();
-        if (lane.keyWaitRoom().take(from, bytes)) {
-          new KeyWait(lane.loop(), lane.router(), lane.tokens(), lane.keyWaitRoom())
-              .outlast(
-                  Api.saleOfBid(http),
-                  from,
-                  () -> new Request(http, body, lane.tokens()),
-                  () -> {
-                    lane.keyWaitRoom().giveBack(from, bytes);
-                    start(lane, http, body, client, null);
-                  });
+        Runnable verify = () -> new Request(http, body, lane.tokens());
+        Runnable place = () -> start(lane, http, body, client, null);
+        if (lane.keyWait().outlast(Api.saleOfBid(http), sender.get(), bytes, verify, place)) {
           return;
         }
+        lane.turnedAwayUnchecked(http);
       }
       FullHttpResponse response = Api.response(problem);
       if (problem.status() == 405) {

@@ -1,12 +1,8 @@
 package gavel.gateway.api;
 
-import com.google.protobuf.ByteString;
 import gavel.gateway.auth.Caller;
-import gavel.gateway.json.Bids;
-import gavel.protocol.auction.Query;
-import gavel.routing.Failure;
+import gavel.gateway.auth.OwnSale;
 import gavel.routing.Intake;
-import gavel.routing.Outcome;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -61,27 +57,7 @@ final class StaffHold {
     return answer instanceof ProblemResponse refusal && PASSING.contains(refusal.problem().code());
   }
 
-  /** It asks as a list of sales does, which waits for no import. */
   private static void checkHouse(Api.Lane lane, String sale, Caller clerk, Intake.Hold hold) {
-    var query = Query.newBuilder().setKind(Query.Kind.SALE).setSale(sale).addSales(sale);
-    lane.router()
-        .query(
-            sale,
-            query.setActor(clerk.actor()).build().toByteString(),
-            outcome -> {
-              switch (outcome) {
-                case Outcome.Done<ByteString>(ByteString list) when hasOwn(list, clerk) ->
-                    hold.keepSaleOpen();
-                case Outcome.Failed<ByteString>(Failure why)
-                    when why != Failure.NO_SUCH_SALE && hold.isWaiting() ->
-                    lane.loop().schedule(RETRY_NANOS, () -> checkHouse(lane, sale, clerk, hold));
-                default -> hold.release();
-              }
-            });
-  }
-
-  private static boolean hasOwn(ByteString list, Caller clerk) {
-    return Bids.result(list).getSales().getSalesList().stream()
-        .anyMatch(sale -> sale.getHouse().equals(clerk.house()));
+    OwnSale.keepOpen(lane.loop(), lane.router(), sale, clerk.actor().build(), hold);
   }
 }

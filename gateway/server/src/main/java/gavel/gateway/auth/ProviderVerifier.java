@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,6 +85,7 @@ final class ProviderVerifier {
       Caffeine.newBuilder().maximumSize(REMEMBERED_DOUBTS).executor(Runnable::run).build();
 
   private volatile Keys keys = new Keys(new JWKSet(), new JWKSet(), 0, 0, Instant.EPOCH);
+  private volatile Instant newKeyAt = Instant.EPOCH;
   private Instant lastAsked = Instant.EPOCH;
   private long fetches;
   private boolean fetching;
@@ -180,6 +182,22 @@ final class ProviderVerifier {
     return true;
   }
 
+  /**
+   * Gives what says whether a new key has come since now, and else asks for one. One that has only
+   * just come counts too, since the caller may have tried a token before that.
+   */
+  BooleanSupplier seekNewKey() {
+    Instant last = newKeyAt;
+    boolean hasJustCome = Duration.between(last, clock.instant()).abs().compareTo(LEAST_GAP) < 0;
+    return () -> {
+      if (hasJustCome || !newKeyAt.equals(last)) {
+        return true;
+      }
+      fetchUnlessWithin(LEAST_GAP);
+      return false;
+    };
+  }
+
   /** How often good tokens may have become bad, because a key was withdrawn. */
   long withdrawals() {
     return keys.withdrawals();
@@ -236,6 +254,9 @@ final class ProviderVerifier {
     } finally {
       synchronized (this) {
         if (fetched != null) {
+          if (fetched.getKeys().stream().anyMatch(this::isNew)) {
+            newKeyAt = clock.instant();
+          }
           keys =
               fetched.getKeys().containsAll(keys.set().getKeys())
                   ? new Keys(fetched, keys.former(), keys.withdrawals(), fetches, lastAsked)
@@ -244,6 +265,11 @@ final class ProviderVerifier {
         fetching = false;
       }
     }
+  }
+
+  /** A provider's servers may disagree for a while, so a key that comes back is not new. */
+  private boolean isNew(JWK key) {
+    return !keys.set().getKeys().contains(key) && !keys.former().getKeys().contains(key);
   }
 
   /** The deadline is for the whole of it, since no other fetch begins while an answer trickles. */

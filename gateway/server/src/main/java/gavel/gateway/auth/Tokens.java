@@ -335,6 +335,17 @@ public final class Tokens {
     }
   }
 
+  /** The provider whose token this says it is. It may be forged. */
+  @Nullable ProviderVerifier providerNamedBy(String token) {
+    try {
+      return token.length() > MAX_TOKEN_CHARS
+          ? null
+          : providerNamedBy(parse(token).getJWTClaimsSet());
+    } catch (ParseException | Problem _) {
+      return null;
+    }
+  }
+
   private @Nullable ProviderVerifier providerNamedBy(JWTClaimsSet claims) {
     List<ProviderVerifier> named =
         providers.stream().filter(provider -> provider.isNamedBy(claims)).toList();

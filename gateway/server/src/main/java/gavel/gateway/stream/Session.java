@@ -311,33 +311,30 @@ final class Session {
   private void awaitKeys(String token, String sale, byte[] json) {
     socket.charge(AUTH_UNITS);
     int bytes = json.length + token.length() + WAITING_BID_BYTES;
-    Object sender = socket.place.sender();
-    if (!lane.keyWaitRoom.take(sender, bytes)) {
+    Runnable verify = () -> lane.tokens.verify(token);
+    Runnable place = () -> placeAfterWait(token, json);
+    if (!lane.keyWait.outlast(sale, socket.place.sender(), bytes, verify, place)) {
+      lane.keyWait.turnedAway(sale, token);
       throw KeyWait.problem("too many bids are waiting for the identity provider's keys");
     }
     bidsInFlight++;
-    new KeyWait(lane.loop, lane.router, lane.tokens, lane.keyWaitRoom)
-        .outlast(
-            sale,
-            sender,
-            () -> lane.tokens.verify(token),
-            () -> {
-              bidsInFlight--;
-              lane.keyWaitRoom.giveBack(sender, bytes);
-              Fields message = Fields.parse(json);
-              try {
-                var checked = new Pass(lane, token);
-                if (token.equals(unchecked)) {
-                  unchecked = null;
-                  signIn(checked);
-                }
-                boolean signedIn = pass != null && pass.caller.equals(checked.caller);
-                place(checked, signedIn ? bidder : null, message);
-              } catch (Problem problem) {
-                socket.send(Messages.error(problem, message));
-                socket.pace();
-              }
-            });
+  }
+
+  private void placeAfterWait(String token, byte[] json) {
+    bidsInFlight--;
+    Fields message = Fields.parse(json);
+    try {
+      var checked = new Pass(lane, token);
+      if (token.equals(unchecked)) {
+        unchecked = null;
+        signIn(checked);
+      }
+      boolean signedIn = pass != null && pass.caller.equals(checked.caller);
+      place(checked, signedIn ? bidder : null, message);
+    } catch (Problem problem) {
+      socket.send(Messages.error(problem, message));
+      socket.pace();
+    }
   }
 
   private static Caller current(Pass pass) {

@@ -4,6 +4,7 @@ import gavel.gateway.ClientMemory;
 import gavel.gateway.Limits;
 import gavel.gateway.Places;
 import gavel.gateway.RollCall;
+import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.input.Pressure;
@@ -70,7 +71,7 @@ public final class Streams {
 
   final Bidders bidders = new Bidders();
 
-  final KeyWaitRoom keyWaitRoom = new KeyWaitRoom(5 << 20);
+  final KeyWait keyWait;
 
   final WebSocketDecoderConfig decoding;
 
@@ -95,6 +96,7 @@ public final class Streams {
     owedRetries = new OwedRetries(loop::millis);
     this.router = router;
     this.tokens = tokens;
+    keyWait = new KeyWait(loop, router, tokens, new KeyWaitRoom(5 << 20));
     this.bidRates = bidRates;
     this.limits = limits;
     this.memory = memory;

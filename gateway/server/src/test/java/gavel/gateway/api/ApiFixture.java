@@ -7,6 +7,7 @@ import gavel.gateway.Balancer;
 import gavel.gateway.ClientMemory;
 import gavel.gateway.GatewayConfig;
 import gavel.gateway.Limits;
+import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
@@ -112,10 +113,14 @@ class ApiFixture {
         new Uploads(CLIENT_BYTES, new ClientMemory(CLIENT_BYTES)),
         new SaveTurns(),
         gatherings,
-        new KeyWaitRoom(Api.KEY_WAIT_BYTES),
+        new KeyWait(ledger, router, tokens, new KeyWaitRoom(Api.KEY_WAIT_BYTES)),
         router,
         new Steering(ledger, router, ""),
         ledger);
+  }
+
+  final boolean holdsUpCloses() {
+    return ledger.watermark.hasLocating() || ledger.watermark.getUnroutedCount() > 0;
   }
 
   final String token(String house, String name, Role role) {

@@ -99,22 +99,6 @@ class KeyWaitApiTest extends ApiFixture {
   }
 
   @Test
-  void aSenderWhoseTokenCameToNothingHoldsUpNoMoreCloses() {
-    ledger.wantsWatermarks = true;
-    timedSale("");
-    offer(1, 100);
-    ledger.pass(3000);
-    offer(1, 100);
-    ledger.pass(1000);
-    assertThat(holdsUpCloses()).isFalse();
-
-    sender = Object::new;
-    offer(1, 100);
-    ledger.pass(1000);
-    assertThat(holdsUpCloses()).isTrue();
-  }
-
-  @Test
   void bidsInManySalesHoldUpNoOther() {
     ledger.wantsWatermarks = true;
     timedSale("");
@@ -184,23 +168,6 @@ class KeyWaitApiTest extends ApiFixture {
     sender = Object::new;
     offer(10, 100);
     assertThat(answers).isEmpty();
-  }
-
-  /** An open bug. Nothing tells the tokens apart, so forged ones can leave a true bid no room. */
-  @Test
-  @Tag("known-limit")
-  void forgersWithManyAddressesCanStillFillTheRoom() {
-    sender = Object::new;
-    offer(Api.KEY_WAIT_BYTES / Route.SMALL_BODY, Route.SMALL_BODY);
-    offer(100, 100);
-    answers.clear();
-    offer(1, 100);
-
-    assertThatThrownBy(() -> assertThat(answers).isEmpty()).isInstanceOf(AssertionError.class);
-  }
-
-  private boolean holdsUpCloses() {
-    return ledger.watermark.hasLocating() || ledger.watermark.getUnroutedCount() > 0;
   }
 
   private void offer(int bids, int bodyBytes) {
