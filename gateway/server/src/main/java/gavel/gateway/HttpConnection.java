@@ -9,7 +9,6 @@ import gavel.gateway.input.Inlet;
 import gavel.gateway.input.Turnstile.Rank;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.ConnectionErrors;
-import gavel.ports.Deadlines;
 import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -34,13 +33,9 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,15 +43,6 @@ import org.jspecify.annotations.Nullable;
  * waits. Once a few do, the socket is not read, so at most one more read's worth is ever held.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet.Reader {
-  /** How long a closing connection is still read, so that unread input cannot reset it. */
-  private static final long LINGER_MILLIS = 2_000;
-
-  /**
-   * A stopping gateway keeps an idle connection, and any gateway a page's, until this long after
-   * its last use.
-   */
-  static final long QUIET_MILLIS = Deadlines.SHED_NOTICE;
-
   /** Bodies up to this size, which covers every bid, need nothing from the shared budget. */
   static final int SMALL_BYTES = 16 << 10;
 
@@ -75,7 +61,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   private final Lane lane;
   private final SocketChannel channel;
-  private final UnsentBytes unsent;
+  private final CloseTimer timer;
+  private final Overtaking overtaking;
   private final HeldBody held;
   private final Places.Place place;
   private final RemoteEnd peer;
@@ -100,12 +87,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   /** The request that is coming early, until it is whole. */
   private @Nullable HttpRequest earlyHead;
 
-  /** The last write by staff, until the requests that it held up have had their turns. */
-  private @Nullable HttpRequest staffWrite;
-
-  /** Whether a bidder's command would reach its owner after the one in hand, or need not. */
-  private boolean overtakable;
-
   /** Whether this pipeline has had a 503, so that its other reads may wait as long in vain. */
   private boolean failing;
 
@@ -117,18 +98,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private long owedBids;
 
   private long requestsRead;
-  private long usedAt;
-  private @Nullable Future<?> deadline;
 
   HttpConnection(Lane lane, SocketChannel channel, Places.Place place, RemoteEnd peer) {
     this.peer = peer;
     this.place = place;
     this.lane = lane;
     this.channel = channel;
-    unsent = new UnsentBytes(channel);
     held = new HeldBody(lane, channel);
     memory = new RequestMemory(lane.memory);
     inlet = new Inlet(lane.turnstile(), this);
+    timer = new CloseTimer(lane, channel, place, () -> inlet.isBehind() && !closing);
+    overtaking = new Overtaking(lane.api(), early);
     shortcut = new BidShortcut(this, lane.plainPosts);
   }
 
@@ -158,7 +138,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    expectProgress();
+    timer.expectProgress();
     lane.opened(this);
   }
 
@@ -170,7 +150,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     removed = true;
     held.giveBack();
     memory.release();
-    cancelDeadline();
+    timer.cancel();
     early.clear();
     if (channel.isActive()) {
       channel.pipeline().remove(shortcut);
@@ -247,7 +227,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
       place.countAgainst(Client.of(caller));
     }
     awaitAnswer(true);
-    overtakable = true;
+    overtaking.awaitingBid(true);
     String sale = bid.sale;
     lane.place(channel, caller, bid, (status, json) -> respondByShortcut(sale, status, json));
     return true;
@@ -268,7 +248,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   }
 
   private void keep(HttpObject part) {
-    early.add(part, part instanceof HttpRequest request && !mayBeOvertaken(request));
+    early.add(part, part instanceof HttpRequest request && !overtaking.mayBeOvertaken(request));
     readIfThereIsRoom();
     if (early.size() > MAX_EARLY_PARTS) {
       closing = true;
@@ -277,29 +257,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
       earlyHead = request;
     } else if (part instanceof LastHttpContent && earlyHead != null) {
       if (place.isHeld() && !EarlyRequests.isPlainRead(earlyHead)) {
-        placeOrHold(earlyHead);
+        overtaking.placeOrHold(earlyHead, current, this::placeEarly);
       }
       earlyHead = null;
     }
-  }
-
-  private void placeOrHold(HttpRequest request) {
-    Predicate<HttpRequest> isForeign =
-        write -> keepsAlive(write) && lane.api().isForeignTo(write, request);
-    boolean mayGoAhead =
-        lane.api().isBiddersCommand(request)
-            && (overtakable || (current != null && isForeign.test(current)));
-    if (!mayGoAhead || !early.placeLast(this::placeEarly, isForeign)) {
-      var writes =
-          Stream.concat(Stream.of(staffWrite, current).filter(Objects::nonNull), early.blocking());
-      early.holdLast(lane.api().holdIfBid(request, writes.toList()));
-    }
-  }
-
-  /** Whether a bid cannot depend on this request, and the connection outlives it. */
-  private boolean mayBeOvertaken(HttpRequest request) {
-    return EarlyRequests.isPlainRead(request)
-        || (keepsAlive(request) && !lane.api().mayAffectABid(request));
   }
 
   private CompletableFuture<FullHttpResponse> placeEarly(HttpRequest bid, ByteBuf content) {
@@ -328,12 +289,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     }
     lastRequest = true;
     if (!answering && head == null && !closing) {
-      closeWhenQuiet();
+      timer.closeWhenQuiet();
     }
-  }
-
-  private void closeWhenQuiet() {
-    closeAfter(Math.max(0, usedAt + QUIET_MILLIS - lane.api().loop().millis()));
   }
 
   private void take(HttpObject part) {
@@ -377,15 +334,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     }
     body.writeBytes(content.content());
     if (!(content instanceof LastHttpContent)) {
-      expectProgress();
+      timer.expectProgress();
       return;
     }
     ByteBuf whole = body;
     head = null;
     body = Unpooled.EMPTY_BUFFER;
     awaitAnswer(!request.method().equals(HttpMethod.GET) && whole.readableBytes() <= SMALL_BYTES);
-    overtakable =
-        mayBeOvertaken(request) || (keepsAlive(request) && lane.api().isBiddersCommand(request));
+    overtaking.awaiting(request);
     if (failing && EarlyRequests.isPlainRead(request) && early.hasPlaced()) {
       String why = "a request before this one failed, and a bid's answer waits behind it";
       respond(Api.response(new Problem(503, "overloaded", why)), true);
@@ -398,7 +354,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private void awaitAnswer(boolean outlivesHalfClose) {
     channel.config().setAllowHalfClosure(outlivesHalfClose);
     answering = true;
-    cancelDeadline();
+    timer.cancel();
   }
 
   static boolean keepsAlive(HttpRequest request) {
@@ -424,7 +380,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   /** It has lost its place, and is now like a connection that never had one. */
   void ousted() {
     if (!answering && !closing) {
-      expectProgress();
+      timer.expectProgress();
     }
   }
 
@@ -445,13 +401,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   }
 
   private void noteAnswer(int status, boolean saysClose) {
-    if (early.isEmpty()) {
-      staffWrite = null;
-    } else if (!overtakable && current != null && lane.api().isStaff(current)) {
-      staffWrite = current;
-    }
+    overtaking.answered(current);
     current = null;
-    overtakable = true;
     failing |= status == HttpResponseStatus.SERVICE_UNAVAILABLE.code();
     if (saysClose || (failing && lane.api().router().leases().isAnyLost())) {
       // The retry then needs a new connection, which a balancer can send elsewhere.
@@ -462,7 +413,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   private boolean decideToStay(boolean keepAlive) {
     boolean stay = keepAlive && place.isHeld() && (!lastRequest || owedBids > 0);
-    expectProgress();
+    timer.expectProgress();
     closing |= !stay;
     return stay;
   }
@@ -480,14 +431,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
             answering = false;
             weigh();
             if (lastRequest || brief) {
-              closeWhenQuiet();
+              timer.closeWhenQuiet();
             }
           } else {
             // A later turn, so that a run of pipelined requests shares the lane.
             channel.eventLoop().schedule(this::resume, 0, TimeUnit.NANOSECONDS);
           }
         });
-    unsent.mark();
+    timer.answered();
   }
 
   private void resume() {
@@ -505,7 +456,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
         }
         case EarlyRequests.Placed bid -> {
           current = bid.head();
-          overtakable = keepsAlive(bid.head());
+          overtaking.awaitingBid(keepsAlive(bid.head()));
           awaitAnswer(true);
           var _ = bid.answer().thenAccept(response -> respond(response, keepsAlive(bid.head())));
         }
@@ -524,41 +475,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private void linger() {
     closing = true;
     inlet.want(true);
-    closeAfter(LINGER_MILLIS);
+    timer.linger();
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls != null) {
       tls.closeOutbound();
     } else {
       channel.shutdownOutput();
-    }
-  }
-
-  private void expectProgress() {
-    usedAt = lane.api().loop().millis();
-    closeAfter(place.isHeld() ? lane.limits().requestTimeout().toMillis() : LINGER_MILLIS);
-  }
-
-  private void closeAfter(long millis) {
-    cancelDeadline();
-    if (channel.isOpen()) {
-      deadline = channel.eventLoop().schedule(this::timeOut, millis, TimeUnit.MILLISECONDS);
-    }
-  }
-
-  private void timeOut() {
-    if (unsent.isShrinking()) {
-      expectProgress();
-    } else if (inlet.isBehind() && !closing) {
-      closeAfter(LINGER_MILLIS);
-    } else {
-      channel.close();
-    }
-  }
-
-  private void cancelDeadline() {
-    if (deadline != null) {
-      deadline.cancel(false);
-      deadline = null;
     }
   }
 }
