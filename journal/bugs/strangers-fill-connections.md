@@ -1,6 +1,6 @@
 # Strangers could take all of a gateway's connections, or of a monitor port's
 
-**Found by** reading. **Fixed but for one case.**
+**Found by** reading.
 
 **How it showed.** One address opened streams up to `--max-connections`. New streams and staff's requests then got 503 `overloaded`.
 On a ledger's `--monitor` port, 256 idle connections kept health checks out.
@@ -23,7 +23,9 @@ as behind a TCP balancer, or had one address each. A page that is refused now of
 A gateway of 0.5.0 selects no subprotocol, for which a browser fails the handshake. So only every other try bears the token, and never the first.
 In Chromium, against a gateway of 20 places and 70 strangers who kept dialling from the same address, the stream had not got in after 10 s in three tries of three. Now it took 0.2 to 0.6 s.
 
-**What is left.** A browser that asks for the page itself has no token to send, and no gateway sets a cookie. Its request has the same bytes as a stranger's, so no rule can prefer it.
+**The page itself.** A browser that asks for it has no token to send, so no rule can prefer it to a stranger. We first took that for a proof that nothing could be done.
+But it need not be preferred. A page is one request, which a full gateway had already accepted and read in order to refuse it. Now it sends the page instead, to anyone, and then closes.
+The address's rate and the room for large answers still bound that, and the cost is the page's bytes in place of a refusal's.
 
 | Rejected | Why |
 |---|---|

@@ -30,7 +30,9 @@ final class Entrance {
     if (!place.isHeld()) {
       place.claim(client);
     }
-    if (!place.isHeld() && !(isHandshake(request) && place.becomeGuest(client))) {
+    if (!place.isHeld()
+        && !isPageLoad(request)
+        && !(isHandshake(request) && place.becomeGuest(client))) {
       throw new Problem(503, "overloaded", "this gateway has no room for another connection");
     }
   }
@@ -39,6 +41,11 @@ final class Entrance {
     return request.headers().contains(HttpHeaderNames.UPGRADE)
         && new QueryStringDecoder(request.uri()).rawPath().equals(Streams.PATH)
         && hasNoBody(request);
+  }
+
+  /** A bidder's browser has no token to show for this, so everyone is given the one answer. */
+  private static boolean isPageLoad(HttpRequest request) {
+    return Api.isForAPage(request) && hasNoBody(request);
   }
 
   private static boolean hasNoBody(HttpRequest request) {

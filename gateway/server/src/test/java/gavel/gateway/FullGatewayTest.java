@@ -123,6 +123,19 @@ class FullGatewayTest extends GatewayFixture {
         .contains("sec-websocket-protocol: gavel");
   }
 
+  @Test
+  void thePageItselfIsServedWithoutAPlace() throws IOException {
+    restart(1, Limits.DEFAULT.withCapacity(1, 99, 99));
+    BlockingStream stranger = watching(stream(), "1");
+    assertThat(statusOn(socket(), "GET /%761/sales/s HTTP/1.1\r\n\r\n")).isEqualTo("503");
+
+    Socket browser = socket();
+    assertThat(statusOn(browser, "GET /sales/s HTTP/1.1\r\n\r\n")).isEqualTo("200");
+    assertThat(new String(browser.getInputStream().readAllBytes(), UTF_8))
+        .contains("connection: close", "</html>");
+    expectNothing(stranger);
+  }
+
   private static String handshake(String protocols) {
     return """
     GET /v1/stream HTTP/1.1\r

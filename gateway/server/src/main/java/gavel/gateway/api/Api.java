@@ -85,6 +85,11 @@ public final class Api implements AutoCloseable {
     return isRouted(head, "/{lot}/bids");
   }
 
+  /** Whether a request is for a page or one of its files. */
+  public static boolean isForAPage(HttpRequest head) {
+    return head.method().equals(HttpMethod.GET) && isRouted(head, path -> !path.startsWith("/v1/"));
+  }
+
   static boolean isBidOrFile(HttpRequest head) {
     return isBid(head) || isRouted(head, "/bids/import");
   }
@@ -100,8 +105,12 @@ public final class Api implements AutoCloseable {
   }
 
   private static boolean isRouted(HttpRequest head, String pathEnd) {
+    return isRouted(head, path -> path.endsWith(pathEnd));
+  }
+
+  private static boolean isRouted(HttpRequest head, Predicate<String> toPath) {
     try {
-      return Routes.find(head.method(), Target.parse(head.uri())).path().endsWith(pathEnd);
+      return toPath.test(Routes.find(head.method(), Target.parse(head.uri())).path());
     } catch (Problem _) {
       return false;
     }
