@@ -10,7 +10,6 @@ Most arguments have one form: two runs give a process the same inputs, and in on
 | More input follows a bid in a short stall | [The kernel keeps one time](bugs/short-stall-dated-bids-late.md), so the bid looks like a late one | `WatermarksTest` |
 | A bid is behind its sender's backlog | [A stranger's flood looks the same](bugs/waiting-bids-lost-their-turn.md) | `BusyLaneTest` |
 | A provider is down, and has a new key | A forged token names an unknown key too. Time for one is time for the other, for as long as the provider is down | `KeyWaitApiTest` |
-| A bid with a new key shares a forger's address | [It looks like the forger's next](bugs/forged-tokens-delayed-closes.md), and waiting for those lets one address make every close late | `KeyWaitApiTest` |
 | A balancer sends nobody | [So does a quiet sale](bugs/lots-closed-behind-a-dead-balancer.md) | The gateway's `WayInTest` |
 | The last 100 ms | Two machines know each other's time only to within a round trip, so some margin is needed | `OpenTimeLimitsTest` |
 | A retry comes over 2 s after a 503 | Until it comes, its bidder looks like one who has gone | `OpenTimeLimitsTest` |

@@ -22,8 +22,8 @@ On real processes, with the key published 0.2 s after the end, in one run each:
 | Case | Before | After |
 |---|---|---|
 | One forged bid came earlier | 409 | 201, and the end did not move |
-| Forged bids use up the rate | 429, 429, 409 | 429, 201. The end moved by about 3 s |
-| Forged bids alone, and no new key | The end did not move | Nor did it now. The close was about 2.5 s late |
+| Forged bids use up the rate | 429, 429, 409 | 429, 201. The end moved by 4.6 s |
+| Forged bids alone, and no new key | The end did not move | Nor did it now. The close was 2.3 s late |
 
 **Cost.** One address can again make every close of a sale 2.3 s late. A forger whose flood meets a true change of keys can move that house's next ends by a few seconds.
 A lane keeps at most 64 such holds for sales whose lease it does not know of, since anyone can invent sales.
