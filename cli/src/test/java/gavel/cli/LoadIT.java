@@ -33,12 +33,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
-/** Real processes under {@code gavel load}. {@code -Dgavel.faults=a,b} picks other faults. */
+/**
+ * Real processes under {@code gavel load}. {@code -Dgavel.faults=a,b} picks other faults, and
+ * {@code -Dgavel.anySpeed} drops the demands on the machine's speed.
+ */
 @Tag("faults")
 @Tag("timed")
 class LoadIT {
   private static final long SEED = Long.getLong("gavel.seed", 1);
   private static final Duration BYSTANDER_PAUSE = Duration.ofMillis(100);
+
+  private static final String SPEED = "--any-speed=" + Boolean.getBoolean("gavel.anySpeed");
 
   @TempDir static Path dir;
 
@@ -92,7 +97,7 @@ class LoadIT {
           "hot-lot --unbounded-retries --fault no-quorum-twice --bids 40000 --seconds 20";
       List<Object> command =
           new ArrayList<>(List.of("load", "--dir", dir, "--json", "--seed", SEED));
-      command.addAll(List.of("--clients", "silent"));
+      command.addAll(List.of(SPEED, "--clients", "silent"));
       command.addAll(List.of(storm.split(" ")));
       FutureTask<Run> crowd = new FutureTask<>(() -> gavel(command.toArray()));
       Thread.ofVirtual().start(crowd);
@@ -128,15 +133,8 @@ class LoadIT {
 
   @Test
   void partsThatShareOnlyFilesMakeOneRun() throws Exception {
-    Instant start = Instant.now().plusSeconds(20).truncatedTo(ChronoUnit.SECONDS);
     Path out = dir.resolve("parts");
-    List<Object> run =
-        List.of("evening", "--sales", 3, "--approval", "--start-at", start, "--out", out);
-    load(run, "--prepare").succeeded();
-    FutureTask<Run> first = new FutureTask<>(() -> load(run, "--part", "1/2"));
-    Thread.ofVirtual().start(first);
-    load(run, "--part", "2/2").succeeded();
-    first.get().succeeded();
+    List<Object> run = playInParts(out, Duration.ofSeconds(20));
 
     JsonNode figures = figures(load(run, "--merge"));
     assertThat(figures.required("clock_uncertainty_ms").isNumber()).isTrue();
@@ -144,6 +142,23 @@ class LoadIT {
 
     Files.delete(out.resolve("watchers-1.json.gz"));
     assertThat(load(run, "--merge").err()).contains("needs exactly one from each worker");
+  }
+
+  /** Returns the run's options. It allows more time if the parts were not ready at the start. */
+  private static List<Object> playInParts(Path out, Duration lead) throws Exception {
+    Instant start = Instant.now().plus(lead).truncatedTo(ChronoUnit.SECONDS);
+    List<Object> run =
+        List.of("evening", "--sales", 3, "--approval", "--start-at", start, "--out", out);
+    Run prepared = load(run, "--prepare");
+    FutureTask<Run> first = new FutureTask<>(() -> load(run, "--part", "1/2"));
+    Thread.ofVirtual().start(first);
+    List<Run> steps = List.of(prepared, load(run, "--part", "2/2"), first.get());
+    if (lead.toMinutes() < 1
+        && steps.stream().anyMatch(step -> step.err().contains("--start-at"))) {
+      return playInParts(out, lead.multipliedBy(4));
+    }
+    steps.forEach(Run::succeeded);
+    return run;
   }
 
   @Test
@@ -236,6 +251,7 @@ class LoadIT {
       throws Exception {
     List<Object> all = new ArrayList<>(List.of("load", "--dir", dir, "--json", "--seed", SEED));
     all.addAll(List.of("--clients", clients, "--watchers", 120, "--bids", 900, "--seconds", 3));
+    all.add(SPEED);
     all.addAll(shared);
     all.addAll(List.of(arguments));
     return gavel(all.toArray());

@@ -47,7 +47,7 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Option(
       names = "--any-speed",
-      description = "With a fault, allow the errors and elections that a slow machine causes.")
+      description = "Allow the errors and elections that a slow machine causes.")
   private boolean anySpeed;
 
   @Option(names = "--dir", paramLabel = "D", description = "The local cluster's folder.")
@@ -151,7 +151,8 @@ public final class LoadCommand implements Callable<Integer> {
             timers,
             notBefore == null ? Instant.EPOCH : notBefore,
             gateways == null ? local().processes("gateway") : List.of(),
-            fault == null ? null : fault.on(local(), loseWitness, anySpeed));
+            fault == null ? null : fault.on(local(), loseWitness, anySpeed),
+            anySpeed);
       }
       if (merge) {
         return run.merge(startAt);

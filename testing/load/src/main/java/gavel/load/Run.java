@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** The steps of a run: prepare the cluster, let the workers loose, then check and report. */
 final class Run implements AutoCloseable {
   private static final Duration CONNECT_LIMIT = Duration.ofMinutes(2);
+  private static final int SLOW_LEADS = 4;
   private static final int CLOCK_PINGS = 100;
   private static final long SETTLED_POLL_MICROS = 50_000;
 
@@ -70,11 +71,15 @@ final class Run implements AutoCloseable {
    * All steps on this machine, whose clock is the reference. The processes of the {@code gateways}
    * are measured, if any are known. Returns the exit code.
    */
-  int whole(int timers, Instant notBefore, List<ProcessHandle> gateways, @Nullable Injection fault)
+  int whole(
+      int timers,
+      Instant notBefore,
+      List<ProcessHandle> gateways,
+      @Nullable Injection fault,
+      boolean anySpeed)
       throws IOException, InterruptedException {
     RunClock clock = new RunClock(Duration.ZERO);
     createSales(timers);
-    boolean anySpeed = fault != null && fault.isForAnySpeed();
     long start;
     double settled;
     CpuMeter meter;
@@ -85,7 +90,8 @@ final class Run implements AutoCloseable {
       // Every worker reads this machine's clock.
       launch(0, 1, _ -> true, Duration.ZERO, Duration.ZERO, anySpeed);
       workers.awaitReady(CONNECT_LIMIT);
-      start = Math.max(clock.now() + lead(), RunClock.micros(notBefore)) / 1000 * 1000;
+      long lead = lead() * (anySpeed ? SLOW_LEADS : 1);
+      start = Math.max(clock.now() + lead, RunClock.micros(notBefore)) / 1000 * 1000;
       new Catalogue(staff).createLots(workload, start);
       workers.begin(start);
       meter = new CpuMeter(gateways, clock, start, start + plan.micros());

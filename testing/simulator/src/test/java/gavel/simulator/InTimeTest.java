@@ -86,9 +86,14 @@ class InTimeTest extends ClosingLot {
       bidAt(at, 1);
     }
     List<Result> inTime = bidAt(-150, 0);
+    long price = amount;
+    List<Result> late = bidAt(10, 0);
 
-    assertThat(closed().getView().getPrice()).isEqualTo(amount);
+    LotEntry lot = closed();
+    assertThat(lot.getView().getPrice()).isEqualTo(price);
+    assertThat(lot.getView().getEndsAt()).isEqualTo(end);
     assertThat(inTime).singleElement().matches(Result::hasReceipt);
+    assertThat(late.getFirst().getRefusal().getCode()).isEqualTo("closed");
   }
 
   @Test

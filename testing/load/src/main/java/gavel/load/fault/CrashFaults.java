@@ -24,12 +24,10 @@ final class CrashFaults {
   static void pauseOwner(Stage stage) throws IOException, InterruptedException {
     Shard before = stage.hotShardAtPeak();
     stage.cluster.pause(before.owner());
-    stage.waitFor(8 * SECOND);
-    Shard during = stage.shard(stage.hotSale());
+    stage.hotShardAfterTakeover(before, 8 * SECOND);
     stage.cluster.resume(before.owner());
     // Time for it to act on what it last knew.
     stage.waitFor(2 * SECOND);
-    stage.musts().require(during.token() > before.token(), "nobody took over from a paused owner");
     stage.musts().errorsOnly();
   }
 

@@ -29,10 +29,6 @@ public final class Injection implements AutoCloseable {
     this.musts = musts;
   }
 
-  public boolean isForAnySpeed() {
-    return musts.anySpeed;
-  }
-
   /** Called once the sales exist, and before the clients connect. */
   public void prepare(Staff staff, Workload workload, RunClock clock)
       throws IOException, InterruptedException {

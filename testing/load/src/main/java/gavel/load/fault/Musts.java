@@ -1,6 +1,7 @@
 package gavel.load.fault;
 
 import static gavel.load.trace.Violation.Promise.HONEST_REFUSAL;
+import static gavel.load.trace.Violation.Promise.ONE_CLOSE;
 import static gavel.load.trace.Violation.Promise.RIGHT_ANSWERS;
 import static java.util.Objects.requireNonNull;
 
@@ -26,6 +27,9 @@ final class Musts {
   /** What a sound cluster may answer, or a client may do, when the machine is slow. */
   private static final Set<String> SLOWNESS =
       Set.of("no_quorum", "outcome_unknown", "overloaded", "overtaken");
+
+  /** How far a bid's date may be from the true time, in microseconds. */
+  private static final long DATING_MARGIN = 100_000;
 
   final boolean anySpeed;
   private final List<BiConsumer<Recording, Report>> checks = new ArrayList<>();
@@ -101,6 +105,26 @@ final class Musts {
               report.verdict().findings().add(RIGHT_ANSWERS, replay.lot() + " ended in the outage");
             }
           }
+        });
+  }
+
+  /** Each bid that is first sent after its lot's last end is refused as closed. */
+  void lateBidsRefused() {
+    checks.add(
+        (recording, report) -> {
+          int late = 0;
+          for (Placed placed : recording.bids()) {
+            Replay replay = report.verdict().replays().get(placed.bid().lot());
+            long end = recording.sinceStart(replay.endsAt()) + DATING_MARGIN;
+            var answers = attempts(placed).filter(a -> Answer.settles(a.status())).toList();
+            if (!answers.isEmpty() && attempts(placed).allMatch(a -> a.sent() > end)) {
+              late++;
+              if (!answers.stream().allMatch(answer -> answer.code().equals("closed"))) {
+                report.verdict().findings().add(ONE_CLOSE, "judged as in time: " + placed);
+              }
+            }
+          }
+          report.figures().put("sent_after_end", late);
         });
   }
 

@@ -35,12 +35,10 @@ final class NetworkFaults {
     Shard before = stage.hotShardAtPeak();
     int port = stage.cluster.node(before.owner()).port();
     stage.firewall().cut(port, GROUPS + port, ports, direction);
-    stage.waitFor(4 * SECOND);
-    Shard during = stage.shard(stage.hotSale());
+    Shard during = stage.hotShardAfterTakeover(before, 4 * SECOND);
     stage.firewall().close();
     stage.waitFor(3 * SECOND);
     Shard after = stage.shard(stage.hotSale());
-    stage.musts().require(during.token() > before.token(), "nobody took over from " + before);
     stage
         .musts()
         .requireAtSpeed(

@@ -16,6 +16,8 @@ final class Stage {
   /** How long before the peak the owner is looked up, so that the strike itself is on time. */
   private static final long AIM = 300_000;
 
+  private static final long HANG = 60 * SECOND;
+
   /** A sale's owner, and its other replicas. */
   record Shard(String owner, long token, List<String> followers) {}
 
@@ -100,6 +102,19 @@ final class Stage {
     waitUntil(time - AIM);
     Shard shard = shard(sale);
     waitUntil(time);
+    return shard;
+  }
+
+  /** The hot sale's shard after this time, or at any speed once it has another owner. */
+  Shard hotShardAfterTakeover(Shard before, long micros) throws IOException, InterruptedException {
+    waitFor(micros);
+    long deadline = now() + (musts.anySpeed ? HANG : 0);
+    Shard shard = shard(hotSale());
+    while (shard.token() <= before.token() && now() < deadline) {
+      waitFor(SECOND / 10);
+      shard = shard(hotSale());
+    }
+    musts.require(shard.token() > before.token(), "nobody took over from " + before);
     return shard;
   }
 

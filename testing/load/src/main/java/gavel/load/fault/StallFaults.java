@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 
-/** Freezes across the first lot's end, too briefly for an election. */
+/** Freezes across the first lot's end, as a rule too briefly for an election. */
 final class StallFaults {
   private static final long BEFORE = 270_000;
   private static final long AFTER = 20_000;
@@ -29,5 +29,6 @@ final class StallFaults {
     stage.waitUntil(end + AFTER);
     stage.cluster.signal("CONT", names);
     stage.musts().figure("stalled_before_end_ms", (end - from) / 1000);
+    stage.musts().lateBidsRefused();
   }
 }
