@@ -35,4 +35,6 @@ Two more batches were timed, each on one machine. The first adds the shard's tim
 | Bid-to-screen p99 | 166, 149, 137 | 157, 180, 150 | 171, 207, 207 | 182, 173, 162 |
 | Receipt p99 | 18, 15, 14 | 20, 16, 15 | 32, 22, 25 | 25, 16, 15 |
 
+From `d867d971` to `1d16beab`, bid-to-screen p50 went from 71, 59 and 65 ms to 64, 63 and 62, and p99 from 157, 138 and 144 to 205, 138 and 141. Receipt p99 was 20, 15 and 17, and then 20, 16 and 16. The CPU time was 9% less.
+
 A failover, the peak rate of bids and the times of imports were not measured.

@@ -24,7 +24,7 @@ A gap or a recovery's pause copies the list, so a sale that was still waiting ge
 
 **Mistakes on the way.** The simulator's ninth seed crashed on a recovery that names a sale which does not exist. And the owner used to ask for watermarks only for the shard's first end, which a waiting sale would have kept hidden behind its own.
 
-**Cost.** A watermark carries a time for each sale with unanswered bids. The cost to a storm was not measured with this change.
+**Cost.** A watermark carries a time for each sale with unanswered bids. It was [timed with other fixes](cost-of-0.6.0.md).
 
 **What remains.** A lane that lags as a whole, or has input that it has not decoded, may hold a bid in any sale, so all wait for it while it has a lease.
 That holds for a guest too, though the manual says that a guest delays only its bidders' sales. No fix was tried.

@@ -41,6 +41,13 @@ def freeze(seconds: float) -> None:
                 os.kill(pid, signal.SIGCONT)
 
 
+def reap_orphans(command: int) -> None:
+    """A test that has killed a detached node waits until it is gone."""
+    for pid in set(descendants(os.getpid())) - {command}:
+        with suppress(ChildProcessError):
+            os.waitpid(pid, os.WNOHANG)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--stall", type=float, default=1.2, help="seconds that a freeze lasts")
@@ -56,6 +63,7 @@ def main() -> int:
         try:
             return command.wait(gaps.uniform(0, 2 * options.every))
         except subprocess.TimeoutExpired:
+            reap_orphans(command.pid)
             freeze(options.stall)
 
 
