@@ -1,11 +1,19 @@
-# A second correction keeps the wrong bidder's cut
+# A second correction kept the wrong bidder's cut
 
-**Open. Found by** a separately run test of paddle corrections.
+**Found by** a separately run test of paddle corrections.
 
-**How it shows.** A maximum of 900 is entered under the wrong paddle, and cut to that bidder's limit of 200. A rival bids 300. If staff first strike or correct another bid, and then this one, the right bidder gets only 200 and the rival buys. In the other order, or in one correction, the right bidder has the whole maximum.
+**How it showed.** A maximum of 900 was entered under the wrong paddle, and cut to that bidder's limit of 200. A rival bid 300. If staff first struck or corrected another bid, and then this one, the right bidder got only 200 and the rival bought the lot.
 
-**Cause.** `Replay.gather` writes the cut amount into the carried bid, so the next replay has no original to go back to.
+**Cause.** A replay wrote the cut amount into the carried bid, so the next replay had no original to go back to. So did a strike that made a cut of its own.
 
-**Not yet tried.** The carried bid could keep its uncut amount in a field that only admins and clerks can read.
+**Fix.** A carried bid keeps its uncut amount, which no route shows. A correction restores that, and checks the right bidder's limit against it.
+Following `carried_from` back through the earlier lots would need no field, but would have to find each lot's lowerings again.
 
-**Test.** `RoomReplayTest.aSecondCorrectionKeepsTheWrongBiddersCut` pins it.
+The same mistake had a cousin. Lowering the wrong bidder's own later raise also bound the corrected bid. It no longer does if that raise was made online.
+A raise that staff entered may have the wrong paddle too, so its lowering still binds both: it is safer to bid too little for a client than too much.
+
+**Cost.** A few bytes in a carried bid that was cut. A cut that 0.5.0 carried over has no original.
+
+**Tests.** Three in `RoomReplayTest`, from `aLaterCorrectionStillFreesABidOfTheWrongBiddersCut` on.
+`CorrectionsPropertyTest` missed it because its model had no limits, and no maximum that staff could correct. It has both now, fails without the fix, and compares every carried amount.
+Long runs showed two faults in the model itself, each once in over 2,000 sales: it could raise a hand above what it had bid, and under a hammer gave a tie to the earlier bid.

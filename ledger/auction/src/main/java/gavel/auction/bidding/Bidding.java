@@ -163,6 +163,9 @@ public final class Bidding {
       long affordable = sale.increments().floor(room);
       if (room < left && affordable >= lot.ask(sale) && affordable > held) {
         event.setAmount(affordable).setCode(Code.OVER_LIMIT.word());
+        if (workingSet.shard.rules().replaysTheRoom()) {
+          event.setUncutAmount(Math.max(left, event.getUncutAmount()));
+        }
       }
     }
     long more = event.getAmount() - held;

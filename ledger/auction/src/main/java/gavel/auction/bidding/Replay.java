@@ -156,7 +156,7 @@ final class Replay {
       }
       long held =
           bidder.id.equals(old.state.getLeader()) && !old.isClosed() ? old.state.getMaximum() : 0;
-      var barred = new Eligibility(workingSet).checkNew(sale, old, bidder, bid.getAmount() - held);
+      var barred = new Eligibility(workingSet).checkNew(sale, old, bidder, uncut(bid) - held);
       if (barred != null) {
         return barred;
       }
@@ -179,7 +179,7 @@ final class Replay {
                 bid ->
                     bid != null
                         && (bid.getBidder().equals(old.state.getLeader())
-                            || sale.increments().next(bid.getAmount()) > old.state.getPrice()));
+                            || sale.increments().next(uncut(bid)) > old.state.getPrice()));
   }
 
   /** Whether more of the old lot's history has yet to be read. */
@@ -285,9 +285,11 @@ final class Replay {
         if (progress.getReplaysTheRoom() && move.getLeading() && progress.getOldLeadingBid() == 0) {
           progress.setOldLeadingBid(move.getSequence());
         }
-        long ceiling =
-            (escapesCuts(move) ? lowered : ceilings).getOrDefault(move.getBidder(), Long.MAX_VALUE);
-        moves.add(ceiling < move.getAmount() ? move.toBuilder().setAmount(ceiling).build() : move);
+        moves.add(bounded(move));
+        if (move.getSource() == BidSource.INTERNET) {
+          // What was lowered is surely this bidder's own, and so not an earlier bid of another's.
+          lowered.remove(move.getBidder());
+        }
       }
       case ASK_SET -> moves.add(move);
       // It is not replayed, but may have raised the price, and so the ask that the next bid met.
@@ -299,6 +301,20 @@ final class Replay {
       default -> {}
     }
     return true;
+  }
+
+  private Event bounded(Event bid) {
+    long uncut = Math.min(uncut(bid), lowered.getOrDefault(bid.getBidder(), Long.MAX_VALUE));
+    long cut = Math.min(bid.getAmount(), ceilings.getOrDefault(bid.getBidder(), Long.MAX_VALUE));
+    long amount = escapesCuts(bid) ? uncut : cut;
+    long kept = amount < uncut && progress.getReplaysTheRoom() ? uncut : 0;
+    return amount == bid.getAmount() && kept == bid.getUncutAmount()
+        ? bid
+        : bid.toBuilder().setAmount(amount).setUncutAmount(kept).build();
+  }
+
+  private static long uncut(Event bid) {
+    return Math.max(bid.getAmount(), bid.getUncutAmount());
   }
 
   private void noteOldStanding(Event move) {

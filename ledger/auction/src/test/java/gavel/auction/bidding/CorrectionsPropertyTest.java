@@ -17,6 +17,7 @@ import gavel.auction.Saleroom;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
@@ -29,16 +30,18 @@ import gavel.protocol.auction.SaleTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeMap;
+import gavel.auction.bidding.ManualLot.From;
 import net.jqwik.api.EdgeCasesMode;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
-/** Random bids, corrections and changes of terms must sell the goods as the manual says. */
+/** Random bids, corrections, limits and changes of terms must sell the goods as the manual says. */
 class CorrectionsPropertyTest {
   private static final List<String> BIDDERS = List.of("ada", "ben", "cy");
 
-  @Property(tries = 1000, edgeCases = EdgeCasesMode.NONE, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 1000, seed = "1", edgeCases = EdgeCasesMode.NONE, shrinking = ShrinkingMode.OFF)
   void theGoodsGoToTheRightBuyerAtTheRightPrice(@ForAll long seed) {
     new Evening(new Random(seed)).run();
   }
@@ -60,7 +63,7 @@ class CorrectionsPropertyTest {
     Evening(Random random) {
       this.random = random;
       pieces = 1 + 11 * random.nextInt(2);
-      model = new ManualLot(200L * random.nextInt(2));
+      model = new ManualLot(200L * random.nextInt(2), new TreeMap<>());
     }
 
     void run() {
@@ -71,11 +74,13 @@ class CorrectionsPropertyTest {
         room.put(BidderSpec.newBuilder().setBidder(bidder).setPaddle(BIDDERS.indexOf(bidder) + 1));
       }
       clerk(OPEN, "");
-      for (int step = 0; step < 60; step++) {
+      for (int step = 0; step < 70; step++) {
         room.tickUntil(room.now + 1);
-        int choice = random.nextInt(20);
+        int choice = random.nextInt(23);
         if (choice < 2) {
           changePremium();
+        } else if (choice >= 20) {
+ changeLimit();
         } else if (model.status == LotStatus.OPEN || model.status == LotStatus.HAMMERED) {
           onTheBlock(choice);
         } else {
@@ -85,6 +90,9 @@ class CorrectionsPropertyTest {
         assertThat(List.of(view.getStatus(), view.getLeader(), view.getPrice()))
             .as("%s", story)
             .containsExactly(model.status, model.leader, pounds(model.price));
+        assertThat(acceptedBids().stream().map(Event::getAmount).toList())
+            .as("%s", story)
+            .isEqualTo(model.amounts.stream().map(Saleroom::pounds).toList());
       }
     }
 
@@ -103,8 +111,10 @@ class CorrectionsPropertyTest {
         bid();
       } else if (model.price > 0 && model.price >= model.reserve) {
         String named = model.leader.isEmpty() ? anyone() : "";
+        if (model.price <= model.limit(named)) {
         clerk(HAMMER, named);
         model.hammer(named);
+        }
       } else {
         clerk(PASS, "");
         model.status = LotStatus.PASSED;
@@ -122,7 +132,7 @@ class CorrectionsPropertyTest {
       } else if (choice < 17) {
         reoffer(Reoffer.newBuilder().setCarryBids(true), model.without(-1));
       } else {
-        reoffer(Reoffer.newBuilder(), new ManualLot(model.reserve));
+        reoffer(Reoffer.newBuilder(), new ManualLot(model.reserve, model.limits));
       }
     }
 
@@ -137,17 +147,33 @@ class CorrectionsPropertyTest {
       accepted(room.send(room.staff().setPutSale(terms)));
     }
 
+    private void changeLimit() {
+      boolean tight = !model.leader.isEmpty() && model.maximum > model.price;
+      String bidder = tight ? model.leader : anyone();
+      long limit = tight ? model.price + 10L * random.nextInt(-1, 5) : 100_000;
+      story.add(bidder + " may bid " + limit);
+      accepted(room.put(BidderSpec.newBuilder().setBidder(bidder).setLimit(pounds(limit * pieces))));
+      model.limits.put(bidder, limit);
+    }
+
     private void bid() {
       boolean inRoom = random.nextBoolean();
+      From from = inRoom ? From.ROOM : random.nextBoolean() ? From.COMMISSION : From.INTERNET;
       String bidder = inRoom && random.nextInt(3) == 0 ? "" : anyone();
       long amount = model.ask() + (random.nextBoolean() ? 0 : 10L * random.nextInt(20));
-      var bid = new ManualLot.Bid(bidder, amount, inRoom || random.nextBoolean(), inRoom, percent);
+      boolean exact = inRoom || (from == From.INTERNET && random.nextBoolean());
+      var bid = new ManualLot.Bid(bidder, amount, amount, exact, from, percent);
       story.add(bid.toString());
+      BidKind kind = exact ? BidKind.EXACT : BidKind.MAX;
       Result result =
-          inRoom
-              ? act(Rostrum.newBuilder().setAction(BID).setBidder(bidder).setAmount(pounds(amount)))
-              : room.send(
-                  room.bid(bidder, id, pounds(amount), bid.exact() ? BidKind.EXACT : BidKind.MAX));
+          switch (from) {
+            case ROOM -> act(Rostrum.newBuilder().setAction(BID).setBidder(bidder).setAmount(pounds(amount)));
+            case COMMISSION -> {
+              var left = ClientBid.newBuilder().setLot(id).setBidder(bidder).setKind(kind);
+              yield room.send(room.staff().setClientBid(left.setAmount(pounds(amount))));
+            }
+            case INTERNET -> room.send(room.bid(bidder, id, pounds(amount), kind));
+          };
       assertThat(result.hasRefusal()).as("%s", story).isEqualTo(!model.takes(bid));
       if (model.takes(bid)) {
         model.place(bid);
@@ -165,7 +191,8 @@ class CorrectionsPropertyTest {
     private void correctPaddle() {
       int wrong = random.nextInt(model.bids.size());
       String right = anyone();
-      if (!model.bids.get(wrong).bid().inRoom()) {
+      ManualLot.Bid slip = model.bids.get(wrong).bid();
+ if (slip.from() == From.INTERNET) {
         return;
       }
       story.add("bid " + wrong + " was " + right + "'s");
@@ -174,6 +201,11 @@ class CorrectionsPropertyTest {
           .addPaddlesBuilder()
           .setSequence(sequence(wrong))
           .setPaddle(BIDDERS.indexOf(right) + 1);
+      if (slip.uncut() > model.limit(right)) {
+        Result refused = room.send(room.staff().setReoffer(reoffer.setLot(id)));
+        assertThat(refused.getRefusal().getCode()).as("%s", story).isEqualTo("over_limit");
+        return;
+      }
       ManualLot before = model;
       reoffer(reoffer, model.renamed(wrong, right));
       if (before.status == LotStatus.HAMMERED) {
@@ -221,11 +253,13 @@ class CorrectionsPropertyTest {
     }
 
     private long sequence(int bid) {
+      return acceptedBids().get(bid).getSequence();
+    }
+
+    private List<Event> acceptedBids() {
       return room.history(id).stream()
           .filter(event -> event.getType() == Event.Type.BID_ACCEPTED)
-          .toList()
-          .get(bid)
-          .getSequence();
+          .toList();
     }
 
     private String anyone() {

@@ -13,22 +13,41 @@ final class ManualLot {
   private static final long OPENING = 100;
   private static final long STEP = 10;
 
+  enum From {
+    ROOM,
+    COMMISSION,
+    INTERNET
+  }
+
   /**
    * @param bidder "" for a hand with no paddle
+   * @param uncut the amount before any cut
    * @param percent the premium when it was made
    */
-  record Bid(String bidder, long amount, boolean exact, boolean inRoom, int percent) {
-    Bid at(long amount, boolean exact) {
-      return new Bid(bidder, amount, exact, inRoom, percent);
+  record Bid(String bidder, long amount, long uncut, boolean exact, From from, int percent) {
+    Bid exactly(long amount) {
+      return new Bid(bidder, amount, amount, true, from, percent);
+    }
+
+    Bid asMaximum() {
+      return new Bid(bidder, amount, uncut, false, from, percent);
+    }
+
+    Bid of(String bidder, long amount) {
+      return new Bid(bidder, amount, uncut, exact, from, percent);
     }
   }
 
   /**
-   * A bid, the ask that it met, the price that it left, and if its bidder led under the reserve.
+   * A bid, the ask that it met, the price that it left, whether its bidder led under the reserve, and whether it took the lead.
    */
-  record Placed(Bid bid, long ask, long price, boolean byLeader) {}
+  record Placed(Bid bid, long ask, long price, boolean byLeader, boolean led) {}
 
   final List<Placed> bids = new ArrayList<>();
+
+  /** Those of the bids as they were placed, which no later cut changes. */
+  final List<Long> amounts = new ArrayList<>();
+
   final long reserve;
   LotStatus status = LotStatus.OPEN;
   long price;
@@ -42,7 +61,11 @@ final class ManualLot {
   /** By bidder: the premium at their last bid. */
   final Map<String, Integer> percents = new TreeMap<>();
 
-  ManualLot(long reserve) {
+  /** By bidder: the most that they may bid for a piece. Every offering shares it. */
+  final Map<String, Long> limits;
+
+  ManualLot(long reserve, Map<String, Long> limits) {
+    this.limits = limits;
     this.reserve = reserve;
   }
 
@@ -54,15 +77,35 @@ final class ManualLot {
     return !leader.isEmpty() && leader.equals(bid.bidder());
   }
 
+  long limit(String bidder) {
+    return limits.getOrDefault(bidder, Long.MAX_VALUE);
+  }
+
   boolean takes(Bid bid) {
     boolean meetsReserve = price < reserve && bid.amount() >= reserve;
     return status == LotStatus.OPEN
+        && bid.amount() <= limit(bid.bidder())
         && (leads(bid)
             ? bid.amount() > maximum && (!bid.exact() || meetsReserve)
             : bid.amount() >= ask());
   }
 
+  /** "Maximums left earlier". */
+  private void checkMaximum() {
+    if (maximum > limit(leader)) {
+      maximum = Math.max(price, limit(leader));
+      bids.replaceAll(
+          it ->
+              leads(it.bid()) && it.bid().amount() > maximum
+                  ? new Placed(it.bid().of(leader, maximum), it.ask(), it.price(), it.byLeader(), it.led())
+                  : it);
+    }
+  }
+
   void place(Bid bid) {
+    if (!leads(bid)) {
+      checkMaximum();
+    }
     place(bid, 0, Long.MAX_VALUE);
   }
 
@@ -84,7 +127,8 @@ final class ManualLot {
       percents.put(bid.bidder(), bid.percent());
     }
     price = Math.clamp(maximum >= reserve ? Math.max(price, reserve) : price, least, most);
-    bids.add(new Placed(bid, ask, price, byLeader));
+    bids.add(new Placed(bid, ask, price, byLeader, leading == bids.size()));
+    amounts.add(bid.amount());
   }
 
   void hammer(String named) {
@@ -103,7 +147,7 @@ final class ManualLot {
 
   /** "Striking a bid", and with -1 a second offer with the bids. */
   ManualLot without(int struck) {
-    var next = new ManualLot(reserve);
+    var next = new ManualLot(reserve, limits);
     boolean slipped = false;
     for (int i = 0; i < bids.size(); i++) {
       Bid bid = bids.get(i).bid();
@@ -115,12 +159,17 @@ final class ManualLot {
       boolean againstSelf = next.leads(bid) && next.bids.size() < i;
       if (answers || againstSelf) {
         bid =
-            bid.inRoom()
+            bid.from() == From.ROOM
                 ? next.handWithoutSlip(
                     bid, bid.amount() > bids.get(i).ask(), answers && !bids.get(i).byLeader())
-                : bid.at(bid.amount(), false);
+                : bid.asMaximum();
       }
-      if (!next.leads(bid) || bid.amount() >= next.maximum) {
+      long limit = limit(bid.bidder());
+      long held = next.leads(bid) ? next.maximum : 0;
+      if (!bid.exact() && limit >= next.ask() && limit > held) {
+        bid = bid.of(bid.bidder(), Math.min(bid.amount(), limit));
+      }
+      if (bid.amount() >= held && bid.amount() <= limit) {
         next.place(bid);
       }
     }
@@ -130,23 +179,31 @@ final class ManualLot {
   private Bid handWithoutSlip(Bid bid, boolean jumped, boolean answers) {
     long met = (jumped || !answers) && bid.amount() >= reserve ? reserve : 0;
     if (leads(bid)) {
-      return bid.at(met > maximum ? met : price, true);
+      return bid.exactly(Math.min(bid.amount(), met > maximum ? met : price));
     }
     long least = jumped && price > 0 ? maximum + STEP : ask();
-    return bid.at(Math.min(bid.amount(), Math.max(least, met)), true);
+    return bid.exactly(Math.min(bid.amount(), Math.max(least, met)));
   }
 
   /** "Correcting a paddle". */
   ManualLot renamed(int wrong, String right) {
-    var next = new ManualLot(reserve);
+    var next = new ManualLot(reserve, limits);
     boolean hammered = status == LotStatus.HAMMERED;
+    Bid slip = bids.get(wrong).bid();
+    if (!hammered && (leads(slip) || slip.uncut() >= price)) {
+      checkMaximum();
+    }
     for (int i = 0; i < bids.size(); i++) {
       Bid bid = bids.get(i).bid();
-      String bidder = i == wrong ? right : bid.bidder();
       next.place(
-          new Bid(bidder, bid.amount(), bid.exact(), bid.inRoom(), bid.percent()),
+          i == wrong ? bid.of(right, hammered ? bid.amount() : bid.uncut()) : bid,
           bids.get(i).price(),
           hammered ? price : Long.MAX_VALUE);
+      if (hammered && bids.get(i).led() && bid.amount() == next.maximum) {
+        // Under the hammer, a bid keeps its lead over an equal one.
+        next.leading = i;
+        next.leader = next.leadingBid().bidder();
+      }
     }
     if (hammered) {
       next.hammer(leader);

@@ -19,12 +19,12 @@ import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.LowerMaximum;
 import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -76,22 +76,36 @@ class RoomReplayTest {
   }
 
   private String replay(Reoffer.Builder reoffer) {
-    reoffer.setLot("1").setCarryBids(true).setBidsAStep(bidsAStep);
+    return replay("1", reoffer);
+  }
+
+  private String replay(String lot, Reoffer.Builder reoffer) {
+    reoffer.setLot(lot).setCarryBids(true).setBidsAStep(bidsAStep);
     Command.Builder command = room.staff().setReoffer(reoffer);
     room.send(command);
     room.closeDue();
     accepted(room.send(command));
-    return standing();
+    return standing(lot + "-R");
   }
 
   private String standing() {
-    LotView view = room.view("1-R");
+    return standing("1-R");
+  }
+
+  private String standing(String lot) {
+    LotView view = room.view(lot);
     return view.getStatus() + " " + view.getLeader() + " " + view.getPrice() / 100;
   }
 
   private String correct(long sequence, int paddle) {
     var right = Reoffer.Paddle.newBuilder().setSequence(sequence).setPaddle(paddle);
     return replay(Reoffer.newBuilder().addPaddles(right));
+  }
+
+  private String correctAgain(String wrong, int paddle) {
+    var slip = room.history("1-R").stream().filter(it -> it.getBidder().equals(wrong)).findFirst();
+    var right = Reoffer.Paddle.newBuilder().setSequence(slip.orElseThrow().getSequence());
+    return replay("1-R", Reoffer.newBuilder().addPaddles(right.setPaddle(paddle)));
   }
 
   private String strike(long sequence) {
@@ -125,24 +139,39 @@ class RoomReplayTest {
     assertThat(correct(slip, 12)).isEqualTo("OPEN p12 220");
   }
 
-  /** An open bug: the first replay forgets the uncut maximum, so p12 loses with a bid of 900. */
-  @Test
-  @Tag("known-limit")
-  void aSecondCorrectionKeepsTheWrongBiddersCut() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterCorrectionStillFreesABidOfTheWrongBiddersCut(boolean strikesFirst) {
     long other = hand(13, 100);
     commission(11, 900);
     accepted(room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(200))));
-    hand(13, 300);
-    assertThat(correct(other, 14)).isEqualTo("OPEN p13 300");
-    var slip =
-        room.history("1-R").stream()
-            .filter(event -> event.getBidder().equals("p11"))
-            .findFirst()
-            .orElseThrow();
-    var again = Reoffer.newBuilder().setLot("1-R").setNewLot("9").setCarryBids(true);
-    again.addPaddlesBuilder().setSequence(slip.getSequence()).setPaddle(12);
-    accepted(room.send(room.staff().setReoffer(again)));
-    assertThat(room.view("9").getLeader()).isEqualTo("p13");
+    accepted(room.max("p13", "1", 300));
+    assertThat(strikesFirst ? strike(other) : correct(other, 14)).isEqualTo("OPEN p13 220");
+    assertThat(correctAgain("p11", 12)).isEqualTo("OPEN p12 320");
+  }
+
+  @Test
+  void andOfACutThatAStrikeMade() {
+    long other = hand(13, 100);
+    commission(11, 900);
+    accepted(room.max("p13", "1", 300));
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(200))));
+    assertThat(strike(other)).isEqualTo("OPEN p13 220");
+    assertThat(correctAgain("p11", 12)).isEqualTo("OPEN p12 320");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,OPEN p12 420", "false,OPEN p13 320"})
+  void aLoweringBindsACorrectedBidUnlessItWasOfTheWrongBiddersOwnRaise(
+      boolean raised, String standing) {
+    long slip = commission(11, 900);
+    if (raised) {
+      accepted(room.max("p11", "1", 1000));
+    }
+    var lower = LowerMaximum.newBuilder().setLot("1").setAmount(pounds(300));
+    accepted(room.send(room.staff().setLowerMaximum(lower)));
+    accepted(room.max("p13", "1", 400));
+    assertThat(correct(slip, 12)).isEqualTo(standing);
   }
 
   @Test
