@@ -10,4 +10,5 @@
 
 **Test.** `StreamJoinTest.aWinnerIsToldOfAnAdjustmentThatCrossesItsTabsReturn`.
 
-**Still open.** A separately run test found that the win is still forgotten if the join asks for the lot as the sale's current one. `Screen.keepOnly` ends the lot's own watch before the new one exists. The standing is right, but no `outbid` comes. `StreamJoinTest.itIsNotIfTheTabAsksForTheCurrentLot` pins it.
+**A second case.** A separately run test found that the win was still forgotten if the join asked for the lot as the sale's current one. Which lot that is, the gateway learns only with the answer.
+So such a join ends no watch that has told of a win. One that turns out not to be current ends when it next has news. `StreamJoinTest.soIsOneIfTheTabAsksForTheCurrentLot` shows it.

@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -165,10 +164,8 @@ class StreamJoinTest extends GatewayFixture {
     expect(a, "outbid 1 v5", "pong");
   }
 
-  /** An open bug: {@code outbid} should come before the pong. */
   @Test
-  @Tag("known-limit")
-  void itIsNotIfTheTabAsksForTheCurrentLot() throws Exception {
+  void soIsOneIfTheTabAsksForTheCurrentLot() throws Exception {
     var sold = lot("1", 5).setLeader("a").setStatus(LotStatus.SOLD);
     owner.set(sold);
     BlockingStream a =
@@ -177,6 +174,8 @@ class StreamJoinTest extends GatewayFixture {
     owner.set(sold.setTurn(1));
     a.send(join("'lots':['']"));
     expect(a, "standing 1 v5", "lot 1 v5");
+    owner.change(sold.clearTurn());
+    expect(a, "outbid 1 v5");
     expectNothing(a);
   }
 

@@ -137,7 +137,10 @@ final class Screen extends Swept {
         watch.visible = false;
         watch.followed = false;
       }
-      if (!follows && !shows && !isNeeded(watch)) {
+      // A won lot may be the current one, whose watch has yet to start.
+      boolean mayBeCurrent =
+          watch.won && watched.contains(Messages.topic(watch.feed.topic.getSale(), ""));
+      if (!follows && !shows && !mayBeCurrent && !isNeeded(watch)) {
         end(watch);
       }
     }

@@ -97,7 +97,8 @@ final class Watch {
 
   /**
    * Whether this watch of the current lot needs that lot's own watch, which holds what the bidder
-   * has been told. It does until another lot's takes its place.
+   * has been told. It does until another lot's takes its place. Until this has been answered, any
+   * won lot may be that one.
    */
   boolean keeps(Watch own) {
     LotView current = feed.view();
@@ -107,7 +108,7 @@ final class Watch {
       releaseCompanion();
       companion = own;
     }
-    return own.equals(companion);
+    return own.equals(companion) || (own.won && shown == 0);
   }
 
   void releaseCompanion() {
