@@ -1,11 +1,17 @@
-# The page guesses which charges were waived
+# The page guessed which charges were waived
 
-**Open. Found by** a separately run test of [an earlier fix](adjusting-restored-a-waived-tax.md).
+**Found by** a separately run test of [an earlier fix](adjusting-restored-a-waived-tax.md).
 
-**How it shows.** A buyer's premium or tax has been waived, and an admin then corrects only the price. The charge comes back if the tax's rate was cut to zero meanwhile, or if the lot's first buyer had no premium. The dialog's boxes are empty, which it says means the buyer's terms.
+**How it showed.** A buyer's premium or tax had been waived, and an admin then corrected only the price. The charge came back if the tax's rate had been cut to zero meanwhile, or if the lot's first buyer had no premium.
+A premium that was reduced, and not waived, always came back.
 
-**Cause.** The page infers a waiver from the first buyer's charges and today's rates, while the ledger uses the present buyer's terms.
+**Cause.** The page inferred a waiver from the first buyer's charges and today's rates, while the ledger uses the present buyer's terms. Each of two fixes had added a case to that guess.
 
-**Not yet tried.** Each fix so far has added a case to the guess. Keeping every zero would be wrong for a premium whose lowest band is free. An adjustment should record which amounts were given by hand.
+**Fix.** An adjustment records which charges staff stated, as `premium_stated` and `tax_stated`. The dialog fills those in, until another paddle is typed. One that states only the tax keeps the premium, and so its mark.
+An adjustment from before 0.6.0, or one that a recovery took from the books, has no marks. There the dialog fills in each charge of nothing, where the admin can see and clear it.
 
-**Test.** "it does so after the tax's rate was cut", in `clients/web/e2e/confirmations.js`, is expected to fail.
+The ledger could have kept stated charges by itself, but programs rely on a new price being charged afresh.
+
+**Cost.** Six bytes an adjustment.
+
+**Tests.** "it does so after the tax's rate was cut" and the next, in `clients/web/e2e/confirmations.js`.

@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { Http } from "../src/client/http.js";
-import { expectedToFail } from "../test/expected-failure.js";
 import { fits, press, sees } from "./browser.js";
 import { desk, soldLot } from "./desk.js";
 import { liveSale } from "./live-sale.js";
@@ -121,14 +120,27 @@ export const CONFIRMATIONS = {
     await sees(page, "tr", /After adjustment 2a£90.00£0.00£0.00£90.00/);
   },
 
-  "it does so after the tax's rate was cut": expectedToFail(
-    "the page infers a waiver from today's rates, and not from the buyer's",
-    async (world) => {
-      const page = await adjustAfterAWaiver(world, "rate-cut", 0);
-      const tax = await page.getByRole("textbox", { name: /^Tax/ }).last().inputValue();
-      return () => assert.equal(tax, "0");
-    },
-  ),
+  async "it does so after the tax's rate was cut"(world) {
+    const page = await adjustAfterAWaiver(world, "rate-cut", 0);
+    await page.getByLabel("Reason").fill("Misheard");
+    await confirm(page, "Adjust");
+    await sees(page, "tr", /After adjustment 2a£90.00£0.00£0.00£90.00/);
+  },
+
+  async "it keeps a premium that was stated before the tax was"(world) {
+    const { api } = await soldLot(world, "reduced");
+    for (const stated of [{ premium: 500 }, { tax: 0 }])
+      await world.cluster.staff.write("POST", `${api}/lots/1/adjustments`, {
+        ...stated,
+        reason: "Trade",
+      });
+    const page = await desk(world, "sales/reduced/lots/1");
+    await press(page, "Adjust");
+    await page.getByLabel("The right hammer price").fill("90");
+    await page.getByLabel("Reason").fill("Misheard");
+    await confirm(page, "Adjust");
+    await sees(page, "tr", /After adjustment 3a£90.00£5.00£0.00£95.00/);
+  },
 
   async "a client's bid on a lot of pieces shows its total before it is entered"(world) {
     const sale = await liveSale(world, "chairs");

@@ -87,7 +87,8 @@
  *
  * @typedef {{hammer: number, premium: number, tax: number, total: number}} Amounts
  * @typedef {Amounts & {buyer: string | null, paddle: number | null}} Debt
- * @typedef {Debt & {id: string, status: "pending" | "settled", adjustments: Debt[]}} Settlement
+ * @typedef {Debt & {premium_stated?: boolean, tax_stated?: boolean}} Adjustment
+ * @typedef {Debt & {id: string, status: "pending" | "settled", adjustments: Adjustment[]}} Settlement
  * @typedef {{bidder: string, name: string | null, email: string | null, paddle: number | null,
  *   status: "unregistered" | "pending" | "approved" | "declined", limit?: number,
  *   committed?: number, consignor?: string, house_status?: "approved" | "barred"}} Registration

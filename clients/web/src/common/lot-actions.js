@@ -157,16 +157,17 @@ export class LotActions {
     /** @param {HTMLInputElement} box */
     const amount = ({ value }) => (value ? this.#money.parse(value) : undefined);
     const owed = debt(lot);
-    const afterSale = !lot.settlement?.buyer;
-    const taxable = owed?.premium || this.#money.taxesHammer(lot.tax_code);
-    const waived = [
-      ...(owed?.premium === 0 && (afterSale || lot.settlement?.premium) ? [premium] : []),
-      ...(owed?.tax === 0 && taxable && (afterSale || lot.settlement?.tax) ? [tax] : []),
-    ];
-    // An empty box would put a waived charge back. But a waiver was for that buyer alone.
-    const untouched = new Set(waived);
-    const fill = () => untouched.forEach((box) => (box.value = paddle.value ? "" : "0"));
-    for (const box of waived) box.addEventListener("input", () => untouched.delete(box));
+    const last = lot.settlement?.adjustments.at(-1);
+    // An empty box would put a waived charge back. But what was stated was for that buyer alone.
+    /** @type {Map<HTMLInputElement, string>} */
+    const kept = new Map();
+    if (last) {
+      // Where the adjustment does not say, a charge of nothing is taken for a waiver.
+      if (last.premium_stated ?? !last.premium) kept.set(premium, this.#money.plain(last.premium));
+      if (last.tax_stated ?? !last.tax) kept.set(tax, this.#money.plain(last.tax));
+    }
+    const fill = () => kept.forEach((figure, box) => (box.value = paddle.value ? "" : figure));
+    for (const box of kept.keys()) box.addEventListener("input", () => kept.delete(box));
     paddle.addEventListener("input", fill);
     fill();
     const [sold, charged, taxed] = owed ? amountCells(owed, this.#money) : [];

@@ -100,11 +100,6 @@ export class Money {
     );
     return { hammer: price, premium, tax, total: price + premium + tax };
   }
-
-  /** @param {string} [taxCode] */
-  taxesHammer(taxCode) {
-    return this.#sale.tax_codes.some(({ code, hammer_bps }) => code === taxCode && hammer_bps > 0);
-  }
 }
 
 /** @param {bigint} inBasisPoints */

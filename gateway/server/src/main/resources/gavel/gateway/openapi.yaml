@@ -2080,6 +2080,8 @@ components:
         at: {$ref: "#/components/schemas/Time"}
         by: {type: string}
         reason: {type: string}
+        premium_stated: {type: boolean, description: "Whether staff stated the premium, in place of what the terms give. Left out of a cancellation, and of an adjustment from before 0.6.0 or from a recovery."}
+        tax_stated: {type: boolean, description: Likewise for the tax.}
     Adjust:
       type: object
       description: >-

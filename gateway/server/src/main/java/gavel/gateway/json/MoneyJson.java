@@ -1,6 +1,7 @@
 package gavel.gateway.json;
 
 import gavel.protocol.Outcomes;
+import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.Invoice;
 import gavel.protocol.auction.Settlement;
@@ -26,17 +27,23 @@ public final class MoneyJson {
         .time("closed_at", settlement.getClosedAt())
         .textIfAny("consignor", settlement.getConsignor())
         .numberIfAny("quantity", settlement.getQuantity())
-        .objects(
-            "adjustments",
-            view.getAdjustmentsList(),
-            (item, adjustment) ->
-                amounts(item.text("id", adjustment.getId()), adjustment.getAmounts())
-                    .textIfAny("outcome", adjustment.getBuyer().isEmpty() ? Outcomes.CANCELLED : "")
-                    .textOrNull("buyer", adjustment.getBuyer())
-                    .numberOrNull("paddle", adjustment.getPaddle())
-                    .time("at", adjustment.getAt())
-                    .text("by", adjustment.getBy())
-                    .textIfAny("reason", adjustment.getReason()));
+        .objects("adjustments", view.getAdjustmentsList(), MoneyJson::adjustment);
+  }
+
+  private static void adjustment(JsonWriter out, Adjustment adjustment) {
+    amounts(out.text("id", adjustment.getId()), adjustment.getAmounts())
+        .textIfAny("outcome", adjustment.getBuyer().isEmpty() ? Outcomes.CANCELLED : "")
+        .textOrNull("buyer", adjustment.getBuyer())
+        .numberOrNull("paddle", adjustment.getPaddle())
+        .time("at", adjustment.getAt())
+        .text("by", adjustment.getBy())
+        .textIfAny("reason", adjustment.getReason());
+    if (adjustment.hasPremiumStated()) {
+      out.flag("premium_stated", adjustment.getPremiumStated());
+    }
+    if (adjustment.hasTaxStated()) {
+      out.flag("tax_stated", adjustment.getTaxStated());
+    }
   }
 
   public static void invoice(JsonWriter out, Invoice invoice) {

@@ -84,7 +84,8 @@ public final class Adjustments {
     }
     ChargeTerms terms = terms(sale, lot);
     var given = adjust.toBuilder().setHammer(hammer);
-    if (!newBuyer && adjust.getHammer() == 0 && !adjust.hasPremium()) {
+    boolean keepsPremium = !newBuyer && adjust.getHammer() == 0 && !adjust.hasPremium();
+    if (keepsPremium) {
       given.setPremium(before.getAmounts().getPremium());
     }
     Amounts amounts = owed(sale, lot, buyer, given, terms);
@@ -104,7 +105,22 @@ public final class Adjustments {
     }
     var correction = draft(lot);
     Settlements.charge(correction, buyer, amounts);
-    return record(sale, lot, correction, command);
+    record(sale, lot, correction, command);
+    if (workingSet.shard.rules().recordsStatedCharges()) {
+      noteStated(lot, adjust, keepsPremium);
+    }
+    return answer(lot);
+  }
+
+  private static void noteStated(Lot lot, Adjust adjust, boolean keepsPremium) {
+    int last = lot.state.getAdjustmentsCount() - 1;
+    var made = lot.state.getAdjustments(last).toBuilder().setTaxStated(adjust.hasTax());
+    if (!keepsPremium || last == 0) {
+      made.setPremiumStated(adjust.hasPremium());
+    } else if (lot.state.getAdjustments(last - 1).hasPremiumStated()) {
+      made.setPremiumStated(lot.state.getAdjustments(last - 1).getPremiumStated());
+    }
+    lot.state.setAdjustments(last, made);
   }
 
   /** It is not held to the most adjustments, so that a sale can always be cancelled. */
@@ -114,7 +130,8 @@ public final class Adjustments {
     }
     var nothing =
         draft(lot).clearBuyer().clearPaddle().clearHammer().clearPremium().clearTax().clearTotal();
-    return record(sale, lot, nothing, command);
+    record(sale, lot, nothing, command);
+    return answer(lot);
   }
 
   /** Refuses to sell goods that are still on offer, or that another lot has or may have. */
@@ -162,9 +179,12 @@ public final class Adjustments {
     return close.toBuilder().setId(id).setAdjusts(close.getId()).setOutcome(LotStatus.SOLD);
   }
 
-  private Result record(Sale sale, Lot lot, Settlement.Builder correction, Command command) {
+  private void record(Sale sale, Lot lot, Settlement.Builder correction, Command command) {
     Settlement queued = new PendingSettlements(workingSet).add(sale, correction);
     settlements.recordAdjustment(sale, lot, queued, History.byStaff(Event.Type.ADJUSTED, command));
+  }
+
+  private Result answer(Lot lot) {
     return Result.newBuilder().setSettlement(settlements.view(lot)).build();
   }
 

@@ -422,6 +422,16 @@ public record Rules(
     return format >= 5;
   }
 
+  /** A correction or save is in time if it reached the owner before its lot's end. */
+  boolean datesCorrections() {
+    return format >= 5;
+  }
+
+  /** An adjustment records which of its charges staff stated. */
+  public boolean recordsStatedCharges() {
+    return format >= 5;
+  }
+
   /** A lot's extension waits for each end in its closing group that has passed and may yet move. */
   public boolean extendsGroupsWhole() {
     return format >= 5;
