@@ -1,9 +1,19 @@
-# A withdrawal that waits for a strike comes too late
+# A withdrawal that waited for a strike came too late
 
-**Open. Found by** a separately run test of closes during a long strike.
+**Found by** a separately run test of closes during a long strike.
 
-**How it shows.** While 100,000 bids are carried to another lot's re-offer, a lot is withdrawn 0.45 s before its end. The withdrawal gets `closed`, and the lot is sold. A later end and a re-offer were each seen once to fare alike.
+**How it showed.** While 100,000 bids were carried to another lot's re-offer, a lot was withdrawn 0.45 s before its end. The withdrawal got `closed`, and the lot was sold. A later end and a re-offer fared alike.
 
-**Cause.** The close waits for the command, but `Corrections.check` judges it by the time at which the strike ends, and not by when it came. No fix has been tried.
+**Cause.** The close waited for the command, but the command was judged by the time at which the strike ended.
 
-**Test.** `LongStrikeTest.aWithdrawalThatWaitsPastItsLotsEndIsRefused` pins it.
+**Fix.** A correction or a save is in time if it reached the owner before its lot's end, and the lot has not closed. The log already said how long each command had waited.
+Only that test uses the earlier time. Applying the whole command as of then, as is done for a bid, would put its event before later ones, and shorten a re-offer's two minutes.
+
+That alone would have let a later end reopen a lot on which a bid had just been refused as `closed`. So such a bid now waits too, behind the command.
+One can still slip in between the strike's last step and the command. The end then stands, and the save is refused.
+
+A file is not covered. Strike or no strike, it takes effect only once all of it has been checked, and is refused whole if a lot that it changes has ended by then.
+
+**Cost.** None outside a strike.
+
+**Tests.** `LongStrikeTest.aCommandThatWaitsPastItsLotsEndCountsFromWhenItCame` and `noBidIsToldOfAnEndThatThenMoves`.

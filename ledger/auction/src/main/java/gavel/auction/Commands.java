@@ -308,7 +308,11 @@ public final class Commands {
     if (role(command) != Role.BIDDER && !dryRun && answers.isOverAllowance(command)) {
       return Answers.OVER_ALLOWANCE;
     }
-    Result result = run(sale, command, readAt);
+    // An import takes effect only once it is whole, and lots close meanwhile.
+    Result result =
+        command.hasImportStep()
+            ? run(sale, command, readAt)
+            : workingSet.shard.askedAt(readAt, () -> run(sale, command, readAt));
     timers.reindex(sale);
     if (sale.isStriking()) {
       return Strikes.WAIT;

@@ -323,7 +323,8 @@ public final class Corrections {
   }
 
   private Refusal.@Nullable Builder check(Sale sale, Lot lot, long seen) {
-    var over = bidding.checkNotOver(sale, lot);
+    var over =
+        lot.isOver(sale, workingSet.shard.askedAt()) ? bidding.checkNotOver(sale, lot) : null;
     return over != null ? over : checkSeen(lot, seen);
   }
 

@@ -37,7 +37,14 @@ public final class Strikes {
     return sale.isStriking()
         && (concerns(sale, bid.lot)
             || sale.terms().hasDefaultLimit()
-            || workingSet.bidder(sale, bid.bidder).state.hasLimit());
+            || workingSet.bidder(sale, bid.bidder).state.hasLimit()
+            || (sale.state.getStrikeHoldsCloses() && isPastAHeldEnd(workingSet, sale, bid)));
+  }
+
+  /** A command that is waiting may yet move that end. */
+  private static boolean isPastAHeldEnd(WorkingSet workingSet, Sale sale, BidRequest bid) {
+    Lot lot = workingSet.findLot(sale, bid.lot);
+    return lot != null && !lot.isClosed() && lot.isOver(sale, bid.readAt);
   }
 
   /** Call for a bid that waits. It may have come in time, so no lot closes before it is judged. */

@@ -37,6 +37,9 @@ public final class Shard {
   /** How far {@link #now} is put back for the command being applied. */
   private long backdated;
 
+  /** How long the staff's command that is being applied has waited. */
+  private long waited;
+
   Shard(Records records) {
     this.records = records;
     ShardRecord saved = records.find(Keys.shard(), ShardRecord.parser());
@@ -124,6 +127,19 @@ public final class Shard {
     T result = rule.get();
     backdated = 0;
     return result;
+  }
+
+  /** Applies a command of staff that reached the owner at this time. */
+  public <T> T askedAt(long time, Supplier<T> command) {
+    waited = rules().datesCorrections() ? now() - time : 0;
+    T result = command.get();
+    waited = 0;
+    return result;
+  }
+
+  /** When that command came, or outside one, now. */
+  public long askedAt() {
+    return now() - waited;
   }
 
   /** The public form of a count that must outrank every count from before a restore. */

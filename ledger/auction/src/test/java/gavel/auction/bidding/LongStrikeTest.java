@@ -33,10 +33,11 @@ import gavel.protocol.house.HouseCommand;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A strike that takes many entries. */
 class LongStrikeTest {
@@ -137,10 +138,8 @@ class LongStrikeTest {
     assertThat(room.view("").getLot()).isEqualTo("1-R");
   }
 
-  /** An open bug: the withdrawal came in time, and should count. */
-  @Test
-  @Tag("known-limit")
-  void aWithdrawalThatWaitsPastItsLotsEndIsRefused() {
+  /** Begins a strike of lot 1 just before the end of lot 2, and returns that end. */
+  private long strikeAtAnothersEnd() {
     long end = room.now + 10 * Saleroom.MINUTE;
     room.open(
         terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)),
@@ -149,11 +148,52 @@ class LongStrikeTest {
     bid(0, 3000);
     room.runUntil(end - 1);
     room.send(strike());
-    var withdrawal = room.staff().setWithdraw(Withdraw.newBuilder().setLot("2"));
-    assertThat(room.send(withdrawal).toByteString()).isEqualTo(Strikes.WAIT);
+    return end;
+  }
+
+  private void finishStrike() {
+    while (room.machine.isStriking(Saleroom.SALE)) {
+      room.entry(OwnerCommands.closeDue(10));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WITHDRAWN", "VOID", "OPEN"})
+  void aCommandThatWaitsPastItsLotsEndCountsFromWhenItCame(LotStatus outcome) {
+    long end = strikeAtAnothersEnd();
+    Command.Builder command =
+        switch (outcome) {
+          case WITHDRAWN -> room.staff().setWithdraw(Withdraw.newBuilder().setLot("2"));
+          case VOID -> room.staff().setReoffer(Reoffer.newBuilder().setLot("2"));
+          default -> room.staff().setPutLot(lot("2").setEndsAt(end + Saleroom.MINUTE));
+        };
+    assertThat(room.send(command).toByteString()).isEqualTo(Strikes.WAIT);
     room.tickUntil(end + 1);
+    finishStrike();
+    var late = room.staff().setWithdraw(Withdraw.newBuilder().setLot("2"));
+    assertThat(code(room.sendReadAt(end, late))).isEqualTo("closed");
+    accepted(room.sendReadAt(end - 1, command));
     room.closeDue();
-    assertThat(room.send(withdrawal).getRefusal().getCode()).isEqualTo("closed");
+    assertThat(room.view("2").getStatus()).isEqualTo(outcome);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noBidIsToldOfAnEndThatThenMoves(boolean overtakes) {
+    long end = strikeAtAnothersEnd();
+    var later = room.staff().setPutLot(lot("2").setEndsAt(end + Saleroom.MINUTE));
+    room.send(later);
+    room.tickUntil(end + 1);
+    var bid = room.bid("ada", "2", pounds(100), BidKind.EXACT);
+    assertThat(room.send(bid).toByteString()).isEqualTo(Strikes.WAIT);
+    finishStrike();
+    if (overtakes) {
+      assertThat(code(room.send(bid))).isEqualTo("closed");
+      assertThat(room.sendReadAt(end - 1, later).hasRefusal()).isTrue();
+    } else {
+      accepted(room.sendReadAt(end - 1, later));
+      accepted(room.send(bid));
+    }
   }
 
   @Test
