@@ -1,9 +1,17 @@
-# A re-offer is put off twice
+# A re-offer was put off twice
 
-**Open. Found by** a separately run test of imports.
+**Found by** a separately run test of imports.
 
-**How it shows.** A file that names 2-R puts a sale off by a day, and one that names lot 2 by another. The re-offer then ends a day after the rest.
+**How it showed.** A file that named 2-R put a sale off by a day, and one that named lot 2 by another. The re-offer then ended a day after the rest. If the void lot was the first, the whole sale ended a day late.
 
-**Cause.** The first file does not move the void lot's turn, so `Turns.movedReoffer` adds both days. [The same fix](second-reoffer-left-behind.md) is left to try.
+**Cause.** Each id had a turn of its own. The first file did not move the void lot's, so the second added both days.
 
-**Test.** `TimetableApiTest.aReofferThatIsNamedInTwoWaysIsPutOffTwice` pins it.
+**Fix.** Each move is recorded once, with the latest offering of the goods. A void lot's turn is its own end plus the moves of the offerings after it.
+With `--gap`, the re-offer takes its row's turn outright, since staff may have put the whole sale off by hand.
+
+Two simpler rules were rejected on paper. If a void lot's turn were its re-offer's end, then moving 1-R to the end of the sale by hand would make the next `--first-close` put every other lot before that time.
+If each move were written to every lot of the chain, a file that names two of them would count it twice.
+
+**Cost.** A void lot's row reads its chain.
+
+**Tests.** `TimetableApiTest.aChainOfReoffersHasOneTurnWhicheverOfItsLotsAFileNames` and the two after it.

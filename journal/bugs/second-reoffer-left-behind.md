@@ -1,11 +1,11 @@
-# A file leaves a second re-offer behind
+# A file left a second re-offer behind
 
-**Open. Found by** a separately run test of [the fix before it](own-times-left-a-reoffer.md).
+**Found by** a separately run test of [the fix before it](own-times-left-a-reoffer.md).
 
-**How it shows.** Lot 2 is offered again as 2-R, and that as 2-R-R. A file with rows 1, 2-R and 3 gives times a day later. It is accepted, and 2-R-R stays on the old day.
+**How it showed.** Lot 2 was offered again as 2-R, and that as 2-R-R. A file with rows 1, 2-R and 3 gave times a day later. It was accepted, and 2-R-R stayed on the old day.
 
-**Cause.** No file has given 2-R its cells, so `LotCells.weighAll` takes its new end as outdated, and the turn does not move. `LeftBehind.rowOf` still counts the row as covering the goods.
+**Cause.** No file had given 2-R its cells, so its new end was in doubt, and a closed lot's doubtful cells are passed over. The turn did not move, but the row still counted as covering the goods.
 
-**Not yet tried.** This and [its opposite](reoffer-put-off-twice.md) come from keeping a turn for each id. One turn for each chain of re-offers should end both.
+**Fix.** A later end in the row of a void or withdrawn lot always moves its turn. No edit by hand can have set a turn, so there is nothing to doubt. **Cost:** none.
 
-**Test.** `TimetableApiTest.aFileThatNamesAVoidReofferLeavesItsSuccessorBehind` pins it.
+**Test.** `TimetableApiTest.aChainOfReoffersHasOneTurnWhicheverOfItsLotsAFileNames`.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -195,26 +194,55 @@ class TimetableApiTest extends ApiFixture {
         .contains(" 8T");
   }
 
-  /** An open bug: the file should move the second re-offer, or be refused. */
-  @Test
-  @Tag("known-limit")
-  void aFileThatNamesAVoidReofferLeavesItsSuccessorBehind() {
+  @ParameterizedTest
+  @CsvSource({"1,first", "2,first", "1,gap", "2,gap", "1,own", "2,own"})
+  void aChainOfReoffersHasOneTurnWhicheverOfItsLotsAFileNames(String lot, String how) {
     lots(FIRST, THREE).is(200);
-    post(SALE + "/lots/2/reoffer", admin, "{}").is(200);
-    post(SALE + "/lots/2-R/reoffer", admin, "{}").is(200);
-    lots("", TIMED.replace("2,b", "2-R,b")).is(200);
-    assertThat(ends()).contains("1 8T19:00", "2-R-R 1T19:01");
+    post(SALE + "/lots/" + lot + "/reoffer", admin, "{}").is(200);
+    post(SALE + "/lots/" + lot + "-R/reoffer", admin, "{}").is(200);
+    int day = 1;
+    for (String suffix : List.of("-R", "", "-R-R", "", "-R", "-R-R", "-R")) {
+      day++;
+      for (int twice = 0; twice < 2; twice++) {
+        putOff(how, day, lot, lot + suffix);
+        assertThat(ends())
+            .map(end -> end.replace("-R-R", ""))
+            .containsExactly("1 " + day + "T19:00", "2 " + day + "T19:01", "3 " + day + "T19:02");
+      }
+    }
   }
 
-  /** An open bug: the re-offer should end on the same day as the rest. */
-  @Test
-  @Tag("known-limit")
-  void aReofferThatIsNamedInTwoWaysIsPutOffTwice() {
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "gap", "own"})
+  void itKeepsThatTurnWhileItsLastLotIsWithdrawn(String how) {
     lots(FIRST, THREE).is(200);
-    post(SALE + "/lots/2/reoffer", admin, "{}").is(200);
-    lots(FIRST.replace("01T", "02T"), THREE.replace("2,b", "2-R,b")).is(200);
-    lots(FIRST.replace("01T", "03T"), THREE).is(200);
-    assertThat(ends()).contains("1 3T19:00", "2-R 4T19:01");
+    post(SALE + "/lots/1/reoffer", admin, "{}").is(200);
+    post(SALE + "/lots/1-R/withdraw", admin, "{}").is(200);
+    putOff(how, 2, "1", "1-R");
+    putOff(how, 3, "1", "1");
+    post(SALE + "/lots/1-R/reoffer", admin, "{}").is(200);
+    assertThat(ends()).containsExactly("1-R-R 3T19:00", "2 3T19:01", "3 3T19:02");
+    putOff(how, 4, "1", "1");
+    assertThat(ends()).containsExactly("1-R-R 4T19:00", "2 4T19:01", "3 4T19:02");
+  }
+
+  @Test
+  void aReofferThatWasPutOffByHandKeepsItsDistanceUntilAGapSpacesTheLotsAfresh() {
+    lots(FIRST, THREE).is(200);
+    post(LOT + "/reoffer", admin, "{}").is(200);
+    put(LOT + "-R", admin, "{'title':'a','opening':500,'ends_at':'2030-07-01T20:00:00Z'}").is(200);
+    putOff("gap", 1, "1", "1");
+    putOff("first", 2, "1", "1");
+    assertThat(ends()).containsExactly("1-R 2T20:00", "2 2T19:01", "3 2T19:02");
+    putOff("gap", 3, "1", "1");
+    assertThat(ends()).containsExactly("1-R 3T19:00", "2 3T19:01", "3 3T19:02");
+  }
+
+  /** Moves the three lots to a day in July, with one of them under another id. */
+  private void putOff(String how, int day, String lot, String id) {
+    String first = PUT_OFF.replace("8T", day + "T") + (how.equals("gap") ? "&gap=1m" : "");
+    String file = how.equals("own") ? TIMED.replace("8T", day + "T") : THREE;
+    lots(how.equals("own") ? "" : first, file.replace("\n" + lot + ",", "\n" + id + ",")).is(200);
   }
 
   @Test

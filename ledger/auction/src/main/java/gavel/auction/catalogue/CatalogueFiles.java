@@ -78,8 +78,12 @@ final class CatalogueFiles {
     boolean takenOut = before != null && turns.isTakenOut(sale, id);
     if (before != null && sale.isTimed() && movesLater(sale, before, spec.getEndsAt())) {
       new LeftBehind(workingSet, sale).putOff(spec.getEndsAt());
-      if (takenOut) {
-        cells.moveTurn(spec.getEndsAt());
+      long later = spec.getEndsAt() - turns.planned(sale, before);
+      var lot = workingSet.peekLot(sale, id).state;
+      if (lot.getReofferedAs().isEmpty() && (takenOut || !lot.getReofferOf().isEmpty())) {
+        turns.putOff(sale, id, cells.record(), later);
+      } else if (takenOut) {
+        row.setPutsOffMs(later);
       }
     }
     cells.finish(before, spec.build());
@@ -111,13 +115,30 @@ final class CatalogueFiles {
 
   /** The entry for an implied row, if the row {@code of} has put off a lot that has a re-offer. */
   @Nullable LotSpec movedReoffer(
-      Sale sale, String id, ImportRow.Builder of, ImportRow.Builder row) {
-    LotSpec moved = turns.movedReoffer(sale, id, of);
-    if (moved != null) {
-      row.setMergedWith(
-          digest(workingSet.records.get(Keys.spec(sale.id, moved.getLot()), LotSpec.parser())));
+      Sale sale, CatalogueFile file, String id, ImportRow.Builder of, ImportRow.Builder row) {
+    long later = of.getPutsOffMs();
+    LotSpec latest = later == 0 ? null : turns.latest(sale, id);
+    if (latest == null || workingSet.findRow(sale, latest.getLot()) != null) {
+      return null;
     }
-    return moved;
+    long end = turns.planned(sale, latest) + later;
+    if (turns.hasEnded(sale, latest.getLot())) {
+      end = latest.getEndsAt();
+    } else if (file.hasGapMs()) {
+      // Spaced afresh, it takes the row's turn. Staff may have put it off by hand already.
+      LotSpec given = workingSet.records.get(Keys.spec(sale.id, id), LotSpec.parser());
+      long turn = turns.planned(sale, given) + later;
+      end = turn > turns.planned(sale, latest) ? turn : latest.getEndsAt();
+    }
+    Keys key = Keys.lotCells(sale.id, latest.getLot());
+    var cells = new Cells(workingSet.records, key, file.getOnEdits());
+    if (end != latest.getEndsAt()) {
+      cells.note(LotSpec.ENDS_AT_FIELD_NUMBER, end, latest.getEndsAt());
+    }
+    turns.putOff(sale, latest.getLot(), cells.record(), later);
+    row.setMergedWith(digest(latest)).setCells(cells.toKeep());
+    sale.state.getImportBuilder().setRelists(true);
+    return latest.toBuilder().setEndsAt(end).build();
   }
 
   private boolean movesLater(Sale sale, LotSpec before, long end) {

@@ -13,6 +13,7 @@ import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.PutLots;
+import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.List;
@@ -102,9 +103,9 @@ final class LotCells {
     counts.setKeptEdits(counts.getKeptEdits() + 1);
   }
 
-  /** Remembers the end that a withdrawn or void lot would now have. */
-  void moveTurn(long end) {
-    cells.record().setTurn(end).setShiftAtTurn(sale.state.getShift());
+  /** The lot's record, for what it holds besides cells. */
+  FileCells.Builder record() {
+    return cells.record();
   }
 
   private void refuseRemovedLot(LotSpec.Builder spec) {
@@ -158,7 +159,10 @@ final class LotCells {
           && ((otherGoods && number != TITLE) || (number == RESERVE && isReserveLeftOut(lot)))) {
         verdict = cells.doubt();
       }
-      if (verdict == Verdict.DOUBTFUL && lot.isClosed()) {
+      if (number == ENDS_AT && cell > has && new Turns(workingSet).isTakenOut(sale, lot.id())) {
+        // It moves only the turn, which no edit by hand has set.
+        verdict = Verdict.APPLIES;
+      } else if (verdict == Verdict.DOUBTFUL && lot.isClosed()) {
         verdict = Verdict.OUTDATED;
       }
       cells.note(number, cell, has);

@@ -11,6 +11,7 @@ import gavel.auction.state.Sale;
 import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.ImportProgress;
 import gavel.protocol.auction.ImportStep;
@@ -203,7 +204,7 @@ public final class Staging {
         if (catalogue.checkGroup(sale, row.getLot(), 0, problems)) {
           workingSet.groups.admit(sale, row.getLot());
         }
-        moveReoffer(sale, id, row, part, changes, problems);
+        moveReoffer(sale, step.getLots().getFile(), id, row, part, changes, problems);
       }
     }
     part.addAllChanges(changes.noted());
@@ -218,13 +219,14 @@ public final class Staging {
   /** Stages the re-offer of a void lot whose row has put it off. A row of its own replaces this. */
   private void moveReoffer(
       Sale sale,
+      CatalogueFile file,
       String id,
       ImportRow.Builder of,
       ImportPart.Builder part,
       Changes changes,
       Problems problems) {
     var row = ImportRow.newBuilder().setIndex(of.getIndex()).setImplied(true);
-    LotSpec spec = catalogueFiles.movedReoffer(sale, id, of, row);
+    LotSpec spec = catalogueFiles.movedReoffer(sale, file, id, of, row);
     if (spec != null) {
       checkLot(sale, spec, true, row, problems);
       checkUnedited(sale, spec.getLot(), problems);

@@ -12,7 +12,6 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
-import gavel.protocol.auction.store.ImportRowOrBuilder;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.Timetable;
 import java.util.ArrayList;
@@ -22,11 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a timed sale's lots stand in its timetable. A group shares one turn. A withdrawn or void
- * lot keeps a turn, which files move though its entry is fixed.
+ * lot keeps a turn, which files move though its entry is fixed. Its re-offers share that turn: each
+ * move is recorded once, with the latest of them.
  */
 public final class Turns {
   /** Bounds the look at lots that a file leaves out between two of its rows. */
   private static final int MAX_SKIPPED = 8;
+
+  /** How far a turn lies after its lot's entry, and the sale's shift when a file last moved it. */
+  private record Delay(long millis, long shiftThen) {}
 
   private final WorkingSet workingSet;
 
@@ -37,9 +40,10 @@ public final class Turns {
   /** A lot's end with the pauses and gaps since it was given, but without its extensions. */
   long planned(Sale sale, LotSpec given) {
     long moved = movedEnd(sale, given.getLot());
-    if (moved != 0) {
-      return moved;
-    }
+    return moved != 0 ? moved : shifted(sale, given);
+  }
+
+  private long shifted(Sale sale, LotSpec given) {
     if (!workingSet.shard.rules().shiftsTimetables() || sale.state.getShift() == 0) {
       return given.getEndsAt();
     }
@@ -53,8 +57,9 @@ public final class Turns {
 
   /** When a lot that was taken out would now end, if files have moved its turn. Otherwise 0. */
   public long movedEnd(Sale sale, String id) {
-    FileCells moved = movedTurn(sale, id);
-    return moved == null ? 0 : moved.getTurn() + sale.state.getShift() - moved.getShiftAtTurn();
+    Delay delay = delay(sale, id);
+    LotSpec given = delay.millis == 0 ? null : entry(sale, id);
+    return given == null ? 0 : shifted(sale, given) + delay.millis;
   }
 
   /** Whether staff have taken the lot out of the sale, so that only its turn can move. */
@@ -68,25 +73,29 @@ public final class Turns {
 
   /** An entry, with the turn that files have given its lot since it was taken out. */
   LotSpec withTurn(Sale sale, LotSpec given) {
-    FileCells moved = movedTurn(sale, given.getLot());
-    return moved == null ? given : given.toBuilder().setEndsAt(moved.getTurn()).build();
+    Delay delay = delay(sale, given.getLot());
+    if (delay.millis == 0) {
+      return given;
+    }
+    long shiftSince = sale.state.getShift() - delay.shiftThen;
+    return given.toBuilder().setEndsAt(shifted(sale, given) + delay.millis - shiftSince).build();
   }
 
-  /** The entry of the open re-offer of a row's lot, moved as far as the row moves that turn. */
-  @Nullable LotSpec movedReoffer(Sale sale, String id, ImportRowOrBuilder row) {
-    LotSpec given = row.getCells().hasTurn() ? entry(sale, id) : null;
-    if (given == null || row.getCells().getTurn() == withTurn(sale, given).getEndsAt()) {
-      return null;
+  /** The entry of the latest offering of a lot's goods. */
+  @Nullable LotSpec latest(Sale sale, String id) {
+    return entry(sale, new Reoffers(workingSet).chain(sale.id, id).getLast());
+  }
+
+  /** Records a move in the cells of the latest offering. */
+  void putOff(Sale sale, String latest, FileCells.Builder cells, long millis) {
+    cells.setPutOffMs(cells.getPutOffMs() + millis).setShiftAtTurn(sale.state.getShift());
+    if (hasEnded(sale, latest)) {
+      cells.setPutOffSinceEndMs(cells.getPutOffSinceEndMs() + millis);
     }
-    String latest = new Reoffers(workingSet).chain(sale.id, id).getLast();
-    LotSpec reoffer = entry(sale, latest);
-    if (reoffer == null
-        || workingSet.lot(sale, latest).isOver(sale, workingSet.shard.now())
-        || workingSet.findRow(sale, latest) != null) {
-      return null;
-    }
-    long later = row.getCells().getTurn() - planned(sale, given);
-    return reoffer.toBuilder().setEndsAt(planned(sale, reoffer) + later).build();
+  }
+
+  boolean hasEnded(Sale sale, String id) {
+    return workingSet.peekLot(sale, id).isOver(sale, workingSet.shard.now());
   }
 
   /**
@@ -196,12 +205,22 @@ public final class Turns {
     return found;
   }
 
-  private @Nullable FileCells movedTurn(Sale sale, String id) {
-    FileCells cells =
-        isTakenOut(sale, id)
-            ? workingSet.records.find(Keys.lotCells(sale.id, id), FileCells.parser())
-            : null;
-    return cells != null && cells.hasTurn() ? cells : null;
+  private Delay delay(Sale sale, String id) {
+    long millis = 0;
+    long shiftThen = 0;
+    if (isTakenOut(sale, id)) {
+      for (String offering : new Reoffers(workingSet).chain(sale.id, id).reversed()) {
+        var cells = workingSet.records.find(Keys.lotCells(sale.id, offering), FileCells.parser());
+        if (cells != null) {
+          millis += offering.equals(id) ? cells.getPutOffSinceEndMs() : cells.getPutOffMs();
+          shiftThen = Math.max(shiftThen, cells.getShiftAtTurn());
+        }
+        if (offering.equals(id)) {
+          break;
+        }
+      }
+    }
+    return new Delay(millis, shiftThen);
   }
 
   private @Nullable LotSpec entry(Sale sale, String id) {

@@ -14,6 +14,7 @@ import static gavel.protocol.auction.Rostrum.Action.REOPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.auction.Saleroom;
+import gavel.auction.bidding.ManualLot.From;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
@@ -31,7 +32,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
-import gavel.auction.bidding.ManualLot.From;
 import net.jqwik.api.EdgeCasesMode;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -80,7 +80,7 @@ class CorrectionsPropertyTest {
         if (choice < 2) {
           changePremium();
         } else if (choice >= 20) {
- changeLimit();
+          changeLimit();
         } else if (model.status == LotStatus.OPEN || model.status == LotStatus.HAMMERED) {
           onTheBlock(choice);
         } else {
@@ -112,8 +112,8 @@ class CorrectionsPropertyTest {
       } else if (model.price > 0 && model.price >= model.reserve) {
         String named = model.leader.isEmpty() ? anyone() : "";
         if (model.price <= model.limit(named)) {
-        clerk(HAMMER, named);
-        model.hammer(named);
+          clerk(HAMMER, named);
+          model.hammer(named);
         }
       } else {
         clerk(PASS, "");
@@ -152,7 +152,8 @@ class CorrectionsPropertyTest {
       String bidder = tight ? model.leader : anyone();
       long limit = tight ? model.price + 10L * random.nextInt(-1, 5) : 100_000;
       story.add(bidder + " may bid " + limit);
-      accepted(room.put(BidderSpec.newBuilder().setBidder(bidder).setLimit(pounds(limit * pieces))));
+      accepted(
+          room.put(BidderSpec.newBuilder().setBidder(bidder).setLimit(pounds(limit * pieces))));
       model.limits.put(bidder, limit);
     }
 
@@ -167,7 +168,12 @@ class CorrectionsPropertyTest {
       BidKind kind = exact ? BidKind.EXACT : BidKind.MAX;
       Result result =
           switch (from) {
-            case ROOM -> act(Rostrum.newBuilder().setAction(BID).setBidder(bidder).setAmount(pounds(amount)));
+            case ROOM ->
+                act(
+                    Rostrum.newBuilder()
+                        .setAction(BID)
+                        .setBidder(bidder)
+                        .setAmount(pounds(amount)));
             case COMMISSION -> {
               var left = ClientBid.newBuilder().setLot(id).setBidder(bidder).setKind(kind);
               yield room.send(room.staff().setClientBid(left.setAmount(pounds(amount))));
@@ -192,7 +198,7 @@ class CorrectionsPropertyTest {
       int wrong = random.nextInt(model.bids.size());
       String right = anyone();
       ManualLot.Bid slip = model.bids.get(wrong).bid();
- if (slip.from() == From.INTERNET) {
+      if (slip.from() == From.INTERNET) {
         return;
       }
       story.add("bid " + wrong + " was " + right + "'s");

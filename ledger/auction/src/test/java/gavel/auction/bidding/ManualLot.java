@@ -39,7 +39,8 @@ final class ManualLot {
   }
 
   /**
-   * A bid, the ask that it met, the price that it left, whether its bidder led under the reserve, and whether it took the lead.
+   * A bid, the ask that it met, the price that it left, whether its bidder led under the reserve,
+   * and whether it took the lead.
    */
   record Placed(Bid bid, long ask, long price, boolean byLeader, boolean led) {}
 
@@ -97,7 +98,8 @@ final class ManualLot {
       bids.replaceAll(
           it ->
               leads(it.bid()) && it.bid().amount() > maximum
-                  ? new Placed(it.bid().of(leader, maximum), it.ask(), it.price(), it.byLeader(), it.led())
+                  ? new Placed(
+                      it.bid().of(leader, maximum), it.ask(), it.price(), it.byLeader(), it.led())
                   : it);
     }
   }
