@@ -54,11 +54,14 @@ final class Announcer {
     long now = time / 1000;
     String ledger = cluster + " " + address;
     FullHttpRequest request = poster.request(new byte[0]).setMethod(HttpMethod.OPTIONS);
-    request
-        .headers()
-        .add(Signatures.TIMESTAMP, Long.toString(now))
-        .add(HEADER, ledger)
-        .add(SIGNATURE, signatures.sign(ID, now, ledger));
+    // A house's receiver is told of no ledger. Its refusal still shows whether it is bundled.
+    if (!address.isEmpty()) {
+      request
+          .headers()
+          .add(Signatures.TIMESTAMP, Long.toString(now))
+          .add(HEADER, ledger)
+          .add(SIGNATURE, signatures.sign(ID, now, ledger));
+    }
     calling = true;
     Future<HttpResponse> answer = poster.post(request);
     answer.addListener(

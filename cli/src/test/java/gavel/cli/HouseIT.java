@@ -199,6 +199,46 @@ class HouseIT {
   }
 
   @Test
+  void aSystemThatTookNoChargeIsNotTakenForALostOneAndAResendMakesThatOnesExportWhole()
+      throws Exception {
+    open(north, "n", 2);
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    for (String lot : List.of("1", "2")) {
+      settleWith(north, norths, Map.of("new_secret", true));
+      withdraw(north, "n", Integer.parseInt(lot));
+      await(() -> isSettled(lot));
+    }
+    settleWith(north, souths);
+    restore(backup, export("north", norths));
+    gavel("up", "--dir", dir, "--detach").succeeded();
+
+    settleWith(north, souths);
+    int marks = shards();
+    await(() -> marksOf(souths) == marks);
+    vouchForNorth().failedWithOneLine("another system's");
+    await(() -> failure("/v1/house").contains("lost-"));
+    String lost = failure("/v1/house").replaceFirst(".*(lost-\\S+).*", "$1");
+    settleWith(north, norths, Map.of("replaces", lost));
+    settleWith(north, souths);
+    await(() -> marksOf(norths) == marks);
+    vouchForNorth().succeeded();
+
+    norths.loseBooks();
+    gavel("resend", "--dir", dir, "--house", "north", "--since", Instant.EPOCH).succeeded();
+    await(() -> north.get("/v1/sales/n/summary").body().get("unsettled").asInt() == 0);
+    assertThat(lotsOf(norths)).containsExactlyInAnyOrder("1", "2");
+    assertThat(souths.bodies()).hasSize(marks);
+    restore(backup, export("north", norths));
+  }
+
+  private void restore(Path backup, String houseBookings) throws Exception {
+    Run.discardCluster(dir);
+    Files.move(folder.dataDir("ledger-1"), Files.createTempDirectory(temp, "lost").resolve("data"));
+    gavel("restore", backup, "--dir", dir, houseBookings).succeeded();
+  }
+
+  @Test
   void staffGetPastARefusedEventAndARehearsalCallsNoHouse() throws Exception {
     open(north, "n", 4);
     settleWith(north, norths);

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  *
  * @param bookings oldest first
  * @param marks those of recoveries and hand-overs, which are not among the bookings
+ * @param houseMarks those in the houses' exports, each with the time of its export's system
  * @param unexported the hand-overs to receivers whose bookings these lack
  * @param lastEpoch the latest from which it has heard
  * @param bundled whether they are the bundled receiver's, which can confirm that it has no more
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 record ExportedBooks(
     List<Settlement> bookings,
     List<Settlement> marks,
+    List<Settlement> houseMarks,
     List<HandOver> unexported,
     long lastEpoch,
     boolean bundled,
@@ -44,6 +46,7 @@ record ExportedBooks(
     return new ExportedBooks(
         bookings.stream().filter(booking -> !Marks.isMark(booking)).toList(),
         marks,
+        List.of(),
         HandOver.among(marks),
         lastEpoch,
         Files.isDirectory(source),
@@ -53,7 +56,11 @@ record ExportedBooks(
 
   /** What a restore must take: the hand-overs' marks, and then the bookings. */
   List<Settlement> toRestore() {
-    return Stream.concat(HandOver.among(marks).stream().map(HandOver::mark), bookings.stream())
+    return Stream.of(
+            houseMarks.stream().filter(it -> HandOver.in(it).isPresent()),
+            HandOver.among(marks).stream().map(HandOver::mark),
+            bookings.stream())
+        .flatMap(it -> it)
         .toList();
   }
 

@@ -46,6 +46,7 @@ final class HouseBookings {
     ExportedBooks first = ExportedBooks.read(clusters);
     Map<Settlement, Long> bookings = new LinkedHashMap<>();
     List<Settlement> marks = new ArrayList<>();
+    List<Settlement> houseMarks = new ArrayList<>();
     List<HandOver> newest = new ArrayList<>();
     long lastEpoch = first.lastEpoch();
     for (Source source : sources) {
@@ -55,10 +56,12 @@ final class HouseBookings {
       // A system is known by its newest hand-over.
       Optional<HandOver> system = HandOver.among(its).reversed().stream().findFirst();
       system.ifPresent(newest::add);
+      long givenAt = system.map(HandOver::givenAt).orElse(0L);
       own.bookings().stream()
           .filter(it -> it.getHouse().equals(source.house))
-          .forEach(it -> bookings.merge(it, system.map(HandOver::givenAt).orElse(0L), Math::max));
+          .forEach(it -> bookings.merge(it, givenAt, Math::max));
       marks.addAll(its);
+      its.forEach(it -> houseMarks.add(it.toBuilder().setAddressGivenAt(givenAt).build()));
       lastEpoch = Math.max(lastEpoch, own.lastEpoch());
     }
     List<HandOver> shown = HandOver.among(marks);
@@ -69,6 +72,7 @@ final class HouseBookings {
             Stream.concat(first.marks().stream(), marks.stream())
                 .distinct()
                 .filter(it -> HandOver.in(it).filter(superseded::contains).isEmpty())),
+        houseMarks,
         first.unexported().stream().filter(it -> !shown.contains(it)).toList(),
         lastEpoch,
         first.bundled(),

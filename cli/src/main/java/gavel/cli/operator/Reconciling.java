@@ -177,7 +177,7 @@ final class Reconciling {
     }
     shortfall.check(books, settled, sales);
     var last = Reconcile.newBuilder().setEpoch(epoch).addAllMarks(books.marks());
-    last.setToConfirm(shortfall.toConfirm(books));
+    last.addAllHouseMarks(books.houseMarks()).setToConfirm(shortfall.toConfirm(books));
     for (int shard : holds.keySet()) {
       tell(last.clone().setShard(shard));
     }
@@ -196,7 +196,7 @@ final class Reconciling {
   private void recordLostAddresses(ExportedBooks books) throws InterruptedException {
     Map<String, Long> recorded = new HashMap<>();
     for (HandOver each : HandOver.among(books.marks())) {
-      var lost = each.asLostAddress().toBuilder();
+      var lost = each.asLostAddress(books.houseMarks()).toBuilder();
       lost.getAccountsBuilder()
           .setRevision(Math.max(each.revision(), recorded.getOrDefault(each.house(), 0L) + 1));
       owners

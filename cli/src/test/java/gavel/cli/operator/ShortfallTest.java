@@ -12,7 +12,7 @@ class ShortfallTest {
   @Test
   void theWordForTheClustersBooksDoesNotExcuseAHousesShortOnes() {
     var marks = List.of(new HandOver("north", 1, 1).mark());
-    var books = new ExportedBooks(List.of(), marks, List.of(), 0, true, 1, 0);
+    var books = new ExportedBooks(List.of(), marks, List.of(), List.of(), 0, true, 1, 0);
     var sales = List.of(SalePlacement.newBuilder().setSale("n").setHouse("north").build());
     var shortfall = new Shortfall();
     shortfall.accepted = true;

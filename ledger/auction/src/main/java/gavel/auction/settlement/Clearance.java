@@ -1,5 +1,7 @@
 package gavel.auction.settlement;
 
+import gavel.auction.state.AccountsAddresses;
+import gavel.auction.state.Houses;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Shard;
 import gavel.auction.state.WorkingSet;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** What an owner reads to decide which settlements may go to the receiver. It changes nothing. */
 public final class Clearance {
   private final Shard shard;
+  private final Houses houses;
   private final PendingSettlements pendingSettlements;
   private final Disputes disputes;
   private final Reoffers reoffers;
@@ -23,6 +26,7 @@ public final class Clearance {
 
   public Clearance(WorkingSet workingSet, PendingSettlements pendingSettlements) {
     shard = workingSet.shard;
+    houses = workingSet.houses;
     this.pendingSettlements = pendingSettlements;
     disputes = new Disputes(workingSet);
     positions = new BooksPositions(workingSet);
@@ -105,9 +109,11 @@ public final class Clearance {
         : recovery.toBuilder().setRestore(restore).build();
   }
 
-  /** Whether any settlement has left the queue. */
-  public boolean hasSettled() {
-    return shard.state.getSettlements() > shard.state.getUnsettled();
+  public boolean mayHaveSettled(HouseReceiver at) {
+    return at.getHouse().isEmpty()
+        ? shard.state.getSettlements() > shard.state.getUnsettled()
+        : shard.rules().resendsToOneReceiver()
+            && AccountsAddresses.mayHaveCharges(houses.of(at.getHouse()), at.getUrl(), shard);
   }
 
   /** Books that have passed through these have all that the shard has settled. */

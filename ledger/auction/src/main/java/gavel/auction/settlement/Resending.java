@@ -58,7 +58,7 @@ public final class Resending {
           it ->
               workingSet.houses.addressedAt(it) >= resend.getSince()
                   && workingSet.houses.receiverOf(it).equals(resend.getHouse());
-      workingSet.houses.forgetHandOver(resend.getHouse());
+      workingSet.houses.resending(resend.getHouse(), resend.getSince());
     }
     String after = resend.getAfter();
     if (!after.isEmpty() && !after.startsWith(AMONG_KEPT)) {

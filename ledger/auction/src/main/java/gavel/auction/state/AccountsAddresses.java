@@ -6,6 +6,7 @@ import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.FormerAccounts;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseState;
+import gavel.protocol.house.HouseStateOrBuilder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -98,7 +99,8 @@ public final class AccountsAddresses {
     for (FormerAccounts.Builder former : house.getFormerAccountsBuilderList()) {
       String url = former.getAccounts().getUrl();
       boolean isThere = url.equals(next.getUrl());
-      if (isThere || (!replaced.isEmpty() && List.of(url, former.getUrl()).contains(replaced))) {
+      var names = List.of(url, former.getUrl(), LostAddress.name(former.getGivenAt()));
+      if (isThere || (!replaced.isEmpty() && names.contains(replaced))) {
         Set<String> booked = new LinkedHashSet<>(former.getBookedList());
         booked.addAll(change.getReplaced().getBookedList());
         former.setAccounts(next).clearHandedOver().clearBooked().addAllBooked(booked);
@@ -141,8 +143,15 @@ public final class AccountsAddresses {
     house.setAccountsGivenAt(change.getAt());
   }
 
+  /** Whether the system at this URL may have charges of the shard, its own or a former one's. */
+  public static boolean mayHaveCharges(HouseState house, String url, Shard shard) {
+    return (url.equals(house.getAccounts().getUrl()) && mayHaveCharges(house, shard))
+        || house.getFormerAccountsList().stream()
+            .anyMatch(it -> it.getUntil() != 0 && it.getAccounts().getUrl().equals(url));
+  }
+
   /** A recovery may have lost the entry that says so. */
-  private static boolean mayHaveCharges(HouseState.Builder house, Shard shard) {
+  private static boolean mayHaveCharges(HouseStateOrBuilder house, Shard shard) {
     return !house.hasAccountsUnusedIn() || house.getAccountsUnusedIn() != shard.state.getEpoch();
   }
 

@@ -230,6 +230,9 @@ public final class Houses {
     if (state.hasAccounts()) {
       var next = state.toBuilder();
       AccountsAddresses.noteHandOver(next, done.getRevision());
+      if (done.getRevision() != state.getAccounts().getRevision()) {
+        keepHandOver(next, done.getRevision());
+      }
       save(done.getHouse(), next);
     }
   }
@@ -239,7 +242,7 @@ public final class Houses {
     List.copyOf(all().keySet()).forEach(this::forgetHandOver);
   }
 
-  public void forgetHandOver(String house) {
+  private void forgetHandOver(String house) {
     if (of(house).hasAccounts()) {
       var state = endHandOver(of(house).toBuilder());
       state.getFormerAccountsBuilderList().forEach(FormerAccounts.Builder::clearHandedOver);
@@ -247,14 +250,26 @@ public final class Houses {
     }
   }
 
+  /** The house's systems are to be sent their hand-overs from this time on again. */
+  public void resending(String house, long since) {
+    if (of(house).hasAccounts()) {
+      save(house, of(house).toBuilder().setResentSince(since));
+      forgetHandOver(house);
+    }
+  }
+
   private HouseState.Builder endHandOver(HouseState.Builder state) {
-    long revision = state.getAccounts().getRevision();
+    if (state.getHandedOver()) {
+      keepHandOver(state, state.getAccounts().getRevision());
+    }
+    return state.clearHandedOver();
+  }
+
+  private void keepHandOver(HouseState.Builder state, long revision) {
     if (shard.rules().resendsToOneReceiver()
-        && state.getHandedOver()
         && !state.getEarlierHandOversList().contains(revision)) {
       state.addEarlierHandOvers(revision);
     }
-    return state.clearHandedOver();
   }
 
   /** A new webhook is sent what follows, or all if the house came to this shard after it. */
@@ -321,7 +336,8 @@ public final class Houses {
       state.setAccountsFrom(
           hasClosedALot(house) ? Math.max(given, shard.state.getLastClosedAt() + 1) : given);
     }
-    endHandOver(state).setAccounts(accounts).clearAccountsFailure();
+    change.getHandOversList().forEach(it -> keepHandOver(state, it));
+    endHandOver(state).setAccounts(accounts).clearAccountsFailure().clearResentSince();
   }
 
   private boolean hasClosedALot(String house) {

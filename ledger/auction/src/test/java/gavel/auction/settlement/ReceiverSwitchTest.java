@@ -9,14 +9,12 @@ import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.house.HouseDesk;
 import gavel.protocol.LostAddress;
-import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.house.Replaced;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A house gives its own receiver at 19:10, and a recovery loses the shard's copy of that. */
@@ -204,44 +202,34 @@ class ReceiverSwitchTest {
     assertThat(addressOf(room, "1")).isEqualTo("second");
   }
 
-  /** Pins a limit: a move to a system that has taken no charge leaves no hand-over. */
   @Test
-  @Tag("known-limit")
-  void anyUrlThatIsGivenAgainIsStillTakenForTheLostSystems() {
+  void aUrlThatWasWronglyTakenForTheLostOneIsCorrectedByTheLostOnesName() {
     Saleroom room = until("19:01:00");
     room.entry(OwnerCommands.restored(1));
     room.entry(OwnerCommands.booked(bookedUnder("19:02:00")));
     move(room, "", "19:02:00");
-    move(room, "another system", "19:30:00");
+    move(room, "second", "19:30:00");
+    move(room, "first", "19:31:00", Replaced.newBuilder().setUrl(LostAddress.name(at("19:02:00"))));
+    move(room, "second", "19:32:00");
 
-    assertThat(addressOf(room, "1")).isEqualTo("another system");
+    assertThat(addressOf(room, "1")).isEqualTo("first");
   }
 
   @Test
-  @Tag("known-limit")
-  void booksThatMoveToAnotherUrlAreStillUnwatchedUntilTheirNextCharge() {
-    Saleroom room = afterAReplacement();
-    var at = OwnerCommand.HouseReceiver.newBuilder().setHouse(HOUSE).setUrl("first");
-    var position = BooksPosition.newBuilder().setRun(1).setBookings(1).build();
-    room.entry(SettlementCommands.settled(at.build(), List.of(), List.of(position), List.of()));
-    move(room, "third", "20:01:00", Replaced.newBuilder().setUrl("first"));
-
-    assertThat(room.machine.clearance().booksPositions(at.build())).containsExactly(position);
-    assertThat(room.machine.clearance().booksPositions(at.setUrl("third").build())).isEmpty();
-  }
-
-  @Test
-  @Tag("known-limit")
-  void aHousesResendStillLacksItsEarlierHandOvers() {
+  void theHandOversOfLostAndFormerAddressesAreKeptForTheClustersResend() {
     Saleroom room = until("19:01:00");
-    move(room, "first", "19:01:00");
-    var made = HouseCommand.newBuilder();
-    made.getHandedOverBuilder().setHouse(HOUSE).setRevision(at("19:01:00"));
-    room.entry(HouseDesk.command(made));
+    var copy = HouseCommand.Copy.newBuilder();
+    var lost = copy.addChangesBuilder().setHouse(HOUSE).setRevision(3);
+    lost.addHandOvers(1).addHandOvers(2).getAccountsBuilder().setSince(at("19:01:00"));
+    room.entry(HouseDesk.command(HouseCommand.newBuilder().setCopy(copy)));
     move(room, "first", "19:02:00");
+    move(room, "second", "19:03:00");
+    var made = HouseCommand.newBuilder();
+    made.getHandedOverBuilder().setHouse(HOUSE).setRevision(at("19:02:00"));
+    room.entry(HouseDesk.command(made));
 
-    assertThat(room.machine.houses().of(HOUSE).getEarlierHandOversList()).hasSize(1);
-    assertThat(resent(room, resend().setHouse(HOUSE))).isEmpty();
+    assertThat(room.machine.houses().of(HOUSE).getEarlierHandOversList())
+        .containsExactly(1L, 2L, at("19:02:00"));
   }
 
   private static Settlement bookedUnder(String givenAt) {

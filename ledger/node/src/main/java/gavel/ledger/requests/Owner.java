@@ -21,6 +21,7 @@ import gavel.ledger.settlement.Settler;
 import gavel.ports.Release;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.directory.Reconcile;
 import gavel.protocol.directory.SickGateway;
 import gavel.protocol.disk.Batch;
 import gavel.protocol.raft.Entry;
@@ -198,7 +199,7 @@ public final class Owner {
     return settler != null && settler.knowsOfHandOvers(marks);
   }
 
-  Set<String> unshownHouses(BooksGiven recovery, List<Settlement> marks) {
+  Set<String> unshownHouses(BooksGiven recovery, Reconcile marks) {
     return Objects.requireNonNull(settler).unshownHouses(recovery, marks);
   }
 

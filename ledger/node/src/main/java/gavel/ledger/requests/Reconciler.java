@@ -199,13 +199,13 @@ public final class Reconciler {
           auction.clearance().forHouses(read), unshown, auction.format());
     }
     // With no house that has its own receiver, the command must be one that 0.4.0 can read.
-    Set<String> houses = owner.unshownHouses(recovery, List.of());
+    Set<String> houses = owner.unshownHouses(recovery, Reconcile.getDefaultInstance());
     given.addAllHouses(houses).setHousesShown(unshown.isEmpty() && !houses.isEmpty());
     return OwnerCommands.booksGiven(given.build());
   }
 
   private Set<String> unshown(Owner owner, BooksGiven recovery) {
-    Set<String> houses = new TreeSet<>(owner.unshownHouses(recovery, request.getMarksList()));
+    Set<String> houses = new TreeSet<>(owner.unshownHouses(recovery, request));
     request.getToConfirm().getIncompleteHousesList().forEach(houses::remove);
     return houses;
   }

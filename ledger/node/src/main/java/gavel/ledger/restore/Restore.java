@@ -1,5 +1,6 @@
 package gavel.ledger.restore;
 
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
@@ -65,6 +66,9 @@ public final class Restore {
 
   /** The shards that can take a sale, the next to do so first. */
   private final Deque<Integer> homes = new ArrayDeque<>();
+
+  /** The hand-overs in the houses' own exports, which come first. */
+  private final List<Settlement> houseMarks = new ArrayList<>();
 
   private Runnable breathe = () -> {};
   private long epoch;
@@ -154,6 +158,10 @@ public final class Restore {
    * a remark for the operator, if any.
    */
   public Optional<String> reconcile(Settlement booked) {
+    if (Marks.isMark(booked) && booked.getAddressGivenAt() != 0) {
+      houseMarks.add(booked);
+      return Optional.empty();
+    }
     if (Marks.isMark(booked)) {
       return HandOver.in(booked).flatMap(this::reconcile);
     }
@@ -179,7 +187,10 @@ public final class Restore {
     }
     apply(
         directory,
-        Change.newBuilder().setChangeHouse(handOver.asLostAddress()).build().toByteString());
+        Change.newBuilder()
+            .setChangeHouse(handOver.asLostAddress(houseMarks))
+            .build()
+            .toByteString());
     return Optional.of("House %s: %s.".formatted(handOver.house(), LostAddress.ADVICE));
   }
 

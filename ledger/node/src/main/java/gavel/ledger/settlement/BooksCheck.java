@@ -10,7 +10,7 @@ import gavel.ports.SettlementSink.BooksRead;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
-import java.util.List;
+import gavel.protocol.directory.Reconcile;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -45,19 +45,24 @@ final class BooksCheck {
   private @Nullable BooksGiven answered;
   private Outcome answer = Outcome.FAILED;
 
-  BooksCheck(AuctionMachine auction, Services services, LongSupplier wallTime, BooksWatch books) {
+  BooksCheck(
+      AuctionMachine auction,
+      Services services,
+      LongSupplier wallTime,
+      BooksWatch books,
+      HouseBooks houseBooks) {
     this.books = books;
     this.auction = auction;
     this.services = services;
     this.wallTime = wallTime;
-    houses = new HouseMarks(auction, services, wallTime);
+    houses = new HouseMarks(auction, services.loop(), services.houseRecords(), services.houseCalls(), wallTime, houseBooks);
   }
 
   void drive(Owner owner) {
     BooksGiven held = auction.heldHouses();
     if (held.getHousesCount() > 0 && services.loop().millis() >= restsUntil) {
       restsUntil = services.loop().millis() + REST_MILLIS;
-      houses.drive(owner, held);
+      houses.drive(owner.shard(), owner.fencingToken(), held);
     }
     BooksGiven given = auction.unconfirmedBooks();
     if (given == null || asking || services.loop().millis() < restsUntil) {
@@ -65,7 +70,7 @@ final class BooksCheck {
     }
     asking = true;
     if (!given.getHousesShown()) {
-      houses.drive(owner, auction.clearance().forHouses(given));
+      houses.drive(owner.shard(), owner.fencingToken(), auction.clearance().forHouses(given));
     }
     Consumer<Outcome> done = outcome -> answered(owner, given, outcome);
     if (!given.getRestored() && !given.hasRestore()) {
@@ -135,7 +140,9 @@ final class BooksCheck {
         houses.areAwaited(given) && given.getNamesHouses() && given.getHousesCount() == 0;
     if (outcome == Outcome.BOOKED && !given.getByMark() && !allWait) {
       Set<String> held =
-          given.getHousesShown() ? Set.of() : houses.unshown(given, List.of(), owner.shard());
+          given.getHousesShown()
+              ? Set.of()
+              : houses.unshown(given, Reconcile.getDefaultInstance(), owner.shard());
       BooksGiven hold = auction.clearance().forHouses(given);
       owner.enqueue(
           OwnerCommands.booksRead(hold, held, auction.format()), (_, _) -> asking = false);

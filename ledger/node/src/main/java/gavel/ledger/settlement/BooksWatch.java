@@ -37,7 +37,6 @@ public final class BooksWatch {
   private final Clearance clearance;
   private final Loop loop;
   private final HouseReceiver receiver;
-  private final Supplier<SettlementSink> sink;
   private final LongSupplier wallTime;
 
   /** By run, the most bookings in an answer that has yet to be logged. */
@@ -47,16 +46,10 @@ public final class BooksWatch {
   private boolean lost;
   private long restsUntil = Long.MIN_VALUE;
 
-  BooksWatch(
-      Clearance clearance,
-      Loop loop,
-      HouseReceiver receiver,
-      Supplier<SettlementSink> sink,
-      LongSupplier wallTime) {
+  BooksWatch(Clearance clearance, Loop loop, HouseReceiver receiver, LongSupplier wallTime) {
     this.clearance = clearance;
     this.loop = loop;
     this.receiver = receiver;
-    this.sink = sink;
     this.wallTime = wallTime;
   }
 
@@ -105,16 +98,19 @@ public final class BooksWatch {
     return forSink(clearance.presumedBy(pending, receiver));
   }
 
-  void drive(int shard, long fencingToken) {
+  void drive(int shard, long fencingToken, Supplier<SettlementSink> sink) {
     if (loop.millis() < restsUntil) {
       return;
     }
     SettlementSink accounts = sink.get();
-    if (receiver.getHouse().isEmpty()) {
+    List<BooksPosition> asked = clearance.booksPositions(receiver);
+    // Books from before an upgrade, or from another URL, are watched from where they stand now.
+    boolean lacksFirst =
+        asked.isEmpty() && clearance.holdsDisputedCharges() && clearance.mayHaveSettled(receiver);
+    if (receiver.getHouse().isEmpty() || lacksFirst) {
       accounts.announce(wallTime.getAsLong());
     }
-    List<BooksPosition> asked = clearance.booksPositions(receiver);
-    if (asked.isEmpty() && !lacksFirstPosition()) {
+    if (asked.isEmpty() && !(lacksFirst && accounts.isBundled())) {
       answered(asked, Outcome.BOOKED);
       return;
     }
@@ -127,13 +123,6 @@ public final class BooksWatch {
         asked.isEmpty()
             ? hearing(accounts, _ -> answered(asked, Outcome.BOOKED))
             : outcome -> loop.execute(() -> answered(asked, outcome)));
-  }
-
-  /**
-   * Lots that were settled before positions were logged are watched from the books' present one.
-   */
-  private boolean lacksFirstPosition() {
-    return clearance.holdsDisputedCharges() && clearance.hasSettled() && sink.get().isBundled();
   }
 
   private static List<Position> forSink(List<BooksPosition> positions) {

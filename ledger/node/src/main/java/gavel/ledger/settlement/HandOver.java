@@ -1,9 +1,11 @@
 package gavel.ledger.settlement;
 
+import gavel.auction.state.AccountsAddresses;
 import gavel.protocol.LostAddress;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.Endpoint;
+import gavel.protocol.house.FormerAccounts;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseState;
 import java.util.ArrayList;
@@ -80,6 +82,32 @@ public record HandOver(String house, long revision, long since) {
     return marks;
   }
 
+  /**
+   * The earlier ones that a resend gives back to the system at an address, since the cluster's
+   * books may name them. Only the directory's changes cover those of a history that was lost.
+   */
+  static List<HandOver> resentTo(Endpoint address, HouseState house, List<HouseChange> changes) {
+    List<HandOver> earlier = new ArrayList<>();
+    for (HouseChange change : changes) {
+      long at = asCopied(change).getAt();
+      Endpoint now =
+          AccountsAddresses.formerAt(house, at)
+              .map(FormerAccounts::getAccounts)
+              .orElse(house.getAccounts());
+      if (at >= house.getResentSince()
+          && change.getRevision() < address.getRevision()
+          && now.equals(address)) {
+        List<Long> revisions =
+            LostAddress.is(change.getAccounts())
+                ? change.getHandOversList()
+                : List.of(change.getRevision());
+        revisions.forEach(
+            it -> earlier.add(new HandOver(change.getHouse(), it, address.getSince())));
+      }
+    }
+    return earlier;
+  }
+
   /** Every shard sends the same bytes. */
   public Settlement mark() {
     return Settlement.newBuilder()
@@ -97,9 +125,16 @@ public record HandOver(String house, long revision, long since) {
   /**
    * Tells the directory that the house has an address which it lacks, so that no other receiver is
    * sent those charges. It changes nothing in a directory that has this revision.
+   *
+   * @param houseMarks from the houses' exports, each with the time of its export's system
    */
-  public HouseChange asLostAddress() {
+  public HouseChange asLostAddress(List<Settlement> houseMarks) {
+    List<Settlement> ofSystem =
+        houseMarks.stream()
+            .filter(it -> it.getAddressGivenAt() == givenAt() && Marks.isFor(house, it))
+            .toList();
     return HouseChange.newBuilder()
+        .addAllHandOvers(among(ofSystem).stream().map(HandOver::revision).toList())
         .setHouse(house)
         .setBy("restore")
         .setKey(mark().getId())

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.state.AccountsAddresses;
+import gavel.directory.HouseRecords;
 import gavel.ledger.Services;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.requests.Owner;
@@ -14,8 +15,11 @@ import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.LostAddress;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseCommand;
+import gavel.protocol.house.HouseState;
 import gavel.protocol.wire.Reply.Status;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,16 +113,33 @@ final class HandOvers {
         end("its settlements wait until its new address is archived");
         return;
       }
+      HouseState state = houses.of(house);
+      Deque<HandOver> owed = new ArrayDeque<>(List.of(HandOver.to(house, address)));
+      if (state.hasResentSince()) {
+        HouseRecords directory = services.houseRecords().get();
+        if (!directory.hasAccountsSince(house, address.getRevision())) {
+          end("its settlements wait until this ledger's copy of the directory has its address");
+          return;
+        }
+        owed.addAll(HandOver.resentTo(address, state, directory.accountsChanges(house)));
+      }
+      tellHouse(owed);
+    }
+
+    private void tellHouse(Deque<HandOver> owed) {
       Target target = Target.of(address, houses.of(house).getAccounts(), replica.wallTime());
       SettlementSink own = services.houseCalls().accounts(house, target);
-      Consumer<Outcome> heard = ifBooked(own, "", this::tellCluster);
-      send(own, outcome -> services.loop().execute(() -> heard.accept(outcome)));
+      HandOver first = owed.remove();
+      Consumer<Outcome> heard =
+          ifBooked(own, "", owed.isEmpty() ? this::tellCluster : () -> tellHouse(owed));
+      send(own, first, outcome -> services.loop().execute(() -> heard.accept(outcome)));
     }
 
     private void tellCluster() {
       String waitsFor = "the cluster's receiver must first book the hand-over to this house, but ";
       send(
           services.accounts(),
+          HandOver.to(house, address),
           books.hearing(services.accounts(), ifBooked(services.accounts(), waitsFor, this::log)));
     }
 
@@ -130,8 +151,8 @@ final class HandOvers {
           (status, _) -> end(status == Status.OK ? "" : "the hand-over has yet to be logged"));
     }
 
-    private void send(SettlementSink sink, Consumer<Outcome> done) {
-      ByteString mark = HandOver.to(house, address).mark().toByteString();
+    private void send(SettlementSink sink, HandOver handOver, Consumer<Outcome> done) {
+      ByteString mark = handOver.mark().toByteString();
       sink.deliver(owner.shard(), owner.fencingToken(), replica.wallTime(), mark, done);
     }
 

@@ -3,16 +3,18 @@ package gavel.ledger.settlement;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.state.AccountsAddresses;
+import gavel.directory.HouseRecords;
 import gavel.directory.Shards;
-import gavel.ledger.Services;
-import gavel.ledger.requests.Owner;
+import gavel.ports.HouseCalls;
 import gavel.ports.HouseCalls.Target;
+import gavel.ports.Loop;
 import gavel.ports.SettlementSink;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.Epoch;
 import gavel.protocol.LostAddress;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.directory.Reconcile;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.FormerAccounts;
 import gavel.protocol.house.HouseChange;
@@ -21,12 +23,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -40,7 +44,10 @@ final class HouseMarks {
   private record Receiver(String house, String url) {}
 
   private final AuctionMachine auction;
-  private final Services services;
+  private final Loop loop;
+  private final Supplier<HouseRecords> directory;
+  private final HouseCalls calls;
+  private final HouseBooks books;
   private final LongSupplier wallTime;
   private final Set<Receiver> resting = new HashSet<>();
 
@@ -50,25 +57,48 @@ final class HouseMarks {
   /** From the bookings. Only these systems can have been sent a charge. */
   private List<HandOver> handOvers = List.of();
 
+  /** Likewise. Their houses stay held until an admin says where the lost system's charges go. */
+  private final Set<PresumedAddress> refuted = new HashSet<>();
+
   private long answered;
 
-  HouseMarks(AuctionMachine auction, Services services, LongSupplier wallTime) {
+  HouseMarks(
+      AuctionMachine auction,
+      Loop loop,
+      Supplier<HouseRecords> directory,
+      HouseCalls calls,
+      LongSupplier wallTime,
+      HouseBooks books) {
+    this.books = books;
     this.auction = auction;
-    this.services = services;
+    this.loop = loop;
+    this.directory = directory;
+    this.calls = calls;
     this.wallTime = wallTime;
   }
 
   /** The houses whose own receivers may have booked what bookings with these marks lack. */
-  SortedSet<String> unshown(BooksGiven recovery, List<Settlement> marks, int shard) {
+  SortedSet<String> unshown(BooksGiven recovery, Reconcile given, int shard) {
+    List<Settlement> marks = given.getMarksList();
     SortedMap<String, Endpoint> receivers = receivers();
     SortedSet<String> houses = new TreeSet<>(recovery.getHousesList());
     houses.addAll(receivers.keySet());
     if (!marks.isEmpty()) {
       handOvers = HandOver.among(marks);
+      refuted.clear();
+      for (String house : receivers.keySet()) {
+        for (PresumedAddress it : PresumedAddress.after(changes(house))) {
+          Settlement sent = Marks.of(recovery, shard, house, it.url());
+          if (marks.contains(sent) && it.isRefutedBy(given.getHouseMarksList(), sent)) {
+            refuted.add(it);
+          }
+        }
+      }
     }
     receivers.forEach(
         (house, address) -> {
           if (!LostAddress.is(address)
+              && refuted(house).isEmpty()
               && usedFormers(house).noneMatch(LostAddress::is)
               && awaited(house, address)
                   .allMatch(it -> marks.contains(Marks.of(recovery, shard, house, it.url)))) {
@@ -93,11 +123,15 @@ final class HouseMarks {
         .filter(it -> !it.equals(addresses.getAccounts()));
   }
 
-  /** By the directory. Before format 5, no former address is called or can be replaced. */
   private HouseState addresses(String house) {
+    return AccountsAddresses.after(changes(house));
+  }
+
+  /** By the directory. Before format 5, no former address is called or can be replaced. */
+  private List<HouseChange> changes(String house) {
     List<HouseChange> changes =
-        auction.format() < 5 ? List.of() : services.houseRecords().get().accountsChanges(house);
-    return AccountsAddresses.after(changes.stream().map(HandOver::asCopied).toList());
+        auction.format() < 5 ? List.of() : directory.get().accountsChanges(house);
+    return changes.stream().map(HandOver::asCopied).toList();
   }
 
   /** Whether the hold must go on for a house's sake. */
@@ -105,7 +139,7 @@ final class HouseMarks {
     return !given.getHousesShown() && (given.getNamesHouses() || !receivers().isEmpty());
   }
 
-  void drive(Owner owner, BooksGiven given) {
+  void drive(int shard, long token, BooksGiven given) {
     if (answered != given.getId()) {
       answered = given.getId();
       obstacles.clear();
@@ -115,7 +149,14 @@ final class HouseMarks {
             (house, present) ->
                 Stream.concat(Stream.of(present), AccountsAddresses.inUse(addresses(house)))
                     .forEach(
-                        it -> send(owner, given, new Receiver(house, it.getUrl()), it, present)));
+                        it ->
+                            send(
+                                shard,
+                                token,
+                                given,
+                                new Receiver(house, it.getUrl()),
+                                it,
+                                present)));
   }
 
   /** Why the bookings cannot have every house's marks yet, or "" before that is known. */
@@ -139,8 +180,18 @@ final class HouseMarks {
     return !receivers.isEmpty() && allBooked ? Marks.AWAITS_EXPORT : "";
   }
 
+  private Optional<PresumedAddress> refuted(String house) {
+    return PresumedAddress.after(changes(house)).stream().filter(refuted::contains).findFirst();
+  }
+
   /** Why a former system of a held house has not booked its marks, or "". */
   String atFormer(String house, boolean forAdmins) {
+    Optional<PresumedAddress> wrong = refuted(house);
+    if (wrong.isPresent()) {
+      return Troubles.unfenced(
+          "the former address " + wrong.get().name(),
+          LostAddress.OF_FORMER + ", and the one given since is another system's");
+    }
     for (Endpoint former : usedFormers(house).toList()) {
       String obstacle =
           LostAddress.is(former)
@@ -155,25 +206,31 @@ final class HouseMarks {
   }
 
   private void send(
-      Owner owner, BooksGiven given, Receiver to, Endpoint address, Endpoint present) {
+      int shard, long token, BooksGiven given, Receiver to, Endpoint address, Endpoint present) {
     if (LostAddress.is(address) || !resting.add(to)) {
       return;
     }
     SettlementSink sink =
-        services.houseCalls().accounts(to.house, Target.of(address, present, wallTime.getAsLong()));
+        calls.accounts(to.house, Target.of(address, present, wallTime.getAsLong()));
     shutOut(
-        owner,
+        shard,
+        token,
         given,
         to,
         sink,
-        outcome -> services.loop().execute(() -> heard(given, to, sink, outcome)));
+        books.at(to.house, to.url).hearing(sink, outcome -> heard(given, to, sink, outcome)));
   }
 
   private void shutOut(
-      Owner owner, BooksGiven given, Receiver to, SettlementSink sink, Consumer<Outcome> done) {
+      int shard,
+      long token,
+      BooksGiven given,
+      Receiver to,
+      SettlementSink sink,
+      Consumer<Outcome> done) {
     long time = wallTime.getAsLong();
-    ByteString mark = Marks.of(given, owner.shard(), to.house, to.url).toByteString();
-    Runnable ofShard = () -> sink.deliver(owner.shard(), owner.fencingToken(), time, mark, done);
+    ByteString mark = Marks.of(given, shard, to.house, to.url).toByteString();
+    Runnable ofShard = () -> sink.deliver(shard, token, time, mark, done);
     if (!given.getRestored() && !given.hasRestore()) {
       ofShard.run();
       return;
@@ -185,10 +242,7 @@ final class HouseMarks {
         Epoch.start(restore.getEpoch()),
         time,
         Marks.of(restore, Shards.DIRECTORY, to.house, to.url).toByteString(),
-        outcome ->
-            services
-                .loop()
-                .execute(outcome == Outcome.BOOKED ? ofShard : () -> done.accept(outcome)));
+        outcome -> loop.execute(outcome == Outcome.BOOKED ? ofShard : () -> done.accept(outcome)));
   }
 
   private void heard(BooksGiven given, Receiver from, SettlementSink sink, Outcome outcome) {
@@ -202,7 +256,7 @@ final class HouseMarks {
             case FAILED -> Troubles.failed(sink.lastFailure());
           });
     }
-    services.loop().schedule(REST_MILLIS * 1_000_000, () -> resting.remove(from));
+    loop.schedule(REST_MILLIS * 1_000_000, () -> resting.remove(from));
   }
 
   /**
@@ -210,7 +264,7 @@ final class HouseMarks {
    * yet.
    */
   private SortedMap<String, Endpoint> receivers() {
-    SortedMap<String, Endpoint> all = services.houseRecords().get().accounts();
+    SortedMap<String, Endpoint> all = directory.get().accounts();
     auction.houses().all().entrySet().stream()
         .filter(house -> house.getValue().hasAccounts())
         .forEach(house -> all.putIfAbsent(house.getKey(), house.getValue().getAccounts()));

@@ -13,8 +13,8 @@ import gavel.ports.SettlementSink;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.LostAddress;
 import gavel.protocol.auction.BooksGiven;
-import gavel.protocol.auction.OwnerCommand.HouseReceiver;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.directory.Reconcile;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseState;
 import gavel.protocol.wire.Reply.Status;
@@ -24,8 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -45,6 +43,7 @@ public final class Settler {
   private final BooksCheck booksCheck;
   private final Clearance clearance;
   private final BooksWatch books;
+  private final HouseBooks houseBooks;
   private final FenceProbe fenceProbe;
   private final HandOvers handOvers;
   private List<Long> booked = new ArrayList<>();
@@ -64,13 +63,10 @@ public final class Settler {
     clearance = auction.clearance();
     books =
         new BooksWatch(
-            clearance,
-            services.loop(),
-            SettlementCommands.CLUSTERS_RECEIVER,
-            services::accounts,
-            replica::wallTime);
+            clearance, services.loop(), SettlementCommands.CLUSTERS_RECEIVER, replica::wallTime);
     destinations = List.of(destination("", Endpoint.getDefaultInstance(), books));
-    booksCheck = new BooksCheck(auction, services, replica::wallTime, books);
+    houseBooks = new HouseBooks(auction, services.loop(), replica::wallTime);
+    booksCheck = new BooksCheck(auction, services, replica::wallTime, books, houseBooks);
     fenceProbe = new FenceProbe(clearance, services, replica::wallTime);
     handOvers = new HandOvers(auction.houses(), replica, services, books);
   }
@@ -115,8 +111,7 @@ public final class Settler {
       }
     }
     booksCheck.drive(owner);
-    books.drive(owner.shard(), owner.fencingToken());
-    watchHousesBooks(owner);
+    watchBooks(owner);
     fenceProbe.drive(owner);
     if (disputesEnded != clearance.disputesEnded()) {
       disputesEnded = clearance.disputesEnded();
@@ -151,16 +146,14 @@ public final class Settler {
     }
   }
 
-  /** Their positions are logged ahead of the entry that settles the lots. */
-  private void watchHousesBooks(Owner owner) {
+  /** The houses' positions are logged ahead of the entry that settles the lots. */
+  private void watchBooks(Owner owner) {
     for (Destination to : destinations) {
-      if (!to.isClusters() && !LostAddress.is(to.address())) {
-        to.books().drive(owner.shard(), owner.fencingToken());
-        if (to.books().hasNews() && auction.format() >= 5) {
-          owner.enqueue(to.books().settled(List.of()), (_, _) -> {});
-        }
+      if (!LostAddress.is(to.address())) {
+        to.books().drive(owner.shard(), owner.fencingToken(), () -> sink(to, replica.wallTime()));
       }
     }
+    houseBooks.logPositions(owner);
   }
 
   /** An archive that is lost or replaced no longer has what it had. */
@@ -189,24 +182,7 @@ public final class Settler {
     return known.stream()
         .filter(it -> it.address().equals(address))
         .findFirst()
-        .orElseGet(() -> destination(house, address, watch(known, house, address.getUrl())));
-  }
-
-  private BooksWatch watch(List<Destination> known, String house, String url) {
-    Predicate<Destination> isThere =
-        it -> it.house().equals(house) && it.address().getUrl().equals(url);
-    Supplier<SettlementSink> sink =
-        () ->
-            sink(
-                destinations.stream().filter(isThere).findFirst().orElseThrow(),
-                replica.wallTime());
-    var receiver = HouseReceiver.newBuilder().setHouse(house).setUrl(url).build();
-    return known.stream()
-        .filter(isThere)
-        .findFirst()
-        .map(Destination::books)
-        .orElseGet(
-            () -> new BooksWatch(clearance, services.loop(), receiver, sink, replica::wallTime));
+        .orElseGet(() -> destination(house, address, houseBooks.at(house, address.getUrl())));
   }
 
   private boolean hasWork() {
@@ -222,7 +198,7 @@ public final class Settler {
   }
 
   /** The houses whose own receivers may have booked what bookings with these marks lack. */
-  public Set<String> unshownHouses(BooksGiven recovery, List<Settlement> marks) {
+  public Set<String> unshownHouses(BooksGiven recovery, Reconcile marks) {
     return booksCheck.houses.unshown(recovery, marks, replica.shard());
   }
 
