@@ -3,19 +3,21 @@
 import json
 from bisect import bisect_right
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from .clerk import CLERK
 from .ends import bunched
-from .in_time import Frozen, late_refusals
+from .in_time import PROMPT_S, Frozen, late_refusals
 from .lost_time import SLACK_MS, extensions
-from .record import CLOSED, NO_ANSWER, SaleRecord, millis
+from .record import CLOSED, NO_ANSWER, Attempt, SaleRecord, millis
 from .sickness import kept_bids
 
 # A gap starts at the last message before its fault, so a little before that fault's phase.
 ONSET_S = 0.5
 # Counted apart, since a bid must never get that answer.
 STAFF_HELD = "recovering (staff)"
+# Its one excuse: a restored shard takes no command until its new replicas have copied it.
+COPYING = "recovering (being copied)"
 KEPT = "kept by a sick gateway"
 # Each takes a gateway's number, from 1.
 NO_LEASE, SENT_AWAY = "no lease at gateway-{}", "sent away by gateway-{}"
@@ -47,13 +49,39 @@ class Phase:
         return "\n".join(f"  {name}: {', '.join(line)}" for name, line in lines.items() if line)
 
 
-def measure(record: SaleRecord, starts: list[float], frozen: list[Frozen]) -> list[Phase]:
+def _while_copied(record: SaleRecord, starts: list[float], restored: float) -> set[Attempt]:
+    """Bids that got `recovering` in the phase of a restore, before their sale had decided any."""
+    ends = [start for start in starts if start > restored]
+    ends += [each.done for each in record.attempts if each.settles and each.sent >= restored]
+    until = min(ends, default=restored)
+    return {
+        each
+        for each in record.attempts
+        if each.code == "recovering" and restored <= each.done and each.sent < until
+    }
+
+
+def _without_dropped(record: SaleRecord, refused: set[Attempt]) -> SaleRecord:
+    """Leaves out those of `refused` that were not retried, as their answer asked."""
+    dropped = {
+        copy
+        for copies in record.attempts_by_key().values()
+        for copy in refused.intersection(copies)
+        if not any(copy.sent < retry.sent <= copy.done + PROMPT_S for retry in copies)
+    }
+    return replace(record, attempts=[each for each in record.attempts if each not in dropped])
+
+
+def measure(
+    record: SaleRecord, starts: list[float], frozen: list[Frozen], restored: float | None = None
+) -> list[Phase]:
     """Splits the run at `starts`, which is sorted and begins before the run does."""
     phases = [Phase() for _ in starts]
 
     def phase(at: float) -> Phase:
         return phases[bisect_right(starts, at) - 1]
 
+    copying = set() if restored is None else _while_copied(record, starts, restored)
     decided = []
     for (sender, _), attempts in record.attempts_by_key().items():
         answers = [attempt for attempt in attempts if attempt.settles]
@@ -81,6 +109,7 @@ def measure(record: SaleRecord, starts: list[float], frozen: list[Frozen]) -> li
         if not attempt.settles and attempt.status != 422:
             held = (attempt.sender, attempt.code) == (CLERK, "recovering")
             code = NO_LEASE.format(attempt.gateway + 1) if attempt.found_no_lease else attempt.code
+            code = COPYING if attempt in copying else code
             phase(attempt.done).counts[STAFF_HELD if held else code] += 1
             if attempt.status != NO_ANSWER:
                 stopped = sum(time.stops(attempt) for time in frozen)
@@ -89,7 +118,7 @@ def measure(record: SaleRecord, starts: list[float], frozen: list[Frozen]) -> li
         phase(miss.copy.sent).counts[KEPT] += 1
     for end in bunched(record):
         phase(end).counts["bunched"] += 1
-    for written in late_refusals(record, frozen):
+    for written in late_refusals(_without_dropped(record, copying) if copying else record, frozen):
         phase(written).counts["late refusals"] += 1
     moves = [] if record.pauses else extensions(record)
     for move in moves:

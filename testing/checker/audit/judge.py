@@ -143,7 +143,7 @@ def _judge_sale(
         found = violations(record, _windows(marks, "!"), frozen, vouches)
     found = {name: [f"{folder.name}: {one}" for one in some] for name, some in found.items()}
     starts = [at for at, _ in marks]
-    phases = measure(record, starts, frozen)
+    phases = measure(record, starts, frozen, lost[0][1] if lost else None)
     return found, phases, len(record.attempts), len(record.sightings), owners_and_ends(record)
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from audit.figures import STAFF_HELD
+from audit.figures import COPYING, STAFF_HELD
 
 from .closes import CLOSES
 from .sick import SICK
@@ -254,7 +254,7 @@ def restore(replicas: int) -> Timetable:
     t.do(first, "start")
     t.do(rest + GATEWAYS, "start", after=10)
     t.do((CLIENT,), "resume_sales", after=15)
-    t.hold(40, "restored", ALL_BACK)
+    t.hold(40, "restored", ALL_BACK._replace(errors=(*ALL_BACK.errors, COPYING)))
     return t
 
 

@@ -3,7 +3,7 @@
 import unittest
 
 from audit.clerk import CLERK
-from audit.figures import STAFF_HELD, measure
+from audit.figures import COPYING, STAFF_HELD, measure
 from audit.groups import groups_extend_together
 from audit.judge import violations, violations_of_a_restore
 from audit.limits import limits_hold
@@ -346,6 +346,20 @@ class Planted(unittest.TestCase):
         self.attempts += [held, held._replace(sender=CLERK), held._replace(sender=CLERK)]
         counts = measure(self.record, [0], [])[0].counts
         self.assertEqual((1, 2), (counts["recovering"], counts[STAFF_HELD]))
+
+    def test_a_restore_excuses_recovering_only_until_the_sale_decides_a_bid(self) -> None:
+        first = min(each.done for each in self.attempts)
+        held = self.attempts[0]._replace(status=503, body='{"code": "recovering"}')
+        self.attempts += [
+            held._replace(sent=at, done=at) for at in (T - 9, T - 7, T - 5, first + 1)
+        ]
+
+        def excused(*starts: float) -> int:
+            return sum(
+                phase.counts[COPYING] for phase in measure(self.record, [0, *starts], [], T - 8)
+            )
+
+        self.assertEqual((2, 1), (excused(T - 8), excused(T - 8, T - 6)))
 
     def test_a_restore_may_not_book_twice(self) -> None:
         self.record.bookings *= 2
