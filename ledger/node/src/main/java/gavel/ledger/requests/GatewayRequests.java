@@ -118,9 +118,13 @@ public final class GatewayRequests {
   }
 
   private void submitCommand(
-      Publisher.Gateway gateway, Owner owner, Request request, Completion answer) {
+      Publisher.Gateway gateway, Owner owner, Request request, Completion reply) {
     ByteString command = request.getCommand();
     long timeout = request.hasTimeoutMs() ? request.getTimeoutMs() : Deadlines.CALL;
+    Completion answer =
+        request.hasReadAt()
+            ? reply
+            : owner.archivedAnswers().of(command, Deadlines.queueing(timeout), reply);
     boolean isLong = QueueRoom.isBulk(command);
     var submitter = new Submitter(gateway, owner, isLong ? null : accountOf(gateway, owner));
     if (!isLong || request.hasReadAt()) {

@@ -73,6 +73,7 @@ public final class Owner {
   private final CommandQueue waiting;
   private final Credits credits;
   private final BidReplies replies;
+  private final ArchivedAnswers archivedAnswers;
   private final Runnable wake;
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private final @Nullable AuctionMachine auction;
@@ -105,6 +106,9 @@ public final class Owner {
     credits = new Credits(services.loop());
     wake = replica::wake;
     replies = new BidReplies(fencingToken);
+    archivedAnswers =
+        new ArchivedAnswers(
+            services.loop(), state::index, () -> services.archived().apply(replica).index());
     auction = state.machine() instanceof AuctionMachine machine ? machine : null;
     if (auction != null) {
       finality = new Finality(this, auction, replica, services);
@@ -146,6 +150,10 @@ public final class Owner {
   /** That of the last entry that it has logged. */
   long lastStamp() {
     return lastStamp;
+  }
+
+  ArchivedAnswers archivedAnswers() {
+    return archivedAnswers;
   }
 
   Credits credits() {
@@ -315,6 +323,7 @@ public final class Owner {
     if (raft.term() != fencingToken || raft.role() != RaftRole.LEADER) {
       return;
     }
+    archivedAnswers.release();
     boolean tickWanted = false;
     upgrade();
     doubtFence();
@@ -489,6 +498,7 @@ public final class Owner {
       hammers.abandon();
     }
     waiting.abandon();
+    archivedAnswers.abandon();
     replies.send();
     reads.abandon();
     inFlight.forEach(entry -> services.inFlightLimit().giveBack(entry.commands().size()));

@@ -1,6 +1,5 @@
 package gavel.ledger.restore;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
@@ -35,6 +34,7 @@ import gavel.protocol.disk.WalBatch;
 import gavel.protocol.raft.Entry;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;

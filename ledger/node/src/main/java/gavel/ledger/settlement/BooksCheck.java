@@ -55,7 +55,14 @@ final class BooksCheck {
     this.auction = auction;
     this.services = services;
     this.wallTime = wallTime;
-    houses = new HouseMarks(auction, services.loop(), services.houseRecords(), services.houseCalls(), wallTime, houseBooks);
+    houses =
+        new HouseMarks(
+            auction,
+            services.loop(),
+            services.houseRecords(),
+            services.houseCalls(),
+            wallTime,
+            houseBooks);
   }
 
   void drive(Owner owner) {

@@ -77,7 +77,7 @@ class BooksWatchTest {
     var change =
         command.getCopyBuilder().addChangesBuilder().setHouse("north").setRevision(revision);
     change.getAccountsBuilder().setUrl(url).setRevision(revision);
-    change.getReplacedBuilder().setUrl(replaces);
+    change.setAt(revision).getReplacedBuilder().setUrl(replaces);
     apply(HouseDesk.command(command));
   }
 
