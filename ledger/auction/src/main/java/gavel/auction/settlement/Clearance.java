@@ -42,7 +42,17 @@ public final class Clearance {
   public boolean mustWait(Settlement pending) {
     return shard.awaitsBooksOf(pending.getHouse())
         || (disputes.holdUp(pending) && !precedesARefusedCharge(pending))
-        || awaitsItsSettlement(pending);
+        || awaitsItsSettlement(pending)
+        || awaitsAnUnlinkedOffer(pending);
+  }
+
+  /** Only a charge waits, since a void may wait for any other close. A 422's retry does not. */
+  private boolean awaitsAnUnlinkedOffer(Settlement pending) {
+    String sale = pending.getSale();
+    return pending.getOutcome() == LotStatus.SOLD
+        && reoffers.possibleEarlierOffers(sale, pending.getLot()).stream()
+            .anyMatch(id -> pendingSettlements.hasResultOf(sale, id))
+        && disputes.refusedOf(sale, pending.getLot()).findAny().isEmpty();
   }
 
   /**

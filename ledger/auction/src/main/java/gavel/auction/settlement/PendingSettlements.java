@@ -222,6 +222,15 @@ public final class PendingSettlements {
     return hasKeptCopy(Settlements.id(saleId, id)) || (lot != null && hasCloseOf(lot));
   }
 
+  /** Likewise, or whether its cancellation is still to be delivered. */
+  boolean hasResultOf(String sale, String id) {
+    Lot lot = new Reoffers(workingSet).find(sale, id);
+    return hasCloseOf(sale, id)
+        || (lot == null
+            ? new KeptBookings(workingSet).of(sale, id).stream().anyMatch(it -> hasKeptCopy(it.getId()))
+            : hasCancellationOf(lot));
+  }
+
   private static void count(Sale sale, int more) {
     sale.state.setUnsettled(sale.state.getUnsettled() + more);
   }

@@ -1,5 +1,7 @@
 package gavel.auction.settlement;
 
+import java.util.ArrayList;
+import java.util.List;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
@@ -27,6 +29,24 @@ public final class Reoffers {
   /** The id of a lot's re-offer, unless staff give another. */
   public static String usualId(String lot) {
     return lot + SUFFIX;
+  }
+
+  /**
+   * The closed lots that one which is known only from the books may offer again. Unlike a void, a
+   * closed lot always gives its re-offer the usual id.
+   */
+  List<String> possibleEarlierOffers(String sale, String id) {
+    List<String> earlier = new ArrayList<>();
+    for (String stem = id; stem.endsWith(SUFFIX) && !stem.equals(SUFFIX); ) {
+      stem = stem.substring(0, stem.length() - SUFFIX.length());
+      earlier.add(stem);
+    }
+    if (earlier.isEmpty() || !workingSet.shard.rules().resendsToOneReceiver()) {
+      return List.of();
+    }
+    Lot lot = find(sale, id);
+    earlier.removeAll(chain(sale, id));
+    return lot == null || lot.isRecovered() ? earlier : List.of();
   }
 
   /** Whether the books have a lot with the id that this one's second offer would have had. */

@@ -72,6 +72,7 @@ public final class Resending {
         new KeptBookings(workingSet)
             .after(resend.getSale(), after.replace(AMONG_KEPT, ""), LOTS_A_STEP);
     if (workingSet.shard.rules().followsLostLots()) {
+      kept.forEach(booking -> resendEarlierOffers(resend.getSale(), booking.getLot()));
       kept.forEach(booking -> resendChain(resend.getSale(), booking.getLot()));
     } else {
       kept.forEach(pendingSettlements::addKept);
@@ -79,6 +80,17 @@ public final class Resending {
     return kept.size() < LOTS_A_STEP
         ? resendLots(resend.getSale(), "")
         : goOnAfter(AMONG_KEPT + kept.getLast().getLot());
+  }
+
+  /** A kept booking is queued before any lot, and can wait only for what is queued too. */
+  private void resendEarlierOffers(String saleId, String lotId) {
+    for (String id : new Reoffers(workingSet).possibleEarlierOffers(saleId, lotId)) {
+      Sale sale = workingSet.findSaleToChange(saleId);
+      Lot lot = sale == null ? null : workingSet.findLot(sale, id);
+      if (sale != null && lot != null && lot.isClosed()) {
+        resendLot(sale, lot.state.build());
+      }
+    }
   }
 
   private Result resendLots(String saleId, String after) {

@@ -1,5 +1,8 @@
 package gavel.auction.settlement;
 
+import java.util.stream.IntStream;
+import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.Adjust;
 import static gavel.auction.Saleroom.accepted;
 import static gavel.auction.Saleroom.parse;
 import static gavel.auction.Saleroom.terms;
@@ -26,6 +29,37 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resends under today's rules, by which staff name a re-offer when they release the charges. */
 class ResentDisputesTest extends ResendScenarios {
+  @ParameterizedTest
+  @CsvSource({"900,,false", "900,900-R,false", ",,false", "900,,true", "900,900-R,true", ",,true"})
+  void aLostReofferWaitsForThePassOrCancellationBeforeIt(
+      String known, String enteredAgain, boolean cancelled) {
+    Saleroom lost = Saleroom.of(terms(), Saleroom.lot("900"));
+    if (cancelled) {
+      sell(lost, "900", "bob");
+      accepted(lost.send(lost.staff().setAdjust(Adjust.newBuilder().setLot("900").setCancel(true))));
+    }
+    lost.runUntil(Saleroom.at("20:01:00"));
+    var again = Reoffer.newBuilder().setLot("900").setEndsAt(Saleroom.at("21:00:00"));
+    accepted(lost.send(lost.staff().setReoffer(again)));
+    accepted(lost.max("ann", "900-R", 200));
+    lost.runUntil(Saleroom.at("21:10:00"));
+    enter(known);
+    if (known != null && enteredAgain == null) {
+      // The resend's first step does not reach the lot.
+      IntStream.range(1, 201).forEach(n -> enter("" + n));
+    }
+    List<Settlement> booked = books(lost);
+    restore(booked);
+    enter(enteredAgain);
+
+    resend();
+
+    assertThat(sendable()).extracting(Settlement::getLot).containsOnly("900");
+    assertThat(books(room))
+        .map(Settlement::getId)
+        .isEqualTo(booked.stream().map(Settlement::getId).toList());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"1-R-R", "9000"})
   void aLostReofferOfAReofferWaitsForTheFirstVoidAndThenForStaff(String last) {
