@@ -462,10 +462,8 @@ class HouseIT {
     await(() -> crm.bodies().stream().anyMatch(it -> it.contains("history_lost")));
   }
 
-  /** Pins a limit: each shard makes the hand-over for itself. */
   @Test
-  @Tag("known-limit")
-  void aHousesFirstChargeInAnotherShardStillWaitsForTheClustersReceiver() throws Exception {
+  void aHousesFirstChargeInAnotherShardDoesNotWaitForTheClustersReceiver() throws Exception {
     settleWith(north, norths);
     open(north, "n", 1);
     withdraw(north, "n", 1);
@@ -482,8 +480,7 @@ class HouseIT {
         () ->
             lotsOf(norths).size() == 2
                 || north.get("/v1/house").body().toString().contains("hand-over"));
-    assertThatThrownBy(() -> assertThat(lotsOf(norths)).hasSize(2))
-        .isInstanceOf(AssertionError.class);
+    assertThat(lotsOf(norths)).hasSize(2);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import java.util.Collection;
 import gavel.auction.state.Cache;
 import gavel.directory.Agent;
 import gavel.directory.DirectoryMachine;
@@ -156,6 +157,7 @@ public final class LedgerNode implements Link.Listener {
             () -> agent().restoredByMark(),
             () -> agent().houses(),
             rehearsalGuard,
+            this::allReplicas,
             replica -> archiver().archived(replica),
             replica -> archiver().mayCallReceiver(replica),
             accounts);
@@ -227,6 +229,10 @@ public final class LedgerNode implements Link.Listener {
 
   private GatewayHeartbeats gatewayHeartbeats() {
     return gatewayHeartbeats;
+  }
+
+  private Collection<Replica> allReplicas() {
+    return replicas.all();
   }
 
   private Archiver archiver() {

@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import java.util.Collection;
 import gavel.auction.state.Cache;
 import gavel.directory.HouseRecords;
 import gavel.ledger.archive.Archived;
@@ -50,6 +51,7 @@ public record Services(
     LongSupplier restoredByMark,
     Supplier<HouseRecords> houseRecords,
     HouseCalls houseCalls,
+    Supplier<Collection<Replica>> replicas,
     Function<Replica, Archived> archived,
     Predicate<Replica> mayCallReceiver,
     SettlementSink accounts) {}

@@ -1,5 +1,6 @@
 package gavel.ledger.settlement;
 
+import gavel.auction.AuctionMachine;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
@@ -135,7 +136,20 @@ final class HandOvers {
       send(own, first, outcome -> services.loop().execute(() -> heard.accept(outcome)));
     }
 
+    /** A restore or a resend makes every shard forget, so none vouches for other books. */
+    private boolean isMadeByAnotherShard() {
+      return services.replicas().get().stream()
+          .anyMatch(
+              it ->
+                  it.state().machine() instanceof AuctionMachine other
+                      && AccountsAddresses.isHandedOver(other.houses().of(house), address));
+    }
+
     private void tellCluster() {
+      if (isMadeByAnotherShard()) {
+        log();
+        return;
+      }
       String waitsFor = "the cluster's receiver must first book the hand-over to this house, but ";
       send(
           services.accounts(),
