@@ -91,4 +91,4 @@ The owner adds it when it logs the hold, so old logs replay as before. It is sen
   Later shards need not, if the directory recorded each hand-over and forgot it at a resend or a restore. That was not built. The wait delays a charge and loses none.
 - Another house may take the id of a held house's lost sale, if the first export has no booking of it. The second export's bookings of that sale are then reported as not restored.
 
-**Tests.** `HouseIT` has the refusals and one whole restore, in which another house settles meanwhile and the hold outlasts a restore from the archive. `HeldHouseTest` has the rules. `testing/house-drills/run` plays both rows above by a backup, by `--until` and by a vouch. The simulator's `ONE_SETTLEMENT` checks the order of the calls.
+**Tests.** `HouseRecoveryIT` has the refusals and one whole restore, in which another house settles meanwhile and the hold outlasts a restore from the archive. `HeldHouseTest` has the rules. `testing/house-drills/run` plays both rows above by a backup, by `--until` and by a vouch. The simulator's `ONE_SETTLEMENT` checks the order of the calls.

@@ -16,4 +16,4 @@
 
 **Cost.** A house that shut a system down and never said `replaces` is held after a recovery until its admin does. Its `failure` says so.
 
-**Test.** `HouseIT.aHouseIsHeldUntilItsFormerSystemIsFencedOrReplaced`.
+**Test.** `HouseRecoveryIT.aHouseIsHeldUntilItsFormerSystemIsFencedOrReplaced`.

@@ -14,4 +14,4 @@ A separately run test of the fix found that the option still waived the count of
 
 **Cost.** A rehearsal must name each house that has its own receiver, or that house stays held.
 
-**Test.** `HouseIT.theWordForIncompleteBookingsReleasesOnlyTheHouseThatItNames`.
+**Test.** `HouseRecoveryIT.theWordForIncompleteBookingsReleasesOnlyTheHouseThatItNames`.

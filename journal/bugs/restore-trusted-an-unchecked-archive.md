@@ -10,4 +10,4 @@
 
 **Cost.** One more option in such restores.
 
-**Test.** `HouseIT.aRestoreFromBeforeAHousesSystemsAsksForTheirBookingsAndChargesNoOtherReceiver`.
+**Test.** `HouseRecoveryIT.aRestoreFromBeforeAHousesSystemsAsksForTheirBookingsAndChargesNoOtherReceiver`.

@@ -8,4 +8,4 @@
 
 **Fix.** It also succeeds once it has released some house and each of the rest has an obstacle of its own. It names those. A vouch that releases nobody still fails.
 
-**Test.** `HouseIT.aVouchThatReleasesOneHouseSucceedsThoughAnothersReceiverIsDown`.
+**Test.** `HouseRecoveryIT.aVouchThatReleasesOneHouseSucceedsThoughAnothersReceiverIsDown`.

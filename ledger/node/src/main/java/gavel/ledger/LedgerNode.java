@@ -1,6 +1,5 @@
 package gavel.ledger;
 
-import java.util.Collection;
 import gavel.auction.state.Cache;
 import gavel.directory.Agent;
 import gavel.directory.DirectoryMachine;
@@ -52,6 +51,7 @@ import gavel.ports.SettlementSink;
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.wire.Message;
+import java.util.Collection;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;

@@ -1,6 +1,5 @@
 package gavel.ledger;
 
-import java.util.Collection;
 import gavel.auction.state.Cache;
 import gavel.directory.HouseRecords;
 import gavel.ledger.archive.Archived;
@@ -20,6 +19,7 @@ import gavel.ledger.requests.ReadTurns;
 import gavel.ports.HouseCalls;
 import gavel.ports.Loop;
 import gavel.ports.SettlementSink;
+import java.util.Collection;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;

@@ -227,7 +227,8 @@ public final class PendingSettlements {
     Lot lot = new Reoffers(workingSet).find(sale, id);
     return hasCloseOf(sale, id)
         || (lot == null
-            ? new KeptBookings(workingSet).of(sale, id).stream().anyMatch(it -> hasKeptCopy(it.getId()))
+            ? new KeptBookings(workingSet)
+                .of(sale, id).stream().anyMatch(it -> hasKeptCopy(it.getId()))
             : hasCancellationOf(lot));
   }
 

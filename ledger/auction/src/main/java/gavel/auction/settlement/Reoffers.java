@@ -1,13 +1,13 @@
 package gavel.auction.settlement;
 
-import java.util.ArrayList;
-import java.util.List;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotStatus;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package gavel.auction.settlement;
 
-import java.util.stream.IntStream;
-import gavel.protocol.auction.Reoffer;
-import gavel.protocol.auction.Adjust;
 import static gavel.auction.Saleroom.accepted;
 import static gavel.auction.Saleroom.parse;
 import static gavel.auction.Saleroom.terms;
@@ -17,11 +14,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
+import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Release;
+import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,7 +36,8 @@ class ResentDisputesTest extends ResendScenarios {
     Saleroom lost = Saleroom.of(terms(), Saleroom.lot("900"));
     if (cancelled) {
       sell(lost, "900", "bob");
-      accepted(lost.send(lost.staff().setAdjust(Adjust.newBuilder().setLot("900").setCancel(true))));
+      accepted(
+          lost.send(lost.staff().setAdjust(Adjust.newBuilder().setLot("900").setCancel(true))));
     }
     lost.runUntil(Saleroom.at("20:01:00"));
     var again = Reoffer.newBuilder().setLot("900").setEndsAt(Saleroom.at("21:00:00"));

@@ -1,9 +1,9 @@
 package gavel.ledger.settlement;
 
-import gavel.auction.AuctionMachine;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.state.AccountsAddresses;
 import gavel.directory.HouseRecords;
