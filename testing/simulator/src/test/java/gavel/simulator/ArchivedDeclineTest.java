@@ -62,7 +62,7 @@ class ArchivedDeclineTest {
   @ParameterizedTest
   @EnumSource
   void anApprovalDoesNotWait(Form form) {
-    put(form, ann().setName("Anne").setStatus(RegistrationStatus.APPROVED));
+    put(form, ann().setBidder("ben").setStatus(RegistrationStatus.APPROVED));
     sale.await(sale.clients::isIdle);
 
     assertThat(answers).singleElement().matches(it -> !it.hasRefusal());
