@@ -25,7 +25,7 @@ The invariant is that **a house's address is sent no settlement until the archiv
 
 - The house's receiver books it first. So its export shows which system it is from, and a mistyped URL never reaches the cluster's books. Two addresses of one system need one export.
 - It is made when a shard first has a settlement for the address, and not at the `PUT`. Otherwise a URL that was only tried out would be asked for its export for good.
-- It is a mark, so a receiver needs nothing new. Each shard sends the same bytes, and logs that it has. A house therefore depends on the cluster's receiver once for each `PUT` and shard, and not after a failover.
+- It is a mark, so a receiver needs nothing new. Each shard sends the same bytes, and logs that it has. A house therefore depends on the cluster's receiver at most once for each `PUT` and shard, and not after a failover.
 - A resend or a restore makes them again, since the cluster's receiver may then have other books.
 
 A recovery refuses unless each hand-over in the cluster's books is also in some house's export. For one that its directory lacks, it records an address with no URL. That sends the house's closes to no receiver, and
@@ -87,8 +87,8 @@ The owner adds it when it logs the hold, so old logs replay as before. It is sen
 
 ## Limits
 
-- A house's first charge in each shard waits for the cluster's receiver. The very first must: if it went ahead and every ledger were then lost, the backup and the cluster's books would be those of a house that never had its own receiver, and its lot would be sold again.
-  Later shards need not, if the directory recorded each hand-over and forgot it at a resend or a restore. That was not built. The wait delays a charge and loses none.
+- A house's first charge at an address waits for the cluster's receiver. It must: if it went ahead and every ledger were then lost, the backup and the cluster's books would be those of a house that never had its own receiver, and its lot would be sold again.
+  Other shards [mostly need not](bugs/each-shard-waited-for-the-hand-over.md). The wait delays a charge and loses none.
 - Another house may take the id of a held house's lost sale, if the first export has no booking of it. The second export's bookings of that sale are then reported as not restored.
 
 **Tests.** `HouseRecoveryIT` has the refusals and one whole restore, in which another house settles meanwhile and the hold outlasts a restore from the archive. `HeldHouseTest` has the rules. `testing/house-drills/run` plays both rows above by a backup, by `--until` and by a vouch. The simulator's `ONE_SETTLEMENT` checks the order of the calls.

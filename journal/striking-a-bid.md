@@ -86,7 +86,7 @@ Meanwhile a second clerk strikes, the first retries, the leader raises and bids 
 A void in the books warns a recovery that the goods went on under another id. A pass does not. Two histories could share one pass, re-offer the lot under different ids,
 and charge two buyers with no dispute. So a closed lot's re-offer always has the id `ID-R`, and the two meet in the books. Its settlement also waits for the pass.
 
-**What is left.** If a recovery has lost the link between the two lots, a resend does not keep that order.
+A resend [keeps that order](bugs/resend-put-a-lost-reoffer-first.md) even if a recovery has lost the link between the two lots.
 
 ## Wrong guesses
 

@@ -14,7 +14,7 @@ No record showed a lost receipt, a second close or a wrong booking.
 | Pausing two of five replicas costs 1.5 to 3.2 s | Six such pauses at 600 bids a second, on three cores, cost 0.8 to 1.8 s. Nearly all of that passed before the new owners took over, which began after 0.6 to 1.6 s. The likely cause is the longer silence that a node asks for on a crowded machine (`CpuContention`), which is not logged |
 | [Two cores fail the full storm](installing.md) with a killed owner | Twice of two, with 17,667 and 22,762 violations. Each figure is exactly that run's count of failed attempts, of which this fault allows none. Every bid was answered. With `--any-speed` a third run had no violation. Six nodes and the tool share the cores, and answered 1,000 to 1,400 bids a second of 6,667. That is far more errors than the first time, and I did not run 0.5.0 beside it |
 
-The `restore` drill cannot meet its aims as they stand, since they allow no `recovering`, which the manual promises. Allowing it would loosen the drill, so I left it for a second reader.
+The `restore` drill allowed no `recovering`, which the manual promises, and was [corrected](bugs/restore-drill-could-not-pass.md).
 
 ## Came back, and is explained in part
 

@@ -9,10 +9,14 @@
 **Fix.** A shard keeps positions for each house and URL, and checks them as it does the cluster's. A re-offer carries those of the receiver that it goes to. `gavel resend --house` replaces the positions of the addresses that it reaches, and no others.
 They have a record of their own, since the shard's is written with bids. A house's receiver is not trusted, so at most 32 are kept.
 
-**Cost.** One call every 2 s from each shard to each such receiver, and one short command for each batch of its bookings. Books from before 0.6.0 are watched from their next charge.
+**Cost.** One call every 2 s from each shard to each such receiver, and one short command for each batch of its bookings.
 
-**What is left.** A separately run test found two faults, too late for an attempt. After a restore or a change of URL, the books are unwatched until their next charge. And a house's resend repeats only its newest hand-over, so a later recovery asks for a mark that no export has. `ReceiverSwitchTest` pins the change of URL and the resend.
+**After a restore or a move.** A separately run test then emptied the books after a restore, and after the same books had moved to another URL. Neither was noticed, since positions are kept by URL and came only from the answers to charges.
+Now the answer to a recovery's mark gives one too, which covers all that the recovery read. And a shard that may have charges at a URL, but has no position there, asks for the present one, as it does of the cluster's receiver.
+That also covers books from before 0.6.0. It first sends a bare `OPTIONS`, so that no other receiver gets the question.
+
+Carrying the positions over with `replaces` would be wrong: the new system may have other books, and would be reported as lost. So books that are lost during the move itself are not noticed.
 
 Other receivers give no position, and [cannot be watched](../recoveries-that-stay-open.md#which-of-these-are-proven).
 
-**Test.** `HouseIT.aBundledReceiverIsWatchedAsAHousesOwnToo`.
+**Tests.** `HouseIT.aBundledReceiverIsWatchedAsAHousesOwnToo` and `BooksWatchTest`.

@@ -28,6 +28,6 @@ So was that `gavel resend` listed a lost address under the time of the house's f
 
 **Cost.** One more `PUT` for each lost former system, or two if it is to stay in use.
 
-**What it rests on.** The address that an admin gives again is taken for the newest lost system's, as `replaces` would be. A separately run test showed that this charges a lot twice if the house had since moved to a system that took no charge, and its admin gives that one. **That is open,** and no fix was attempted. The hold could require the export with the present URL's marks to have the newest hand-over.
+**What followed.** The address that an admin gave again was [taken for the lost system's unchecked](unused-system-taken-for-the-lost-one.md).
 
 **Tests.** `ReceiverSwitchTest` has each of the four. `HouseRecoveryIT.aRestoreFromBeforeAHousesSystemsAsksForTheirBookingsAndChargesNoOtherReceiver` loses both addresses on real processes, and `testing/house-drills/run` does so by a vouch too.

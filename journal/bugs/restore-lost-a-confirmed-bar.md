@@ -10,6 +10,6 @@
 
 **Cost.** The answer comes about a quarter of a second later, so a long list should be sent side by side. It is 503 `outcome_unknown` while the store is down.
 
-**What no fix can mend.** A backup, as for revocations. A decline or an erasure in a single sale is a command like a bid, and is lost with the archive's last moments as a receipt is.
+**What no fix can mend.** A backup, as for revocations. [A single sale's declines](restore-lost-a-confirmed-decline.md) were mended later.
 
 **Test.** `ArchiveRestoreTest.soIsABarOrAnErasure`.
