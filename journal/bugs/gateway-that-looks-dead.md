@@ -36,7 +36,6 @@ and reached only two replicas of five, which were cut off from the owner. They k
 One of 3,000 seeds with corrections joined the two kinds. A gateway was cut off for just under 2 s, and so was given up. It was back for 0.3 s, too briefly to regain its lease, and was then cut off again across the end.
 So a cut of 1.5 s, after which an owner gives a lane up, now counts together with one that follows within 1 s. That widened the excuse after a failure, and the loss is still unfixed.
 
-Both widenings were later undone. Two seeds then failed, and tracing showed two errors in how `CutOffs` pictured the cluster, and no new kind of loss.
-In seed 2273 it counted a learner as a fourth replica, so that two voters of three were no majority, and no gateway seemed to have a way. The losing gateways had been on the minority's side for 3.5 s.
-In seed 85 with only `UNREACHABLE`, a gateway had reached none of its cell's ledgers for 5 s, and was credited with a relay in another cell, of which no gateway is told. It now counts voters, and relays that are replicas or in the gateway's cell.
-Relaying through other cells would save that bid, and has not been tried.
+Both widenings were later undone, and two seeds then failed.
+In seed 2273 `CutOffs` counted a learner as a fourth replica, so that two voters of three were no majority, and no gateway seemed to have a way. The losing gateways had been on the minority's side for 3.5 s. It now counts voters.
+Seed 85 with only `UNREACHABLE` was [a bug, since fixed](no-relay-through-other-cells.md).

@@ -1,5 +1,7 @@
 package gavel.routing;
 
+import static java.util.stream.Collectors.toSet;
+
 import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
@@ -16,14 +18,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps links open to every ledger node at which the lane is at home, since an owner waits only for
  * lanes that it knows of, and to those of other cells while they are wanted. A node that stays
- * silent, or no longer hears this lane, is also tried by way of the others.
+ * silent, or no longer hears this lane, is also tried by way of the others. If most of the lane's
+ * cell does so, a few nodes of other cells are linked to for that.
  *
  * <p>A host name can lead to another node while a cache holds its old address. Such a link is used
  * for what it is, but only the node that was wanted can end the search for it.
@@ -63,6 +68,12 @@ final class LedgerLinks {
   private final Map<String, Long> heartbeatsAt = new HashMap<>();
   private final long startedAt;
   private LedgerList lastLedgerList = LedgerList.getDefaultInstance();
+
+  /** The nodes of other cells, in the last list that had any. */
+  private List<Node> foreign = List.of();
+
+  private long firstForeignCarrier;
+  private long foreignCarriersDueAt;
   private long lastRelayed;
   private long heardAt;
   private long ownerHeardAt;
@@ -85,6 +96,8 @@ final class LedgerLinks {
     homeOwnerHeardAt = startedAt;
     // Other lanes' numbers lie far off.
     lastRelayed = Long.reverse(lane) ^ lane;
+    firstForeignCarrier = lane;
+    foreignCarriersDueAt = startedAt + Deadlines.RELAY;
     this.seeds = List.copyOf(seeds);
     this.cell = cell;
     this.onMessage = onMessage;
@@ -155,6 +168,25 @@ final class LedgerLinks {
       if (now > ledger.relayDueAt + (seemsDead ? SLOW_RELAY_MILLIS : 0)) {
         ledger.relay();
       }
+    }
+    if (!foreign.isEmpty() && now >= foreignCarriersDueAt) {
+      seekForeignCarriers(now);
+    }
+  }
+
+  /** Keeps to the same few while one answers, since the whole cell may be down for long. */
+  private void seekForeignCarriers(long now) {
+    Set<String> answering = responsive().stream().map(Link::peer).collect(toSet());
+    Predicate<Node> answers = node -> answering.contains(node.getName());
+    List<Node> home = lastLedgerList.getNodesList();
+    if (home.isEmpty() || 2 * home.stream().filter(answers).count() > home.size()) {
+      return;
+    }
+    foreignCarriersDueAt = now + Deadlines.CONNECT;
+    firstForeignCarrier += foreign.stream().anyMatch(answers) ? 0 : CARRIERS_AT_ONCE;
+    for (int i = 0; i < CARRIERS_AT_ONCE; i++) {
+      Node carrier = foreign.get(Math.floorMod(firstForeignCarrier + i, foreign.size()));
+      want(List.of(carrier), 2L * Deadlines.CONNECT);
     }
   }
 
@@ -259,9 +291,17 @@ final class LedgerLinks {
      */
     boolean isUnwanted() {
       return loop.millis() > wantedUntil
+          && !carriesARelay()
           && !(seeds.contains(address)
               && (cell.name().isEmpty()
                   || (everHeard ? cell.isHome(heartbeat.getCell()) : !tried)));
+    }
+
+    private boolean carriesARelay() {
+      Link own = link;
+      return own != null
+          && byAddress.values().stream()
+              .anyMatch(other -> other.link instanceof RelayedLink inner && inner.isCarriedBy(own));
     }
 
     boolean worked() {
@@ -366,10 +406,11 @@ final class LedgerLinks {
         tried = true;
       }
       if (message.hasLedgerList()) {
-        List<Node> home =
-            message.getLedgerList().getNodesList().stream()
-                .filter(node -> cell.isHome(node.getCell()))
-                .toList();
+        List<Node> listed = message.getLedgerList().getNodesList();
+        List<Node> home = listed.stream().filter(node -> cell.isHome(node.getCell())).toList();
+        if (home.size() < listed.size()) {
+          foreign = listed.stream().filter(node -> !cell.isHome(node.getCell())).toList();
+        }
         // Nodes nearly always agree, and then share one list, which is walked once.
         if (!home.equals(lastLedgerList.getNodesList())) {
           lastLedgerList = LedgerList.newBuilder().addAllNodes(home).build();

@@ -1,6 +1,5 @@
 package gavel.simulator;
 
-import gavel.ports.CellNames;
 import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import java.util.ArrayList;
@@ -13,19 +12,11 @@ import java.util.List;
 final class CutOffs {
   /** What ran, and what was cut, from the end of the last stretch until this time. */
   record Stretch(long until, List<SimProcess> running, List<SimNetwork.Cut> cuts) {
-    /**
-     * Whether it reaches, itself or by one relay, a replica that reaches most of the replicas. It
-     * is told of no ledger but those and its own cell's.
-     */
+    /** Whether it reaches, itself or by one relay, a replica that reaches most of the replicas. */
     boolean hasWay(SimProcess gateway, List<String> replicas) {
       List<String> ledgers = withRole(Link.Role.LEDGER).stream().map(it -> it.name).toList();
       List<String> up = replicas.stream().filter(ledgers::contains).toList();
-      List<String> near =
-          withRole(Link.Role.LEDGER).stream()
-              .filter(it -> replicas.contains(it.name) || CellNames.meet(gateway.cell, it.cell))
-              .map(it -> it.name)
-              .filter(it -> linked(gateway.name, it))
-              .toList();
+      List<String> near = ledgers.stream().filter(it -> linked(gateway.name, it)).toList();
       return running.contains(gateway)
           && up.stream()
               .filter(

@@ -93,7 +93,6 @@ final class Gateway {
     this.evidence = evidence;
     clockError = world.between(-7_200_000, 7_200_000);
     process = new SimProcess(world, network, name, Link.Role.GATEWAY, () -> clockError);
-    process.cell = cell.name();
     process.cluster = new OwnCluster(pin);
     this.network = network;
     process.onRunning = _ -> stalledAt = world.time();

@@ -107,7 +107,6 @@ final class Machine {
     var process = new SimProcess(world, network, name, Link.Role.LEDGER, () -> skew + clockStep);
     process.origin = Objects.requireNonNullElse(clockOrigin, process.origin);
     process.format = format;
-    process.cell = cell;
     process.cluster = new OwnCluster(pin, "", past);
     Disk opened = disk.open(process);
     var node =

@@ -28,9 +28,6 @@ final class SimProcess implements Loop, Network {
   /** What it calls itself on a link. Only a second process under a node's name changes it. */
   String claimedName;
 
-  /** The cell that it was started in. */
-  String cell = "";
-
   /** The newest format that its release knows. */
   int format = Release.FORMAT;
 

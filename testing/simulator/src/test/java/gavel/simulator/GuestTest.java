@@ -152,6 +152,7 @@ class GuestTest extends ClosingLot {
   @Test
   void aGatewayThatIsCutOffFromItsOwnCellAdvisesBiddersToMove() {
     cut(cluster.gateways, ledgersOf(home), -9000, -5000);
+    cutTheCellsApart(-9000, -5000);
     List<Boolean> unfit = new ArrayList<>();
     Gateway own = cluster.gateways.get(home);
     for (long time : List.of(-8000L, -7400L, -3000L)) {
@@ -160,6 +161,21 @@ class GuestTest extends ClosingLot {
 
     closed();
     assertThat(unfit).containsExactly(false, true, false);
+  }
+
+  /** The end falls before the gateway's lease could expire, in that gap, and long after. */
+  @ParameterizedTest
+  @ValueSource(longs = {300, 1400, 2400, 3600, 4500, 9000})
+  void aGatewayThatReachesOnlyAnotherCellIsRelayedByThat(long before) {
+    for (long time = -12_000; time < 20_000; time += 3000) {
+      visitAt(time);
+    }
+    cut(List.of(cluster.gateways.get(home)), ledgersOf(home), -before, 30_000);
+    retryAtGateway = guest;
+    List<Result> answers = bidAt(-110, home);
+
+    closed();
+    assertThat(answers).singleElement().matches(Result::hasReceipt);
   }
 
   @Test

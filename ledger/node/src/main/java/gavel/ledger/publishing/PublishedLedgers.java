@@ -5,13 +5,19 @@ import gavel.ports.CellNames;
 import gavel.protocol.wire.LedgerList;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The cluster's ledger nodes, as lanes have been told of them. */
 final class PublishedLedgers {
+  /** How many nodes of other cells a lane is kept told of, to relay for it. */
+  private static final int FOREIGN_CARRIERS = 4;
+
   private List<Node> named = List.of();
   private Message whole = Message.getDefaultInstance();
 
@@ -20,7 +26,7 @@ final class PublishedLedgers {
     return whole;
   }
 
-  /** A lane hears of a change only if it is at home there. */
+  /** A lane hears of a change only if it is at home there, or may need that node as a relay. */
   void change(List<Node> nodes, Supplier<List<LaneLink>> lanes) {
     List<Node> before = named;
     named = nodes;
@@ -32,16 +38,22 @@ final class PublishedLedgers {
         .collect(Collectors.groupingBy(LaneLink::cell, TreeMap::new, Collectors.toList()))
         .forEach(
             (cell, links) -> {
-              List<Node> home = homeOf(cell, nodes);
-              if (!home.equals(homeOf(cell, before))) {
-                Message news = message(home);
+              List<Node> told = toldTo(cell, nodes);
+              if (!told.equals(toldTo(cell, before))) {
+                Message news = message(told);
                 links.forEach(lane -> lane.link.send(news));
               }
             });
   }
 
-  private static List<Node> homeOf(String cell, List<Node> nodes) {
-    return nodes.stream().filter(node -> CellNames.meet(cell, node.getCell())).toList();
+  private static List<Node> toldTo(String cell, List<Node> nodes) {
+    Predicate<Node> isHome = node -> CellNames.meet(cell, node.getCell());
+    Comparator<Node> cellsOwnOrder =
+        Comparator.comparingInt(node -> Integer.reverse((node.getName() + cell).hashCode()));
+    return Stream.concat(
+            nodes.stream().filter(isHome),
+            nodes.stream().filter(isHome.negate()).sorted(cellsOwnOrder).limit(FOREIGN_CARRIERS))
+        .toList();
   }
 
   private static Message message(List<Node> nodes) {
