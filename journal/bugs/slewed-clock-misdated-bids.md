@@ -21,4 +21,9 @@ A link that is slower than it was can hide a slew. So once four echoes in a row 
 - *Allowing 10% of drift always.* That adds up to 60 ms to every span, so a healthy link of over 40 ms would move ends.
 - *Taking every echo after a rise.* It can be from before a suspend, and then makes a narrow, wrong pair that no later round trip replaces.
 
-**What remains.** A slew shows only after two heartbeats, so dates are up to 40 ms late just as it begins. One of under 0.5% stays hidden while the link is slower than at its best, and needs 20 s or more of that to cost 100 ms.
+**Gentle slews.** One of under 0.5% stayed hidden at first, and made dates 100 ms late after 20 s or more. It moves an echo by under a millisecond for each heartbeat, so no four in a row seemed quicker.
+While heartbeats seem slow, the count is now of echoes that are each the quickest so far, and only one that is over 5 ms slower starts it afresh. Four of the seven cases of `norDoesAGentleOne` failed before. In the others, jitter had made four falls in a row by chance.
+
+**What remains, and why.** A slew shows only after two heartbeats, so dates are up to 40 ms late just as it begins, which is inside the promise's margin.
+And a slew stays hidden if the link to the ledgers slows down at least as fast, for as long as it takes to cost 100 ms. Heartbeats then seem ever slower and echoes no quicker, which is exactly what a lane sees of right clocks and a queue that builds up towards it.
+Only doubting every such date covers both, and that is the attempt which failed above. `aSlewIsKnownToMakeDatesLateIfTheLinkSlowsAsFast` pins it.

@@ -18,7 +18,7 @@ final class NodeClock {
   /** A smaller change of a bound is not taken for a move. */
   private static final long JITTER_MILLIS = 5;
 
-  /** So many echoes in a row that are each quicker than the last are taken for a slew. */
+  /** So many echoes that are each the quickest of a run are taken for a slew. */
   private static final int FALLS_OF_A_SLEW = 4;
 
   // What to add to this lane's clock.
@@ -29,6 +29,7 @@ final class NodeClock {
   private double leastIfSlewed = Double.NEGATIVE_INFINITY;
 
   private int falls;
+  private long quickestOfRun = Long.MIN_VALUE;
   private boolean seemsSlewed;
 
   // The bounds from the quickest round trip since the last move.
@@ -66,13 +67,25 @@ final class NodeClock {
       if (newEcho.getSentAt() >= roseAt || !isEchoed()) {
         roundTrip(low, Math.max(low, offset(newEcho)));
       }
-      falls = lastEcho != null && offset(newEcho) < offset(lastEcho) ? falls + 1 : 0;
-      seemsSlewed = falls >= FALLS_OF_A_SLEW || (seemsSlewed && low < least - JITTER_MILLIS);
+      lookForSlew(low, offset(newEcho));
       lastEcho = newEcho;
       newEcho = null;
     }
     most = Math.max(most, least);
     return stood;
+  }
+
+  /** A gentle slew shows in few echoes, so while heartbeats seem slow a run outlasts jitter. */
+  private void lookForSlew(long low, long high) {
+    boolean beatsSeemSlow = low < least - JITTER_MILLIS;
+    if (high < quickestOfRun) {
+      falls++;
+      quickestOfRun = high;
+    } else if (!beatsSeemSlow || high > quickestOfRun + JITTER_MILLIS) {
+      falls = 0;
+      quickestOfRun = high;
+    }
+    seemsSlewed = falls >= FALLS_OF_A_SLEW || (seemsSlewed && beatsSeemSlow);
   }
 
   private void rise(long low, long now) {

@@ -6,6 +6,7 @@ import gavel.ports.Deadlines;
 import gavel.protocol.wire.Echo;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Random;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -69,13 +70,28 @@ class NodeClockTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"500, 0", "500, 2", "500, 5", "500, 20", "250, 3", "2000, 0", "2000, 10"})
+  void norDoesAGentleOne(long oneIn, long jitter) {
+    lane = time -> time + Math.max(0, time - 5000) / oneIn;
+    beatUntil(5000);
+    var random = new Random(1);
+    while (beatAt < 600_000) {
+      up = 240 + random.nextLong(jitter + 1);
+      beat();
+      assertThat(clock.earliest(lane.applyAsLong(beatAt))).isLessThanOrEqualTo(beatAt + 100);
+    }
+  }
+
+  /** The lane sees the same as of a link that slowly gets slower the other way. */
   @Test
   @Tag("known-limit")
-  void aGentleSlewThatASlowLinkHidesIsKnownToMakeDatesLate() {
+  void aSlewIsKnownToMakeDatesLateIfTheLinkSlowsAsFast() {
     lane = time -> time + Math.max(0, time - 5000) / 500;
-    beatUntil(5000);
-    up = 240;
-    beatUntil(100_000);
+    while (beatAt < 100_000) {
+      up = lane.applyAsLong(beatAt) - beatAt;
+      beat();
+    }
     assertThat(clock.earliest(lane.applyAsLong(beatAt))).isGreaterThan(beatAt + 100);
   }
 
