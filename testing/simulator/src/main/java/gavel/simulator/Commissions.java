@@ -7,6 +7,7 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.PlacedBids;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,16 @@ final class Commissions {
    * @param bidders those of the command's bids
    * @param decided whether the clerk was told that they were judged
    * @param accepted how many of them the clerk was told were accepted
-   * @param outdated how many were turned away before the lot saw them, lest they undo a correction
+   * @param outdated the rows that were turned away before the lot saw them, lest they undo a
+   *     correction
    */
   private record Entered(
-      Lot lot, String reason, List<String> bidders, boolean decided, int accepted, long outdated) {}
+      Lot lot,
+      String reason,
+      List<String> bidders,
+      boolean decided,
+      int accepted,
+      List<PlacedBids.Refused> outdated) {}
 
   private final World world;
   private final Clients clients;
@@ -71,10 +78,10 @@ final class Commissions {
           }
           boolean decided = !answer.hasRefusal() || !answer.getRefusal().getKey().isEmpty();
           int accepted = answer.hasReceipt() ? 1 : answer.getPlaced().getAccepted();
-          long outdated =
+          List<PlacedBids.Refused> outdated =
               answer.getPlaced().getRefusedList().stream()
                   .filter(row -> row.getCode().equals("edited_meanwhile"))
-                  .count();
+                  .toList();
           entered.add(new Entered(lot, reason, bidders, decided, accepted, outdated));
         });
   }
@@ -84,14 +91,15 @@ final class Commissions {
     for (Entered told : entered) {
       List<Event> events = find(told, told.lot(), histories);
       long accepted = events.stream().filter(it -> it.getType() == Event.Type.BID_ACCEPTED).count();
-      long put = told.decided() ? told.bidders().size() - told.outdated() : 0;
+      long put = told.decided() ? told.bidders().size() - told.outdated().size() : 0;
       Check.RECEIPT_KEPT.require(
           events.size() == put && accepted == told.accepted(),
           () -> told + ", but the history has " + events);
-      long corrected =
-          told.bidders().stream().filter(it -> wasCorrected(it, told.lot(), histories)).count();
-      Check.RECEIPT_KEPT.require(
-          told.outdated() <= corrected, () -> told + ", but only " + corrected + " were corrected");
+      for (PlacedBids.Refused row : told.outdated()) {
+        Check.RECEIPT_KEPT.require(
+            wasCorrected(row.getBidder(), new Lot(told.lot().sale(), row.getLot()), histories),
+            () -> told + ", but nothing had lessened a bid of " + row.getBidder() + "'s");
+      }
     }
   }
 
@@ -127,20 +135,26 @@ final class Commissions {
         || (event.getType() == Event.Type.CLOSED && event.getStatus() == LotStatus.VOID);
   }
 
-  /** Whether staff lowered, cut or struck a bid of this client's, in any offering of the lot. */
+  /**
+   * Whether a bid of this client's was lowered, dropped or carried over at less, in this offering
+   * or an earlier one. A cut alone leaves the client's bid as it was.
+   */
   private static boolean wasCorrected(String bidder, Lot lot, Map<Lot, List<Event>> histories) {
-    return histories.entrySet().stream()
-        .filter(each -> firstOffering(each.getKey()).equals(firstOffering(lot)))
-        .flatMap(each -> each.getValue().stream())
-        .filter(it -> it.getBidder().equals(bidder))
-        .anyMatch(
-            it ->
-                it.getType() == Event.Type.MAXIMUM_LOWERED
-                    || it.getType() == Event.Type.MAXIMUM_CUT
-                    || it.getType() == Event.Type.BID_DROPPED);
+    Lot earlier = new Lot(lot.sale(), lot.id().replaceFirst("-R$", ""));
+    List<Event> before = Objects.requireNonNull(histories.get(earlier));
+    return Objects.requireNonNull(histories.get(lot)).stream()
+            .filter(it -> it.getBidder().equals(bidder))
+            .anyMatch(
+                it ->
+                    it.getType() == Event.Type.MAXIMUM_LOWERED
+                        || it.getType() == Event.Type.BID_DROPPED
+                        || wasCarriedAtLess(it, before))
+        || (!earlier.equals(lot) && wasCorrected(bidder, earlier, histories));
   }
 
-  private static Lot firstOffering(Lot lot) {
-    return new Lot(lot.sale(), lot.id().replace("-R", ""));
+  private static boolean wasCarriedAtLess(Event bid, List<Event> before) {
+    return before.stream()
+        .anyMatch(
+            it -> it.getSequence() == bid.getCarriedFrom() && it.getAmount() > bid.getAmount());
   }
 }
