@@ -330,6 +330,22 @@ class FinalEndTest extends ClosingLot {
     assertThat(inTime).singleElement().matches(Result::hasReceipt);
   }
 
+  @Test
+  void soDoesOneAtAGatewayThatHasRecoveredFromACrashAndWhoseLinksAreReset() {
+    open(0);
+    at(-9000, () -> cluster.restartGateway(1, true));
+    world.run(end - 8000 - world.time());
+    Gateway restarted = cluster.gateways.get(1);
+    bidAt(-5000, 1);
+    cut(List.of(restarted), ledgers(), -4000, 300);
+    at(-3999, () -> closeLinksTo(restarted));
+    retryAtGateway = 0;
+    List<Result> inTime = bidAt(-600, 1);
+
+    closed();
+    assertThat(inTime).singleElement().matches(Result::hasReceipt);
+  }
+
   /** Expected to fail likewise: it had none of the sale's bidders when it was given up. */
   @Test
   @Tag("known-limit")
@@ -343,6 +359,14 @@ class FinalEndTest extends ClosingLot {
 
     closed();
     assertThat(inTime.getFirst().getRefusal().getCode()).isEqualTo("closed");
+  }
+
+  private void closeLinksTo(Gateway gateway) {
+    cluster.machines.stream()
+        .flatMap(machine -> Objects.requireNonNull(machine.running()).process().links.stream())
+        .filter(link -> link.peer().equals(gateway.process.name))
+        .toList()
+        .forEach(SimLink::close);
   }
 
   private List<String> ledgers() {

@@ -3,7 +3,6 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.ledger.replication.Replicas;
 import gavel.ports.Deadlines;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
@@ -68,7 +67,22 @@ class LostLeaseTest extends ClosingLot {
     cluster.gateways.remove(sick);
     lag(500, -12_000, true);
     at(-900, () -> sick.tell(router -> router.turnedAway(LOT.sale())));
-    assertClosesOnTime(10 + waitFor(500));
+    assertClosesJustAfter(waitFor(500));
+  }
+
+  /** Until this bid arrives, the owner has heard the same as in the last case. */
+  @Test
+  void soThatCloseCannotComeSooner() {
+    lag(500, -12_000, true);
+    at(-900, () -> sick.tell(router -> router.turnedAway(LOT.sale())));
+    retryAtGateway = 0;
+    List<Result> answers = bidAt(-105, 1);
+    at(0, () -> cluster.gateways.remove(sick));
+
+    world.run(end + 390 - world.time());
+    assertThat(answers).isEmpty();
+    closed();
+    assertThat(answers).singleElement().matches(Result::hasReceipt);
   }
 
   @Test
@@ -78,7 +92,7 @@ class LostLeaseTest extends ClosingLot {
     List<Result> answers = bidAt(-1800, 1);
     at(0, () -> cluster.gateways.remove(sick));
 
-    assertClosesOnTime(10 + waitFor(1600));
+    assertClosesJustAfter(waitFor(1600));
     assertThat(answers).singleElement().matches(Result::hasReceipt);
   }
 
@@ -103,7 +117,7 @@ class LostLeaseTest extends ClosingLot {
     at(0, () -> cluster.gateways.remove(sick));
 
     // The bid takes one lag to be answered, and the watermark that says so another.
-    assertClosesOnTime(10 + waitFor(2 * lag));
+    assertClosesJustAfter(waitFor(2 * lag));
     assertThat(sentAwayAt).isLessThan(end - Deadlines.REVOKE);
     assertThat(answers).singleElement().matches(Result::hasReceipt);
   }
@@ -113,7 +127,7 @@ class LostLeaseTest extends ClosingLot {
     lag(3000, -12_900, true);
     at(-5000, () -> sick.visit(LOT.sale()));
     at(0, () -> cluster.gateways.remove(sick));
-    assertClosesOnTime(10 + waitFor(3000));
+    assertClosesJustAfter(waitFor(3000));
   }
 
   @Test
@@ -178,13 +192,22 @@ class LostLeaseTest extends ClosingLot {
 
   /** How long after an end a lane that has the sale's bidders vouches for it, or is given up. */
   private static long waitFor(long lag) {
-    return Math.min(lag - Deadlines.SLACK, 1300 + Replicas.TICK_MILLIS);
+    return Math.min(lag - Deadlines.SLACK, 1300);
   }
 
   private void assertClosesOnTime(long within) {
+    assertThat(lateness()).isBetween(0L, within);
+  }
+
+  /** Any sooner could lose a bid. */
+  private void assertClosesJustAfter(long wait) {
+    assertThat(lateness()).isBetween(wait, wait + 10);
+  }
+
+  private long lateness() {
     LotEntry lot = closed();
     assertThat(lot.getView().getEndsAt()).isEqualTo(end);
-    assertThat(lot.getSettlement().getSettlement().getClosedAt() - end).isBetween(0L, within);
+    return lot.getSettlement().getSettlement().getClosedAt() - end;
   }
 
   /** The lag builds up, as a queue does. */

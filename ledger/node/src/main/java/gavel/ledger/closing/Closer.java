@@ -64,6 +64,9 @@ public final class Closer {
       long next = auction.nextDeadlineAfter(now);
       long ask = next - Deadlines.SLACK;
       wakeIn((ask > now ? ask : next) - now);
+      if (finality.givesUpAt() != Long.MAX_VALUE) {
+        wakeIn(finality.givesUpAt() - loop.millis());
+      }
     }
     return auction.needsTicks() && isIdleEntryDue(now - lastStamp);
   }

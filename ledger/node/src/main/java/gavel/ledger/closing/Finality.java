@@ -67,6 +67,9 @@ public final class Finality implements Leases.Host {
   private long reviewedChanges;
   private long reviewedWanted;
 
+  /** When the first end that waits for a lane with no lease will have waited long enough. */
+  private long givesUpAt = Long.MAX_VALUE;
+
   /** While the shard's time is in doubt no timed end becomes final. Hammers need no clock. */
   private boolean disputed;
 
@@ -135,6 +138,11 @@ public final class Finality implements Leases.Host {
   /** Until this time the sale's bidders may be retrying, or moving to another gateway. */
   long retriesUntil(String sale) {
     return Math.max(inheritedRetriesUntil, leases.retriesUntil(sale));
+  }
+
+  /** When an end next becomes final with no news, or {@code Long.MAX_VALUE}. */
+  long givesUpAt() {
+    return givesUpAt;
   }
 
   /** Whether a timed end is so near that the watermarks are wanted now. */
@@ -212,8 +220,9 @@ public final class Finality implements Leases.Host {
     long changes = publisher.lanes().changes();
     boolean isNews = changes != reviewedChanges || wanted != reviewedWanted;
     long period = wanted == NEVER ? REVIEW_MILLIS : isNews ? 1 : Replicas.TICK_MILLIS;
-    if (now >= reviewedAt + period) {
+    if (now >= Math.min(reviewedAt + period, givesUpAt)) {
       reviewedAt = now;
+      givesUpAt = Long.MAX_VALUE;
       reviewedChanges = changes;
       reviewedWanted = wanted;
       review(now, wanted);
@@ -282,6 +291,8 @@ public final class Finality implements Leases.Host {
       long end = auction.nextDeadline(sale);
       if (end <= own.shared() + offset) {
         straggling.put(sale, Math.max(end - 1 - offset, leases.watermark(sale)));
+        long waitEnds = end - offset + Deadlines.STRAGGLING;
+        givesUpAt = waitEnds > reviewedAt ? Math.min(givesUpAt, waitEnds) : givesUpAt;
       }
     }
     own = own.combine(new SaleTimes(own.shared(), straggling), Math::min);
@@ -348,8 +359,9 @@ public final class Finality implements Leases.Host {
   }
 
   private List<LaneReport> reports() {
-    return publisher.lanes().all().stream()
-        .map(link -> link.report(shard, ownedAt, publisher.lanes().hasDied(link), auction::hasSale))
+    LaneLinks lanes = publisher.lanes();
+    return lanes.all().stream()
+        .map(link -> link.report(shard, ownedAt, lanes.hasDied(link, shard), auction::hasSale))
         .toList();
   }
 

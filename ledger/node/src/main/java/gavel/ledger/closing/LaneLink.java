@@ -58,12 +58,21 @@ public final class LaneLink {
     return watermark != null && watermark.hasVisits();
   }
 
-  /** Whether that is of a later process under this gateway's name, or an earlier that crashed. */
-  boolean isOfLaterOrCrashedRun(LaneLink other) {
+  /**
+   * Whether that link shows this closed one's process to have died: it is of a later process under
+   * the same name, or of one that crashed and whose probation this lane was still serving.
+   */
+  boolean isShownDeadBy(LaneLink other, int shard) {
     boolean wasStopped = other.watermark != null && other.watermark.getStopping();
     return link.peer().equals(other.link.peer())
         && run() != other.run()
-        && (other.heardAt > heardAt || !wasStopped);
+        && (other.heardAt > heardAt || (!wasStopped && knewLeaseLost(shard)));
+  }
+
+  private boolean knewLeaseLost(int shard) {
+    return watermark != null
+        && watermark.getShardsList().stream()
+            .anyMatch(own -> own.getShard() == shard && own.getLeaseLost());
   }
 
   private long run() {

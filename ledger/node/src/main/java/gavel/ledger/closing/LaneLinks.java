@@ -38,9 +38,9 @@ public final class LaneLinks {
     return byLane.values();
   }
 
-  /** A cut closes a link too, so it takes a restart since, or a crash just before. */
-  boolean hasDied(LaneLink lane) {
-    return lane.closed && byLane.values().stream().anyMatch(lane::isOfLaterOrCrashedRun);
+  /** A cut closes a link too, so it takes another run of the gateway to show a death. */
+  boolean hasDied(LaneLink lane, int shard) {
+    return lane.closed && byLane.values().stream().anyMatch(it -> lane.isShownDeadBy(it, shard));
   }
 
   public @Nullable LaneLink of(long lane) {

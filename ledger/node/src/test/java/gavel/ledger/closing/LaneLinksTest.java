@@ -17,32 +17,47 @@ class LaneLinksTest {
           Proxy.newProxyInstance(
               Link.class.getClassLoader(), new Class<?>[] {Link.class}, (_, _, _) -> "gateway-1");
 
+  private static final int SHARD = 1;
+
   private final LaneLinks lanes = new LaneLinks(new StillLoop());
+  private boolean isOnProbation = true;
 
   @Test
   void anEarlierRunThatWasStoppedIsNoSignOfDeath() {
     closedLink(1, true);
-    assertThat(lanes.hasDied(closedLink(2, false))).isFalse();
+    assertThat(hasDied(closedLink(2, false))).isFalse();
   }
 
   @Test
   void aLaterRunIsOneEvenIfItWasStopped() {
     LaneLink first = closedLink(1, false);
-    assertThat(lanes.hasDied(first)).isFalse();
+    assertThat(hasDied(first)).isFalse();
     closedLink(2, true);
-    assertThat(lanes.hasDied(first)).isTrue();
+    assertThat(hasDied(first)).isTrue();
+  }
+
+  @Test
+  void norIsACrashFromWhichTheGatewayHasRecovered() {
+    closedLink(1, false);
+    isOnProbation = false;
+    assertThat(hasDied(closedLink(2, false))).isFalse();
   }
 
   /** An open bug: it looks like a gateway that keeps crashing. */
   @Test
   @Tag("known-limit")
-  void aGatewayThatIsCutOffJustAfterACrashIsStillTakenForDead() {
+  void aGatewayThatIsCutOffWhileOnProbationForACrashIsStillTakenForDead() {
     closedLink(1, false);
-    assertThat(lanes.hasDied(closedLink(2, false))).isTrue();
+    assertThat(hasDied(closedLink(2, false))).isTrue();
+  }
+
+  private boolean hasDied(LaneLink link) {
+    return lanes.hasDied(link, SHARD);
   }
 
   private LaneLink closedLink(int run, boolean wasStopped) {
     var mark = Watermark.newBuilder().setLane(run).setStopping(wasStopped);
+    mark.addShardsBuilder().setShard(SHARD).setLeaseLost(isOnProbation);
     mark.getWallClockBuilder().setGateway(run);
     var link = new LaneLink(LINK);
     link.heardAt = run;
