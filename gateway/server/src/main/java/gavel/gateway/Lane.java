@@ -70,6 +70,7 @@ final class Lane {
     this.turnstile = turnstile;
     this.wayIn = wayIn;
     wayIn.add(api);
+    streams.onBidder(peer -> wayIn.visitedFrom(peer, () -> true));
     rates = new RequestRates(limits.requestsPerSecond());
     api.router().onLeaseLost(streams::leaseLost);
   }
@@ -128,7 +129,7 @@ final class Lane {
     String path = new QueryStringDecoder(request.uri()).rawPath();
     // Only the API shows that clients have come: a balancer may check a page in place of /readyz.
     if (path.startsWith("/v1/")) {
-      wayIn.visitedFrom(channel.remoteAddress(), () -> api().isStaff(request));
+      wayIn.visitedFrom(channel.remoteAddress(), () -> api().isBidder(request));
     }
     failIfDraining(path);
     switch (path) {
@@ -219,7 +220,7 @@ final class Lane {
 
   /** Does for a plain bid what {@link #handle} would. */
   void place(SocketChannel channel, Caller caller, BidRequest bid, BidReply reply) {
-    wayIn.visitedFrom(channel.remoteAddress(), () -> false);
+    wayIn.visitedFrom(channel.remoteAddress(), () -> true);
     long start = System.nanoTime();
     BidReply timed =
         (status, json) -> {

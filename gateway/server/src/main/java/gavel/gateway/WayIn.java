@@ -60,18 +60,25 @@ final class WayIn {
     report(lane);
   }
 
-  /**
-   * Call on a client's request. One that came round the balancer says nothing of that, and staff go
-   * round one that is down.
-   */
-  void visitedFrom(InetSocketAddress peer, BooleanSupplier isStaff) {
+  /** Call on a client's request, or on a sign-in on a stream. */
+  void visitedFrom(InetSocketAddress peer, BooleanSupplier isBidder) {
     if (balancerIsDown) {
-      if (balancer.isAt(peer) || (mayBeBalancer(peer) && !isStaff.getAsBoolean())) {
+      if (showsAWayIn(peer, isBidder)) {
         visited.set(true);
       }
-    } else if (stage.get() == Stage.JOINING && mayBeBalancer(peer)) {
+    } else if (stage.get() == Stage.JOINING && showsAWayIn(peer, isBidder)) {
       move(Stage.JOINING, Stage.OPEN);
     }
+  }
+
+  /**
+   * Staff go round a balancer that passes nobody, and their pages send requests with no token. So
+   * if one checks this gateway and its address is not known, only a bidder counts.
+   */
+  private boolean showsAWayIn(InetSocketAddress peer, BooleanSupplier isBidder) {
+    return balancer.networks().isEmpty()
+        ? balancer.checks() == null || isBidder.getAsBoolean()
+        : balancer.isAt(peer);
   }
 
   /** Call on a connection to the {@link CheckPort}. */

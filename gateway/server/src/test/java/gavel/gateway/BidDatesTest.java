@@ -193,6 +193,21 @@ class BidDatesTest extends GatewayFixture {
   }
 
   @Test
+  void soIsAWatchThatGoesOn() throws Exception {
+    watching(bidder("a"), "1");
+    do {
+      time.passForRequests(Duration.ofMillis(200));
+      Thread.sleep(10);
+    } while (owner.watermark().getSalesInUseCount() > 0);
+
+    time.passForStreams(Duration.ofSeconds(5));
+
+    while (!owner.watermark().getSalesInUseList().contains("s")) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
   void aBidOvertakesAnotherHousesWrites() throws Exception {
     String theirs = TOKENS.issue("another", "kit", Role.CLERK, Duration.ofHours(1));
     String write = clerksBid().replaceFirst("Bearer .*", "Bearer " + theirs);

@@ -80,7 +80,7 @@ class WayInTest extends GatewayFixture {
       if (checksReturn) {
         checkAfterASecond(checks);
       } else {
-        get("/v1/gateways");
+        getAsABidder();
       }
     } while (!owner.hasAWayIn());
   }
@@ -102,16 +102,40 @@ class WayInTest extends GatewayFixture {
     }
   }
 
-  /** An open bug: a staff page's first request bears no token, so it looks like a bidder's. */
+  /** A page's first request bears no token, and nor does a stream's handshake. */
+  @Test
+  void norDoesAStaffPageThatGoesRoundAnUnnamedOne() throws Exception {
+    loseTheBalancer();
+    for (int step = 0; step < 70; step++) {
+      assertThat(get("/v1/gateways")).isEqualTo("200");
+      get("/v1/stream");
+      passASecond();
+      assertThat(owner.hasAWayIn()).isFalse();
+    }
+  }
+
+  @Test
+  void biddersWhoOnlyUseStreamsShowThatItsChecksWereTurnedOff() throws Exception {
+    loseTheBalancer();
+    do {
+      bidder("ann").close();
+    } while (!owner.hasAWayIn());
+  }
+
+  /** An open bug: nothing tells it from a request that came through the balancer. */
   @Test
   @Tag("known-limit")
-  void aStaffPageThatGoesRoundADeadUnnamedBalancerStillCounts() throws Exception {
-    loseTheBalancer();
-    String clerk = TOKENS.issue("h", "kit", Role.CLERK, Duration.ofHours(1));
-    do {
-      assertThat(get("/v1/gateways")).isEqualTo("200");
-      get(socket(), "/v1/gateways", "Authorization: Bearer " + clerk + "\r\n");
-    } while (!owner.hasAWayIn());
+  void aRequestThatBypassesAnUnnamedBalancerStillCounts() throws Exception {
+    InetSocketAddress door = gateway.address();
+    get(
+        new Socket(door.getAddress(), door.getPort(), InetAddress.ofLiteral("127.0.0.2"), 0),
+        "/v1/gateways");
+    awaitWayIn(true);
+  }
+
+  private void getAsABidder() throws IOException {
+    String bidder = TOKENS.issue("h", "ann", Role.BIDDER, Duration.ofHours(1));
+    get(socket(), "/v1/gateways", "Authorization: Bearer " + bidder + "\r\n");
   }
 
   /** Returns the address that it used to check. */
@@ -120,7 +144,7 @@ class WayInTest extends GatewayFixture {
     InetSocketAddress checks = gateway.address();
     balancer = balancer.checking(checks);
     restart(config(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null));
-    get("/v1/gateways");
+    getAsABidder();
     for (int step = 0; step < 12; step++) {
       checkAfterASecond(checks);
     }

@@ -174,9 +174,13 @@ public final class Api implements AutoCloseable {
       return hasToken(head, role -> role != Role.BIDDER);
     }
 
+    public boolean isBidder(HttpRequest head) {
+      return hasToken(head, Role.BIDDER::equals);
+    }
+
     /** Whether it is a bid or a registration that would be routed at once, as one command. */
     public boolean isBiddersCommand(HttpRequest head) {
-      return hasToken(head, Role.BIDDER::equals) && (isBid(head) || isRegistration(head));
+      return isBidder(head) && (isBid(head) || isRegistration(head));
     }
 
     /** Whether a later bid's answer may depend on this write, as it cannot on a viewer's. */

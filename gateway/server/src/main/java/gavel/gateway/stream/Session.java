@@ -283,6 +283,7 @@ final class Session {
     if (who != null && who.role() == Role.BIDDER) {
       bidder =
           lane.bidders.signIn(new Bidders.Id(who.house(), who.name()), screen, lane.loop.nanos());
+      socket.bidderSignedIn();
     } else {
       bidder = null;
     }

@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.ByteArrayOutputStream;
+import java.net.InetSocketAddress;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -347,6 +348,12 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   void visitSales() {
     if (session.isBidder()) {
       screen.forEachSale(lane.router::visit);
+    }
+  }
+
+  void bidderSignedIn() {
+    if (channel.remoteAddress() instanceof InetSocketAddress peer) {
+      lane.onBidder.accept(peer);
     }
   }
 

@@ -25,11 +25,13 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 
 /** One lane's WebSockets, and all that they share. Used only on the lane's loop. */
 public final class Streams {
@@ -78,6 +80,8 @@ public final class Streams {
   /** The one checked longest ago comes first. */
   private final SequencedSet<Socket> sockets = new LinkedHashSet<>();
 
+  Consumer<InetSocketAddress> onBidder = _ -> {};
+
   private double checksOwed;
   private long revocationsTold;
   private Topic lastLot = Topic.getDefaultInstance();
@@ -111,9 +115,12 @@ public final class Streams {
             .build();
     loop.every(TICK_MILLIS, this::tick);
     loop.steadily(TICK_MILLIS, beats::tick);
-    if (router.hasCell()) {
-      loop.every(Deadlines.REVISIT, () -> sockets.forEach(Socket::visitSales));
-    }
+    loop.every(Deadlines.REVISIT, () -> sockets.forEach(Socket::visitSales));
+  }
+
+  /** Sets what hears the peer of each stream on which a bidder signs in. */
+  public void onBidder(Consumer<InetSocketAddress> listener) {
+    onBidder = listener;
   }
 
   /**
