@@ -41,7 +41,7 @@ class NewKeyApiTest extends ApiFixture {
 
   private volatile JWKSet published = new JWKSet();
   private HttpServer provider;
-  private Tokens trusting;
+  private Tokens trusting = tokens;
   private ECKey newKey;
   private String token;
   private String forged;
