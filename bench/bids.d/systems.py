@@ -57,18 +57,20 @@ def gavel(rig: Rig, launcher: Path, witness: str) -> float:
     subprocess.run([launcher, "secrets", "secrets"], check=True, stdout=subprocess.DEVNULL)
     secrets = "--secrets=secrets"
     ledgers = [f"127.0.0.1:{port + 100 + n}" for n in range(3)]
-    founders = ",".join(f"l{n}={address}" for n, address in enumerate(ledgers))
+    seeds = ",".join(ledgers)
     accounts = f"127.0.0.1:{port + 99}"
     began = time.monotonic()
     rig.spawn("accounts", 4, launcher, "accounts", secrets, f"--listen={accounts}", "--data=books")
     for n, address in enumerate(ledgers):
         options = (
-            f"--name=l{n} --listen={address} --data=l{n} --found={founders} --witness={witness}/l{n} "
+            f"--name=l{n} --listen={address} --data=l{n} --seed={seeds} --witness={witness}/l{n} "
             f"--monitor=127.0.0.1:{port + 150 + n} --accounts=http://{accounts}/v1/settlements"
         )
         rig.spawn(f"replica{n}", n, launcher, "ledger", secrets, *options.split())
-    options = f"--listen=127.0.0.1:{port} --ledger={','.join(ledgers)} --max-bid-rate=5000"
+    options = f"--listen=127.0.0.1:{port} --ledger={seeds} --max-bid-rate=5000"
     rig.spawn("gateway", 3, launcher, "gateway", secrets, *options.split())
+    init = [str(launcher), "init", secrets, f"--ledger={seeds}"]
+    subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
     for each in port + 150, port + 151, port + 152, port:
         call(each, "GET", "/readyz")
     ready = time.monotonic() - began

@@ -43,12 +43,15 @@ class Machine:
         command = [self.recall("launcher"), *map(str, words)]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
+    def is_new(self) -> bool:
+        return "0.4.0" not in self.gavel("--version")
+
     def install(self, launcher: Path, gateway_options: list[str]) -> None:
         self.remove()
         self.work.mkdir(parents=True)
         self.witness.mkdir()
         (self.work / "launcher").write_text(str(launcher))
-        is_new = "0.4.0" not in self.gavel("--version")
+        is_new = self.is_new()
         if is_new and self.role in ("ledger", "gateway"):
             self.gavel("prepare")
         for name in ("ca", "metrics-token"):
@@ -89,7 +92,14 @@ class Machine:
         }
 
     def found(self) -> None:
-        self.start("--found", ",".join(f"{name}={name}:{LEDGER_PORT}" for name in self.founders))
+        if not self.is_new():
+            named = (f"{name}={name}:{LEDGER_PORT}" for name in self.founders)
+            self.start("--found", ",".join(named))
+            return
+        self.start()
+        if self.host == self.founders[0]:
+            seeds = ledger_addresses(self.founders)
+            self.gavel("init", "--ledger", seeds, "--secrets", self.secrets)
 
     def start(self, *more: str) -> None:
         command = [self.recall("launcher"), str(self.role), f"@{self.work / 'options'}", *more]

@@ -83,7 +83,7 @@ def cluster(rig: Rig) -> Iterator[Cluster]:
     books = ("--listen", accounts, "--data", rig.work / "accounts")
     nodes = [Server(rig.port + 20, [rig.launcher, "accounts", *books, *secrets])]
     gateways = [servers.gateway(rig, LOOPBACK, rig.port + i) for i in (21, 22)]
-    founders = ",".join(f"l{i}={address}" for i, address in enumerate(rig.ledgers))
+    seeds = ",".join(rig.ledgers)
     with ExitStack() as stack:
         witness = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
         for i, address in enumerate(rig.ledgers):
@@ -93,16 +93,12 @@ def cluster(rig: Rig) -> Iterator[Cluster]:
                 *(rig.launcher, "ledger", "--name", f"l{i}", "--listen", listen),
                 *("--advertise", address),
                 *("--data", rig.work / f"l{i}", "--witness", witness, *secrets),
-                *(
-                    "--found",
-                    founders,
-                    "--accounts",
-                    f"http://{accounts}/v1/settlements",
-                ),
+                *("--seed", seeds, "--accounts", f"http://{accounts}/v1/settlements"),
             ]
             nodes.append(Server(port, ledger))
         for node in nodes + gateways:
             stack.enter_context(logged(rig, rig.other_cpus, node))
+        gavel(rig, "init", "--ledger", seeds, *secrets)
         urls = [f"http://{LOOPBACK}:{gateway.port}" for gateway in gateways]
         for url in urls:
             await_ready(url)

@@ -54,12 +54,12 @@ class Actions:
         self._filler = site.disk / "filler"
         self._backup = site.work / "backup"
 
-    def start(self, founding: bool = False) -> str:
+    def start(self) -> str:
         (self._site.witness / self._node).mkdir(parents=True, exist_ok=True)
         names = [self._node, "tap"] if self._node == ACCOUNTS else [self._node]
         stopped = [name for name in names if not self._processes.pid(name)]
         for name in stopped:
-            self._processes.spawn(name, self._site.command(name, founding))
+            self._processes.spawn(name, self._site.command(name))
         return "started" if stopped else "already running"
 
     def kill(self) -> None:
@@ -198,6 +198,18 @@ class Actions:
         status = self._status()
         behind = [node["name"] for node in status["nodes"] if not node["caught_up"]]
         return "healthy" if status["healthy"] else f"not healthy; behind: {behind}"
+
+    def found(self) -> None:
+        """Other machines may still be starting their ledgers."""
+        give_up = time.monotonic() + PATIENCE_S
+        while True:
+            try:
+                _run(self._site.operator("init"))
+                break
+            except RuntimeError:
+                if time.monotonic() > give_up:
+                    raise
+        self.await_health()
 
     def await_health(self) -> None:
         give_up = time.monotonic() + PATIENCE_S

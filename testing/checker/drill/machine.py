@@ -25,12 +25,12 @@ AFTERMATH_S = 120
 
 
 def found(site: Site) -> None:
-    """Starts this machine's nodes for the first time. The client waits for a healthy cluster."""
+    """Starts this machine's nodes for the first time. The client founds the cluster."""
     for node in site.here:
         if node != CLIENT:
-            Actions(site, node).start(founding=True)
+            Actions(site, node).start()
     if CLIENT in site.here:
-        Actions(site, CLIENT).await_health()
+        Actions(site, CLIENT).found()
 
 
 class Machine:

@@ -63,7 +63,7 @@ class Site:
     def url(self, node: str) -> str:
         return f"http://{self.address(node)}"
 
-    def command(self, node: str, founding: bool) -> list[object]:
+    def command(self, node: str) -> list[object]:
         if node == "tap":
             relay = ["--listen", self.address(node), "--accounts", self.url(ACCOUNTS)]
             return [*AUDIT, "tap", self.out, *relay, "--lose-replies-while", self.losing_replies]
@@ -75,10 +75,7 @@ class Site:
             return [*line, "--name", node, "--ledger", self._seeds, "--plain-http"]
         line += ["--name", node, "--data", self.disk / node, "--witness", self.witness / node]
         line += ["--seed", self._seeds, "--accounts", f"{self.url('tap')}/v1/settlements"]
-        if founding:
-            members = ",".join(f"{name}={self.address(name)}" for name in self.ledgers)
-            line += ["--found", members, "--replicas", len(self.ledgers)]
-        return line
+        return [*line, "--replicas", len(self.ledgers)]
 
     def operator(self, *words: object) -> list[object]:
         return [self.release, *words, "--ledger", self._seeds, "--secrets", self.secrets]

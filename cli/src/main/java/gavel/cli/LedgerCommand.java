@@ -67,7 +67,7 @@ final class LedgerCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "NAME=HOST:PORT",
       description =
-          "Found a cluster of these nodes, as 'gavel init' does. Give it on their first start only.")
+          "Seeds that include this node. Only a lone one, with --replicas 1 on loopback, founds a cluster without 'gavel init'.")
   List<String> founders = new ArrayList<>();
 
   @Option(
@@ -253,13 +253,13 @@ final class LedgerCommand implements Callable<Integer> {
           "--found does not list " + name + "; a node that joins takes --seed");
     }
     if (seeds.isEmpty() && founding.isEmpty()) {
-      throw new CommandFailure(
-          "give --seed to join a cluster or to wait for 'gavel init', or --found to start a new one");
+      throw new CommandFailure("give --seed to join a cluster or to wait for 'gavel init'");
     }
     List<Node> known = seeds.isEmpty() ? founding : nodes(seeds);
     // A new machine has no notes, and cannot tell its first start from one in place of a lost
-    // founder. Only a trial with one replica on loopback does without an operator's word.
-    if (founding.size() == 1 && (replicas > 1 || !listen.getAddress().isLoopbackAddress())) {
+    // founder. Only a trial of one node and one replica on loopback does without an operator's
+    // word.
+    if (founding.size() > 1 || replicas > 1 || !listen.getAddress().isLoopbackAddress()) {
       founding = List.of();
     }
     return new Settings(

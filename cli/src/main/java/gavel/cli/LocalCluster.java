@@ -108,7 +108,7 @@ public final class LocalCluster {
   private List<String> optionsForAnEmptyLedger() throws IOException {
     List<Node> ledgers = file.nodes(Role.LEDGER);
     if (!file.formed()) {
-      return List.of("--found", NodeConfig.named(ledgers));
+      return List.of();
     }
     return RestoredFolder.restoredAs(folder.dataDir(ledgers.getFirst().name()))
         .map(id -> List.of("--join", id))

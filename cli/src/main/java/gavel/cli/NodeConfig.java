@@ -38,7 +38,7 @@ final class NodeConfig {
   }
 
   /** The ledgers as NAME=HOST:PORT, with commas. */
-  static String named(List<Node> ledgers) {
+  private static String named(List<Node> ledgers) {
     return ledgers.stream().map(node -> node.name() + "=" + node.address()).collect(joining(","));
   }
 

@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.cli.operator.FoundingOrder;
 import gavel.gateway.auth.Tokens;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,17 +51,17 @@ final class PrepareCommand implements Callable<Integer> {
     List<String> free = freeAddresses(6);
     String accounts = free.get(3);
     String gateway = free.get(4);
-    String founders = "--found=a=%s,b=%s,c=%s".formatted(free.get(0), free.get(1), free.get(2));
+    String ledgers = String.join(",", free.subList(0, 3));
     start(false, "accounts --secrets=secrets --data=books --listen=" + accounts);
     var recorded = new ArrayList<Process>();
     for (String name : List.of("a", "b", "c")) {
       String options =
-          "ledger --secrets=secrets --witness=. --name=%s --data=%s --listen=%s %s --accounts=%s"
+          "ledger --secrets=secrets --witness=. --name=%s --data=%s --listen=%s --seed=%s --accounts=%s"
               .formatted(
                   name,
                   name,
                   free.get(name.charAt(0) - 'a'),
-                  founders,
+                  ledgers,
                   "http://" + accounts + "/v1/settlements");
       if (recorded.isEmpty()) {
         recorded.add(start(true, options + " --monitor=" + free.get(5)));
@@ -71,7 +73,14 @@ final class PrepareCommand implements Callable<Integer> {
         start(
             true,
             "gateway --secrets=secrets --tls-name=localhost --no-balancer --lanes=1 --max-bid-rate=100000 --max-request-rate=100000 --listen=%s --ledger=%s"
-                .formatted(gateway, String.join(",", free.subList(0, 3)))));
+                .formatted(gateway, ledgers)));
+    var founders =
+        Stream.of("a", "b", "c")
+            .map(name -> FoundingOrder.founder(name, free.get(name.charAt(0) - 'a')))
+            .toList();
+    try (var order = new FoundingOrder(founders, secrets)) {
+      await("the ledgers to found a cluster", () -> order.repeat().isPresent());
+    }
     await("the ledgers to serve", new ApiClient("http://" + free.get(5), ""));
     await("the gateway to serve", new ApiClient("https://" + gateway, "").trusting(authority));
 
@@ -115,9 +124,12 @@ final class PrepareCommand implements Callable<Integer> {
   }
 
   private void await(String what, ApiClient node) throws InterruptedException {
+    await(what, () -> node.get("/readyz").ok());
+  }
+
+  private void await(String what, Poll.Condition done) throws InterruptedException {
     Poll.Condition anyStopped = () -> !started.stream().allMatch(Process::isAlive);
-    if (!Poll.until(LONGEST_STEP, () -> anyStopped.holds() || node.get("/readyz").ok())
-        || anyStopped.holds()) {
+    if (!Poll.until(LONGEST_STEP, () -> anyStopped.holds() || done.holds()) || anyStopped.holds()) {
       throw new CommandFailure("gave up waiting for " + what);
     }
   }

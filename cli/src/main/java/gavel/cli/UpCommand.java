@@ -2,6 +2,7 @@ package gavel.cli;
 
 import gavel.cli.ClusterFile.Node;
 import gavel.cli.ClusterFile.Role;
+import gavel.cli.operator.FoundingOrder;
 import gavel.storage.LedgerProcess;
 import java.io.Closeable;
 import java.io.IOException;
@@ -97,6 +98,9 @@ final class UpCommand implements Callable<Integer> {
     launch(cluster, processes, stopped);
 
     try (var readiness = new Readiness(folder, owned)) {
+      if (isNew) {
+        found(cluster, processes, readiness);
+      }
       await(cluster, processes, "the ledgers to serve", readiness::ledgersServe);
       cluster.markFormed();
       await(cluster, processes, "the gateways and the accounts receiver", readiness::othersServe);
@@ -116,6 +120,19 @@ final class UpCommand implements Callable<Integer> {
       await(cluster, processes, "the demo sales", demo::install);
     }
     return cluster.file();
+  }
+
+  private void found(LocalCluster cluster, NodeProcesses processes, Readiness readiness)
+      throws IOException, InterruptedException {
+    var founders =
+        cluster.file().nodes(Role.LEDGER).stream()
+            .map(node -> FoundingOrder.founder(node.name(), node.address()))
+            .toList();
+    try (var order = new FoundingOrder(founders, folder.secrets())) {
+      // The second check fails at once if a ledger is held, and says why.
+      Poll.Condition founded = () -> order.repeat().isPresent() || readiness.ledgersServe();
+      await(cluster, processes, "the ledgers to found a cluster", founded);
+    }
   }
 
   private void launch(LocalCluster cluster, NodeProcesses processes, List<Node> nodes)

@@ -38,6 +38,22 @@ class InitIT extends SingleLedgers {
         .startsWith("gavel: the data folder belongs to cluster " + id);
   }
 
+  /**
+   * Their first start looks just like one on new machines, in place of a cluster that has grown.
+   */
+  @Test
+  void severalFoundersFoundOnlyAtAnOperatorsCommand() throws Exception {
+    String founders = "--found=l0=%s,l1=%s".formatted(address(0), address(1));
+    for (int node = 0; node < 2; node++) {
+      ProcessBuilder command = ledger(node, "disk " + node);
+      command.command().add(founders);
+      launch(command, "disk " + node);
+    }
+    assertThat(awaitStatus("run gavel init", "Cluster ")).contains("run gavel init");
+
+    operate("init").succeeded();
+  }
+
   private void start(int node, String disk) throws IOException {
     launch(ledger(node, disk), disk);
   }

@@ -116,7 +116,7 @@ class MistakesIT {
             --accounts http://127.0.0.1:%d/
             """
                 .formatted(temp.resolve("data"), secrets, FreePorts.range()));
-    gavel("ledger", "@" + options).failedWithOneLine("--found to start a new one");
+    gavel("ledger", "@" + options).failedWithOneLine("give --seed to join a cluster");
   }
 
   @Test

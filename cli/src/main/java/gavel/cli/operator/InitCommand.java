@@ -3,11 +3,9 @@ package gavel.cli.operator;
 import gavel.cli.CommandFailure;
 import gavel.cli.Poll;
 import gavel.cli.Secrets;
-import gavel.ports.Affiliations;
 import gavel.ports.Canvass;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
-import gavel.protocol.directory.Init;
 import gavel.protocol.directory.Inspect;
 import gavel.protocol.directory.NodeRecord;
 import java.io.IOException;
@@ -49,8 +47,6 @@ public final class InitCommand implements Callable<Integer> {
       description = "The cluster's secrets, as written by 'gavel secrets'.")
   Path secretsFile;
 
-  private Canvass last = new Canvass(List.of(), List.of());
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     Secrets secrets = Secrets.read(secretsFile);
@@ -60,12 +56,12 @@ public final class InitCommand implements Callable<Integer> {
               .formatted(secretsFile, secrets.pinnedCluster()));
     }
     try (Ledgers ledgers = Ledgers.ofNoCluster(addresses, secrets.cluster())) {
-      Init.Builder init =
-          Init.newBuilder().addAllFounders(emptyNodes(ledgers, addresses, "nothing was founded"));
-      found(ledgers, Ask.newBuilder().setInit(init).build());
+      List<NodeRecord> founders = emptyNodes(ledgers, addresses, "nothing was founded");
+      try (var order = new FoundingOrder(founders, addresses, secrets)) {
+        String id = found(ledgers, order);
+        spec.commandLine().getOut().printf("Founded cluster %s.%n%s%n", id, Secrets.howToPin(id));
+      }
     }
-    String id = last.agreed().orElseThrow().getId();
-    spec.commandLine().getOut().printf("Founded cluster %s.%n%s%n", id, Secrets.howToPin(id));
     return 0;
   }
 
@@ -106,19 +102,17 @@ public final class InitCommand implements Callable<Integer> {
     return List.copyOf(nodes);
   }
 
-  /** It repeats its word, which a node forgets when the link closes. */
-  private void found(Ledgers ledgers, Ask init) throws InterruptedException {
+  private String found(Ledgers ledgers, FoundingOrder order) throws InterruptedException {
+    var id = new AtomicReference<String>();
     Poll.Condition allJoined =
         () -> {
-          addresses.forEach(address -> ledgers.ask(address, init).join());
-          last = ledgers.canvass();
-          return last.silent().isEmpty()
-              && last.agreed().isPresent()
-              && last.replies().stream().allMatch(it -> Affiliations.isMember(it.affiliation()));
+          order.repeat().ifPresent(id::set);
+          return id.get() != null;
         };
     if (!Poll.until(TIMEOUT, allJoined)) {
       throw new CommandFailure("not every node has joined a new cluster" + reasons(ledgers));
     }
+    return Objects.requireNonNull(id.get());
   }
 
   private String reasons(Ledgers ledgers) {
