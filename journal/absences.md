@@ -9,7 +9,7 @@ The witness holds the time at which it last ran, so the count goes on across a r
 This replaces the rule about a node's own pauses. That looked for a gap in the restored machine's clocks, which a hypervisor need not show. The new one also uses the clock of the peer, which was never put back.
 
 **Cost.** With one of three ledgers lost, a second that is down for 10 s stops the shard until the third returns or an operator vouches. A reboot or a pause already did. A supervisor's restart of a crashed process is quicker, and does not.
-Fellows that ran all along [now excuse an absence](bugs/long-stop-beside-a-dead-node.md), so this takes both being away.
+Fellows that ran all along [now excuse an absence](bugs/long-stop-beside-a-dead-node.md), as do [those that a working group has taken back since](bugs/restarts-in-turn-stopped-all.md), so this takes both being away.
 Each peer's message costs a write of eight bytes to mapped memory.
 
 | Tried or considered | Verdict |

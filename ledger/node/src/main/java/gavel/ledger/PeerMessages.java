@@ -5,6 +5,7 @@ import gavel.directory.Agent;
 import gavel.ledger.closing.WallClocks;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.ElectionTimeout;
+import gavel.ledger.peers.Absences;
 import gavel.ledger.peers.Namesakes;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.peers.Vetting;
@@ -87,11 +88,12 @@ final class PeerMessages {
   /** Takes how late this node's own tick has come. */
   void ticked(long lateMillis) {
     checkForAbsence();
+    vetting.noteReturn(this::groups);
     stalled(lateMillis);
   }
 
   private void checkForAbsence() {
-    switch (vetting.checkForAbsence(this::fellowVoters)) {
+    switch (vetting.checkForAbsence(this::groups)) {
       case ASK_FELLOWS -> peers.closeAll();
       case DISTRUST_DISK -> distrustDisk();
       case NONE -> {}
@@ -106,11 +108,15 @@ final class PeerMessages {
     return vetting.isInQuestion();
   }
 
-  private List<List<String>> fellowVoters() {
-    return replicas.all().stream()
-        .map(replica -> replica.raft().membership().getVotersList())
-        .map(voters -> voters.stream().filter(voter -> !voter.equals(name)).toList())
-        .toList();
+  private List<Absences.Group> groups() {
+    return replicas.all().stream().map(replica -> group(replica.raft())).toList();
+  }
+
+  private Absences.Group group(Raft raft) {
+    List<String> voters = raft.membership().getVotersList();
+    return new Absences.Group(
+        voters.stream().filter(voter -> !voter.equals(name)).toList(),
+        raft.proven() && raft.leader() != null);
   }
 
   private void distrustDisk() {

@@ -116,6 +116,46 @@ class AbsenceTest {
     site.assertNothingIsLost();
   }
 
+  /** Each is killed as the last is started, so that one never hears it go. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void slowRestartsInTurnNeedNoVouch(int seed) {
+    var site = new Site(seed, 3).founded().bid();
+    Machine last = site.c;
+    last.stop(true);
+    site.world.run(2 * A_WHILE_MILLIS);
+    for (Machine next : List.of(site.a, site.b, site.c, site.a)) {
+      next.stop(true);
+      last.start();
+      assertGoesOn(site, last);
+      site.bid();
+      last = next;
+    }
+    site.assertNothingIsLost();
+  }
+
+  /** For all that C knows, A ran on with B and was then put back to where it says that it left. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFellowThatRestartedBehindACutExcusesNobody(boolean reachesTheThird) {
+    var site = new Site(0, 3).founded().bid();
+    List<String> far = reachesTheThird ? List.of(site.a.name) : List.of(site.a.name, site.b.name);
+    List<String> near = List.of(site.c.name);
+    var cuts = List.of(new SimNetwork.Cut(near, far), new SimNetwork.Cut(far, near));
+    site.c.stop(true);
+    cuts.forEach(site.cluster.network::cut);
+    site.c.start();
+    site.world.run(A_WHILE_MILLIS);
+    site.a.stop(true);
+    site.world.run(2 * A_WHILE_MILLIS);
+    site.b.stop(true);
+    cuts.forEach(site.cluster.network::mend);
+    site.a.start();
+
+    site.assertNothingIsProvenOn(site.a);
+    site.assertNothingIsLost();
+  }
+
   @Test
   void aSecondPauseDoesNotUseUpTheTimeForAnswers() {
     var site = new Site(0, 3).founded().bid();

@@ -6,7 +6,6 @@ import gavel.protocol.wire.PeerHeartbeat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -60,11 +59,9 @@ public final class Vetting {
   /**
    * Call at each tick, and before each message. If the disk is to be distrusted, a new generation
    * has begun.
-   *
-   * @param fellows the other voters of each shard that this node holds
    */
-  public Absences.Step checkForAbsence(Supplier<List<List<String>>> fellows) {
-    Absences.Step step = absences.advance(fellows);
+  public Absences.Step checkForAbsence(Supplier<List<Absences.Group>> groups) {
+    Absences.Step step = absences.advance(groups);
     if (step == Absences.Step.DISTRUST_DISK) {
       generations.beginAfter(generations.of(self));
       LOG.warn("this node has not run for a while, so this disk must be proven again");
@@ -74,6 +71,11 @@ public final class Vetting {
       absences.tellWitness();
     }
     return step;
+  }
+
+  /** Call at each tick, after {@link #checkForAbsence}. */
+  public void noteReturn(Supplier<List<Absences.Group>> groups) {
+    absences.noteReturn(groups);
   }
 
   /** Whether this node is back from an absence, and its fellows have yet to say what they saw. */
@@ -92,6 +94,7 @@ public final class Vetting {
     heartbeat.setYourProgress(generations.progressOf(to));
     generations.clocks().least(to).ifPresent(heartbeat::setYourClock);
     absences.leftAt(to).ifPresent(heartbeat::setYouLeftAt);
+    absences.backFor(to).ifPresent(heartbeat::setBackFor);
   }
 
   /** Notes the sender's own generation, even if nothing else that it says is believed yet. */
@@ -137,11 +140,7 @@ public final class Vetting {
   private void noteClocks(String peer, PeerHeartbeat heartbeat) {
     // Any other may have been waiting in a link since before the absence.
     if (heartbeat.hasYourClock()) {
-      absences.answered(
-          peer,
-          heartbeat.hasYouLeftAt()
-              ? OptionalLong.of(heartbeat.getYouLeftAt())
-              : OptionalLong.empty());
+      absences.answered(peer, heartbeat);
     }
     if (heartbeat.hasClock()
         && heartbeat.getGenerationsOrDefault(peer, 0) == generations.of(peer)) {
