@@ -39,7 +39,7 @@ In one run of each, a bid at -3 s bought the lot. It closed 19 to 35 s after its
 are right. A reading that took a second to come is dropped, so that a stall does not look like a slow clock. A watermark grows by 19 bytes.
 The cost to a storm was not measured; a bid does no more work.
 
-**What remains.** Only a majority exposes a wrong quorum, so with three ledgers it takes two gateways. An error under 2 s is not noticed. Ledgers that start with wrong clocks before any gateway is
-heard take the step, and the shard must stand still for as long as the error once they are corrected.
+**What remains.** Only a majority exposes a wrong quorum, so with three ledgers it takes two gateways. An error under 2 s is not noticed. Ledgers that start with wrong clocks and [own shards before the gateways are
+heard](bugs/fast-clocks-at-a-start.md) take the step, and the shard must stand still for as long as the error once they are corrected.
 
 **Tests.** The simulator's `WrongClocksTest`, three of whose cases fail if the majority is ignored, `ShardClockTest` and `WallClocksTest`.

@@ -7,6 +7,7 @@ import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +64,33 @@ class WrongClocksTest extends ClosingLot {
     closed();
     assertThat(whileStanding).singleElement().matches(Result::hasReceipt);
     assertThat(inTime).singleElement().matches(Result::hasReceipt);
+  }
+
+  /** The ledgers hear each other before the gateways have dialled them again. */
+  @Test
+  void ledgersThatRebootWithFastClocksHoldClosesUpOnlyUntilTheyAreCorrected() {
+    rebootAnHourFastAndHearGatewaysAfter(500);
+
+    assertThat(lotAt(30_000).getView().getStatus()).isEqualTo(LotStatus.PASSED);
+  }
+
+  /** They find just what they would after an hour's outage of the whole site. */
+  @Test
+  @Tag("known-limit")
+  void fastLedgersThatBeginWithNoGatewayTakeTheStep() {
+    rebootAnHourFastAndHearGatewaysAfter(5000);
+
+    assertThat(lotAt(30_000).getView().getEndsAt()).isGreaterThan(end + HOUR);
+  }
+
+  private void rebootAnHourFastAndHearGatewaysAfter(long millis) {
+    open(0);
+    List<Machine> ledgers = cluster.machines;
+    at(-12_900, () -> ledgers.forEach(machine -> machine.stop(false)));
+    at(-12_500, () -> stepLedgers(2, HOUR));
+    cutGateways(ledgers.stream().map(it -> it.name).toList(), -12_100, -12_000 + millis);
+    at(-12_000, () -> ledgers.forEach(Machine::start));
+    at(-4000, () -> stepLedgers(2, 0));
   }
 
   @ParameterizedTest

@@ -1,13 +1,14 @@
 package gavel.ledger.closing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
 /**
- * A shard's time on one replica. It runs on the monotonic clock and never goes back. It steps
- * forward only when a quorum of wall clocks says that it is behind, and runs slow only while a
- * quorum says that it is ahead, so a minority of wrong clocks cannot move it.
+ * A shard's time on one replica. It runs on the monotonic clock, and once in use it never goes
+ * back. It steps forward only when a quorum of wall clocks says that it is behind, and runs slow
+ * only while a quorum says that it is ahead, so a minority of wrong clocks cannot move it.
  *
  * <p>The quorum itself is checked against the {@link WallClocks#majority} of all clocks, gateways'
  * included. That can stop this clock, but never advance it. While the two disagree nobody knows the
@@ -24,10 +25,16 @@ public final class ShardClock {
 
   private static final long WRONG_MILLIS = WallClocks.WRONG_MILLIS;
 
+  /** A node that starts hears its fellows before the running gateways have dialled it again. */
+  private static final long PROVISIONAL_MILLIS = 2 * Deadlines.RELINK;
+
   private final Loop loop;
   private final ClockSteps steps = new ClockSteps();
   private boolean set;
   private long offset;
+
+  /** Until then the majority can still undo the first setting, unless an owner has used it. */
+  private long provisionalUntil;
 
   /** The readings that this clock was set from, for as long as they do not settle the time. */
   private long[] doubtful = {};
@@ -105,6 +112,10 @@ public final class ShardClock {
     if (!set) {
       offset = vetoed ? majority.orElseThrow() : atLeast;
       set = true;
+      provisionalUntil = now + PROVISIONAL_MILLIS;
+    } else if (vetoed && now < provisionalUntil) {
+      offset = majority.orElseThrow();
+      latest = 0;
     } else if (offset < atLeast - TOLERANCE_MILLIS && !vetoed) {
       steps.add(atLeast - offset, now);
       offset = atLeast;
@@ -128,6 +139,7 @@ public final class ShardClock {
    * clocks disagree and this one was set by the slowest, the stamp can show that to be wrong.
    */
   public void continueFrom(long stamp) {
+    provisionalUntil = Long.MIN_VALUE;
     long stamped = stamp - loop.millis();
     long plausible =
         Arrays.stream(doubtful).filter(each -> each > stamped - WRONG_MILLIS).min().orElse(stamped);
