@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts the records and the nodes' own words together into one picture of the cluster. */
 public final class Overview {
+  /** A follower with more entries to apply could not take over at once. */
+  private static final long MAX_UNAPPLIED = 256;
+
   private Overview() {}
 
   /** The running ledger nodes and gateways of an older release. */
@@ -104,6 +107,7 @@ public final class Overview {
                   own ->
                       own.getShard() == shard.getShard()
                           && own.getProven()
+                          && own.getCommit() - own.getApplied() <= MAX_UNAPPLIED
                           && own.getFencingToken() == owner.getFencingToken()
                           && own.getLeader().equals(owner.getLeader()));
       if (!agrees || !Shards.current(owner, name)) {
