@@ -13,7 +13,6 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -33,13 +32,12 @@ import picocli.CommandLine.Option;
     description = "Runs one gateway in the foreground.",
     footer = NodeOptions.FOOTER)
 final class GatewayCommand implements Callable<Integer> {
-  private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
-
   private static final int MAX_DRAIN_SECONDS = (int) (Deadlines.LONGEST_DRAIN / 1000);
 
   @Option(
       names = "--name",
-      description = "A name of its own, for leases, logs and metrics. Default: HOST:PORT.")
+      description =
+          "A name of its own, for leases, logs and metrics. Default: HOST:PORT and a mark of the machine.")
   @Nullable String givenName;
 
   @Option(
@@ -189,10 +187,7 @@ final class GatewayCommand implements Callable<Integer> {
           .log("the limit on open files allows fewer connections than --max-connections");
       connections = most;
     }
-    String name =
-        givenName != null
-            ? givenName
-            : Files.readString(HOST_NAME).strip() + ":" + listen.getPort();
+    String name = givenName != null ? givenName : GatewayName.onThisMachine(listen);
     if (!noWarmUp) {
       EagerClasses.initialiseAndCompile();
     }
