@@ -15,6 +15,22 @@ They are deterministic but for chance, so they act alike in both. If they ever s
 For the last row, the plan was to let a member that never stopped stand in for the store. The second test plays that out, by giving the word that ends the wait, and the lot's price falls. C's own disk is current, but C knows nothing of what it missed.
 Its count of the others' syncs does not help either, since the copies are from after it last heard them. So the wait stays.
 
+### The check that a power cut with the store down stops no bid
+
+0.5.0 had a test that cut the power of three ledgers and the store, started the ledgers, and required a receipt. It was replaced when ledgers began to wait for the store. That check was wrong, since it required a lost receipt.
+
+`goingOnAfterAPowerCutThatTakesTheStoreTooWouldLoseAReceipt` shows this with the same seed and steps. It copies the disks at the cut, and starts from those copies twice with the store down. The first start is the old test's.
+A bid gets a receipt between the two. The nodes cannot tell the starts apart, and if they go on at the second, the price falls. A note beside the secrets would not help, since a whole machine goes back with it.
+
+What the old check rightly required is still required:
+
+| Requirement | Test |
+|---|---|
+| No receipt is given in the wait, the status says why, and the bid that waited has its receipt within 3 s of the store's return, with no operator. The old check set no such time | `afterAPowerCutThatTakesTheStoreTooBidsWaitForItOrForAnOperator` |
+| The store is not needed if most machines kept their power, or if only processes stopped | `aPowerCutStopsNoBidIfItSparesMostNodesOrTheStore`, `aLongStopWithNoRebootNeedsNoStore` |
+
+Bids do stop where 0.5.0 took them. That is the price of the fix.
+
 ## Where Gavel goes on
 
 Here a stop in the first run would last until an operator came, and the first run is an everyday fault.
@@ -25,7 +41,7 @@ Here a stop in the first run would last until an operator came, and the first ru
 | C is cut off, A crashes and restarts, and B dies | A ran on with B, and was put back with its memory to a moment after C last heard it. The hypervisor moved its monotonic clock on by all the time that was undone. [More](bugs/restored-with-its-memory.md) | `RestoredMemoryTest.aReturnThatNoClockShowsIsStillBelievedByAPeerThatWasCutOff` |
 | A cluster with no archive loses power, and all its machines return | They are copies of whole machines, notes included, from before other nodes took their shards. Those are silent. [More](bugs/old-disks-of-moved-shard.md) | `old_disks_form_a_second_group.py` |
 | The same | They are copies from before a restore, whose cluster is silent, and the secrets pin no id. [More](bugs/wrong-cluster-believed.md) | `RestoreTest.aGatewayWithNoPinBelievesOldMachinesIfOnlyTheyAnswer` |
-| An operator founds a cluster on new machines | They stand in for lost founders, whose other nodes and gateways are all silent, and the order to found is given again. [More](bugs/wiped-founder-founds-again.md) | |
+| An operator founds a cluster on new machines | They stand in for lost founders, whose other nodes and gateways are all silent, and an operator runs `gavel init` again. [More](bugs/wiped-founders-found-again.md) | |
 
 The first row has no way out, since serving after the loss of a minority is promised. The third and fourth have one: an operator's word after every power cut. That [was tried](bugs/old-disks-of-moved-shard.md#in-060), and no settlement then finishes after a power cut by itself.
 Requiring a pin would not close the fourth, since a whole machine goes back with its pin.

@@ -4,6 +4,7 @@ import static gavel.simulator.ArchivedSale.A_WHILE_MILLIS;
 import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.auction.Result;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,12 +78,18 @@ class ArchivePowerCutTest {
     sale.restartAll();
     assertThat(sale.operator.waitingOf(sale.machines.getFirst().name))
         .contains("archive", "--no-old-disks");
+    List<Result> answers = new ArrayList<>();
+    sale.bid(answers::add);
+    sale.world.run(A_WHILE_MILLIS);
+    assertThat(answers).isEmpty();
 
     if (storeReturns) {
       sale.store.health = SimStore.Health.UP;
     } else {
       sale.vouchForDisks();
     }
+    assertThat(sale.world.poll(() -> !answers.isEmpty(), 3000)).isTrue();
+    assertThat(answers).singleElement().matches(Result::hasReceipt);
     assertThat(sale.bid()).isEqualTo(sale.view(LOT).getPrice());
   }
 
@@ -104,6 +111,44 @@ class ArchivePowerCutTest {
     sale.world.run(3 * A_WHILE_MILLIS);
 
     assertThat(sale.replicas()).isNotEmpty().noneMatch(ReplicaStatus::getProven);
+  }
+
+  /**
+   * The nodes start twice from the very same disks, with the store down. Going on is harmless the
+   * first time and loses a receipt the second, so they may not go on unaided either time.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void goingOnAfterAPowerCutThatTakesTheStoreTooWouldLoseAReceipt(boolean goesOn) {
+    var sale = new ArchivedSale(10, 3);
+    sale.awaitArchived();
+    sale.store.health = SimStore.Health.DOWN;
+    sale.cutPower();
+    List<SimDisk.Image> images = sale.machines.stream().map(it -> it.disk.backUp()).toList();
+    Runnable startFromThoseDisks =
+        () -> {
+          sale.store.health = SimStore.Health.DOWN;
+          sale.cutPower();
+          sale.machines.forEach(it -> it.disk.restore(images.get(sale.machines.indexOf(it))));
+          sale.restartAll();
+          assertThat(sale.replicas()).isNotEmpty().noneMatch(ReplicaStatus::getProven);
+        };
+    startFromThoseDisks.run();
+    sale.store.health = SimStore.Health.UP;
+    long price = sale.bid();
+    assertThat(sale.view(LOT).getPrice()).isEqualTo(price);
+    sale.awaitArchived();
+
+    startFromThoseDisks.run();
+
+    if (goesOn) {
+      sale.vouchForDisks();
+      assertThat(sale.view(LOT).getPrice()).isLessThan(price);
+    } else {
+      sale.store.health = SimStore.Health.UP;
+      sale.world.run(A_WHILE_MILLIS);
+      assertThat(sale.replicas()).noneMatch(ReplicaStatus::getProven);
+    }
   }
 
   @ParameterizedTest
