@@ -19,6 +19,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [The log: segment files or RocksDB](log-storage.md)
 - [A log that can always be read back](log-safety.md)
 - [Logs that an older build left unapplied](old-logs.md)
+- [Reading every change for its effect on format 4](format-4-beside-0.5.0.md)
 - [New rules for an old log](rule-formats.md)
 - [What a vouch may skip, and what it must outrank](vouching.md)
 - [Lives: peers remember what a witness cannot](lives.md)

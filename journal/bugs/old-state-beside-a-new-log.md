@@ -23,4 +23,4 @@ Naming the shard beside the applied index was not built. It would change bytes t
 
 **In 0.6.0.** An older pair has a shared number after all. Each shard's state records the stamp of the last batch that it applied, to the millisecond, and its own log has that stamp at that index.
 A folder with no number is checked by that before it is given one. `RecoveredTest.anUnnumberedLogIsNotOpenedBesideAStateThatAppliedOtherEntries` shows it, and a real ledger now refuses the log of 0.3.0 beside the state of 0.2.0.
-A shard whose log has no command up to that index gives no evidence, but any other shard's is enough. A mixed pair that 0.5.0 has already opened and numbered is not examined again.
+A shard whose log has no command up to that index gives no evidence, but any other shard's is enough. A mixed pair that 0.5.0 has already opened and numbered is not examined again: its stamps agree as soon as it has applied one more entry.
