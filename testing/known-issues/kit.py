@@ -84,15 +84,9 @@ class Site:
         policy = ("--shards-per-node", "1", "--replicas", str(min(3, len(self.ledgers))))
         self.start(*self.ledgers, more=("--found", founders, *policy))
         self.start("books", "g1")
-        if len(self.ledgers) > 1:  # A lone one founds by itself, as in releases with no init.
-            need(eventually(self.init), "no cluster was founded")
         staff = ["staff", "--role", "admin", "--house", "north"]
         self.admin = self.run("token", *staff, "--secrets", self.secrets).stdout.strip()
         self.wait_healthy()
-
-    def init(self) -> bool:
-        done = self.run("init", "--ledger", self.seeds, "--secrets", self.secrets, check=False)
-        return done.returncode == 0 or "a cluster already exists" in done.stderr
 
     def join(self, *names: str) -> None:
         """Adds up to three ledgers. They are nobody's seeds."""

@@ -241,6 +241,11 @@ public final class Raft {
     state.distrust();
   }
 
+  /** Whether its term, vote and provenness are on disk. */
+  public boolean isHardStateSynced() {
+    return state.output.isHardStateSynced();
+  }
+
   /** The members that a survey is waiting for, other than those vouched to be lost. */
   public List<String> awaited() {
     return state.roleState() instanceof Recovering recovering ? recovering.awaited() : List.of();

@@ -95,6 +95,10 @@ final class PeerMessages {
   private void checkForAbsence() {
     switch (vetting.checkForAbsence(this::groups)) {
       case ASK_FELLOWS -> peers.closeAll();
+      case DISTRUST_UNEXCUSED ->
+          replicas.all().stream()
+              .filter(replica -> !vetting.isExcusedIn(group(replica.raft())))
+              .forEach(replica -> replica.drive(Raft::distrust));
       case DISTRUST_DISK -> distrustDisk();
       case NONE -> {}
     }
@@ -116,7 +120,8 @@ final class PeerMessages {
     List<String> voters = raft.membership().getVotersList();
     return new Absences.Group(
         voters.stream().filter(voter -> !voter.equals(name)).toList(),
-        raft.proven() && raft.leader() != null);
+        raft.proven() && raft.leader() != null,
+        !raft.proven() && !raft.isHardStateSynced());
   }
 
   private void distrustDisk() {

@@ -156,6 +156,46 @@ class AbsenceTest {
     site.assertNothingIsLost();
   }
 
+  /** The replica of an abandoned shard is such a one, though the status does not show it. */
+  @Test
+  void aShardWhoseOtherMembersAreDeadCostsTheRestNoProof() {
+    var site = new Site(0, 5).founded().founded();
+    List<String> dead =
+        Cluster.replicasOn(site.a).getLast().getVotersList().stream()
+            .filter(name -> !name.equals(site.a.name))
+            .toList();
+    site.cluster.machines.stream()
+        .filter(it -> dead.contains(it.name))
+        .forEach(it -> it.stop(true));
+    site.world.run(2000);
+    site.a.stop(true);
+    site.world.run(2 * A_WHILE_MILLIS);
+    site.a.start();
+    site.world.run(A_WHILE_MILLIS);
+
+    assertThat(Cluster.replicasOn(site.a))
+        .anyMatch(it -> it.getVotersList().stream().filter(dead::contains).count() == 1)
+        .allMatch(it -> it.getProven() != it.getVotersList().containsAll(dead))
+        .allMatch(it -> it.getProven() != it.getLeader().isEmpty());
+    site.assertNothingIsLost();
+  }
+
+  @Test
+  @Tag("known-limit")
+  void aLongStopBehindACutBesideADeadNodeWaitsForTheThird() {
+    var site = new Site(0, 3).founded().bid();
+    site.c.stop(true);
+    List<SimNetwork.Cut> cuts = Disaster.isolate(site.cluster, site.a);
+    site.world.run(3000);
+    site.a.stop(true);
+    cuts.forEach(site.cluster.network::mend);
+    site.world.run(2 * A_WHILE_MILLIS);
+    site.a.start();
+
+    site.assertNothingIsProvenOn(site.a);
+    site.assertNothingIsLost();
+  }
+
   @Test
   void aSecondPauseDoesNotUseUpTheTimeForAnswers() {
     var site = new Site(0, 3).founded().bid();

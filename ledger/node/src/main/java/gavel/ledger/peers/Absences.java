@@ -27,6 +27,8 @@ public final class Absences {
     NONE,
     /** Open new links, whose first messages say what each fellow has seen. */
     ASK_FELLOWS,
+    /** Fellows have spoken for the disk, but too few of them in some shards. */
+    DISTRUST_UNEXCUSED,
     DISTRUST_DISK
   }
 
@@ -35,8 +37,9 @@ public final class Absences {
    *
    * @param fellows its other voters
    * @param working whether this node is proven in it, and knows its owner
+   * @param unsaved whether it is unproven, and its disk does not say so yet
    */
-  public record Group(List<String> fellows, boolean working) {}
+  public record Group(List<String> fellows, boolean working, boolean unsaved) {}
 
   /**
    * A peer's last heartbeat.
@@ -65,6 +68,7 @@ public final class Absences {
   private long leftAt;
   private long waited;
   private boolean inQuestion;
+  private boolean verdictUnsaved;
   private boolean backInAll;
 
   /** Only the time between two starts is read from the wall clock, which may be stepped. */
@@ -93,19 +97,29 @@ public final class Absences {
       backInAll = false;
       return Step.ASK_FELLOWS;
     }
+    verdictUnsaved = verdictUnsaved && groups.get().stream().anyMatch(Group::unsaved);
     // No answer can be read in a further pause, so most of that does not count.
     waited += Math.min(ranAt - before, Deadlines.PEER_HEARTBEAT);
     return inQuestion ? judge(groups.get().stream().map(Group::fellows).toList()) : Step.NONE;
   }
 
   private Step judge(List<List<String>> fellows) {
-    if (fellows.stream().allMatch(voters -> makeQuorum(voters, false))) {
-      inQuestion = false;
+    inQuestion =
+        waited < Deadlines.RELINK
+            && fellows.stream()
+                .anyMatch(voters -> !isExcusedBy(voters) && makeQuorum(voters, true));
+    if (inQuestion || fellows.stream().allMatch(this::isExcusedBy)) {
       return Step.NONE;
     }
-    inQuestion =
-        waited < Deadlines.RELINK && fellows.stream().allMatch(voters -> makeQuorum(voters, true));
-    return inQuestion ? Step.NONE : Step.DISTRUST_DISK;
+    verdictUnsaved = true;
+    return fellows.stream().anyMatch(voters -> !voters.isEmpty() && isExcusedBy(voters))
+        ? Step.DISTRUST_UNEXCUSED
+        : Step.DISTRUST_DISK;
+  }
+
+  /** Whether enough of a shard's other voters have spoken for the last absence. */
+  boolean isExcusedBy(List<String> fellows) {
+    return makeQuorum(fellows, false);
   }
 
   private boolean makeQuorum(List<String> others, boolean withSilent) {
@@ -182,6 +196,8 @@ public final class Absences {
   }
 
   void tellWitness() {
-    witness.setRanAt(loop.wallMillis());
+    if (!verdictUnsaved) {
+      witness.setRanAt(loop.wallMillis());
+    }
   }
 }

@@ -83,6 +83,11 @@ public final class Vetting {
     return absences.isInQuestion();
   }
 
+  /** See {@link Absences#isExcusedBy}. */
+  public boolean isExcusedIn(Absences.Group group) {
+    return absences.isExcusedBy(group.fellows());
+  }
+
   /** Says who this node is, and what it knows of these others. */
   public void describe(PeerHeartbeat.Builder heartbeat, Iterable<String> others) {
     heartbeat.putGenerations(self, generations.of(self)).setProgress(generations.progressOf(self));
