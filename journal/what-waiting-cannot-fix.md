@@ -41,7 +41,7 @@ Here a stop in the first run would last until an operator came, and the first ru
 | C is cut off, A crashes and restarts, and B dies | A ran on with B, and was put back with its memory to a moment after C last heard it. The hypervisor moved its monotonic clock on by all the time that was undone. [More](bugs/restored-with-its-memory.md) | `RestoredMemoryTest.aReturnThatNoClockShowsIsStillBelievedByAPeerThatWasCutOff` |
 | A cluster with no archive loses power, and all its machines return | They are copies of whole machines, notes included, from before other nodes took their shards. Those are silent. [More](bugs/old-disks-of-moved-shard.md) | `old_disks_form_a_second_group.py` |
 | The same | They are copies from before a restore, whose cluster is silent, and the secrets pin no id. [More](bugs/wrong-cluster-believed.md) | `RestoreTest.aGatewayWithNoPinBelievesOldMachinesIfOnlyTheyAnswer` |
-| An operator founds a cluster on new machines | They stand in for lost founders, whose other nodes and gateways are all silent, and an operator runs `gavel init` again. [More](bugs/wiped-founders-found-again.md) | |
+| An operator founds a cluster on new machines | They stand in for lost founders, whose other nodes and gateways are all silent, and the order to found is given again. [More](bugs/wiped-founders-found-again.md) | `wiped_founders_found_again.py` |
 
 The first row has no way out, since serving after the loss of a minority is promised. The third and fourth have one: an operator's word after every power cut. That [was tried](bugs/old-disks-of-moved-shard.md#in-060), and no settlement then finishes after a power cut by itself.
 Requiring a pin would not close the fourth, since a whole machine goes back with its pin.

@@ -65,4 +65,4 @@ On loopback it still founds, since the whole cluster is on that machine, and the
 
 **Closing the script's case.** A sole founder that expects more replicas now waits for `gavel init` on loopback too, and [that command heeds the notes](init-on-an-emptied-ledger.md), as several founders now do.
 `SoleFounderIT.oneThatExpectsOthersFoundsOnlyAtAnOperatorsCommand` replaces the script. An order to found that is repeated on machines with nothing left [cannot be told from the first](../what-waiting-cannot-fix.md).
-[Several founders](wiped-founders-found-again.md) now wait for that command too.
+[Several founders](wiped-founders-found-again.md) now wait for that command too, unless all are on loopback.

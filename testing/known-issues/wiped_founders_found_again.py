@@ -1,7 +1,7 @@
 """Nodes that return on empty disks should not answer for the cluster.
 
-A cluster grows from three ledgers to four. All lose power, and the founders are replaced by new
-machines whose secrets pin no cluster id. They are started by their first command lines.
+A trial on loopback grows from three ledgers to four. All stop, and the founders lose their folders
+and their notes. The secrets pin no cluster id. They are started by their first command lines.
 """
 
 import shutil

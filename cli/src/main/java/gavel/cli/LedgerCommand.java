@@ -67,7 +67,7 @@ final class LedgerCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "NAME=HOST:PORT",
       description =
-          "Seeds that include this node. Only a lone one, with --replicas 1 on loopback, founds a cluster without 'gavel init'.")
+          "Found a trial cluster of these nodes, all on loopback, on their first start only. Any other needs 'gavel init'.")
   List<String> founders = new ArrayList<>();
 
   @Option(
@@ -257,9 +257,8 @@ final class LedgerCommand implements Callable<Integer> {
     }
     List<Node> known = seeds.isEmpty() ? founding : nodes(seeds);
     // A new machine has no notes, and cannot tell its first start from one in place of a lost
-    // founder. Only a trial of one node and one replica on loopback does without an operator's
-    // word.
-    if (founding.size() > 1 || replicas > 1 || !listen.getAddress().isLoopbackAddress()) {
+    // founder. Only a trial does without an operator's word.
+    if (!isTrial(founding)) {
       founding = List.of();
     }
     return new Settings(
@@ -272,6 +271,16 @@ final class LedgerCommand implements Callable<Integer> {
         replicas,
         shardsPerNode,
         replaceAfterMillis);
+  }
+
+  /** Whether the cluster is all on this machine. A sole founder may be expecting others. */
+  private boolean isTrial(List<Node> founding) {
+    return (founding.size() > 1 || replicas == 1)
+        && listen.getAddress().isLoopbackAddress()
+        && founding.stream()
+            .map(founder -> Addresses.check(founder.getAddress()))
+            .map(written -> new InetSocketAddress(written.getHostString(), 0).getAddress())
+            .allMatch(host -> host != null && host.isLoopbackAddress());
   }
 
   private static List<Node> nodes(List<String> written) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Ledgers whose arguments never change, and name only ledger 0 as a seed. */
@@ -42,11 +43,12 @@ class InitIT extends SingleLedgers {
    * Their first start looks just like one on new machines, in place of a cluster that has grown.
    */
   @Test
-  void severalFoundersFoundOnlyAtAnOperatorsCommand() throws Exception {
+  void severalFoundersBeyondLoopbackFoundOnlyAtAnOperatorsCommand() throws Exception {
     String founders = "--found=l0=%s,l1=%s".formatted(address(0), address(1));
     for (int node = 0; node < 2; node++) {
       ProcessBuilder command = ledger(node, "disk " + node);
-      command.command().add(founders);
+      command.command().replaceAll(it -> it.replace("--listen=127.0.0.1", "--listen=0.0.0.0"));
+      command.command().addAll(List.of(founders, "--advertise=" + address(node)));
       launch(command, "disk " + node);
     }
     assertThat(awaitStatus("run gavel init", "Cluster ")).contains("run gavel init");
