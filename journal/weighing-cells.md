@@ -26,6 +26,8 @@ decline. And a doubt about a closed lot leaves it alone, since nothing could cha
 
 A book may have many rows for one client and lot, so for bids [every amount is kept](bugs/second-row-restores-a-bid.md), and no row clears a doubt.
 
+The cells belong to the goods, and [follow them to a new id](bugs/row-landed-on-a-swapped-lot.md).
+
 ## Why edits do not report
 
 The obvious design marks a field as edited in each command that changes it. There are several such commands, and the next one would forget. An edit

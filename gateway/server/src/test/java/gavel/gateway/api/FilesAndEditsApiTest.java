@@ -194,6 +194,99 @@ class FilesAndEditsApiTest extends ApiFixture {
     lots("", LOTS.replace("1,Vase", "9,Vase") + "1,Rug,5,,,").is(200, "created=1", "unchanged=2");
   }
 
+  private void renumber(String from, String to) {
+    post(SALE + "/lots/" + from + "/renumber", admin, "{'new_lot':'" + to + "'}").is(200);
+  }
+
+  private void swap() {
+    renumber("1", "9");
+    renumber("2", "1");
+    renumber("9", "2");
+  }
+
+  @Test
+  void aRowDoesNotLandOnTheLotThatTookItsNumber() {
+    swap();
+    String old = LOTS.replace("Vase,100,500", "Vase,100,900");
+    for (String query : List.of("", "?edits=keep", "?same_goods=true")) {
+      lots(query, old).is(422, "errors/0/cell=A2", "errors/1/cell=A3", "errors/2=");
+    }
+    lots("", old.replace("1,Vase", "2,Vase").replace("2,Desk", "1,Desk")).is(200, "updated=1");
+    get(SALE + "/lots/2/entry", admin).is(200, "title=Vase", "reserve=90000");
+    lots("", old).is(422);
+    lots("?edits=replace", old).is(200, "updated=2");
+    get(LOT + "/entry", admin).is(200, "title=Vase", "reserve=90000", "consignor=V1");
+    lots("", LOTS).is(200, "updated=1");
+  }
+
+  @Test
+  void norOnOneThatWasTypedInPlaceOfItsOwn() {
+    assertThat(send("DELETE", LOT, admin, "").status()).isEqualTo(200);
+    put(LOT, admin, "{'title':'Lamp','opening':10000}").is(201);
+    lots("?edits=keep", LOTS).is(422, "errors/0/cell=A2");
+  }
+
+  @Test
+  void aNewRowDoesNotReplaceGoodsThatStaffMovedToItsNumber() {
+    renumber("1", "3");
+    String file = "Lot,Title,Opening\n3,Urn,100";
+    lots("", file).is(422, "errors/0/cell=B2", "needs_same_goods=true");
+    lots("?same_goods=true", file).is(200, "updated=1");
+  }
+
+  @Test
+  void swappedLotsThatAFileCannotTellApartNeedStaffsWordForAChange() {
+    String file = "Lot,Title,Opening\n1,Chair,100\n2,Chair,100";
+    lots("", file).is(200);
+    renumber("1", "9");
+    renumber("9", "1");
+    lots("?dry_run=true", file.replace("1,Chair,100", "1,Chair,200")).is(200);
+    swap();
+    lots("", file).is(200, "unchanged=2");
+    lots("", file.replace("100", "200")).is(422, "errors/0/row=2", "errors/1/row=3");
+    lots("?same_goods=true", file.replace("100", "200")).is(200, "updated=2");
+    lots("", file.replace("100", "300")).is(200, "updated=2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9", "1-R"})
+  void aRemovedReserveStaysRemovedUnderANewId(String id) {
+    post(LOT + "/reserve", admin, "{'reserve':0}").is(200);
+    if (id.equals("9")) {
+      renumber("1", id);
+    } else {
+      publish();
+      post(LOT + "/reoffer", admin, "{}").is(200);
+    }
+    lots("", LOTS.replace("1,Vase", id + ",Vase")).is(200, "unchanged=2", "kept_edits=1");
+  }
+
+  @Test
+  void orUnderOneThatTheFileGives() {
+    String file = "Lot,Title,Opening,Reserve\n%s,Vase,100,500\n%s,Desk,100,";
+    lots("", file.formatted(1, 2)).is(200);
+    post(LOT + "/reserve", admin, "{'reserve':0}").is(200);
+    lots("", file.formatted(2, 1)).is(422, "errors/0/cell=D3");
+    lots("", file.formatted(2, 1).replace("500", "")).is(200, "updated=2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCutIsFinalButANewAmountIsANewBid(boolean byHand) {
+    publish();
+    if (byHand) {
+      post(LOT + "/bids", admin, "{'bidder':'ada','amount':200000,'source':'commission'}").is(201);
+    } else {
+      bids("", BIDS + "1,ada,2000").is(200, "accepted=1");
+    }
+    put(SALE + "/bidders/ada", admin, "{'limit':70000}").is(200);
+    bids("", BIDS + "1,ben,1000").is(200, "accepted=1");
+    put(SALE + "/bidders/ada", admin, "{'clear_limit':true}").is(200);
+    bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
+    bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
+    bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
+  }
+
   @Test
   void aSecondBarCounts() {
     String map = "?map=On%20Stop:Barred";

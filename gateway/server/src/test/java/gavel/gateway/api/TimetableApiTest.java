@@ -78,6 +78,26 @@ class TimetableApiTest extends ApiFixture {
   }
 
   @Test
+  void aNewLotDoesNotFollowTheLastOfAGroupAheadOfItsTurn() {
+    String file = HEADER + "1,a,5,Pair\n2,b,5,\n3,c,5,\n4,d,5,Pair\n";
+    lots(FIRST, file).is(200);
+    post(LOT + "/withdraw", admin, "{}").is(200);
+    lots("", file + "5,e,5,").is(200);
+    assertThat(ends()).containsExactly("2 1T19:01", "3 1T19:02", "4 1T19:00", "5 1T19:03");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2", "3"})
+  void theSameOptionsLeaveAGroupThatStaffHaveParted(String lot) {
+    String file = HEADER + "1,a,5,\n2,b,5,Pair\n3,b,5,Pair\n";
+    lots(FIRST, file).is(200);
+    String moved =
+        "{'title':'b','opening':500,'closing_group':'Pair','ends_at':'2030-07-01T20:00:00Z'}";
+    put(SALE + "/lots/" + lot, admin, moved).is(200);
+    lots(FIRST, file).is(200, "unchanged=3");
+  }
+
+  @Test
   void aPublishedLotDoesNotJoinAGroupThatEndsSooner() {
     lots(FIRST, THREE).is(200);
     lots("", HEADER + "1,a,5,Pair\n2,b,5,Pair").is(422, "errors/0/cell=D3", "errors/1=");

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Weighs the {@link Cells} of a row of clients' bids against what staff have lowered or struck. */
+/** Weighs the {@link Cells} of a row of clients' bids against what was lowered, cut or struck. */
 final class BidCells {
   private static final int AMOUNT = ClientBid.AMOUNT_FIELD_NUMBER;
 
@@ -36,6 +36,9 @@ final class BidCells {
   private final Cells cells;
 
   /** The client's latest bid on the lot, or 0. */
+  private final long latest;
+
+  /** What a cut has left of that. */
   private final long standing;
 
   /** The highest of the client's last bids that a re-offer left out, or 0. */
@@ -68,7 +71,9 @@ final class BidCells {
     }
     key = Keys.bidCells(sale.id, first.id(), client.id);
     cells = new Cells(workingSet.records, key, told);
-    standing = own(lot).getAmount();
+    OwnBid own = own(lot);
+    latest = own.getAmount();
+    standing = own.hasCut() ? own.getCut().getMaximum() : latest;
   }
 
   /** The lot on which the bidding for this one goes on, since a strike carried its bids over. */
@@ -88,7 +93,8 @@ final class BidCells {
     if (amount <= standing) {
       return null;
     }
-    String since = standing == 0 ? "struck or dropped" : "corrected to " + sale.money(standing);
+    String how = standing < latest ? "cut to " : "corrected to ";
+    String since = standing == 0 ? "struck or dropped" : how + sale.money(standing);
     return switch (weigh(amount)) {
       case AGREES, APPLIES -> null;
       case OUTDATED ->
@@ -107,15 +113,22 @@ final class BidCells {
    */
   private Cells.Verdict weigh(long amount) {
     List<Long> known = cells.all(AMOUNT);
-    if (amount == dropped || known.contains(amount)) {
+    if (amount == dropped || known.contains(amount) || wasCut(amount)) {
       return Cells.Verdict.OUTDATED;
     }
-    boolean above = known.stream().anyMatch(other -> other > standing);
+    boolean above = known.stream().anyMatch(other -> other > standing && !wasCut(other));
     boolean corrected =
         standing == 0 ? known.size() == MAX_AMOUNTS : above || wasLoweredUnrecorded();
     return corrected || (dropped > standing && !known.contains(dropped))
         ? cells.doubt()
         : Cells.Verdict.APPLIES;
+  }
+
+  /** A cut is final, but says nothing of the client's wishes, so it puts no new amount in doubt. */
+  private boolean wasCut(long amount) {
+    return offers.stream()
+        .map(this::own)
+        .anyMatch(bid -> bid.hasCut() && bid.getAmount() == amount);
   }
 
   /** Before format 5 only a lot's history says that staff lowered the client's maximum. */
@@ -151,13 +164,17 @@ final class BidCells {
 
   /** Call before staff lower the client's maximum, which may not have come from a file. */
   void rememberStanding() {
-    remember(standing);
+    remember(latest);
   }
 
   /** Remembers an amount that the client has bid. */
   void remember(long amount) {
     if (wasLoweredUnrecorded()) {
       cells.add(AMOUNT, UNKNOWN, MAX_AMOUNTS);
+    }
+    if (standing < latest) {
+      // The record of a cut goes with the client's next bid.
+      cells.add(AMOUNT, latest, MAX_AMOUNTS);
     }
     cells.add(AMOUNT, amount, MAX_AMOUNTS);
     workingSet.records.put(key, cells.toKeep());

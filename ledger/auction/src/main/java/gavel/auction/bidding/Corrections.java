@@ -1,6 +1,7 @@
 package gavel.auction.bidding;
 
 import gavel.auction.catalogue.CatalogueEdits;
+import gavel.auction.catalogue.MovedGoods;
 import gavel.auction.catalogue.Problems;
 import gavel.auction.catalogue.Registry;
 import gavel.auction.catalogue.Revisions;
@@ -218,6 +219,7 @@ public final class Corrections {
       record.setStatus(LotStatus.OPEN);
       sale.setCurrentLot(spec.getLot());
     }
+    new MovedGoods(workingSet, sale).carry(lot, spec.getLot(), record);
     lot.state.setReofferedAs(spec.getLot());
     if (lot.isClosed()) {
       sale.state.setHasSecondOffers(true);

@@ -10,9 +10,12 @@ import gavel.protocol.auction.AmountBasis;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.PutLots;
+import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.Timetable;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class CatalogueFiles {
   private static final long DEFAULT_GAP_MS = 30_000;
   private static final long SECOND_MS = 1_000;
+
+  /** Bounds the look past lots that are out of turn, as all are where each has its own time. */
+  private static final int MAX_LATER = 8;
 
   private final WorkingSet workingSet;
   private final Turns turns;
@@ -62,7 +68,7 @@ final class CatalogueFiles {
       row.setMergedWith(digest(entry));
     }
     if (sale.isTimed()) {
-      if (cells == null || before == null) {
+      if (cells == null) {
         schedule(sale, file, row, before, spec, problems);
       } else {
         scheduleAroundEdit(sale, file, row, before, spec, cells, problems);
@@ -95,10 +101,16 @@ final class CatalogueFiles {
       Sale sale,
       CatalogueFile file,
       ImportRow.Builder row,
-      LotSpec before,
+      @Nullable LotSpec before,
       LotSpec.Builder spec,
       LotCells cells,
       Problems problems) {
+    long turn = laidOutAt(sale, file, row.getIndex(), before, spec);
+    FileCells.Builder record = cells.record();
+    if (before == null) {
+      record.setOutOfTurn(schedule(sale, file, row, null, spec, problems)).setLaidOutAt(turn);
+      return;
+    }
     boolean oldFirstClose =
         row.getIndex() == 0
             && file.hasFirstClose()
@@ -106,11 +118,33 @@ final class CatalogueFiles {
             && cells.isOutdatedEnd(before, file.getFirstClose());
     CatalogueFile meant =
         oldFirstClose ? file.toBuilder().setFirstClose(before.getEndsAt()).build() : file;
-    schedule(sale, meant, row, before, spec, problems);
-    if (oldFirstClose || (file.hasGapMs() && cells.isOutdatedEnd(before, spec.getEndsAt()))) {
+    record.setOutOfTurn(schedule(sale, meant, row, before, spec, problems));
+    long end = spec.getEndsAt();
+    boolean moves = end != before.getEndsAt();
+    boolean regroups = !spec.getClosingGroup().equals(before.getClosingGroup());
+    boolean sameTurn = turn != 0 && turn == record.getLaidOutAt() && !regroups;
+    if (oldFirstClose
+        || (file.hasGapMs() && cells.isOutdatedEnd(before, end))
+        || (sameTurn && moves && turns.crossesMovedEnd(sale, before, end))) {
       spec.setEndsAt(before.getEndsAt());
+      record.setOutOfTurn(true);
       cells.countKept();
+    } else if (turn != 0 || moves) {
+      record.setLaidOutAt(turn);
     }
+  }
+
+  /** The turn that a gap gives a row, whatever pauses and groups make of it, or 0 if none does. */
+  private static long laidOutAt(
+      Sale sale, CatalogueFile file, int index, @Nullable LotSpec before, LotSpec.Builder spec) {
+    Timetable.Builder table = sale.state.getImportBuilder().getTimetableBuilder();
+    if (index == 0) {
+      table.setOrigin(
+          file.hasFirstClose() || before == null ? file.getFirstClose() : before.getEndsAt());
+    }
+    return file.hasGapMs() && table.getOrigin() != 0 && spec.getEndsAt() == 0
+        ? table.getOrigin() + index * file.getGapMs()
+        : 0;
   }
 
   /** The entry for an implied row, if the row {@code of} has put off a lot that has a re-offer. */
@@ -205,9 +239,9 @@ final class CatalogueFiles {
   /**
    * A gap lays all the lots out afresh. Without one, those that the sale has keep their spacing,
    * and move only as far as the first of them must to end at the first close. A new lot follows the
-   * row before it.
+   * row before it. Returns whether the lot is out of turn.
    */
-  private void schedule(
+  private boolean schedule(
       Sale sale,
       CatalogueFile file,
       ImportRow.Builder row,
@@ -227,9 +261,12 @@ final class CatalogueFiles {
       // Where lots are being laid out its turn passes unused, as that of a lot with a time does.
       if (table.hasNext() && (file.hasGapMs() || table.getLastEnd() == 0)) {
         table.setNext(table.getNext() + gap(file, table));
+      } else if (table.getOutOfTurn() && table.getLastTurn() != 0) {
+        table.setNext(table.getLastTurn() + gap(file, table)).clearLastLot().clearOutOfTurn();
       }
-      return;
+      return true;
     }
+    boolean outOfTurn = weighs && isOutOfTurn(sale, file, before, spec.getEndsAt());
     if (spec.getEndsAt() != 0) {
       table.clearLastLot();
       if (shifts && !file.hasFirstClose() && !file.hasGapMs()) {
@@ -261,10 +298,38 @@ final class CatalogueFiles {
     }
     if (weighs) {
       table.setLastRow(spec.getLot());
+      if (table.hasNext() && (timetabled || (!file.hasFirstClose() && !file.hasGapMs()))) {
+        keepOrder(table, outOfTurn);
+      }
     }
     if (table.hasNext()) {
       table.setNext(table.getNext() + gap(file, table));
     }
+    return outOfTurn;
+  }
+
+  /** Whether a row that takes no end from a group leaves its lot out of turn. */
+  private boolean isOutOfTurn(
+      Sale sale, CatalogueFile file, @Nullable LotSpec before, long ownEnd) {
+    if (ownEnd != 0) {
+      return before == null || ownEnd != before.getEndsAt() || turns.isOutOfTurn(sale, before);
+    }
+    return !file.hasGapMs()
+        && (before == null
+            ? sale.state.getImportOrBuilder().getTimetable().getOutOfTurn()
+            : turns.isOutOfTurn(sale, before));
+  }
+
+  /**
+   * A lot that is out of turn does not take the timetable back before the last that was in turn.
+   */
+  private static void keepOrder(Timetable.Builder table, boolean outOfTurn) {
+    if (!outOfTurn) {
+      table.setLastTurn(table.getNext());
+    } else if (table.getNext() < table.getLastTurn()) {
+      table.setNext(table.getLastTurn());
+    }
+    table.setOutOfTurn(table.getNext() != table.getLastTurn());
   }
 
   private void checkAfterNewFirstLot(
@@ -306,22 +371,12 @@ final class CatalogueFiles {
   private boolean slipIn(
       Sale sale, String id, long gap, Timetable.Builder table, Problems problems) {
     long previous = table.getNext() - gap;
-    LotSpec next = next(sale, id);
-    // A later member of a group has ended with the first, and bounds nothing.
-    for (int i = 0;
-        i < SizeLimits.MAX_GROUP
-            && workingSet.shard.rules().weighsCells()
-            && next != null
-            && !next.getClosingGroup().isEmpty()
-            && turns.planned(sale, next) + table.getShift() <= previous;
-        i++) {
-      next = next(sale, next.getLot());
-    }
+    LotSpec next = nextToEnd(sale, id, previous - table.getShift());
     if (next == null) {
       return false;
     }
     long room = turns.planned(sale, next) + table.getShift() - previous;
-    if (room <= 0 || room > gap) {
+    if (room > gap) {
       return false;
     }
     long half = room / 2 / SECOND_MS * SECOND_MS;
@@ -333,6 +388,23 @@ final class CatalogueFiles {
             + "; give a time, or a gap to space the lots afresh");
     table.setNext(previous + half);
     return true;
+  }
+
+  /** Of the lots after this id, up to one that is in its turn, the first to end after this time. */
+  private @Nullable LotSpec nextToEnd(Sale sale, String id, long time) {
+    List<LotSpec> later = new ArrayList<>();
+    LotSpec lot = next(sale, id);
+    for (int i = 0; lot != null && i <= SizeLimits.MAX_GROUP && later.size() < MAX_LATER; i++) {
+      if (turns.planned(sale, lot) > time) {
+        later.add(lot);
+      }
+      if (!workingSet.shard.rules().weighsCells()
+          || !turns.isOutOfTurn(sale, turns.withTurn(sale, lot))) {
+        break;
+      }
+      lot = next(sale, lot.getLot());
+    }
+    return later.stream().min(Comparator.comparingLong(it -> turns.planned(sale, it))).orElse(null);
   }
 
   /** The end to give a lot that the sale has. One that stays where it is keeps the end it had. */

@@ -76,8 +76,6 @@ public final class Cells {
 
   /** Judges a cell. One that has no base is doubtful, unless it agrees or fills a blank. */
   Verdict weigh(int field, long cell, long present) {
-    Long last = last(field);
-    boolean edited = present != (last == null ? 0 : last);
     var known = find(field);
     if (cell == present) {
       return Verdict.AGREES;
@@ -86,7 +84,13 @@ public final class Cells {
       return Verdict.OUTDATED;
     }
     boolean wasReplaced = known != null && known.getReplacedList().contains(cell);
-    return edited || wasReplaced ? doubt() : Verdict.APPLIES;
+    return isEdited(field, present) || wasReplaced ? doubt() : Verdict.APPLIES;
+  }
+
+  /** Whether the sale's value is not the one that files have left. */
+  boolean isEdited(int field, long present) {
+    Long last = last(field);
+    return present != (last == null ? 0 : last);
   }
 
   /** What becomes of a doubtful cell, by the word of the file's sender. */

@@ -68,8 +68,10 @@ public final class Drafts {
       return booked();
     }
     LotSpec spec = views.spec(sale, lot).setLot(id).build();
+    var record = Lot.blank(sale);
+    new MovedGoods(workingSet, sale).carry(lot, id, record);
     remove(sale, lot, command, workingSet.shard.rules().remembersRemovedLots() ? id : "");
-    return views.forStaff(sale, catalogue.create(sale, spec, command, Lot.blank(sale)));
+    return views.forStaff(sale, catalogue.create(sale, spec, command, record));
   }
 
   private void remove(Sale sale, Lot lot, Command command, String renumberedAs) {
@@ -79,6 +81,7 @@ public final class Drafts {
     if (sale.isTimed()) {
       timers.unfile(sale, lot);
     }
+    new MovedGoods(workingSet, sale).vacate(lot);
     workingSet.deleteLot(sale, lot);
     FirstLot.deleted(workingSet, sale, lot.id());
     timers.reindex(sale);

@@ -17,6 +17,7 @@ import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Weighs the {@link Cells} of one row of a catalogue. */
@@ -32,7 +33,7 @@ final class LotCells {
   private static final int MAX_EVENTS = 200;
 
   /** The title is first among them. */
-  private static final List<FieldDescriptor> FIELDS =
+  static final List<FieldDescriptor> FIELDS =
       LotSpec.getDescriptor().getFields().stream()
           .filter(field -> field.getNumber() != LotSpec.LOT_FIELD_NUMBER)
           .filter(field -> field.getNumber() != LotSpec.DISTINCT_FIELD_NUMBER)
@@ -47,7 +48,7 @@ final class LotCells {
 
   private final ImportRow.Builder row;
   private final Problems problems;
-  private Cells cells;
+  private final Cells cells;
   private boolean hasOwnEnd;
 
   LotCells(
@@ -73,8 +74,7 @@ final class LotCells {
       new ReserveCells(workingSet).note(sale, before, spec.getReserve(), row);
     }
     if (before == null) {
-      refuseRemovedLot(spec);
-      cells = new Cells(null, file.getOnEdits());
+      checkGoods(null, spec);
     } else {
       weighAll(workingSet.lot(sale, before.getLot()), before, spec);
     }
@@ -108,30 +108,49 @@ final class LotCells {
     return cells.record();
   }
 
-  private void refuseRemovedLot(LotSpec.Builder spec) {
+  /** Refuses a row for goods that have left its id, unless it is to undo that. False if it did. */
+  private boolean checkGoods(@Nullable LotSpec present, LotSpec.Builder spec) {
+    boolean undoes = file.getOnEdits() == OnEdits.REPLACE_EDITS;
+    Problems refusals = undoes ? new Problems() : problems;
+    var goods =
+        new RowGoods(
+            cells,
+            spec,
+            FIELDS.stream()
+                .filter(it -> it.getNumber() != ENDS_AT && hasCell(it.getNumber()))
+                .toList());
+    if (present != null) {
+      if (goods.check(present, sale.state.getImport().getSameGoods(), refusals)) {
+        return true;
+      }
+    } else if (goods.hasDepartedTitle() || mayBeRemovedLot(spec)) {
+      RowGoods.refuseRemoved(refusals);
+    } else {
+      cells.record().clearUnlisted();
+      return true;
+    }
+    cells.record().clearUnlisted().clearDeparted();
+    return undoes;
+  }
+
+  /** A file that has followed a renumbering may give the old number to other goods. */
+  private boolean mayBeRemovedLot(LotSpec.Builder spec) {
     LotRecord former = new Respellings(workingSet).removedLot(sale, spec);
-    if (former == null || file.getOnEdits() == OnEdits.REPLACE_EDITS) {
-      return;
-    }
-    // A file that has followed a renumbering may give the old number to other goods.
-    boolean followed =
-        !former.getTitle().equals(spec.getTitle())
-            && nearby.stream().anyMatch(other -> other.getTitle().equals(former.getTitle()));
-    if (!followed) {
-      problems.conflict(
-          Code.LOT_CONFLICT,
-          "lot",
-          "was deleted or renumbered by hand; correct or delete"
-              + " the row, or say to replace edits by hand (edits)");
-    }
+    return former != null
+        && (former.getTitle().equals(spec.getTitle())
+            || nearby.stream().noneMatch(other -> other.getTitle().equals(former.getTitle())));
   }
 
   private void weighAll(Lot lot, LotSpec before, LotSpec.Builder spec) {
     LotSpec present = before.toBuilder().setReserve(lot.state.getReserve()).build();
-    assumeBases(cells, sale, lot, before);
-    if (lot.mayHaveOlderEdits(sale)) {
-      doubtOlderBlanks(lot, present, spec);
+    if (!checkGoods(present, spec)) {
+      // Its cells say nothing of this lot, so none of them is worth a fault of its own.
+      spec.clear().mergeFrom(before);
+      return;
     }
+    assumeBases(cells, sale, lot, before);
+    doubtOlderBlanks(
+        workingSet, sale, lot, cells, present, field -> Cells.mark(spec.getField(field)) != 0);
     // An edit was made to the goods that had this number, and may not suit those that take it.
     boolean otherGoods = !sale.state.getImport().getSameGoods() && bringsOtherGoods(present, spec);
     for (FieldDescriptor field : FIELDS) {
@@ -149,12 +168,14 @@ final class LotCells {
       long cell = Cells.mark(spec.getField(field));
       long has = Cells.mark(present.getField(field));
       Verdict verdict = cells.weigh(number, cell, has);
-      if (otherGoods
-          && number != TITLE
-          && verdict != Verdict.AGREES
-          && verdict != Verdict.APPLIES
-          && hasMoved(field, present)) {
-        verdict = Verdict.APPLIES;
+      boolean contested =
+          verdict == Verdict.AGREES ? cells.isEdited(number, has) : verdict != Verdict.APPLIES;
+      List<LotSpec> moved =
+          otherGoods && number != TITLE && contested ? movedTo(present) : List.of();
+      if (moved.stream().anyMatch(other -> other.getField(field).equals(present.getField(field)))) {
+        verdict = verdict == Verdict.AGREES ? verdict : Verdict.APPLIES;
+      } else if (verdict == Verdict.AGREES && !moved.isEmpty()) {
+        refuseEditLeftBehind(field, present, moved.getFirst());
       } else if (verdict == Verdict.OUTDATED
           && ((otherGoods && number != TITLE) || (number == RESERVE && isReserveLeftOut(lot)))) {
         verdict = cells.doubt();
@@ -171,12 +192,21 @@ final class LotCells {
   }
 
   /** A blank that has no base was cleared before format 5 if any save has changed its field. */
-  private void doubtOlderBlanks(Lot lot, LotSpec present, LotSpec.Builder spec) {
+  private static void doubtOlderBlanks(
+      WorkingSet workingSet,
+      Sale sale,
+      Lot lot,
+      Cells cells,
+      LotSpec present,
+      Predicate<FieldDescriptor> mayBeFilled) {
+    if (!lot.mayHaveOlderEdits(sale)) {
+      return;
+    }
     List<FieldDescriptor> filled =
         FIELDS.stream()
             .filter(field -> cells.last(field.getNumber()) == null)
             .filter(field -> Cells.mark(present.getField(field)) == 0)
-            .filter(field -> Cells.mark(spec.getField(field)) != 0)
+            .filter(mayBeFilled)
             .toList();
     if (filled.isEmpty()) {
       return;
@@ -214,14 +244,28 @@ final class LotCells {
                 > 1);
   }
 
-  /** Whether the file gives the lot's goods another number, along with this value of theirs. */
-  private boolean hasMoved(FieldDescriptor field, LotSpec present) {
+  /** Refuses a file that moves goods without an edit of theirs, which this row happens to share. */
+  private void refuseEditLeftBehind(FieldDescriptor field, LotSpec present, LotSpec moved) {
+    if (cells.doubt() != Verdict.APPLIES) {
+      problems.conflict(
+          Code.LOT_CONFLICT,
+          field.getName(),
+          ("was set to %s by hand for the goods that this file calls lot %s; correct their row,"
+                  + " or say to replace edits by hand (edits)")
+              .formatted(shown(field, present), SizeLimits.quote(moved.getLot())));
+    }
+  }
+
+  /** The rows that give the lot's goods another number. */
+  private List<LotSpec> movedTo(LotSpec present) {
     return nearby.stream()
+        .filter(other -> isAlike(other, present))
         .filter(
-            other ->
-                isAlike(other, present) && other.getField(field).equals(present.getField(field)))
-        .map(other -> CatalogueEdits.lastGiven(workingSet, sale, other.getLot()))
-        .anyMatch(there -> there == null || !isAlike(there, present));
+            other -> {
+              LotSpec there = CatalogueEdits.lastGiven(workingSet, sale, other.getLot());
+              return there == null || !isAlike(there, present);
+            })
+        .toList();
   }
 
   private boolean isAlike(LotSpec one, LotSpec other) {
@@ -253,6 +297,15 @@ final class LotCells {
     if (cells.hasChanged()) {
       workingSet.records.put(key, cells.toKeep());
     }
+  }
+
+  /** A lot's cells, with the bases that only its own record and history can supply. */
+  static Cells withAllBases(WorkingSet workingSet, Sale sale, Lot lot, LotSpec entry) {
+    var cells =
+        new Cells(workingSet.records, Keys.lotCells(sale.id, lot.id()), OnEdits.REFUSE_FILE);
+    assumeBases(cells, sale, lot, entry);
+    doubtOlderBlanks(workingSet, sale, lot, cells, entry, _ -> true);
+    return cells;
   }
 
   /** Gives a base to the fields of a lot from before format 5, or from no file. */

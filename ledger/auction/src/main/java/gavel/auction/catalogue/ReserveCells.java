@@ -92,7 +92,7 @@ public final class ReserveCells {
 
   void created(Lot lot) {
     if (workingSet.shard.rules().keepsReserveCells()) {
-      keep(lot.state, NONE);
+      keep(lot.state, lot.state.getReserveCell());
     }
   }
 

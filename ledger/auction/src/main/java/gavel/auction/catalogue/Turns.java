@@ -10,6 +10,7 @@ import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.LotRecord;
@@ -84,6 +85,36 @@ public final class Turns {
   /** The entry of the latest offering of a lot's goods. */
   @Nullable LotSpec latest(Sale sale, String id) {
     return entry(sale, new Reoffers(workingSet).chain(sale.id, id).getLast());
+  }
+
+  /** Whether a lot's end may be out of order, so that no new lot's turn should be read from it. */
+  boolean isOutOfTurn(Sale sale, LotSpec given) {
+    Cells cells = cells(sale, given.getLot());
+    Long end = cells.last(LotSpec.ENDS_AT_FIELD_NUMBER);
+    return cells.record().getOutOfTurn()
+        || (end == null ? !given.getClosingGroup().isEmpty() : end != given.getEndsAt());
+  }
+
+  /**
+   * Whether this end would undo one that staff gave the lot, or is one that they gave another of
+   * its group.
+   */
+  boolean crossesMovedEnd(Sale sale, LotSpec given, long end) {
+    return isMovedByHand(sale, given)
+        || workingSet.groups.places(sale, given.getClosingGroup()).stream()
+            .map(id -> entry(sale, id))
+            .anyMatch(
+                other ->
+                    other != null && planned(sale, other) == end && isMovedByHand(sale, other));
+  }
+
+  private boolean isMovedByHand(Sale sale, LotSpec given) {
+    Long end = cells(sale, given.getLot()).last(LotSpec.ENDS_AT_FIELD_NUMBER);
+    return end != null && end != given.getEndsAt();
+  }
+
+  private Cells cells(Sale sale, String id) {
+    return new Cells(workingSet.records, Keys.lotCells(sale.id, id), OnEdits.REFUSE_FILE);
   }
 
   /** Records a move in the cells of the latest offering. */

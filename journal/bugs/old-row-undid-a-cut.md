@@ -1,0 +1,14 @@
+# An old row undid a cut
+
+**Found by** a separately run test of imports.
+
+**How it showed.** Ada's commission of 500 was cut to 240, and Ben led at 260. Her limit was lifted, the book was imported again, and her old row outbid him.
+
+**Cause.** A row was weighed only if it was above the client's bid, and a cut leaves that bid's amount as it was.
+
+**Fix.** A row is compared with what the cut left. The amount that was cut counts as old, even if it was entered by hand.
+A new amount is placed, unlike after a lowering: a cut says nothing of what the client wants, so there is no newer wish for the row to undo.
+
+The first attempt read the cut only from the client's latest bid, and so forgot it at their next row. That row now records it.
+
+**Tests.** `OldBookPropertyTest` and `FilesAndEditsApiTest.aCutIsFinalButANewAmountIsANewBid`.
