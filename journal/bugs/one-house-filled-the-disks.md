@@ -12,7 +12,7 @@
 | A rate | The disk still fills, only later |
 | Refuse everybody's catalogues on a nearly full disk | One house then stops the others from preparing sales, and so does a laptop that is full of other things |
 
-**Fix.** Each shard counts what each house has stored, apart from bids. A node whose disk is over half full names in its heartbeats the houses that have stored more there than half of what is left.
+**Fix.** Each shard counts what each house has stored. A node whose disk is over half full names in its heartbeats the houses that have stored more there than half of what is left.
 The owners of its shards refuse those houses' sales, lots and lists with 413 `too_large`, before they are logged. With 20 GB free, that takes 10 GB of one house's catalogues.
 A follower must have its say, since shards of several owners share its disk. A key that has an answer still gets it, and nothing is recorded, so the same request passes once there is room.
 
@@ -22,6 +22,23 @@ The same run then levelled off at 68%, and another house made a sale and took a 
 
 **Cost.** One more write in an entry that has staff's commands. The first version read and wrote the count for each record, and `CostTest` caught that. Counts begin at the upgrade to format 5, and ignore compression.
 
-**What remains.** Bids, registrations and the commands that run a sale are never refused for room, because that could sell a lot to the wrong buyer. A house can still grow by those, at the rates that [limits](../../docs/limits.md) allow each token.
-
 **Test.** `DiskSharesTest`, with each replica in turn as the full one.
+
+## By its bids
+
+Bids, registrations and the commands that run a sale were still never refused, because that could sell a lot to the wrong buyer. An admin can make bidders without end, so one house could still stop all.
+
+| Way | Why not |
+|---|---|
+| Answer its bids with `overloaded` | A gateway that keeps refusing bids loses its lease, which harms the other houses |
+| Refuse them, and keep moving the ends | Every lot that came due meanwhile would close 2 s after there was room, with its bidders gone |
+| Stop the house when any replica is nearly full | One disk that something else has filled would stop sales that a quorum could carry |
+
+**Fix.** Bids now count toward the share. The house's event log numbers them already, so that takes no write. A node whose disk is nine tenths full names each house that has four times what is left.
+Once no quorum of a shard has room for a house, the next command in a running sale of its makes the owner pause that sale (`HousesOutOfRoom`). Commands in its paused, finished and draft sales get 413 unlogged.
+A pause loses no lot and no time, so no promise needs an exception. Known keys get their answers. Staff resume when there is room.
+
+**Cost.** A lone house stops at nine tenths of its disks, where it used to run until the ledgers died. Each command checks that one set is empty.
+A node that is down has no say, so a house can still fill the smaller disk of the two that are left.
+
+**Tests.** The last three in `DiskSharesTest`.

@@ -10,7 +10,6 @@ import gavel.protocol.auction.Result;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each house has one sale, under its own name. That of "big" holds over 50 kB. */
 class DiskSharesTest {
   private static final Space FILLING = new Space(100_000, 250_000);
+  private static final Space NEARLY_FULL = new Space(10_000, 1_000_000);
 
   private final CalmSale calm = new CalmSale(1, 3, false);
 
@@ -47,12 +47,49 @@ class DiskSharesTest {
     assertThat(refusal(more)).isEmpty();
   }
 
-  /** Pins a limit: to refuse a bid for want of room could sell its lot to the wrong buyer. */
   @Test
-  @Tag("known-limit")
-  void aHousesOwnBidsCanStillFillADisk() {
-    report(0, new Space(1, 1_000_000));
+  void bidsCountTowardAHousesShare() {
+    assertThat(List.of(sale("small"), lot("small", 0)))
+        .allSatisfy(command -> assertThat(refusal(command)).isEmpty());
+    for (int bid = 0; bid < 400; bid++) {
+      refusal(bid("small"));
+    }
+    report(0, FILLING);
+    assertThat(refusal(lot("small", 1))).isEqualTo("too_large");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneFullDiskStopsNoBid(int machine) {
+    report(machine, new Space(1, 1_000_000));
     assertThat(refusal(bid("big"))).isEmpty();
+    assertThat(refusal(bid("big"))).isEqualTo("already_leading");
+  }
+
+  @Test
+  void aHouseThatHasNearlyFilledMostDisksIsPausedAndLosesNoLot() {
+    Command.Builder ending = lot("big", 10);
+    ending.getPutLotBuilder().setEndsAt(calm.world.time() + 10_000);
+    Command.Builder answered = bid("big");
+    assertThat(List.of(ending, answered, sale("small"), lot("small", 0)))
+        .allSatisfy(command -> assertThat(refusal(command)).isEmpty());
+    report(0, NEARLY_FULL);
+    report(1, NEARLY_FULL);
+
+    assertThat(refusal(bid("big"))).isEqualTo("paused");
+    Command.Builder later = bid("big");
+    later.getBidBuilder().setLot("10");
+    Command.Builder resume = from("big", Actor.Role.CLERK);
+    resume.getResumeBuilder();
+    assertThat(List.of(later, resume))
+        .allSatisfy(command -> assertThat(refusal(command)).isEqualTo("too_large"));
+    assertThat(List.of(answered, bid("small")))
+        .allSatisfy(command -> assertThat(refusal(command)).isEmpty());
+
+    calm.world.run(20_000);
+    report(0, new Space(900_000, 1_000_000));
+    assertThat(List.of(resume, later))
+        .allSatisfy(command -> assertThat(refusal(command)).isEmpty());
   }
 
   private void report(int machine, Space space) {

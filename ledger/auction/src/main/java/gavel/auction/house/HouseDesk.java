@@ -9,6 +9,7 @@ import gavel.auction.query.EventFeed;
 import gavel.auction.state.Code;
 import gavel.auction.state.Houses;
 import gavel.auction.state.Keys;
+import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Command;
@@ -33,10 +34,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** The commands and reads that concern a whole house, and not one of its sales. */
 public final class HouseDesk {
+  /** About what a bid takes, with its key. Its house's log counts them already. */
+  private static final long EVENT_BYTES = 128;
+
   private final WorkingSet workingSet;
   private final Houses houses;
   private final Erasures erasures;
@@ -54,7 +59,10 @@ public final class HouseDesk {
   }
 
   public Map<String, Long> storedBytes() {
-    return workingSet.storedBytes.byHouse();
+    Map<String, Long> stored = new TreeMap<>(workingSet.storedBytes.byHouse());
+    stored.replaceAll((house, bytes) -> bytes + EVENT_BYTES * workingSet.history.end(house));
+    workingSet.trim();
+    return stored;
   }
 
   /**
@@ -75,12 +83,27 @@ public final class HouseDesk {
               command.getImportStep().hasLots() || command.getImportStep().hasBidders();
           default -> false;
         };
-    if (!adds || !these.contains(command.getActor().getHouse())) {
-      return false;
-    }
+    return adds && these.contains(command.getActor().getHouse()) && !isAnswered(command);
+  }
+
+  /** Whether the key of a command, other than a bidder's bid, has a stored answer. */
+  public boolean isAnswered(Command command) {
+    boolean staff = command.getActor().getRole() != Role.BIDDER;
     Keys key =
-        Keys.commandKey(command.getSale(), true, command.getActor().getSubject(), command.getKey());
-    return workingSet.records.find(key, CommandRecord.parser()) == null;
+        Keys.commandKey(
+            command.getSale(), staff, command.getActor().getSubject(), command.getKey());
+    return workingSet.records.find(key, CommandRecord.parser()) != null;
+  }
+
+  /** Whether this is a sale of the house's in which a lot could be won just now. */
+  public boolean isRunning(String house, String id) {
+    Sale sale = workingSet.findSale(id);
+    workingSet.trim();
+    return sale != null
+        && sale.record().getHouse().equals(house)
+        && !sale.isPaused()
+        && !sale.isDraft()
+        && (sale.closedLots() < sale.state.getLots() || sale.isInstalling());
   }
 
   public void apply(HouseCommand command) {

@@ -15,6 +15,7 @@ import gavel.ledger.closing.Closer;
 import gavel.ledger.closing.Finality;
 import gavel.ledger.closing.HammerQueue;
 import gavel.ledger.closing.SlowNews;
+import gavel.ledger.health.DiskShares;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.ShardState;
 import gavel.ledger.settlement.Settler;
@@ -81,6 +82,7 @@ public final class Owner {
   private final @Nullable Settler settler;
   private final @Nullable Finality finality;
   private final @Nullable Undecided undecided;
+  private final @Nullable HousesOutOfRoom outOfRoom;
   private final @Nullable SlowNews slowNews;
   private final @Nullable HammerQueue hammers;
   private long lastStamp;
@@ -113,6 +115,7 @@ public final class Owner {
     if (auction != null) {
       finality = new Finality(this, auction, replica, services);
       undecided = new Undecided(auction, finality, waiting, replica.clock(), services.loop());
+      outOfRoom = new HousesOutOfRoom(this, auction);
       slowNews = new SlowNews(finality, replica.clock());
       hammers = new HammerQueue(finality, waiting, services.loop());
       closer = new Closer(auction, finality, replica, services.loop());
@@ -135,6 +138,7 @@ public final class Owner {
     } else {
       finality = null;
       undecided = null;
+      outOfRoom = null;
       slowNews = null;
       hammers = null;
       closer = null;
@@ -235,6 +239,12 @@ public final class Owner {
     return finality == null ? List.of() : finality.sickGateways();
   }
 
+  public void setOutOfRoom(Set<String> houses) {
+    if (outOfRoom != null) {
+      outOfRoom.houses = houses;
+    }
+  }
+
   /** Whether it has more commands than it can log. */
   public boolean isFull() {
     return waiting.isFull() || services.keyspaces().isBehind();
@@ -254,6 +264,9 @@ public final class Owner {
       answer.fail(deposed ? Status.NOT_OWNER : Status.OVERLOADED);
     } else if (format < AuctionMachine.FORMAT && Formats.neededBy(command) > format) {
       answer.give(Status.OK, Formats.TOO_NEW);
+    } else if (outOfRoom != null && established && outOfRoom.refuse(command)) {
+      answer.give(Status.OK, DiskShares.REFUSAL);
+      replica.wake();
     } else if (hammers != null && readAt == Long.MAX_VALUE && hammers.offer(command, answer)) {
       replica.wake();
     } else if (!isLogSlow() || !answerAsARead(command, answer)) {
