@@ -49,7 +49,18 @@ The one marker dated every bid of the lane from the start of the queue, so each 
 | The door has a marker of its own. It still holds the watermark, but dates only the connections that were accepted after its wait began | `TurnstileTest`, `CrowdAtTheDoorTest.lateBidsOnAnOlderConnectionMoveNoEnd` |
 | A gap for a bid that a lane could not date counts against the lane as a refusal does | `CrowdAtTheDoorTest.lateBidsOnNewConnectionsMoveTheEndOnlyUntilTheLeaseIsLost` |
 
-A close [now waits for one such queue](admitting-a-crowd.md#closes-waited-for-handshakes), not several. If most gateways are flooded, a signed-in bidder who keeps opening connections can still move an end for as long. Dating a first read by the kernel's `tcpi_last_data_recv` would end that. It was not tried, and would date a bid late if anything followed it.
+A close [now waits for one such queue](admitting-a-crowd.md#closes-waited-for-handshakes), not several. If most gateways are flooded, a signed-in bidder who keeps opening connections can still move an end for as long.
+
+### What a flood can still do, and why
+
+**Move an end.** [The kernel's times](bugs/short-stall-dated-bids-late.md) now expose a connection that opened late. That leaves a bidder who connects before each end and sends after it.
+We tried dating such a bid by its connection's last data alone. In the simulator his lot then closed on its first end. But a timely bid that one more byte had followed was refused, and its lot went unsold.
+The two give the gateway the same bytes and the same two times, so any rule treats them alike. A limit for each bidder would lose an honest one's second such bid.
+
+**Make a close late.** A connection that has not been accepted may hold a timely bid, and nothing shows which does until it is read. A close that does not wait for the queue loses that bid, as six of eight were lost above.
+With TLS no bid can be sent before its connection is accepted, so neither case arises.
+
+`CrowdAtTheDoorTest` pins both, beside the timely bids that a fix would lose.
 
 ## Bids waited behind pings
 

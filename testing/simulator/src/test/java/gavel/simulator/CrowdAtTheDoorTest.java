@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
 import gavel.routing.Intake;
 import java.util.List;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One of two gateways takes 0.7 s to accept each connection, for as long as the test lasts. */
@@ -65,19 +67,52 @@ class CrowdAtTheDoorTest extends ClosingLot {
     assertThat(closed().getView().getEndsAt() - end).isBetween(10_000L, 25_000L);
   }
 
+  /** An open bug. Any connection in the crowd may hold a bid, so the close waits for them all. */
+  @Test
+  @Tag("known-limit")
+  void aCrowdAtTheOnlyGatewayStillMakesTheCloseLate() {
+    relyOn(0);
+    assertThat(closed().getSettlement().getSettlement().getClosedAt() - end).isGreaterThan(600);
+  }
+
+  /** An open bug. Each of these bids looks like that of the next test. */
+  @Test
+  @Tag("known-limit")
+  void aBidderWhoConnectsEarlyAndSendsLateStillKeepsTheOnlyGatewaysLotOpen() {
+    relyOn(0);
+    keepBidding(this::justAccepted);
+    assertThat(lotAt(50_000).getView().getStatus()).isEqualTo(LotStatus.OPEN);
+  }
+
+  /** It was sent as its connection opened, and a later byte set the kernel's only time for it. */
+  @Test
+  void aTimelyBidThatMoreInputFollowedInTheCrowdCounts() {
+    relyOn(0);
+    sendAt(300, 100, this::justAccepted);
+    assertThat(closed().getView().getStatus()).isEqualTo(LotStatus.SOLD);
+  }
+
+  private Socket justAccepted() {
+    return new Socket(crowded.process.millis() - 700, Long.MAX_VALUE, 0);
+  }
+
   /** The bids are too low to count. */
   private void keepBidding(Supplier<Socket> socket) {
     for (long time = 100; time < 60_000; time += 200) {
-      ByteString bid = command(LOT.id(), 1).toByteString();
-      at(
-          time,
-          () ->
-              crowded.tell(
-                  router -> {
-                    var outer = router.intake().swapConnection(socket.get());
-                    Clients.bid(router, bid, _ -> {});
-                    router.intake().swapConnection(outer);
-                  }));
+      sendAt(time, 1, socket);
     }
+  }
+
+  private void sendAt(long time, long offered, Supplier<Socket> socket) {
+    ByteString bid = command(LOT.id(), offered).toByteString();
+    at(
+        time,
+        () ->
+            crowded.tell(
+                router -> {
+                  var outer = router.intake().swapConnection(socket.get());
+                  Clients.bid(router, bid, _ -> {});
+                  router.intake().swapConnection(outer);
+                }));
   }
 }
