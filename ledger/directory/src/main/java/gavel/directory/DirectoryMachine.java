@@ -281,7 +281,9 @@ public final class DirectoryMachine implements StateMachine {
   private void revoke(Revocation asked, long stamp) {
     if (records.underKeyOf(asked) == null) {
       long at =
-          asked.getAt() != 0 ? asked.getAt() : Math.max(stamp, records.lastRevokedAt(asked) + 1);
+          asked.getAt() != 0
+              ? asked.getAt()
+              : Math.max(stamp, records.lastRevokedAt(asked, stamp) + 1);
       records.write(Fact.newBuilder().setRevocation(asked.toBuilder().setAt(at)));
     }
   }

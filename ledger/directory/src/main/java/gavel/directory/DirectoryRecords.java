@@ -177,11 +177,11 @@ final class DirectoryRecords {
     return value == null ? null : fact(value);
   }
 
-  /** The date of the same person's last revocation, or 0. */
-  long lastRevokedAt(Revocation person) {
+  /** The date of the same person's last revocation, or 0 if that is before {@code from}. */
+  long lastRevokedAt(Revocation person, long from) {
     long[] last = {0};
     store.scan(
-        personKey(person, 0),
+        personKey(person, from),
         personKey(person, Long.MAX_VALUE),
         (_, value) -> {
           last[0] = fact(value).getRevocation().getAt();

@@ -37,6 +37,15 @@ class RevokingTest {
   }
 
   @Test
+  void aNewRevocationIsDatedWithoutReadingThePersonsPastOnes() {
+    var records = new DirectoryRecords(new MemoryStore());
+    var past = Revocation.newBuilder().setHouse("h").setName("ann").setKey("k").setAt(5).build();
+    records.write(Fact.newBuilder().setRevocation(past));
+    assertThat(records.lastRevokedAt(past, 5)).isEqualTo(5);
+    assertThat(records.lastRevokedAt(past, 6)).isZero();
+  }
+
+  @Test
   void aNodeWithNoCopyDoesNotSayThatThereAreNone() {
     var cluster = new ToyCluster(3, 3, 1);
     cluster.node(1).up = false;
