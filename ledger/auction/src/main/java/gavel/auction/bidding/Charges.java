@@ -8,6 +8,7 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Search;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Refusal;
@@ -20,6 +21,7 @@ import gavel.protocol.auction.store.OwnBid;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,9 @@ public final class Charges {
   private interface Moment {
     boolean isBefore(long changedAt, long changedIn);
   }
+
+  /** Changes in a draft or from before format 4 may be out of order, so the last few are walked. */
+  private static final int WALKED_CHANGES = 16;
 
   private final WorkingSet workingSet;
 
@@ -250,11 +255,25 @@ public final class Charges {
     long since = sale.state.getChargesChangedAt();
     long edition = sale.state.getChargesEdition();
     while (number > 0 && moment.isBefore(since, edition)) {
+      if (number > 1
+          && sale.state.getChargeChanges() - number == WALKED_CHANGES
+          && workingSet.shard.rules().boundsWork()) {
+        return bisect(sale, moment, number - 1);
+      }
       FormerCharges former = former(sale, --number);
       since = former.getSince();
       edition = former.getEdition();
     }
     return number;
+  }
+
+  private int bisect(Sale sale, Moment moment, int last) {
+    LongPredicate cameLater =
+        number -> {
+          FormerCharges former = former(sale, (int) number);
+          return moment.isBefore(former.getSince(), former.getEdition());
+        };
+    return (int) Search.first(1, last, cameLater) - 1;
   }
 
   private static boolean isBeforeTaxCode(Lot lot, Moment moment) {

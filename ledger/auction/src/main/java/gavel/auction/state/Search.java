@@ -3,14 +3,14 @@ package gavel.auction.state;
 import java.util.function.LongPredicate;
 
 /** Bisects numbered records. */
-final class Search {
+public final class Search {
   private Search() {}
 
   /**
    * The first number from {@code low} to {@code high} that passes, or {@code high + 1}. All after
    * one that passes must pass too. It tries the ends first, where the answer usually is.
    */
-  static long first(long low, long high, LongPredicate passes) {
+  public static long first(long low, long high, LongPredicate passes) {
     if (passes.test(low)) {
       return low;
     }

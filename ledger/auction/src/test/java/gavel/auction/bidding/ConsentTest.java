@@ -13,6 +13,8 @@ import static gavel.protocol.auction.BidKind.MAX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.auction.CountingStore;
 import gavel.auction.Formats;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
@@ -57,6 +59,23 @@ class ConsentTest {
 
   private Command.Builder swapTitles() {
     return room.staff().setPutLots(list(lot("1").setTitle("Lot 2"), lot("2").setTitle("Lot 1")));
+  }
+
+  @Test
+  void aBidThatNamesAnOldEditionReadsFewOfTheChangesSince() {
+    var store = new CountingStore();
+    room = new Saleroom(store, AuctionMachine.Listener.NONE);
+    room.open(premium(10), lot("1"), lot("2"));
+    long[] editions = new long[1000];
+    for (int change = 0; change < editions.length; change++) {
+      setPremium(20 + change % 2);
+      editions[change] = edition();
+    }
+    store.reset();
+    assertThat(code(bid("1", editions[100]))).isEqualTo("charges_changed");
+    assertThat(code(bid("1", editions[102]))).isEqualTo("charges_changed");
+    accepted(bid("1", editions[101]));
+    assertThat(store.reads).isLessThan(150);
   }
 
   @Test
