@@ -26,6 +26,7 @@ final class Import {
   /** Enough to hide the round trips, and few enough to be applied together without a stall. */
   private static final int STEPS_IN_FLIGHT = 4;
 
+  private static final int HEAP_GROWTH = 4;
   private static final int MAX_RETRIES = 20;
   private static final long RETRY_NANOS = 500_000_000;
 
@@ -131,9 +132,23 @@ final class Import {
 
   private void hear(int step, Result result) {
     if (result.getProgress().getNext() > step) {
-      changes.put(step, result.getProgress().getChangesList());
+      changes.put(step, takesRoomFor(result) ? result.getProgress().getChangesList() : List.of());
     } else if (result.hasProgress() && result.getProgress().getNext() == 0) {
       changes.clear();
+    }
+  }
+
+  /** A short file can replace long texts, and the changes name both. */
+  private boolean takesRoomFor(Result result) {
+    if (!call.isAwaited()) {
+      return false;
+    }
+    try {
+      call.gather((long) result.getSerializedSize() * HEAP_GROWTH);
+      return true;
+    } catch (Problem noRoom) {
+      detour = () -> call.reply(Api.response(noRoom));
+      return false;
     }
   }
 

@@ -79,6 +79,17 @@ class FilesAndEditsApiTest extends ApiFixture {
   }
 
   @Test
+  void aDryRunsChangesTakeRoomAsALongAnswerDoes() {
+    String file = LOTS.replace("Vase,100", "Vase,300");
+    assertThat(gatherings.take(GATHERED_BYTES - 100, true)).isTrue();
+    lots("?dry_run=true", file).is(503, "code=overloaded");
+    gatherings.giveBack(GATHERED_BYTES - 100, true);
+    ledger.pass(11_000);
+    lots("?dry_run=true", file).is(200, "changes/0/to=30000");
+    assertThat(gatherings.take(GATHERED_BYTES, true)).as("all is given back").isTrue();
+  }
+
+  @Test
   void anEditDoesNotPassToOtherGoodsThatTakeTheNumber() {
     post(LOT + "/reserve", admin, "{'reserve':12000}").is(200);
     String swapped = "Lot,Title,Opening,Reserve\n1,Desk,100,500\n2,Vase,100,120\n";
