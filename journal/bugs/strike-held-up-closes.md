@@ -16,7 +16,12 @@
 
 The last row is the one that is easy to miss. Without it, a bid that waits only because its bidder has a limit would find its lot closed.
 
-**What remains.** Those lots still wait for the strike, and settlements still follow the void's.
+**Bidders with limits.** At first every such bidder's bid waited, and so held all closes. In a sale with a default limit, that was everybody.
+Now it waits only if its bidder, or the lot's leader, has both a limit and a bid that is being carried.
+
+**What remains, and why.** Those bids and lots still wait for the strike, and settlements still follow the void's. Whether such a bid fits its limit can turn on the last bid that is carried,
+so no earlier answer is right in both cases. `aBidWhoseLimitTheStrikeMayUseStillWaits` has the pair. Judging the bid as if it came before the strike would change bids that are already placed, and the replay
+would have to start again for each. Staff's commands all wait, which is more than this proves.
 
 **Cost.** None outside a strike. It holds from format 5.
 

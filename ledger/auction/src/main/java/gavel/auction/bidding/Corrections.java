@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class Corrections {
   private static final long REOFFER_MS = 120_000;
 
+  /** Watch lists and feeds read every offering of a lot's goods. */
+  private static final int MAX_OFFERINGS = 200;
+
   private final WorkingSet workingSet;
   private final Bidding bidding;
   private final CatalogueEdits catalogue;
@@ -94,6 +97,9 @@ public final class Corrections {
     catalogue.checkNew(sale, spec, clock, problems);
     if (workingSet.findLot(sale, spec.getLot()) != null) {
       problems.conflict(Code.LOT_EXISTS, "new_lot", "is already in the sale");
+    }
+    if (rules.boundsWork() && hasMostOfferings(sale, lot)) {
+      problems.conflict(Code.LOT_CONFLICT, "lot", "has been offered " + MAX_OFFERINGS + " times");
     }
     if (lot.isClosed()) {
       catalogue.checkGroup(sale, spec, 0, problems);
@@ -358,5 +364,15 @@ public final class Corrections {
       spec.setEndsAt(Math.max(end, clock(sale) + REOFFER_MS));
     }
     return spec.build();
+  }
+
+  private boolean hasMostOfferings(Sale sale, Lot last) {
+    int offerings = 1;
+    Lot lot = last;
+    while (offerings < MAX_OFFERINGS && !lot.state.getReofferOf().isEmpty()) {
+      lot = workingSet.peekLot(sale, lot.state.getReofferOf());
+      offerings++;
+    }
+    return offerings == MAX_OFFERINGS;
   }
 }

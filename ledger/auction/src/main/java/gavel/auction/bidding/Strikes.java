@@ -36,9 +36,33 @@ public final class Strikes {
   public static boolean holdUp(WorkingSet workingSet, Sale sale, BidRequest bid) {
     return sale.isStriking()
         && (concerns(sale, bid.lot)
-            || sale.terms().hasDefaultLimit()
-            || workingSet.bidder(sale, bid.bidder).state.hasLimit()
+            || turnsOnALimit(workingSet, sale, bid)
             || (sale.state.getStrikeHoldsCloses() && isPastAHeldEnd(workingSet, sale, bid)));
+  }
+
+  /** A bid uses its bidder's limit, and frees or uses that of the lot's leader. */
+  private static boolean turnsOnALimit(WorkingSet workingSet, Sale sale, BidRequest bid) {
+    if (!sale.terms().hasDefaultLimit() && !workingSet.bidder(sale, bid.bidder).state.hasLimit()) {
+      return false;
+    }
+    StrikeRecord strike = workingSet.records.get(Keys.strike(sale.id), StrikeRecord.parser());
+    if (!strike.getReplaysTheRoom() || usesLimitOf(workingSet, sale, strike, bid.bidder)) {
+      return true;
+    }
+    Lot lot = workingSet.findLot(sale, bid.lot);
+    return lot != null && usesLimitOf(workingSet, sale, strike, lot.state.getLeader());
+  }
+
+  private static boolean usesLimitOf(
+      WorkingSet workingSet, Sale sale, StrikeRecord strike, String id) {
+    if (id.isEmpty()) {
+      return false;
+    }
+    Bidder bidder = workingSet.bidder(sale, id);
+    Lot old = workingSet.lot(sale, sale.state.getStriking(0));
+    return bidder.limit(sale) != SizeLimits.MAX_COMMITTED
+        && (OwnBids.exists(workingSet.records, sale, old, bidder)
+            || strike.getRightBiddersList().contains(id));
   }
 
   /** A command that is waiting may yet move that end. */
@@ -71,15 +95,10 @@ public final class Strikes {
       return false;
     }
     StrikeRecord strike = workingSet.records.get(Keys.strike(sale.id), StrikeRecord.parser());
-    // Nothing noted what waits for a strike from before format 5.
-    if (!strike.getReplaysTheRoom() || lot.state.getLeader().isEmpty()) {
-      return strike.getReplaysTheRoom();
-    }
-    // A close frees some of its leader's limit, by which their carried bids are judged.
-    Bidder leader = workingSet.bidder(sale, lot.state.getLeader());
-    return leader.limit(sale) == SizeLimits.MAX_COMMITTED
-        || !(OwnBids.exists(workingSet.records, sale, old, leader)
-            || strike.getRightBiddersList().contains(leader.id));
+    // Nothing noted what waits for a strike from before format 5. A close frees some of its
+    // leader's limit, by which their carried bids are judged.
+    return strike.getReplaysTheRoom()
+        && !usesLimitOf(workingSet, sale, strike, lot.state.getLeader());
   }
 
   /** Lists a strike that has taken its first step. Its events follow this position. */

@@ -33,6 +33,7 @@ import gavel.protocol.house.HouseCommand;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,9 +91,12 @@ class LongStrikeTest {
   void onlyWhatCouldSeeOrChangeTheOutcomeWaits() {
     open();
     accepted(room.put(BidderSpec.newBuilder().setBidder("limited").setLimit(pounds(500))));
+    accepted(room.put(BidderSpec.newBuilder().setBidder("elsewhere").setLimit(pounds(500))));
     bid(0, 2000);
+    accepted(room.exact("limited", "1", 130));
     room.send(strike());
     accepted(room.exact("free", "2", 100));
+    accepted(room.exact("elsewhere", "2", 110));
     assertThat(
             List.of(
                 room.exact("free", "1", 900),
@@ -104,6 +108,22 @@ class LongStrikeTest {
     room.closeDue();
     accepted(room.exact("limited", "2", 200));
     accepted(room.exact("free", "1-R", 900));
+  }
+
+  /** An open bug. It is the strike's last step that decides this bid, so the bid waits for all. */
+  @ParameterizedTest
+  @Tag("known-limit")
+  @CsvSource({"2,''", "2003,over_limit"})
+  void aBidWhoseLimitTheStrikeMayUseStillWaits(long struck, String refusal) {
+    open();
+    accepted(room.put(BidderSpec.newBuilder().setBidder("limited").setLimit(pounds(500))));
+    bid(0, 2000);
+    accepted(room.exact("limited", "1", 400));
+    accepted(room.exact("rival", "1", 450));
+    room.send(strike(struck));
+    assertThat(room.exact("limited", "2", 400).toByteString()).isEqualTo(Strikes.WAIT);
+    room.closeDue();
+    assertThat(room.exact("limited", "2", 400).getRefusal().getCode()).isEqualTo(refusal);
   }
 
   @ParameterizedTest
@@ -125,7 +145,7 @@ class LongStrikeTest {
     room.send(strike);
     room.exact("late", "1", 900);
     if (twist.equals("bid")) {
-      room.exact("limit", "2", 300);
+      room.exact("b7", "2", 300);
     } else if (twist.equals("staff")) {
       room.pause();
     }
@@ -193,6 +213,18 @@ class LongStrikeTest {
     } else {
       accepted(room.sendReadAt(end - 1, later));
       accepted(room.send(bid));
+    }
+  }
+
+  @Test
+  void goodsAreOfferedOnlySoManyTimes() {
+    open();
+    String lot = "1";
+    for (int offering = 2; offering <= 201; offering++) {
+      Command.Builder again = strike();
+      again.getReofferBuilder().setLot(lot).setNewLot("1-" + offering);
+      assertThat(room.send(again).hasRefusal()).isEqualTo(offering == 201);
+      lot = "1-" + offering;
     }
   }
 
