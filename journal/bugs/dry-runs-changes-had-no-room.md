@@ -8,4 +8,4 @@
 
 **Cost.** A dry run whose changes exceed 64 MiB cannot pass, and its file must be split. After a refusal, the sale's next import waits up to 10 s.
 
-**Test.** `aDryRunsChangesTakeRoomAsALongAnswerDoes`, among the gateway's tests of imports.
+**Test.** `FilesAndEditsApiTest.aDryRunsChangesTakeRoomAsALongAnswerDoes`.

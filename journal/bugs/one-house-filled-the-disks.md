@@ -41,4 +41,4 @@ A pause loses no lot and no time, so no promise needs an exception. Known keys g
 **Cost.** A lone house stops at nine tenths of its disks, where it used to run until the ledgers died. Each command checks that one set is empty.
 A node that is down has no say, so a house can still fill the smaller disk of the two that are left.
 
-**Tests.** The last three in `DiskSharesTest`.
+**Tests.** The rest of `DiskSharesTest`, which also pins that.

@@ -10,6 +10,7 @@ import gavel.protocol.auction.Result;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,6 +91,17 @@ class DiskSharesTest {
     report(0, new Space(900_000, 1_000_000));
     assertThat(List.of(resume, later))
         .allSatisfy(command -> assertThat(refusal(command)).isEmpty());
+  }
+
+  /** An open bug. The node may only be restarting, which must pause no sale. */
+  @Test
+  @Tag("known-limit")
+  void aHouseCanStillFillOneDiskWhileAnotherNodeIsDown() {
+    calm.cluster.machines.get(1).stop(true);
+    report(0, NEARLY_FULL);
+    calm.world.run(5_000);
+    assertThat(refusal(bid("big"))).isEmpty();
+    assertThat(refusal(bid("big"))).isEqualTo("already_leading");
   }
 
   private void report(int machine, Space space) {
