@@ -67,6 +67,7 @@ def _arguments() -> argparse.Namespace:
     run.add_argument("--one-end", action="store_true", help="one lot a sale, due after --seconds")
     run.add_argument("--pings", action="store_true", help="show when each bid was read, by a ping")
     run.add_argument("--pauses", action="store_true", help="often pause the sales after the sixth")
+    run.add_argument("--spared", type=int, default=0, help="sales that avoid the last gateway")
     verdict = commands.add_parser("judge", help="check a record against the promises")
     verdict.add_argument("--phases", type=Path, help="lines of a Unix time and a name")
     verdict.add_argument("--figures", type=Path, help="also write the verdict there, as JSON")
@@ -126,6 +127,7 @@ def main() -> int:
         pings=given.pings,
         pauses=given.pauses,
         pieces=given.pieces,
+        spared=given.spared,
     )
     asyncio.run(record(options, given.slips))
     return 0

@@ -160,7 +160,7 @@ class Bidders:
             await asyncio.sleep(self._chance.uniform(0.05, 0.5))
 
     async def _send(self, bid: Bid, gateway: int, abandon: bool = False) -> Attempt:
-        gateway %= len(self._http)
+        gateway %= len(self._plan.gateways_of(bid.sale))
         stream = self._streams[bid.bidder][gateway]
         body: Json = {"amount": bid.amount, "kind": bid.kind} | (
             {"abandon": True} if abandon else {}

@@ -30,7 +30,7 @@ async def conduct(plan: Plan, sale: Sale, recorder: Recorder) -> None:
     """A clerk's attempts record the version that the clerk saw as their amount."""
     options, now = plan.options, plan.options.clock.now
     staff = Staff(options.gateways, options)
-    gateways = itertools.cycle(enumerate(map(Http, options.gateways)))
+    gateways = itertools.cycle(enumerate(map(Http, plan.gateways_of(sale.name))))
     chance = random.Random(f"{options.seed}/{sale.name}")
     keys = (f"clerk-{number}" for number in itertools.count())
     await asyncio.sleep(plan.start - now())

@@ -19,6 +19,8 @@ STAFF_HELD = "recovering (staff)"
 # Its one excuse: a restored shard takes no command until its new replicas have copied it.
 COPYING = "recovering (being copied)"
 KEPT = "kept by a sick gateway"
+# Repeated for the sales whose bidders and clerks never used a sick gateway.
+SPARED = {"close late": "spared close late", "hammer": "spared hammer"}
 # Each takes a gateway's number, from 1.
 NO_LEASE, SENT_AWAY = "no lease at gateway-{}", "sent away by gateway-{}"
 
@@ -150,4 +152,8 @@ def measure(
             phase(note.at).counts[SENT_AWAY.format(int(note.value) + 1)] += 1
         elif note.what in ("stale", "unsent"):
             phase(note.at).counts[note.what] += 1
+    used = {attempt.gateway for attempt in record.attempts}
+    if frozen and used.isdisjoint(time.gateway for time in frozen):
+        for worst in (each.worst_ms for each in phases):
+            worst |= {name: worst[what] for what, name in SPARED.items() if what in worst}
     return phases

@@ -58,9 +58,10 @@ class Options:
     pings: bool = False
     pauses: bool = False
     pieces: bool = False
+    spared: int = 0  # In so many of the sales, nobody uses the last gateway.
 
     def pauses_sale(self, index: int) -> bool:
-        return self.pauses and index >= len(STYLES)
+        return self.pauses and len(STYLES) <= index < self.sales - self.spared
 
 
 @dataclass
@@ -84,6 +85,11 @@ class Plan:
     @property
     def deadline(self) -> float:
         return self.start + self.options.seconds + self.options.patience
+
+    def gateways_of(self, sale: str) -> list[str]:
+        spared = self.sales[len(self.sales) - self.options.spared :]
+        urls = self.options.gateways
+        return urls[:-1] if any(each.name == sale for each in spared) else urls
 
 
 class Staff:

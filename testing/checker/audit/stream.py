@@ -93,7 +93,8 @@ class Stream:
             if self._view.now() > self._heard + 1:
                 socket.send({"type": "ping"})
             for sale, lot in self._view.in_play() if self._watches else []:
-                if (sale, lot) not in self.watching:
+                is_used = self._urls[0] in self._view.plan.gateways_of(sale)
+                if is_used and (sale, lot) not in self.watching:
                     self._watch(socket, sale, lot, with_since=chance.random() < 0.5)
             await asyncio.sleep(0.1)
         socket.close()

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from audit.figures import SPARED
 from audit.owners import Takeover
 from audit.record import Json, Window
 
@@ -60,6 +61,9 @@ def of_the_checker(aim: Aim, phase: Json) -> Iterator[str]:
         "end moved": 0 if aim.ends_stay else None,
         "first answer": aim.first_answer_ms,
     }
+    if aim.spared_ms is not None:
+        limits |= dict.fromkeys(SPARED.values(), aim.spared_ms)
+        yield from (f"no {what} was measured" for what in SPARED.values() if what not in worst)
     for what, limit in limits.items():
         if limit is not None and worst.get(what, 0) > limit:
             yield f"{what} {worst[what]} ms, over {limit}"

@@ -92,7 +92,7 @@ class Machine:
         if self._timetable.corrections:
             load += ["--slips", "--pieces"]
         if self._timetable.for_sickness:
-            load += ["--pings", "--pauses"]
+            load += ["--pings", "--pauses", "--spared", self._timetable.spared_sales]
         return [*AUDIT, "record", self._site.record, *self._site.client_options, *load]
 
     def _judge(self) -> None:

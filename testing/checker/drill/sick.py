@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from audit.figures import KEPT
+from audit.staff import STYLES
 
 from .links import Conditions
 from .timetable import (
@@ -96,8 +97,10 @@ SICKNESSES: dict[str, Sickness] = {
     "cut-from-most": partial(_partly_cut, slice(-1)),
 }
 
-# Every sale has bidders on the sick gateway. So while that is still heard, an end may wait for as
-# long as the fault holds up its word, to at most 1.3 s. A bid on a slow link is held up twice.
+ON_TIME_MS = 300
+
+# A sale with bidders on the sick gateway must wait for its word, or it would lose their bids. This
+# is how long the fault can hold that up, to at most 1.3 s. A bid on a slow link is held up twice.
 WAIT_MS = {
     "stuttering": 300,
     "stalling": 1200,
@@ -109,8 +112,11 @@ WAIT_MS = {
 }
 
 
-def _begin(replicas: int) -> Timetable:
-    t = Timetable(replicas, rate=400, sales=8, gateway_count=4, for_sickness=True)
+def _begin(replicas: int, spared: int = 0) -> Timetable:
+    sales = 8 + spared
+    t = Timetable(
+        replicas, 50 * sales, sales, gateway_count=4, for_sickness=True, spared_sales=spared
+    )
     t.hold(CALM_S, "no fault", Aim())
     return t
 
@@ -131,14 +137,14 @@ def _fail_over(t: Timetable, nodes: Names, killed: bool, after: float = 0) -> No
 
 
 def one_sick(sickness: str) -> Timetable:
-    t = _begin(3)
+    t = _begin(3, spared=len(STYLES))
     aim = _troubled(t.gateways[-1:])
     _sicken(t, t.gateways[-1], sickness, ONSET_S + SETTLED_S + STATUS_S)
     t.hold(ONSET_S, f"a gateway is {sickness}", aim)
     errors = ERRORS + without_lease(t.gateways[-1:])
-    late_ms = 300 + WAIT_MS.get(sickness, 0)
+    late_ms = ON_TIME_MS + WAIT_MS.get(sickness, 0)
     on_time = Aim(errors=errors, close_late_ms=late_ms, hammer_ms=late_ms, ends_stay=True)
-    t.hold(SETTLED_S, "it still is", on_time)
+    t.hold(SETTLED_S, "it still is", on_time._replace(spared_ms=ON_TIME_MS))
     t.do((CLIENT,), "sick_gateways")
     t.hold(STATUS_S, "the status is read", aim)
     t.hold(RETURN_S, "it is well", aim)

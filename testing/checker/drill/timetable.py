@@ -108,6 +108,7 @@ class Aim(NamedTuple):
     close_late_ms: int | None = None
     first_answer_ms: int | None = None
     hammer_ms: int | None = None
+    spared_ms: int | None = None  # For closes and hammers in sales that avoid the sick gateway.
     ends_stay: bool = False
     overloads: bool = False  # Its storm proves nothing unless some bids get `overloaded`.
 
@@ -128,6 +129,7 @@ class Timetable:
     gateway_count: int = len(GATEWAYS)
     corrections: bool = False  # Its clerks also correct slips, and price lots by the piece.
     for_sickness: bool = False  # The checker also pings behind its bids, and pauses some sales.
+    spared_sales: int = 0  # So many of the sales avoid the last gateway.
     upgrades: bool = False  # Every node begins on the old release.
     now: float = 0
     sicknesses: list[tuple[int, float, float]] = field(default_factory=list)

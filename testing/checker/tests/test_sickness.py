@@ -5,8 +5,11 @@ import unittest
 
 from audit import ends, sickness
 from audit.clerk import CLERK
+from audit.figures import measure
 from audit.in_time import Frozen, bids_in_time_are_heard, refusals_leave_time
 from audit.record import NO_ANSWER, Attempt, Note, rfc3339
+from drill import aims
+from drill.timetable import Aim
 
 from .sample import T, event, faultless
 from .test_in_time import closed, copy, shed
@@ -100,3 +103,19 @@ class Ends(unittest.TestCase):
         for end, bunched in (2, []), (1.5, [T + 1.5]):
             self.record.histories["2"] = [event("closed", end, 2, None, ends_at=rfc3339(T + end))]
             self.assertEqual(bunched, list(ends.bunched(self.record)))
+
+
+class SparedSales(unittest.TestCase):
+    def test_only_a_sale_that_avoided_the_sick_gateway_is_measured_as_spared(self) -> None:
+        record = faultless()
+        record.attempts = [attempt._replace(gateway=0) for attempt in record.attempts]
+        for sick, late in (0, None), (1, 50):
+            phase = measure(record, [0], [Frozen(sick, T, T + 2, False)])[0]
+            self.assertEqual(late, phase.worst_ms.get("spared close late"))
+
+    def test_a_late_close_misses_the_aim_and_so_does_having_no_hammer(self) -> None:
+        phase = {"counts": {"receipts": 1}, "worst_ms": {"spared close late": 301}}
+        self.assertEqual(
+            ["no spared hammer was measured", "spared close late 301 ms, over 300"],
+            list(aims.of_the_checker(Aim(spared_ms=300), phase)),
+        )
