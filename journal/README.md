@@ -47,6 +47,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Ends become final sale by sale](finality-by-sale.md)
 - [What the loosened closing checks had hidden](strict-closing-checks.md)
 - [Why each exception to promise 7 is left](limits-of-promise-7.md)
+- [Attempts on the limits of closing](attempts-on-the-limits.md)
 - [Binding a bid to what its bidder saw](bids-bound-to-what-was-seen.md)
 - [Striking a bid](striking-a-bid.md)
 - [After the hammer](after-the-hammer.md)

@@ -27,6 +27,6 @@ A gap or a recovery's pause copies the list, so a sale that was still waiting ge
 **Cost.** A watermark carries a time for each sale with unanswered bids. It was [timed with other fixes](cost-of-0.6.0.md).
 
 **What remains.** A lane that lags as a whole, or has input that it has not decoded, may hold a bid in any sale, so all wait for it while it has a lease.
-That holds for a guest too, though the manual says that a guest delays only its bidders' sales. No fix was tried.
+That holds for a guest too, since [narrowing its lease loses bids](attempts-on-the-limits.md#a-sick-guest-delays-every-sale-of-its-shard).
 
 **Tests.** `SalesApartTest`, and `LiveHammerTest.aHammerDoesNotWaitForAnotherSalesHeldBid`.

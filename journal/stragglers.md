@@ -8,7 +8,7 @@
 
 ## The fix
 
-Every watermark names the sales in which its lane has had a bidder's request in the last 10 s. An end or a hammer in those sales waits up to 1.3 s for each of that gateway's lanes, lease or no lease (`Stragglers`).
+Every watermark names the sales in which its lane has had a bidder's request or watch in the last 10 s. An end or a hammer in those sales waits up to 1.3 s for each of that gateway's lanes, lease or no lease (`Stragglers`).
 A lane that has fallen silent is taken at its last word for 10 s. When it is heard again, the bids that it turned away meanwhile earn one short gap.
 
 | Choice | Why |

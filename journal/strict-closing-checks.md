@@ -11,3 +11,17 @@ A review found five checks that had been eased, some after they failed. Each was
 | `Commissions` | A list's bids on any re-offers, and any number of rows refused as outdated | All on one offering, which had been made by then. An outdated row needs a lowering, a cut or a strike of that client's bid in the history | Nothing. A first version forgot that a lowered limit cuts a bid, and failed one seed |
 
 The last cannot go back to its first form, because the rules have changed: a list's bids now follow a strike.
+
+## A second pass
+
+Four of those were still looser than they had been.
+
+| Check | What it still let through | Now | What that showed |
+|---|---|---|---|
+| `LostLeaseTest` | Any close up to 430 or 1,335 ms after the end, early or late | A window of 10 ms, as at first, from when the lane can vouch for the end or the 1.3 s are up | That wait ran on to the owner's next tick, and so took 1,319 ms. It now has an alarm |
+| The drills of one sick gateway | Every sale had bidders there, so for most sicknesses nothing was held to 300 ms | Six more sales, one of each style, avoid that gateway. Their every close and hammer has 300 ms, whatever the sickness. The other eight keep the allowance for their sickness | One run of `sick-slow` took both figures, but on a starved machine, where it missed most aims and proved nothing |
+| `CutOffs` | A gateway that reached only another cell | Every ledger node counts as a relay, as at first | [No lane tried such a relay](bugs/no-relay-through-other-cells.md) |
+| `Commissions` | A row refused as outdated, if any client of its list had a cut, in any offering | That row's own client must have had a bid lowered, dropped or carried over at less, in that offering or an earlier one. A cut alone excuses nothing | Nothing. The seed that had failed passes |
+
+A sale with bidders on a lagging gateway cannot have its old limits back. `LostLeaseTest.soThatCloseCannotComeSooner` repeats the case that once had 10 ms, and adds a timely bid of which the owner can hear nothing for 390 ms after the end.
+A system that met the old limit in the one would lose the bid in the other.

@@ -15,4 +15,4 @@ It also has the sales kept open whose bids it has dated since the last echoed wa
 
 **Rejected on paper.** Having the owner doubt a date from a lane that it has not heard lately. When the bid arrives, nothing tells it from a timely one on a slow link, so each of those would move an end.
 
-**What remains.** A suspend that is shorter than about 100 ms plus the delay towards the ledgers is not seen.
+**What remains.** A suspend that is shorter than about 100 ms plus the delay towards the ledgers is not seen. [Looking harder for one](../attempts-on-the-limits.md#a-very-short-suspend) moved ends at a gateway that was only busy.

@@ -14,6 +14,7 @@ import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Watermark;
 import gavel.routing.ConfirmedOwner;
+import gavel.routing.Intake;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,6 +106,20 @@ abstract class ClosingLot {
     ByteString bid = command(LOT.id(), amount).toByteString();
     at(fromEnd, () -> send(bid, gateway, answers));
     return answers;
+  }
+
+  /** Bids 100, which waits in the lane as it would for a provider's keys. */
+  void bidAfterAHold(long from, long until, Gateway gateway) {
+    ByteString bid = command(LOT.id(), 100).toByteString();
+    at(
+        from,
+        () ->
+            gateway.tell(
+                router -> {
+                  Intake.Hold hold = router.intake().hold(LOT.sale());
+                  Runnable place = () -> Clients.bid(router, bid, _ -> {});
+                  at(until, () -> gateway.tell(_ -> hold.resume(place)));
+                }));
   }
 
   Command command(String lot, long amount) {

@@ -83,6 +83,12 @@ class GuestTest extends ClosingLot {
   }
 
   @Test
+  void soDoesOneThatItSaysItHolds() {
+    bidAfterAHold(-500, 500, guest());
+    assertThat(closed().getView().getPrice()).isEqualTo(100);
+  }
+
+  @Test
   void aBidMakesItsLaneAGuest() {
     List<Result> first = bidAt(-3000, guest);
     at(-120, () -> slowGuest(900));
@@ -99,6 +105,29 @@ class GuestTest extends ClosingLot {
     List<Result> answers = bidAt(-110, guest);
     closed();
     assertThat(answers.getFirst().getRefusal().getCode()).isEqualTo("closed");
+  }
+
+  /** An open bug: the lease is the shard's. */
+  @Test
+  @Tag("known-limit")
+  void aSlowGuestWithBiddersInAnotherSaleOfTheShardIsKnownToDelayThisOne() {
+    slowTheGuestOfAnotherSale();
+    assertThat(closed().getSettlement().getSettlement().getClosedAt() - end).isBetween(800L, 900L);
+  }
+
+  /** Until this bid arrives, the owner has heard the same as in the last case. */
+  @Test
+  void thatDelaySavesAFirstBidThere() {
+    slowTheGuestOfAnotherSale();
+    List<Result> answers = bidAt(-110, guest);
+    closed();
+    assertThat(answers).singleElement().matches(Result::hasReceipt);
+  }
+
+  private void slowTheGuestOfAnotherSale() {
+    String other = anotherSaleInTheShard();
+    at(-3000, () -> guest().visit(other));
+    at(-120, () -> slowGuest(900));
   }
 
   /** The end falls before the lease expires, in the gap that this costs, and long after. */

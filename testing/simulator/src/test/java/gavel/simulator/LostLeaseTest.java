@@ -123,6 +123,26 @@ class LostLeaseTest extends ClosingLot {
   }
 
   @Test
+  void itAlsoWaitsForAFirstBidThatSuchALaneSaysItHolds() {
+    lag(500, -12_000, true);
+    bidAfterAHold(-1000, 200, sick);
+    at(0, () -> cluster.gateways.remove(sick));
+
+    assertThat(closed().getView().getPrice()).isEqualTo(100);
+  }
+
+  /** An open bug. One bout is borne for 10 s, since it may be a storm that will pass. */
+  @Test
+  @Tag("known-limit")
+  void aLaneThatRefusesWithoutABreakIsKnownToMoveItsSaleFar() {
+    cluster.gateways.remove(sick);
+    for (long at = -1000; at < 40_000; at += 50) {
+      at(at, () -> sick.tell(router -> router.turnedAway(LOT.sale())));
+    }
+    assertThat(closed().getView().getEndsAt() - end).isBetween(18_000L, 20_000L);
+  }
+
+  @Test
   void thatWaitIsBounded() {
     lag(3000, -12_900, true);
     at(-5000, () -> sick.visit(LOT.sale()));

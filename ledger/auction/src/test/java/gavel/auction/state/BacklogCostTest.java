@@ -17,6 +17,7 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +88,21 @@ class BacklogCostTest {
 
     assertThat(room.end("4000")).isEqualTo(at("20:01:01"));
     assertThat(room.end("last")).isEqualTo(at("20:10:00"));
+  }
+
+  /** An open bug: 0.4.0 kept only the latest extended end, so any unread lot may be due. */
+  @Test
+  @Tag("known-limit")
+  void soonAfterAnUpgradeItStillMovesTheSale() {
+    stepTo(3);
+    open();
+    room.tickUntil(at("19:59:01"));
+    accepted(room.max("A", "4000", 200));
+    room.upgrade();
+    room.tickUntil(at("20:00:10"));
+    room.failOver(3 * SECOND);
+
+    assertThat(room.end("last")).isGreaterThan(at("20:10:00"));
   }
 
   @Test

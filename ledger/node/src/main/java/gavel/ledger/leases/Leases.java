@@ -248,6 +248,7 @@ public final class Leases {
     grant(at);
     collectDebts(at);
     advance(at);
+    reports.stream().filter(lane -> !isLeased(lane.lane())).forEach(stragglers::awaitHeldBids);
     boolean mayBlame = at.mayBar() && mostAreSound(at.now());
     for (TrackedLane lane : lanes.values()) {
       if (lane.lease() == TrackedLane.Lease.HELD || lane.lease() == TrackedLane.Lease.REVOKED) {

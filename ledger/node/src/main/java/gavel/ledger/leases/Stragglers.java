@@ -64,6 +64,13 @@ final class Stragglers {
     }
   }
 
+  /** Call after {@link #review} for a lane with no lease, which may hold a sale's first bid. */
+  void awaitHeldBids(LaneReport lane) {
+    if (!lane.hasDied()) {
+      lane.unanswered().forEach((sale, at) -> answered.merge(sale, at, Math::min));
+    }
+  }
+
   private static boolean isPassed(TrackedLane lane, ShardWatermark watermark) {
     long furthest = lane.isLeased() ? watermark.everySale() : watermark.bySale().shared();
     return lane.report.answered() + Deadlines.SLACK < furthest;
