@@ -380,7 +380,7 @@ final class Replay {
     if (isStruck || formerBuyers.contains(madeBy(bid))) {
       progress
           .setPastAStrike(true)
-          .setAskIsUsedUp(progress.getAskIsUsedUp() || bid.getPrice() >= lot.ask(sale));
+          .setAskIsUsedUp(progress.getAskIsUsedUp() || tookTheAsk(lot, bid));
       progress.setLastWasDropped(progress.getReplaysTheRoom());
       if (!isStruck && old.state.getNamedAtHammer() && !old.isRecovered()) {
         bid.setBidder(madeBy(bid));
@@ -415,6 +415,13 @@ final class Replay {
     } else {
       list(lot, bid.setBidder(placed.getBidder()), refusal.getCode());
     }
+  }
+
+  /** If so, the slip may have been in the ask. An exact bid above it has a figure of its own. */
+  private boolean tookTheAsk(Lot lot, Event.Builder bid) {
+    long ask = lot.ask(sale);
+    boolean jumped = bid.getKind() == BidKind.EXACT && bid.getAmount() > ask;
+    return bid.getPrice() >= ask && !(jumped && progress.getReplaysTheRoom());
   }
 
   /** The room's leading bid is that of the buyer whom the hammer named. */

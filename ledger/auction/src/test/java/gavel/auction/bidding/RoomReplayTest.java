@@ -216,6 +216,25 @@ class RoomReplayTest {
     assertThat(strike(slip)).isEqualTo("OPEN p12 500");
   }
 
+  @ParameterizedTest
+  @CsvSource({"5000,OPEN p12 500", "500,OPEN p12 100"})
+  void anAskGoesWithAStruckBidThatTookItButNotWithOneThatJumpedIt(long amount, String standing) {
+    clerk("1", act(Rostrum.Action.ASK, 0).setAmount(pounds(500)));
+    long slip = hand(11, amount);
+    hand(12, room.view("1").getAsk() / 100);
+    assertThat(strike(slip)).isEqualTo(standing);
+  }
+
+  @Test
+  void aMaximumThatWasCorrectedUnderTheHammerActsOnceItIsCorrectedAfterAReopening() {
+    long slip = commission(11, 500);
+    accepted(room.max("p11", "1", 800));
+    clerk("1", act(HAMMER, 0));
+    assertThat(correct(slip, 12)).isEqualTo("HAMMERED p11 100");
+    clerk("1-R", act(REOPEN, 0));
+    assertThat(correctAgain("p12", 12)).isEqualTo("OPEN p11 550");
+  }
+
   @Test
   void anAskThatAStruckBidTookDoesNotReturnAtTheNextStrike() {
     hand(11, 100);
