@@ -11,7 +11,17 @@ that its gateway lists as a peer. A gateway that does not answer in 10 s, or a b
 
 **Cost.** A window shows for a moment, and only where gateways span domains.
 
-**What is left.** A sign-in that follows no sign-out does not end the last person's on another domain. The browser shares nothing that could say there was one. Every arrival of a crowd would have to visit every gateway,
-and a sign-in by `#token=` has no press with which to open a window.
+**What is left.** A sign-in that follows no sign-out does not end the last person's on another domain. Three ways to end it were tried in Chromium, with two stub servers and its usual popup blocker:
+
+| On signing in | Result |
+|---|---|
+| Clear the other store from a frame | The token stays |
+| Open a window, with no press, as a sign-in by `#token=` has none | The token stays |
+| Probe the other gateway, and then send the page there and back | It works while that gateway is up. If it is down, the token stays. If it dies after the probe, the bidder is also left on the browser's error page |
+
+The last was not built into the pages. Every arrival of a crowd would load a page from every such gateway, and one that died would keep bidders from a healthy one.
+
+No way is complete. Only a page from the other domain can change its store. If that gateway is down at the sign-in, and this one when the old page returns, that page sees what it would have seen had nobody come.
+The cluster cannot tell it, since nothing links the device's two stores. It would have to refuse every saved sign-in while any gateway is down.
 
 **Tests.** "a sign-out reaches a gateway on another domain" and "a site that is no gateway signs nobody out", in `clients/web/e2e/identities.js`. Only Chromium was tried.
