@@ -72,6 +72,30 @@ export const CORRECTIONS = {
     assert.equal((await staff.get(`${sale.api}/lots/1-R/entry`)).leader, "ada");
   },
 
+  async "a lot's number reaches it after a strike and a void"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "same-number");
+    await staff.write("POST", `${sale.api}/lots/2/reoffer`, { carry_bids: true });
+    await staff.write("POST", `${sale.api}/lots/2-R/reoffer`, {});
+    const clerk = await sale.console();
+    await type(clerk, "g");
+    await clerk.getByRole("dialog").getByLabel("Lot").fill("2");
+    await clerk.keyboard.press("Enter");
+    await until(async () => (await staff.get(`${sale.api}/lots/2-R-R`)).status === "open");
+  },
+
+  async "the room's display shows a cancelled sale as such"(world) {
+    const sale = await liveSale(world, "room-cancelled", [1]);
+    await sale.bidUpTo("a", 1, 200);
+    for (const action of ["open", "hammer", "confirm"]) await sale.rostrum(1, action);
+    const room = await world.browser.device();
+    await room.goto(`${sale.home}/room`);
+    await sees(room, ".status", "Sold");
+    const cancellation = { outcome: "cancelled", reason: "Never paid" };
+    await world.cluster.staff.write("POST", `${sale.api}/lots/1/adjustments`, cancellation);
+    await sees(room, ".status", /cancelled/i);
+  },
+
   async "a maximum that is being typed or confirmed during a strike goes to the new offering"(
     world,
   ) {

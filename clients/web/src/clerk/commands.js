@@ -1,5 +1,5 @@
 import { isPassing, path, Problem } from "../client/http.js";
-import { sayHowItClosed } from "../common/closed-lots.js";
+import { readByNumber, sayHowItClosed } from "../common/closed-lots.js";
 import { ask, explain, field, h } from "../common/dom.js";
 import { LARGE_JUMP } from "../common/money.js";
 import { lotNumber } from "../common/words.js";
@@ -192,10 +192,8 @@ export class Commands {
     /** @param {HTMLDialogElement} dialog */
     const open = async (dialog) => {
       const last = await turn;
-      const read = (/** @type {string} */ lot) => this.#http.get(this.#api + path`/lots/${lot}`);
       const typed = id.value.trim();
-      let lot = await read(spell(typed) ?? typed);
-      while (lot.bids_carried) lot = await read(lot.reoffered_as);
+      const lot = await readByNumber(this.#http, this.#api, spell(typed) ?? typed);
       if (dialog.open) this.open(last, lot);
     };
     ask("Open a lot out of turn", [field("Lot", id)], "Open", open, { cancellable: true });

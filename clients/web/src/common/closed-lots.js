@@ -26,3 +26,20 @@ export async function sayHowItClosed(http, { sale, lot }, error) {
   const again = entry.reoffered_as ? `, and is offered again as lot ${entry.reoffered_as}` : "";
   throw new Problem({ ...error.body, detail: `Lot ${lotNumber(entry)} ${fate}${again}` });
 }
+
+/**
+ * Reads the latest offering that has this lot's number, which a re-offer may keep under a new id.
+ * @param {Http} http
+ * @param {string} api the sale's path
+ * @param {string} lot
+ */
+export async function readByNumber(http, api, lot) {
+  const read = (/** @type {string} */ id) => http.get(api + path`/lots/${id}`);
+  let state = await read(lot);
+  while (state.reoffered_as) {
+    const next = await read(state.reoffered_as);
+    if (!state.bids_carried && lotNumber(next) !== lotNumber(state)) break;
+    state = next;
+  }
+  return state;
+}

@@ -50,7 +50,7 @@ boot(async (http) => {
       paused && isBetweenLots()
         ? PAUSED
         : state
-          ? progress(state, stream.clock)
+          ? progress(state, stream.clock, catalogue.entry(state.lot))
           : { text: "", tone: "" };
     setText(status, text);
     status.dataset.tone = tone;

@@ -1,5 +1,5 @@
 import { path } from "../client/http.js";
-import { sayHowItClosed } from "../common/closed-lots.js";
+import { readByNumber, sayHowItClosed } from "../common/closed-lots.js";
 import { ask, field, fill, finalForm, h, select, setText, table } from "../common/dom.js";
 import { Resender } from "../common/resender.js";
 import { count, lotNumber, whole } from "../common/words.js";
@@ -52,12 +52,6 @@ function bidForm({ http, money, api }, done) {
   const answer = h("p", { class: "note", role: "status" });
   const resender = new Resender(http);
 
-  /** A struck bid moves a lot's bidding to a new id, under the same number. */
-  const latest = async () => {
-    let state = await http.get(api + path`/lots/${lot.value.trim()}`);
-    while (state.bids_carried) state = await http.get(api + path`/lots/${state.reoffered_as}`);
-    return state;
-  };
   const enter = async () => {
     setText(answer, "");
     const bid = {
@@ -66,7 +60,7 @@ function bidForm({ http, money, api }, done) {
       source: source.value,
     };
     if (!bid.amount) throw new Error("A bid must be more than 0");
-    const state = await latest();
+    const state = await readByNumber(http, api, lot.value.trim());
     if (!state.quantity) return place(state, bid);
     const total = `${money.short(whole(bid.amount, state))} for all ${count(state.quantity, "piece")}`;
     const words = `Paddle ${bid.paddle} bids ${money.each(bid.amount, state)}, which is ${total}.`;
