@@ -281,6 +281,22 @@ class FilesAndEditsApiTest extends ApiFixture {
     lots("", file.formatted(2, 1).replace("500", "")).is(200, "updated=2");
   }
 
+  @Test
+  void orUnderOneThatIsFarDownALongFile() {
+    String file =
+        IntStream.range(3, 1_200)
+            .mapToObj("%s,Jug,5,\n"::formatted)
+            .collect(
+                Collectors.joining(
+                    "", "Lot,Title,Opening,Reserve\n%s,Vase,100,500\n", "%s,Rug,100,"));
+    lots("", file.formatted(1, 1_200)).is(200);
+    ledger.pass(5_000);
+    post(LOT + "/reserve", admin, "{'reserve':0}").is(200);
+    lots("", file.formatted(1_200, 1)).is(422, "errors/0/row=1200", "needs_same_goods=true");
+    String retitled = file.formatted(1, 1_200).replace("Vase,100,500", "Urn,100,");
+    lots("?same_goods=true", retitled).is(200, "updated=1");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCutIsFinalButANewAmountIsANewBid(boolean byHand) {

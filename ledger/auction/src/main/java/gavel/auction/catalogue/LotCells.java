@@ -174,8 +174,8 @@ final class LotCells {
           otherGoods && number != TITLE && contested ? movedTo(present) : List.of();
       if (moved.stream().anyMatch(other -> other.getField(field).equals(present.getField(field)))) {
         verdict = verdict == Verdict.AGREES ? verdict : Verdict.APPLIES;
-      } else if (verdict == Verdict.AGREES && !moved.isEmpty()) {
-        refuseEditLeftBehind(field, present, moved.getFirst());
+      } else if (verdict == Verdict.AGREES && otherGoods && number != TITLE && contested) {
+        refuseEditLeftBehind(field, present, moved);
       } else if (verdict == Verdict.OUTDATED
           && ((otherGoods && number != TITLE) || (number == RESERVE && isReserveLeftOut(lot)))) {
         verdict = cells.doubt();
@@ -245,14 +245,25 @@ final class LotCells {
   }
 
   /** Refuses a file that moves goods without an edit of theirs, which this row happens to share. */
-  private void refuseEditLeftBehind(FieldDescriptor field, LotSpec present, LotSpec moved) {
-    if (cells.doubt() != Verdict.APPLIES) {
+  private void refuseEditLeftBehind(FieldDescriptor field, LotSpec present, List<LotSpec> moved) {
+    if (cells.doubt() == Verdict.APPLIES) {
+      return;
+    }
+    if (!moved.isEmpty()) {
       problems.conflict(
           Code.LOT_CONFLICT,
           field.getName(),
           ("was set to %s by hand for the goods that this file calls lot %s; correct their row,"
                   + " or say to replace edits by hand (edits)")
-              .formatted(shown(field, present), SizeLimits.quote(moved.getLot())));
+              .formatted(shown(field, present), SizeLimits.quote(moved.getFirst().getLot())));
+    } else if (nearby.size() < sale.state.getImport().getRows()) {
+      // The rest of the file is out of sight, and may have moved them.
+      problems.conflict(
+          Code.LOT_CONFLICT,
+          "title",
+          ("may be of other goods than those whose %s was set by hand; say that they are the same"
+                  + " goods (same_goods), or to replace edits by hand (edits)")
+              .formatted(field.getName()));
     }
   }
 
