@@ -146,9 +146,12 @@ class TimetableAndEditsPropertyTest extends ApiFixture {
         Objects.requireNonNull(ends().get(lot))
             .plusSeconds(direction * (1_800L + random.nextInt(1_800)));
     steps.add("move " + lot + " to " + end);
-    String body = "{'title':'t%s','opening':500,'ends_at':'%s'%s}";
     String group = group(lot).isEmpty() ? "" : ",'closing_group':'" + group(lot) + "'";
-    put(path(lot), admin, body.formatted(lot, end, group)).is(200);
+    put(
+            path(lot),
+            admin,
+            "{'title':'t%s','opening':500,'ends_at':'%s'%s}".formatted(lot, end, group))
+        .is(200);
     movedByHand.add(lot);
     outOfTurn.add(lot);
   }
