@@ -1,5 +1,6 @@
 package gavel.auction.settlement;
 
+import org.junit.jupiter.api.Tag;
 import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
@@ -213,6 +214,19 @@ class ReceiverSwitchTest {
     move(room, "second", "19:32:00");
 
     assertThat(addressOf(room, "1")).isEqualTo("first");
+  }
+
+  /** Pins a limit: with the marks waived, nothing shows which system a URL leads to. */
+  @Test
+  @Tag("known-limit")
+  void inAHouseThatIsNotHeldAnyUrlIsStillTakenForTheLostOne() {
+    Saleroom room = until("19:01:00");
+    room.entry(OwnerCommands.restored(1));
+    room.entry(OwnerCommands.booked(bookedUnder("19:02:00")));
+    move(room, "", "19:02:00");
+    move(room, "another system", "19:30:00");
+
+    assertThat(addressOf(room, "1")).isEqualTo("another system");
   }
 
   @Test
