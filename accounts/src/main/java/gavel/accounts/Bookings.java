@@ -49,6 +49,11 @@ public final class Bookings {
     return ask(folder, database -> LatestBookings.in(database, 0));
   }
 
+  /** Likewise. */
+  public static int ownReceivers(Path folder) throws IOException {
+    return ask(folder, LatestBookings::ownReceivers);
+  }
+
   /** Of the bundled receiver's first so many bookings. A file gives 0. */
   public static long digest(Path source, long bookings) throws IOException {
     return Files.isDirectory(source)

@@ -22,13 +22,17 @@ import java.util.function.Supplier;
 /**
  * By shard, the time of the latest close or adjustment in the bundled receiver's books. An archive
  * that ends before it lacks something. It is asked for as harmlessly as an {@link Announcer} calls.
+ *
+ * @param ownReceivers how many houses have hand-overs there, and so bookings elsewhere
  */
-public record LatestBookings(Map<Integer, Instant> byShard, long highestToken) {
+public record LatestBookings(Map<Integer, Instant> byShard, long highestToken, int ownReceivers) {
   /** In a request, the first shard that is wanted. In the answer, one "SHARD TIME" for each. */
   static final String HEADER = "Gavel-Latest";
 
   /** In the answer, the highest fencing token that the receiver has seen. */
   static final String TOKEN = HEADER + "-Token";
+
+  static final String OWN_RECEIVERS = HEADER + "-Houses";
 
   private static final String SIGNATURE = HEADER + "-Signature";
   private static final String ID = "latest";
@@ -51,6 +55,14 @@ public record LatestBookings(Map<Integer, Instant> byShard, long highestToken) {
             firstShard)
         .forEach(it -> latest.put(it.getKey(), it.getValue()));
     return latest;
+  }
+
+  static int ownReceivers(SqliteDatabase books) throws SQLException {
+    return books
+        .rows(
+            "SELECT count(DISTINCT body ->> 'lot') FROM bookings WHERE id GLOB 'rcv_to_*'",
+            row -> row.getInt(1))
+        .getFirst();
   }
 
   /** The values of the answer's header. */
@@ -90,6 +102,7 @@ public record LatestBookings(Map<Integer, Instant> byShard, long highestToken) {
     var latest = new TreeMap<Integer, Instant>();
     List<String> page;
     long token;
+    int houses;
     do {
       FullHttpRequest request =
           request(poster, signatures, latest.isEmpty() ? 0 : latest.lastKey() + 1);
@@ -102,13 +115,14 @@ public record LatestBookings(Map<Integer, Instant> byShard, long highestToken) {
         throw new IOException("HTTP " + status);
       }
       token = Long.parseLong(answer.headers().get(TOKEN, "0"));
+      houses = answer.headers().getInt(OWN_RECEIVERS, 0);
       page = answer.headers().getAll(HEADER);
       for (String value : page) {
         String[] shardAndTime = value.split(" ", 2);
         latest.put(Integer.parseInt(shardAndTime[0]), Instant.parse(shardAndTime[1]));
       }
     } while (page.size() == PAGE);
-    return Optional.of(new LatestBookings(latest, token));
+    return Optional.of(new LatestBookings(latest, token, houses));
   }
 
   private static FullHttpRequest request(Poster poster, Signatures signatures, int firstShard) {

@@ -115,7 +115,8 @@ public final class Receiver implements AutoCloseable {
         response
             .headers()
             .add(LatestBookings.HEADER, LatestBookings.answer(request, signatures, reports))
-            .add(LatestBookings.TOKEN, reports.highestToken());
+            .add(LatestBookings.TOKEN, reports.highestToken())
+            .add(LatestBookings.OWN_RECEIVERS, reports.ownReceivers());
         return response;
       }
       FullHttpResponse response = response(200, "application/json", route(request));

@@ -76,6 +76,10 @@ final class Reports implements AutoCloseable {
     return Bookings.highestToken(database);
   }
 
+  synchronized int ownReceivers() throws SQLException {
+    return LatestBookings.ownReceivers(database);
+  }
+
   synchronized Map<Integer, Instant> latest(int firstShard) throws SQLException {
     return LatestBookings.in(database, firstShard);
   }

@@ -161,6 +161,13 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   }
 
   @Override
+  public boolean hasHandOvers() throws IOException {
+    return LatestBookings.ask(url, signatures, dialling)
+        .filter(it -> it.ownReceivers() > 0)
+        .isPresent();
+  }
+
+  @Override
   public String url() {
     return url.toString();
   }

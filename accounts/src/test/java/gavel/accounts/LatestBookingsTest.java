@@ -34,10 +34,11 @@ class LatestBookingsTest {
         }
         deliver(sink, 1, 1, sold(200).setClosedAt(5)).get();
         deliver(sink, 1, 7, sold(201).setId("rcv_1_1").setClosedAt(9000)).get();
+        deliver(sink, 1, 7, sold(202).setId("rcv_to_1_h1").setClosedAt(9000)).get();
       }
 
       assertThat(LatestBookings.ask(url, List.of(SECRET), List::of))
-          .contains(new LatestBookings(expected, 7));
+          .contains(new LatestBookings(expected, 7, 1));
       assertThat(Bookings.latest(data)).isEqualTo(expected);
       assertThatThrownBy(
               () -> LatestBookings.ask(url, List.of("whsec_" + "A".repeat(44)), List::of))

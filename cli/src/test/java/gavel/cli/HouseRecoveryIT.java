@@ -66,6 +66,10 @@ class HouseRecoveryIT extends TwoHouses {
     Files.move(folder.dataDir("ledger-1"), temp.resolve("lost-again"));
     String archive = "--archive=" + dir.resolve("archive");
     gavel("restore", archive, "--dir", dir).failedWithOneLine("may lack settled lots");
+    gavel("restore", archive, "--incomplete-bookings", "--dir", dir)
+        .failedWithOneLine("a house's own receiver");
+    gavel("restore", archive, "--whole-archive", first, "--dir", dir)
+        .failedWithOneLine("needs --bookings");
     gavel("restore", archive, "--whole-archive", "--dir", dir).succeeded();
     gavel("up", "--dir", dir, "--detach").succeeded();
     assertThat(north.api().get("/v1/sales/n/lots/2").status()).isEqualTo(503);

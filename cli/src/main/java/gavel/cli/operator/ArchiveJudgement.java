@@ -34,6 +34,7 @@ final class ArchiveJudgement {
   private final List<String> gaps;
   private final List<String> unarchived;
   private final String unasked;
+  private final boolean allBooksGivenUp;
   private @Nullable Trial trial;
 
   /** The receiver must have been asked before the archive was read, since both may be growing. */
@@ -44,12 +45,19 @@ final class ArchiveJudgement {
     this.holdings = holdings;
     gaps = holdings.gaps();
     unarchived = holdings.unarchived(word.latest());
-    boolean housesBook =
-        holdings.facts().stream().anyMatch(it -> it.getHouseChange().hasAccounts());
+    List<String> houses =
+        holdings.facts().stream()
+            .filter(it -> it.getHouseChange().hasAccounts())
+            .map(it -> it.getHouseChange().getHouse())
+            .toList();
+    boolean housesBook = !houses.isEmpty() || word.ownReceivers() > 0;
+    List<String> givenUp = options.shortfall.acceptedHouses;
+    allBooksGivenUp =
+        options.shortfall.accepted
+            && givenUp.containsAll(houses)
+            && givenUp.size() >= word.ownReceivers();
     unasked =
-        word.unasked().isEmpty() && housesBook
-            ? "a house's own receiver cannot say how far it has booked"
-            : word.unasked();
+        housesBook ? "a house's own receiver cannot say how far it has booked" : word.unasked();
   }
 
   boolean needsBookings() {
@@ -82,7 +90,11 @@ final class ArchiveJudgement {
 
   /** An archive that has lost its end looks like a whole one of an earlier moment. */
   void requireKnownEnd() {
-    if (isUncompared() && !options.wholeArchive && !options.shortfall.accepted) {
+    if (!options.houses.sources.isEmpty() && !needsBookings() && options.bookings == null) {
+      throw new CommandFailure(
+          "--house-bookings needs --bookings. If the cluster's books are lost, give an empty file and --incomplete-bookings");
+    }
+    if (isUncompared() && !options.wholeArchive && !allBooksGivenUp) {
       throw new CommandFailure(
           ("the archive may lack settled lots, since %s. If it is the store that the ledgers wrote"
                   + " to, and has lost nothing, give --whole-archive. Otherwise give --bookings")

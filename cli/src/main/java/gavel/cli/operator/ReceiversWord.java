@@ -21,10 +21,12 @@ import java.util.Optional;
  *
  * @param latest by shard
  * @param lastEpoch the latest from which it has heard
+ * @param ownReceivers how many houses it knows to book elsewhere
  * @param unasked why there is no such word, or ""
  */
-record ReceiversWord(Map<Integer, Instant> latest, long lastEpoch, String unasked) {
-  static final ReceiversWord NOT_NEEDED = new ReceiversWord(Map.of(), 0, "");
+record ReceiversWord(
+    Map<Integer, Instant> latest, long lastEpoch, int ownReceivers, String unasked) {
+  static final ReceiversWord NOT_NEEDED = new ReceiversWord(Map.of(), 0, 0, "");
 
   /** Fails if a receiver that could say is not heard, unless the operator accepts that. */
   static ReceiversWord ask(RestoreCommand options, Secrets secrets) throws IOException {
@@ -34,7 +36,11 @@ record ReceiversWord(Map<Integer, Instant> latest, long lastEpoch, String unaske
           options.data == null && target.folder.exists() ? ExportedBooks.in(target.folder) : null;
       return books == null || !Files.isDirectory(books)
           ? without("neither --ledger nor --dir leads to the receiver")
-          : new ReceiversWord(Bookings.latest(books), Epoch.of(Bookings.highestToken(books)), "");
+          : new ReceiversWord(
+              Bookings.latest(books),
+              Epoch.of(Bookings.highestToken(books)),
+              Bookings.ownReceivers(books),
+              "");
     }
     Optional<URI> url = receiverOf(target, secrets);
     if (url.isEmpty()) {
@@ -42,7 +48,10 @@ record ReceiversWord(Map<Integer, Instant> latest, long lastEpoch, String unaske
     }
     try {
       return LatestBookings.ask(url.get(), secrets.webhook(), secrets::authorities)
-          .map(it -> new ReceiversWord(it.byShard(), Epoch.of(it.highestToken()), ""))
+          .map(
+              it ->
+                  new ReceiversWord(
+                      it.byShard(), Epoch.of(it.highestToken()), it.ownReceivers(), ""))
           .orElse(without("only the bundled receiver can say how far it has booked"));
     } catch (IOException e) {
       String silence =
@@ -60,7 +69,7 @@ record ReceiversWord(Map<Integer, Instant> latest, long lastEpoch, String unaske
   }
 
   private static ReceiversWord without(String why) {
-    return new ReceiversWord(Map.of(), 0, why);
+    return new ReceiversWord(Map.of(), 0, 0, why);
   }
 
   private static Optional<URI> receiverOf(TargetCluster target, Secrets secrets) {

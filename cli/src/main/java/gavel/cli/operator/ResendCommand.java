@@ -103,7 +103,7 @@ public final class ResendCommand implements Callable<Integer> {
     if (addresses.size() > 1 && since == null) {
       throw new CommandFailure(
           ("the house has had several addresses, and what another system has booked would be booked"
-                  + " twice; give --since with the time at which its present system took over: %s")
+                  + " twice; give --since with the time at which its present system first took over: %s")
               .formatted(addresses.stream().map(ResendCommand::describe).collect(joining(", "))));
     }
     announce(owners, true);

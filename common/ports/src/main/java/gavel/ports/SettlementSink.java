@@ -88,6 +88,11 @@ public interface SettlementSink {
     return OptionalLong.empty();
   }
 
+  /** Whether that receiver says that some house's charges have gone elsewhere. It blocks. */
+  default boolean hasHandOvers() throws IOException {
+    return false;
+  }
+
   /** Tells the bundled receiver that this cluster is at work. It does not block. */
   default void announce(long time) {}
 

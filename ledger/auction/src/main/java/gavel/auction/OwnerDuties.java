@@ -104,6 +104,12 @@ final class OwnerDuties {
       case CARRY_ON -> carryOn(workingSet.findSaleToChange(command.getCarryOn()));
       case GAP -> shard.recordGap(command.getGap());
       case HOUSE -> houses.apply(command.getHouse());
+      case EARLIER_MOVES -> {
+        boolean moved = command.getEarlierMoves().getAddresses().getFormerAccountsCount() > 0;
+        workingSet.houses.note(
+            command.getEarlierMoves(),
+            pendingSettlements.pending(0, moved ? Integer.MAX_VALUE : 0));
+      }
       case LEASES -> shard.setLeases(command.getLeases());
       case RECONCILED -> reconciliation.reconciled(command.getReconciled());
       case RESEND -> {

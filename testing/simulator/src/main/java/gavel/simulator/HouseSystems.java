@@ -82,6 +82,11 @@ final class HouseSystems {
       public OptionalLong latestBooking(int shard) throws IOException {
         return receiver.latestBooking(shard);
       }
+
+      @Override
+      public boolean hasHandOvers() {
+        return !handedOver.isEmpty();
+      }
     };
   }
 

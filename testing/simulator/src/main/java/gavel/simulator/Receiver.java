@@ -53,6 +53,11 @@ final class Receiver {
     return isBundled ? OptionalLong.of(latest.getOrDefault(shard, 0L)) : OptionalLong.empty();
   }
 
+  /** As if the charges had gone to a house's own receiver, which shares these books. */
+  void forgetLatestBookings() {
+    latest.clear();
+  }
+
   List<Settlement> export() {
     return List.copyOf(booked.values());
   }

@@ -132,13 +132,32 @@ class ArchiveRollbackTest {
   @Test
   void aVouchStaysHeldIfAHouseHasItsOwnReceiver() {
     var sale = new ArchivedSale(5, 3);
-    var change = HouseChange.newBuilder().setHouse(Messages.HOUSE).setBy("staff").setKey("k");
-    change.getAccountsBuilder().setUrl("https://house.example").setSecret("s");
-    sale.operator.ask(sale.owner().name, Ask.newBuilder().setChangeHouse(change), _ -> {});
-    sale.world.run(3000);
+    giveOwnReceiver(sale, sale.owner());
     vouchWithALaggingStore(sale);
 
     assertAwaitsTheOperator(sale);
+  }
+
+  @Test
+  void soItDoesIfOnlyTheBooksKnowOfThatReceiver() {
+    var sale = new ArchivedSale(5, 3);
+    vouchWithALaggingStore(
+        sale,
+        () -> {
+          sale.world.run(3000);
+          giveOwnReceiver(sale, sale.machines.getLast());
+          sale.settleOne();
+          sale.cluster.receiver.forgetLatestBookings();
+        });
+
+    assertAwaitsTheOperator(sale);
+  }
+
+  private static void giveOwnReceiver(ArchivedSale sale, Machine via) {
+    var change = HouseChange.newBuilder().setHouse(Messages.HOUSE).setBy("staff").setKey("k");
+    change.getAccountsBuilder().setUrl("https://house.example").setSecret("s");
+    sale.operator.ask(via.name, Ask.newBuilder().setChangeHouse(change), _ -> {});
+    sale.world.run(3000);
   }
 
   private static void assertAwaitsTheOperator(ArchivedSale sale) {
@@ -150,10 +169,14 @@ class ArchiveRollbackTest {
   }
 
   private static void vouchWithALaggingStore(ArchivedSale sale) {
+    vouchWithALaggingStore(sale, sale::settleOne);
+  }
+
+  private static void vouchWithALaggingStore(ArchivedSale sale, Runnable unarchived) {
     Set<String> copy = sale.archivedObjects();
     Machine survivor = sale.machines.getFirst();
     List<SimNetwork.Cut> cuts = Disaster.isolate(sale.cluster, survivor);
-    sale.settleOne();
+    unarchived.run();
     List<Machine> lost = sale.machines.subList(1, 3);
     lost.forEach(machine -> machine.stop(false));
     sale.world.run(100);

@@ -37,7 +37,7 @@ public record BooksPositions(WorkingSet workingSet) {
   /** A whole resend makes good what was lost before it began, but not what was lost during it. */
   public void resending(HouseReceiver to, boolean begins) {
     HouseState house = workingSet.houses.of(to.getHouse());
-    for (String url : AccountsAddresses.urlsSince(house, to.getSince())) {
+    for (String url : AccountsAddresses.urlsMendedSince(house, to.getSince())) {
       HouseReceiver each = to.toBuilder().setUrl(url).build();
       if (begins) {
         save(each, List.of(), all(each));

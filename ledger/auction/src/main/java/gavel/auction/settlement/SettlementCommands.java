@@ -4,10 +4,13 @@ import static gavel.auction.OwnerCommands.command;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.OwnerCommands;
+import gavel.auction.state.AccountsAddresses;
 import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.OwnerCommand.HouseReceiver;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.house.EarlierMoves;
+import gavel.protocol.house.HouseChange;
 import java.util.List;
 
 /** What an owner logs of its receiver. */
@@ -42,6 +45,13 @@ public final class SettlementCommands {
   /** The same for a house's own receivers. */
   public static ByteString resendingTo(HouseReceiver to, boolean begins) {
     return command(about(to).setResending(begins));
+  }
+
+  /** {@code changes} gave the house its addresses before format 5. */
+  public static ByteString earlierMoves(String house, List<HouseChange> changes) {
+    var moves =
+        EarlierMoves.newBuilder().setHouse(house).setAddresses(AccountsAddresses.after(changes));
+    return command(OwnerCommand.newBuilder().setEarlierMoves(moves));
   }
 
   private static OwnerCommand.Builder about(HouseReceiver receiver) {

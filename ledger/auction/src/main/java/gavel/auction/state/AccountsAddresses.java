@@ -29,8 +29,11 @@ public final class AccountsAddresses {
         .distinct();
   }
 
-  /** Where a resend from this time goes. */
-  public static List<String> urlsSince(HouseState house, long since) {
+  /**
+   * Where a resend from this time goes, but for a URL that the house had also used and left before
+   * then. Those charges are not resent, since another system may have been behind it.
+   */
+  public static List<String> urlsMendedSince(HouseState house, long since) {
     return Stream.concat(
             Stream.of(house.getAccounts()),
             house.getFormerAccountsList().stream()
@@ -38,7 +41,22 @@ public final class AccountsAddresses {
                 .map(FormerAccounts::getAccounts))
         .map(Endpoint::getUrl)
         .distinct()
+        .filter(
+            url ->
+                house.getFormerAccountsList().stream()
+                    .noneMatch(it -> it.getLeftAt() <= since && keepsChargesAt(it, url)))
         .toList();
+  }
+
+  private static boolean keepsChargesAt(FormerAccounts former, String url) {
+    return former.getUntil() != 0
+        && former.getUrl().equals(url)
+        && former.getAccounts().getUrl().equals(url);
+  }
+
+  /** Whether the shard last copied a move before format 5, which kept no former address. */
+  public static boolean lacksFormers(HouseState house) {
+    return house.hasAccounts() && house.getAccountsGivenAt() == 0;
   }
 
   public static boolean isHandedOver(HouseState house, Endpoint address) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.store.LoggedEvent;
 import gavel.protocol.auction.store.SaleRecord;
+import gavel.protocol.house.EarlierMoves;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.Erasure;
 import gavel.protocol.house.FormerAccounts;
@@ -126,7 +127,33 @@ public final class Houses {
       long own = adjustedUnder(charge.getId());
       return AccountsAddresses.formerAt(house, own == 0 ? adjustedUnder(charge.getAdjusts()) : own);
     }
-    return AccountsAddresses.former(house, closeOf(charge));
+    Settlement close = closeOf(charge);
+    for (Settlement each : List.of(charge, close)) {
+      String givenAt = records.findId(Keys.pendingUnder(each.getId()));
+      if (!givenAt.isEmpty() && each.getAddressGivenAt() == 0) {
+        return AccountsAddresses.formerAt(house, Long.parseLong(givenAt));
+      }
+    }
+    return AccountsAddresses.former(house, close);
+  }
+
+  /** Pending charges stay with the present address, which may have booked them. */
+  public void note(EarlierMoves moves, List<Settlement> pending) {
+    HouseState house = of(moves.getHouse());
+    if (!shard.rules().resendsToOneReceiver() || !AccountsAddresses.lacksFormers(house)) {
+      return;
+    }
+    long givenAt = Math.max(1, moves.getAddresses().getAccountsGivenAt());
+    var next = house.toBuilder().setAccountsGivenAt(givenAt);
+    for (FormerAccounts former : moves.getAddresses().getFormerAccountsList()) {
+      next.addFormerAccounts(former.toBuilder().setUntil(former.getLeftAt()));
+    }
+    for (Settlement charge : pending) {
+      if (charge.getHouse().equals(moves.getHouse()) && closeOf(charge).getClosedAt() < givenAt) {
+        records.putId(Keys.pendingUnder(charge.getId()), "" + givenAt);
+      }
+    }
+    save(moves.getHouse(), next);
   }
 
   private long adjustedUnder(String id) {

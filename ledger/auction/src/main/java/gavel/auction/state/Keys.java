@@ -65,6 +65,11 @@ public final class Keys {
     return new Keys('>').text(id);
   }
 
+  /** Likewise, for the address that it was being sent to at the step to format 5. */
+  static Keys pendingUnder(String id) {
+    return new Keys('<').text(id);
+  }
+
   /**
    * As text, the address_given_at of a recovered adjustment. Under a close's id it is the latest of
    * those of its lot.

@@ -1,6 +1,5 @@
 package gavel.auction.settlement;
 
-import org.junit.jupiter.api.Tag;
 import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
@@ -10,13 +9,18 @@ import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.house.HouseDesk;
 import gavel.protocol.LostAddress;
+import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.house.Replaced;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A house gives its own receiver at 19:10, and a recovery loses the shard's copy of that. */
 class ReceiverSwitchTest {
@@ -230,6 +234,45 @@ class ReceiverSwitchTest {
   }
 
   @Test
+  void aMoveFromBeforeFormat5KeepsSettledLotsWithTheFormerSystemAndPendingOnesWhereTheyAre() {
+    Saleroom room = Saleroom.inFormat(4);
+    room.open(terms(), lot("1").setEndsAt(at("19:05:00")), lot("2").setEndsAt(at("19:20:00")));
+    move(room, "first", "19:01:00");
+    room.runUntil(at("19:06:00"));
+    Histories.books(room);
+    room.runUntil(at("19:22:00"));
+    move(room, "second", "19:22:00");
+
+    room.entry(OwnerCommands.upgrade());
+    var moves = List.of(change("first", "19:01:00").build(), change("second", "19:22:00").build());
+    room.entry(SettlementCommands.earlierMoves(HOUSE, moves));
+
+    assertThat(addressOf(room, "1")).isEqualTo("first");
+    assertThat(addressOf(room, "2")).isEqualTo("second");
+    move(room, "third", "19:23:00", Replaced.newBuilder().setUrl("first"));
+    assertThat(addressOf(room, "1")).isEqualTo("third");
+    assertThat(addressOf(room, "2")).isEqualTo("second");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"19:01:00, 0", "19:03:00, 1"})
+  void booksThatAHouseReturnedToStayLostUntilTheirFirstSpellIsResent(String since, int awaited) {
+    Saleroom room = until("19:01:00");
+    move(room, "first", "19:01:00");
+    room.entry(OwnerCommands.restored(1));
+    move(room, "second", "19:02:00");
+    move(room, "first", "19:03:00");
+    var books = OwnerCommand.HouseReceiver.newBuilder().setHouse(HOUSE).setUrl("first").build();
+    var position = BooksPosition.newBuilder().setRun(1).setBookings(1).build();
+    room.entry(SettlementCommands.settled(books, List.of(), List.of(position), List.of()));
+
+    var to = books.toBuilder().setSince(at(since)).build();
+    room.entry(SettlementCommands.resendingTo(to, true), SettlementCommands.resendingTo(to, false));
+
+    assertThat(room.machine.clearance().booksPositions(books)).hasSize(awaited);
+  }
+
+  @Test
   void theHandOversOfLostAndFormerAddressesAreKeptForTheClustersResend() {
     Saleroom room = until("19:01:00");
     var copy = HouseCommand.Copy.newBuilder();
@@ -326,11 +369,14 @@ class ReceiverSwitchTest {
   }
 
   private static void move(Saleroom room, String url, String time, Replaced.Builder replaced) {
-    var copy = HouseCommand.Copy.newBuilder();
-    var change = copy.addChangesBuilder().setHouse(HOUSE).setRevision(at(time)).setAt(at(time));
-    change.setReplaced(replaced);
-    change.getAccountsBuilder().setUrl(url).setSince(at("19:01:00")).setRevision(at(time));
+    var copy = HouseCommand.Copy.newBuilder().addChanges(change(url, time).setReplaced(replaced));
     room.entry(HouseDesk.command(HouseCommand.newBuilder().setCopy(copy)));
+  }
+
+  private static HouseChange.Builder change(String url, String time) {
+    var change = HouseChange.newBuilder().setHouse(HOUSE).setRevision(at(time)).setAt(at(time));
+    change.getAccountsBuilder().setUrl(url).setSince(at("19:01:00")).setRevision(at(time));
+    return change;
   }
 
   private static String addressOf(Saleroom room, String lot) {

@@ -74,9 +74,10 @@ public final class VouchEnd {
     if (booked.isEmpty()) {
       return UNCOMPARED;
     }
-    return booked.getAsLong() <= archivesEnd.run()
-        ? ""
-        : "the books have a close that the archive lacks, so the vouch needs --bookings";
+    if (booked.getAsLong() > archivesEnd.run()) {
+      return "the books have a close that the archive lacks, so the vouch needs --bookings";
+    }
+    return services.accounts().hasHandOvers() ? UNCOMPARED : "";
   }
 
   /** Either the shard or the directory may have lost a house's address. */

@@ -1,6 +1,9 @@
 package gavel.ledger.houses;
 
+import com.google.protobuf.ByteString;
 import gavel.auction.house.HouseDesk;
+import gavel.auction.settlement.SettlementCommands;
+import gavel.auction.state.AccountsAddresses;
 import gavel.directory.HouseRecords;
 import gavel.directory.Shards;
 import gavel.ledger.Services;
@@ -10,6 +13,7 @@ import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.wire.Reply.Status;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -60,6 +64,16 @@ final class HouseCopier {
     HouseRecords directory = services.houseRecords().get();
     for (var house : directory.revisions().entrySet()) {
       long copied = desk.of(house.getKey()).getRevision();
+      if (owner.format() >= 5
+          && copied <= house.getValue()
+          && AccountsAddresses.lacksFormers(desk.of(house.getKey()))) {
+        List<HouseChange> earlier =
+            directory.accountsChanges(house.getKey()).stream()
+                .filter(it -> it.getRevision() <= copied)
+                .map(HandOver::asCopied)
+                .toList();
+        log(SettlementCommands.earlierMoves(house.getKey(), earlier));
+      }
       if (copied < house.getValue() && (copied > 0 || concerns(house.getKey(), directory))) {
         var copy = HouseCommand.Copy.newBuilder();
         directory
@@ -131,9 +145,13 @@ final class HouseCopier {
   }
 
   private void log(HouseCommand.Builder command) {
+    log(HouseDesk.command(command));
+  }
+
+  private void log(ByteString command) {
     unlogged++;
     owner.enqueue(
-        HouseDesk.command(command),
+        command,
         (status, _) -> {
           if (status == Status.OK && --unlogged == 0) {
             // At once, so that no call begins to a webhook whose deletion has been confirmed.
