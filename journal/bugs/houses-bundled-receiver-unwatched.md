@@ -13,7 +13,7 @@ They have a record of their own, since the shard's is written with bids. A house
 
 **After a restore or a move.** A separately run test then emptied the books after a restore, and after the same books had moved to another URL. Neither was noticed, since positions are kept by URL and came only from the answers to charges.
 Now the answer to a recovery's mark gives one too, which covers all that the recovery read. And a shard that may have charges at a URL, but has no position there, asks for the present one, as it does of the cluster's receiver.
-That also covers books from before 0.6.0. It first sends a bare `OPTIONS`, so that no other receiver gets the question.
+That also covers books from before 0.6.0, which another such test found unwatched. It first sends a bare `OPTIONS`, so that no other receiver gets the question.
 
 Carrying the positions over with `replaces` would be wrong: the new system may have other books, and would be reported as lost. So books that are lost during the move itself are not noticed.
 
