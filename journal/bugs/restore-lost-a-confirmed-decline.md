@@ -17,8 +17,10 @@ Approvals do not wait: a front desk must go on while the store is down, and losi
 | Hold every answer to staff | No hammer would be confirmed while the store is down |
 | Let the gateway mark the command | A new field would be refused during an upgrade |
 
+**What went wrong first.** A separately run test sent a declining file while the store was down, and waited over half a minute. The gateway took the answer for overload, and repeated the step 20 times. It now passes the answer on.
+
 **Cost.** About a quarter of a second on these answers, and 503 while the store is down. The owner decodes each staff command once more.
 
 **What is left.** Other edits, such as a lowered limit, are lost with the archive's last moments as receipts are.
 
-**Test.** `ArchivedDeclineTest`.
+**Tests.** `ArchivedDeclineTest` and `LongImportApiTest.aFileThatWaitsForTheArchiveIsAnsweredWithoutRetries`.

@@ -60,6 +60,12 @@ public final class AuctionMachine implements StateMachine {
   /** The answer to staff while {@link #awaitsBooks}. */
   public static final ByteString AWAITING_BOOKS = Reconciliation.AWAITING_BOOKS.toByteString();
 
+  /** An owner's answer to a decline or an erasure that a restore could still lose. */
+  public static final ByteString UNARCHIVED =
+      Code.OUTCOME_UNKNOWN
+          .result("this is in force, but the archive does not have it yet; retry with the same key")
+          .toByteString();
+
   /** The answer to staff whose entry's answers are too long already. */
   public static final ByteString BUSY =
       Code.OUTCOME_UNKNOWN.result("the shard is busy; retry with the same key").toByteString();

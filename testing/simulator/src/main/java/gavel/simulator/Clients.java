@@ -5,7 +5,6 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.bidding.FlatBids;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.state.Records;
-import gavel.ledger.requests.ArchivedAnswers;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -157,7 +156,7 @@ final class Clients {
             outcome -> {
               if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)
                   && !bytes.equals(ImportSteps.WAIT)
-                  && !bytes.equals(ArchivedAnswers.NOT_YET)
+                  && !bytes.equals(AuctionMachine.UNARCHIVED)
                   && !bytes.equals(AuctionMachine.AWAITING_BOOKS)) {
                 done.accept(bytes);
                 unanswered--;

@@ -1,6 +1,7 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
@@ -159,7 +160,9 @@ final class Import {
       case Outcome.Done<ByteString>(ByteString bytes) -> {
         Result result = Bids.result(bytes);
         int wanted = result.getProgress().getNext();
-        if (begun && result.getRefusal().getCode().equals("outcome_unknown")) {
+        if (begun
+            && result.getRefusal().getCode().equals("outcome_unknown")
+            && !bytes.equals(AuctionMachine.UNARCHIVED)) {
           yield () -> retry(step, Failure.OVERLOADED);
         } else if (!result.hasProgress()) {
           yield () -> finish(result);

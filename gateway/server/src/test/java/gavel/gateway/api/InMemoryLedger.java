@@ -11,6 +11,7 @@ import gavel.auction.state.Code;
 import gavel.directory.DirectoryMachine;
 import gavel.directory.HouseEdit;
 import gavel.gateway.auth.Role;
+import gavel.gateway.json.Bids;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.MemoryStore;
@@ -74,6 +75,9 @@ final class InMemoryLedger implements Loop, Network {
 
   /** Runs after each command is applied, and before it is answered. */
   Runnable afterCommand = () -> {};
+
+  /** Whether it treats each list as one that the archive must have, and lacks. */
+  boolean archiveIsDown;
 
   boolean wantsWatermarks;
 
@@ -225,7 +229,9 @@ final class InMemoryLedger implements Loop, Network {
         ByteString result =
             machine.apply(1, wallMillis(), List.of(request.getCommand())).getFirst();
         afterCommand.run();
-        yield result;
+        yield archiveIsDown && Bids.result(result).hasImported()
+            ? AuctionMachine.UNARCHIVED
+            : result;
       }
       case BIDS -> throw new AssertionError("its heartbeats name no format that has flat bids");
       case QUERY -> machine.query(request.getQuery());

@@ -39,6 +39,18 @@ class LongImportApiTest extends ApiFixture {
   }
 
   @Test
+  void aFileThatWaitsForTheArchiveIsAnsweredWithoutRetries() {
+    var commands = new AtomicInteger();
+    ledger.afterCommand = commands::incrementAndGet;
+    ledger.archiveIsDown = true;
+
+    post(SALE + "/bidders/import", admin, "Bidder,Status\nann,declined\n")
+        .is(503, "code=outcome_unknown");
+
+    assertThat(commands).as("its first step, its rows and its last").hasValue(3);
+  }
+
+  @Test
   void theKeyFetchesAnAnswerThatWasLost() {
     importThroughOutage(LAST_STEP, 300).is(503, "code=outcome_unknown");
     ledger.pass(300_000);

@@ -2,7 +2,7 @@ package gavel.ledger.requests;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import gavel.auction.state.Code;
+import gavel.auction.AuctionMachine;
 import gavel.ports.Loop;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
@@ -22,12 +22,7 @@ import java.util.function.LongSupplier;
  * Confirms a command that shuts a bidder out of a sale, or removes their name or email, only once a
  * restore from the archive would have it. It takes effect at once.
  */
-public final class ArchivedAnswers {
-  public static final ByteString NOT_YET =
-      Code.OUTCOME_UNKNOWN
-          .result("this is in force, but the archive does not have it yet; retry with the same key")
-          .toByteString();
-
+final class ArchivedAnswers {
   private static final int KEPT_REQUESTS = 4096;
 
   /** The steps of an import share one. */
@@ -67,7 +62,7 @@ public final class ArchivedAnswers {
       held.add(waiting);
       loop.schedule(
           Math.max(0, deadline - loop.millis()) * 1_000_000,
-          () -> end(waiting, Status.OK, NOT_YET));
+          () -> end(waiting, Status.OK, AuctionMachine.UNARCHIVED));
     };
   }
 
