@@ -31,7 +31,7 @@ A gateway with no links there would still lose the bid.
 
 A close beside another sale's slow guest went from over 800 ms late to 2 ms. But a bid that the guest read 110 ms before that end, as its first in the sale, went from a receipt to `closed`.
 This is the last case turned round: until the bid arrives, the two runs are the same to the owner. A bid is worth more than a delay that ends with the guest's lease, so the lease still covers the shard.
-The manual had promised both, and now says which holds. `GuestTest.aSlowGuestWithBiddersInAnotherSaleOfTheShardIsKnownToDelayThisOne` and `thatDelaySavesAFirstBidThere` are the two runs.
+The manual promises both, so this stays a known issue. `GuestTest.aSlowGuestWithBiddersInAnotherSaleOfTheShardIsKnownToDelayThisOne` and `thatDelaySavesAFirstBidThere` are the two runs.
 
 ## A bid that more input follows in a short stall
 
