@@ -368,6 +368,7 @@ final class Replay {
     if (lot.state.getClerkAsk() > lot.usualAsk(sale)) {
       lot.state.clearClerkAsk();
       if (progress.getReplaysTheRoom()) {
+        lot.newVersion();
         // What ended the ask is not among this lot's moves, so its next replay must be told.
         var usual = History.byStaff(Event.Type.ASK_SET, command).setAmount(lot.ask(sale));
         workingSet.history.add(sale, lot, usual);

@@ -11,6 +11,7 @@ import static gavel.protocol.auction.Rostrum.Action.OPEN;
 import static gavel.protocol.auction.Rostrum.Action.PASS;
 import static gavel.protocol.auction.Rostrum.Action.REOPEN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Adjust;
@@ -18,6 +19,7 @@ import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.LowerMaximum;
 import gavel.protocol.auction.LowerReserve;
@@ -233,6 +235,20 @@ class RoomReplayTest {
     assertThat(correct(slip, 12)).isEqualTo("HAMMERED p11 100");
     clerk("1-R", act(REOPEN, 0));
     assertThat(correctAgain("p12", 12)).isEqualTo("OPEN p11 550");
+  }
+
+  @Test
+  void anAskThatAStrikeLowersHasItsOwnVersion() {
+    hand(11, 100);
+    clerk("1", act(Rostrum.Action.ASK, 0).setAmount(pounds(1000)));
+    long slip = hand(12, 1000);
+    commission(13, 2000);
+    strike(slip);
+
+    assertThat(room.history("1-R"))
+        .filteredOn(event -> event.getType() == Event.Type.ASK_SET)
+        .extracting(Event::getAmount, Event::getVersion)
+        .containsExactly(tuple(pounds(1000), 3L), tuple(pounds(110), 4L));
   }
 
   @Test
