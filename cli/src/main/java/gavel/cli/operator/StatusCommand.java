@@ -48,7 +48,9 @@ import tools.jackson.databind.json.JsonMapper;
       "  waiting        Why this node waits after a start.",
       "  waits_for      The silent members that this shard waits for.",
       "  sick_gateways  Gateways that hold up this shard's closes, or have lost its",
-      "                 lease. They do not affect 'healthy'."
+      "                 lease. They do not affect 'healthy'.",
+      "  over_share     Houses whose saves are refused, as this ledger's disk is",
+      "                 filling. They do not affect 'healthy' either."
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final Status UNKNOWN =
@@ -80,7 +82,8 @@ public final class StatusCommand implements Callable<Integer> {
       boolean draining,
       int replicas,
       int owned,
-      @Nullable String waiting) {}
+      @Nullable String waiting,
+      List<String> overShare) {}
 
   record Shard(
       int shard,
@@ -205,7 +208,18 @@ public final class StatusCommand implements Callable<Integer> {
   private static Node plain(ClusterFile.Node node, boolean up, boolean ready) {
     String cell = Objects.requireNonNullElse(node.cell(), "");
     return new Node(
-        node.name(), node.role(), node.address(), "", cell, up, ready, false, 0, 0, null);
+        node.name(),
+        node.role(),
+        node.address(),
+        "",
+        cell,
+        up,
+        ready,
+        false,
+        0,
+        0,
+        null,
+        List.of());
   }
 
   private static Node ledger(ClusterStatus.NodeView view, Survey survey) {
@@ -221,7 +235,8 @@ public final class StatusCommand implements Callable<Integer> {
         node.getDraining(),
         view.getReplicas(),
         view.getOwned(),
-        survey.waiting(node.getName()).orElse(null));
+        survey.waiting(node.getName()).orElse(null),
+        survey.housesOverShare(node.getName()));
   }
 
   private static Shard shard(ClusterStatus.ShardView view, Survey survey) {
@@ -268,7 +283,7 @@ public final class StatusCommand implements Callable<Integer> {
                 where));
   }
 
-  private static void print(Status status, PrintWriter out) {
+  static void print(Status status, PrintWriter out) {
     if (status.clusterId != null) {
       out.printf("Cluster %s%n%n", status.clusterId);
     }
@@ -311,6 +326,13 @@ public final class StatusCommand implements Callable<Integer> {
     HeldCharges.print(status.shards.stream().flatMap(s -> s.heldCharges.stream()).toList(), out);
     if (!status.shards.isEmpty()) {
       ArchiveView.print(status.archive, out);
+    }
+    for (Node node : status.nodes) {
+      if (!node.overShare.isEmpty()) {
+        out.printf(
+            "These houses have had their share of the disk on %s: %s.%n",
+            node.name, String.join(", ", node.overShare));
+      }
     }
     printWaits(status, out);
     printUpgrade(status, out);
@@ -368,6 +390,10 @@ public final class StatusCommand implements Callable<Integer> {
     if (!status.staleDirectory.isEmpty()) {
       return "THE DIRECTORY IS STALE on %s: new bars and revocations may not hold there."
           .formatted(String.join(", ", status.staleDirectory));
+    }
+    // It stays healthy, so that a rolling restart onto larger disks can go on.
+    if (status.healthy && status.nodes.stream().anyMatch(node -> !node.overShare.isEmpty())) {
+      return "A DISK IS FILLING: some houses' saves are refused, and their sales may pause.";
     }
     return status.healthy
         ? "Healthy: every shard has all its replicas, and they are current."

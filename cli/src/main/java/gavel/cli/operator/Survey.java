@@ -161,6 +161,10 @@ public final class Survey {
         .filter(why -> !why.isEmpty());
   }
 
+  List<String> housesOverShare(String node) {
+    return statuses.getOrDefault(node, NodeStatus.getDefaultInstance()).getHousesOverShareList();
+  }
+
   /** The silent members without which a shard's replicas cannot be proven. */
   List<String> awaitedMembers(int shard) {
     if (hasOwner(shard)) {

@@ -66,6 +66,7 @@ public final class Agent {
   private boolean leaving;
   private boolean cold;
   private boolean suspectDisk;
+  private List<String> housesOverShare = List.of();
   private int format;
   private int agreedFormat;
   private long ticks;
@@ -390,6 +391,7 @@ public final class Agent {
         .setLeaving(leaving)
         .setCold(cold)
         .setSuspectDisk(suspectDisk)
+        .addAllHousesOverShare(housesOverShare)
         .setFormat(format)
         .setAgreedFormat(agreedFormat())
         .setWaiting(orientation.waiting())
@@ -446,6 +448,10 @@ public final class Agent {
   /** While its disk is suspect, a node is given no shard for the sake of balance. */
   public void setSuspectDisk(boolean suspectDisk) {
     this.suspectDisk = suspectDisk;
+  }
+
+  public void setHousesOverShare(List<String> housesOverShare) {
+    this.housesOverShare = housesOverShare;
   }
 
   /** Whether it has joined, is not leaving, and is proven and led wherever it votes. */

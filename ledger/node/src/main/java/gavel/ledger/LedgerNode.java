@@ -353,6 +353,7 @@ public final class LedgerNode implements Link.Listener {
       replica.setAbandoned(agent.isAbandoned(replica.shard()));
     }
     agent.setSuspectDisk(replicas.diskHealth().isSuspect());
+    agent.setHousesOverShare(replicas.diskShares().overShare());
     peerHeartbeats.forgetDonorsIfFilled();
     peerHeartbeats.send();
   }

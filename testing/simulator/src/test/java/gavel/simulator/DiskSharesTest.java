@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.disk.Database.Space;
@@ -37,6 +38,7 @@ class DiskSharesTest {
     Command.Builder answered = lot("big", 10);
     assertThat(refusal(answered)).isEmpty();
     report(machine, FILLING);
+    assertThat(namedInStatus(machine)).containsExactly("big");
 
     Command.Builder more = lot("big", 11);
     assertThat(refusal(more)).isEqualTo("too_large");
@@ -45,6 +47,7 @@ class DiskSharesTest {
         .allSatisfy(command -> assertThat(refusal(command)).isEmpty());
 
     report(machine, new Space(100_000, 200_000));
+    assertThat(namedInStatus(machine)).isEmpty();
     assertThat(refusal(more)).isEmpty();
   }
 
@@ -102,6 +105,11 @@ class DiskSharesTest {
     calm.world.run(5_000);
     assertThat(refusal(bid("big"))).isEmpty();
     assertThat(refusal(bid("big"))).isEqualTo("already_leading");
+  }
+
+  private List<String> namedInStatus(int machine) {
+    var running = requireNonNull(calm.cluster.machines.get(machine).running());
+    return running.node().agent().status().getHousesOverShareList();
   }
 
   private void report(int machine, Space space) {

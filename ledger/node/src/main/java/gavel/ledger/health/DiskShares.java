@@ -96,6 +96,10 @@ public final class DiskShares {
     return List.copyOf(stored.keySet());
   }
 
+  public List<String> overShare() {
+    return overShare;
+  }
+
   public void describe(PeerHeartbeat.Builder heartbeat) {
     heartbeat.addAllHousesOverShare(overShare).addAllHousesOutOfRoom(outOfRoom);
   }
