@@ -96,8 +96,10 @@ final class Commissions {
           events.size() == put && accepted == told.accepted(),
           () -> told + ", but the history has " + events);
       for (PlacedBids.Refused row : told.outdated()) {
+        Lot lot = new Lot(told.lot().sale(), row.getLot());
         Check.RECEIPT_KEPT.require(
-            wasCorrected(row.getBidder(), new Lot(told.lot().sale(), row.getLot()), histories),
+            wasCorrected(row.getBidder(), lot, histories)
+                || repeatsACutBid(row, Objects.requireNonNull(histories.get(lot))),
             () -> told + ", but nothing had lessened a bid of " + row.getBidder() + "'s");
       }
     }
@@ -130,6 +132,14 @@ final class Commissions {
     return there;
   }
 
+  /** A cut outdates only an amount that the client had bid, and that is more than it left. */
+  private static boolean repeatsACutBid(PlacedBids.Refused row, List<Event> history) {
+    return history.stream()
+        .filter(it -> it.getBidder().equals(row.getBidder()))
+        .dropWhile(it -> it.getAmount() != row.getAmount())
+        .anyMatch(it -> it.getType() == Event.Type.MAXIMUM_CUT && it.getAmount() < row.getAmount());
+  }
+
   private static boolean offersAgain(Event event) {
     return event.getType() == Event.Type.REOFFERED
         || (event.getType() == Event.Type.CLOSED && event.getStatus() == LotStatus.VOID);
@@ -137,7 +147,7 @@ final class Commissions {
 
   /**
    * Whether a bid of this client's was lowered, dropped or carried over at less, in this offering
-   * or an earlier one. A cut alone leaves the client's bid as it was.
+   * or an earlier one.
    */
   private static boolean wasCorrected(String bidder, Lot lot, Map<Lot, List<Event>> histories) {
     Lot earlier = new Lot(lot.sale(), lot.id().replaceFirst("-R$", ""));

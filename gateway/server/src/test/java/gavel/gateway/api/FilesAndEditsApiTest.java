@@ -304,13 +304,13 @@ class FilesAndEditsApiTest extends ApiFixture {
     if (byHand) {
       post(LOT + "/bids", admin, "{'bidder':'ada','amount':200000,'source':'commission'}").is(201);
     } else {
-      bids("", BIDS + "1,ada,2000").is(200, "accepted=1");
+      bids("", BIDS + "1,ada,1200\n1,ada,2000").is(200, "accepted=2");
     }
     put(SALE + "/bidders/ada", admin, "{'limit':70000}").is(200);
     bids("", BIDS + "1,ben,1000").is(200, "accepted=1");
     put(SALE + "/bidders/ada", admin, "{'clear_limit':true}").is(200);
     bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
-    bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
+    bids("", BIDS + "1,ada,1500\n1,ada,1800").is(200, "accepted=2");
     bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
   }
 

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class BidCells {
   private static final int AMOUNT = ClientBid.AMOUNT_FIELD_NUMBER;
 
+  /** No field has this number. It keeps the amounts that were cut. */
+  private static final int CUT = 0;
+
   /** Bounds the walk along a lot's re-offers. */
   private static final int MAX_OFFERS = 100;
 
@@ -40,6 +43,9 @@ final class BidCells {
 
   /** What a cut has left of that. */
   private final long standing;
+
+  /** The client's amounts that were cut, as they were before this row. */
+  private final List<Long> cut;
 
   /** The highest of the client's last bids that a re-offer left out, or 0. */
   private long dropped;
@@ -74,6 +80,7 @@ final class BidCells {
     OwnBid own = own(lot);
     latest = own.getAmount();
     standing = own.hasCut() ? own.getCut().getMaximum() : latest;
+    cut = cutAmounts();
   }
 
   /** The lot on which the bidding for this one goes on, since a strike carried its bids over. */
@@ -113,10 +120,10 @@ final class BidCells {
    */
   private Cells.Verdict weigh(long amount) {
     List<Long> known = cells.all(AMOUNT);
-    if (amount == dropped || known.contains(amount) || wasCut(amount)) {
+    if (amount == dropped || known.contains(amount) || cut.contains(amount)) {
       return Cells.Verdict.OUTDATED;
     }
-    boolean above = known.stream().anyMatch(other -> other > standing && !wasCut(other));
+    boolean above = known.stream().anyMatch(other -> other > standing && !cut.contains(other));
     boolean corrected =
         standing == 0 ? known.size() == MAX_AMOUNTS : above || wasLoweredUnrecorded();
     return corrected || (dropped > standing && !known.contains(dropped))
@@ -125,10 +132,11 @@ final class BidCells {
   }
 
   /** A cut is final, but says nothing of the client's wishes, so it puts no new amount in doubt. */
-  private boolean wasCut(long amount) {
-    return offers.stream()
-        .map(this::own)
-        .anyMatch(bid -> bid.hasCut() && bid.getAmount() == amount);
+  private List<Long> cutAmounts() {
+    List<Long> cut = new ArrayList<>(cells.all(CUT));
+    offers.stream().map(this::own).filter(OwnBid::hasCut).forEach(bid -> cut.add(bid.getAmount()));
+    cells.all(AMOUNT).stream().filter(it -> it > standing && it <= latest).forEach(cut::add);
+    return cut;
   }
 
   /** Before format 5 only a lot's history says that staff lowered the client's maximum. */
@@ -174,7 +182,7 @@ final class BidCells {
     }
     if (standing < latest) {
       // The record of a cut goes with the client's next bid.
-      cells.add(AMOUNT, latest, MAX_AMOUNTS);
+      cut.forEach(each -> cells.add(CUT, each, MAX_AMOUNTS));
     }
     cells.add(AMOUNT, amount, MAX_AMOUNTS);
     workingSet.records.put(key, cells.toKeep());
