@@ -17,7 +17,7 @@ Its count of the others' syncs does not help either, since the copies are from a
 
 ### The check that a power cut with the store down stops no bid
 
-0.5.0 had a test that cut the power of three ledgers and the store, started the ledgers, and required a receipt. It was replaced when ledgers began to wait for the store. That check was wrong, since it required a lost receipt.
+0.5.0 had a test that cut the power of three ledgers and the store, started the ledgers, and required a receipt. It was replaced when ledgers began to wait for the store. An archive is meant to keep receipts safe even if most disks are put back. Given that, the check was wrong, since it required a lost receipt. A cluster with no archive still goes on.
 
 `goingOnAfterAPowerCutThatTakesTheStoreTooWouldLoseAReceipt` shows this with the same seed and steps. It copies the disks at the cut, and starts from those copies twice with the store down. The first start is the old test's.
 A bid gets a receipt between the two. The nodes cannot tell the starts apart, and if they go on at the second, the price falls. A note beside the secrets would not help, since a whole machine goes back with it.
