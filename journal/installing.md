@@ -21,6 +21,16 @@ The user was new and not root, with an empty Maven repository and Java 17 first 
 That last command sent 20,000 bids in 3 s from the two cores that also ran six nodes. Between 525 and 2,345 attempts got `overloaded`, and the drill allows no error, so it counted each as a violation.
 There were no other violations. The check is right for a machine that can carry the load, so we left it as it is. With `--bids 3000 --watchers 500` it passed three times of three, and that is the size to give a newcomer.
 
+Later runs had ten times the errors, so we ran 0.5.0 beside 0.6.0, each with its own load tool, on a machine with a load average of 46 to 80.
+
+| Cores | 0.5.0 | 0.6.0 |
+|---|---|---|
+| The same two | The tool gave up, after one request stalled for 10 s | Once the same, and once 49,142 errors |
+| Three each, side by side | 15,210 errors, and 1,271 answers a second | 21,806 errors, and 718 answers a second |
+
+So that machine gives 0.5.0 as many errors, roughly. The rest of the gap is attempts that ended unanswered and were sent again. So few runs cannot say whether that is a regression.
+On six cores and with no fault, 0.6.0 took the storm without an error, beside an open clerk's console and a script that called all 77 routes.
+
 ## From the deployment guide
 
 Each of seven machines was a set of Linux namespaces, with systemd 252 as its first process and its own `/etc`, `/opt`, `/var` and `/dev/shm`. They ran the shipped unit and Debian's unit for HAProxy.
