@@ -75,11 +75,12 @@ class StreamRevocationTest extends GatewayFixture {
     time.passForRequests(Duration.ofSeconds(6));
     expect(other, "outcome_unknown 1");
 
-    revoke("a");
     revoked.send(bid("1", 40));
     other.send(bid("2", 20));
     expectNothing(revoked);
     expectNothing(other);
+    // Any sooner, and a poll might bring it, since the directory is not held.
+    revoke("a");
     owner.resume();
 
     expect(revoked, "token_revoked 1");
