@@ -11,7 +11,10 @@ No record showed a lost receipt, a second close or a wrong booking.
 | In the `restore` drill, bids that were in time get `closed` | Nine did. Each got 503 `recovering` while its sale was paused, over 100 s before the lot's end, and the checker next sent it 54 to 59 s after that end. The check of promise 7 rightly passes them, but the figure `late refusals` counts them |
 | That drill misses its other aims | Sales are held until the restore has been copied. Its 13 shards were copied one after another, in about 40 s beside another test, which was the whole phase. The command itself took 5.8 s |
 | `process-faults-5` ends with lots open | 542 were, and none was more than about 2 s past its end when its sale was read. A restart took 10 to 18 s, where the timetable allows a few, so kills overlapped and so much time was given back that the recorder gave up. Its three other failed checks named lots that were open then, or closed while it read. The rest held over 1,768,361 requests. Of its storms, one left 520,137 bids unanswered, and two could not begin |
-| Pausing two of five replicas costs 1.5 to 3.2 s | Six such pauses at 600 bids a second, on three cores, cost 0.8 to 1.8 s. Nearly all of that passed before the new owners took over, which began after 0.6 to 1.6 s. The likely cause is the longer silence that a node asks for on a crowded machine (`CpuContention`), which is not logged |
+| Pausing two of five replicas costs 1.5 to 3.2 s | A node on full cores asks its peers for up to 1,125 ms more silence (`CpuContention`). With one bidder, four such pauses cost 583 to 646 ms while the cores were half idle, and 1,541 to 1,650 ms beside busy loops of the lowest priority. The drill fills four cores even at 150 bids a second, and its pauses then cost 1.6 to 2.1 s. None took 3.2 s |
+| [A page got an update with no state](ten-evenings.md) | With the tool's pages made to scout all the time, 200 of them raised it 38 times when they threw a scout's state away, as they once did, and never when they kept it. An outage alone did not raise it |
+| [Closes within 2 s of a 503](checking-0.5.0.md#a-close-within-2-s-of-a-503), excused on a gateway's own word | Three records of a separate checker had 53 excuses, for that or for a bid that was shut out. In 52, the owner's log shows that the gateway had lost that shard's lease by the close. The other's shard was not recorded |
+| A bid that a strike carried is not the one that was made | All 20, in four records, were bids from the room or a telephone that had answered a slip. That checker had the rules of 0.5.0. Given [today's table](../docs/rules.md#striking-a-bid), it predicts each amount, and 15 more in a new run. One of those records did show [a bug](bugs/lowered-ask-kept-its-version.md) |
 | [Two cores fail the full storm](installing.md) with a killed owner | Twice of two, with 17,667 and 22,762 violations. Each figure is exactly that run's count of failed attempts, of which this fault allows none. Every bid was answered. With `--any-speed` a third run had no violation. Six nodes and the tool share the cores, and answered 1,000 to 1,400 bids a second of 6,667. That is far more errors than the first time, and I did not run 0.5.0 beside it |
 
 The `restore` drill allowed no `recovering`, which the manual promises, and was [corrected](bugs/restore-drill-could-not-pass.md).
@@ -28,12 +31,21 @@ The `restore` drill allowed no `recovering`, which the manual promises, and was 
 Twelve of the 51 busiest bidders, among 2,000, had 8,475 of those 11,192. A gateway [stops reading a stream](../docs/limits.md#streams) whose client is far behind with its answers, which would explain them. No capture shows that, nor that the others came in time.
 Neither run had a violation or an unanswered bid.
 
+**`process-faults-5`, scaled down,** still failed. It had 100 bids a second and a fiftieth of each storm, but shared its four cores with the gate and another test. Restarts took 8 to 17 s, so kills overlapped again, and it had 75 misses.
+No check of receipts failed in 379,357 requests. It ended with 77 lots open, none over 1.1 s past its end when its sale was saved. The alarms that I read about screens and bookings named lots that were open then, or closed meanwhile. The drill has yet to pass on 0.6.0.
+
+**An end that moves too far** came back in that run, twice, by 1.1 to 1.2 s after outages of about 14 s. Both ends fit a gap that began 1.6 s before the quorum went, and 1.5 s after two other ledgers were cut off.
+A gap [begins at the last time that was final](evidence-for-an-end.md#how-each-gap-is-measured), so a watermark that stood still would explain them. None of the checker's bids was waiting then, and watermarks are not logged, so that is not shown. It gives bidders more time, and shuts none out.
+
 ## Did not come back
 
 | Alarm | Runs |
 |---|---|
 | `close-overloaded` breaks promise 7 | One, with 92,058 `overloaded` and no violation, so the promise has now been checked under overload. The first alarm's description fits [the tool's late reading](bugs/load-tool-read-refusals-late.md) |
 | Decisions without a quorum; an end that moved 281 ms too far; requests with no final answer | None of these in the checker's record of that `process-faults-5`, nor in its six disk outages alone on three replicas, with 325,800 requests. I had left out the step that copies a disk, so the two old ones were empty |
+| A lost lease with no `Reconnect: true` | None of 929 such answers, in those three records. [The likely cause](bugs/sent-away-after-the-lease-was-back.md) is fixed |
+| [A bidder's list, and a resume's time](two-false-alarms.md) | Neither, in five records with 143,712 requests. The new one, in two cells, had two other alarms. Five events differed by [what a viewer may not see](../docs/rules.md#who-sees-a-maximum). And 771 answers took over 3 s, all within 15 s of a kill of every gateway on starved cores |
+| [Three violations on starved gateways](weak-gateways.md) | None in two runs in which one of two such gateways died under 3,000 pages. Neither had an `overloaded`, so the presumed cause was not tested |
 | A killed restore says that a cluster exists | One run of the drill, with four kills, passed its stricter check |
 | Simulator seed 872 | Seeds 860 to 889 pass. A seed plays other faults on other code, so this says little |
 | [Failovers of 30 s on slow disks](bugs/no-election-on-slow-disks.md) | 100 simulated ones, with three of five replicas left and that mixture of disks. The longest took 15.3 s, or six syncs |
@@ -42,9 +54,8 @@ Neither run had a violation or an unanswered bid.
 
 | Alarm | Why |
 |---|---|
-| A page got an update with no state | It was seen once on 500 machines |
-| 280 ms on a narrow link; 44 watchers who left; two slow runs at 30,000 bids a second; 42,394 bids turned away at 45,000; three violations on eight starved gateways, and their crowd that never got in | Each needs eight cores or more |
-| The evenings' alarms: widened rules, closes within 2 s of a 503, and [two rare ones](two-false-alarms.md); one 503 after 3.3 s | Those scripts are not in the repository. The answers without `Reconnect` have [a likely cause, which is fixed](bugs/sent-away-after-the-lease-was-back.md) |
+| 280 ms on a narrow link; 44 watchers who left; two slow runs at 30,000 bids a second; 42,394 bids turned away at 45,000; a crowd that never got into eight starved gateways | Each needs eight cores or more |
+| The evenings' widened rules; one 503 after 3.3 s | Those scripts are not in the repository. The separate checker above stood in for them |
 
 ## The lot that never closed
 

@@ -20,6 +20,7 @@ That a short freeze moves no end is checked in simulated time, now for frozen fo
 | The parts of a run ready within 20 s | It starts again with 80 s if the tool says that they were not |
 
 The third makes the gate check less than it did. That test had not failed: it passed unchanged beside the busy loops.
+A second reader found that the option also stops it from counting an attempt that has no answer in 3 s, or a 503 that was read too late to judge. The first row is looser too, and the stall test now believes any move of the end.
 
 **Wrong turns.** I thought of repeating the stall until the end stood, but a slow enough machine never gets there.
 Three of my first six runs left a lot unsettled, which looked like a new bug. I had rebuilt the tree while the cluster started, so a ledger had no zstd library, and its settlements rightly waited for the archive.
