@@ -25,3 +25,11 @@ Four of those were still looser than they had been.
 
 A sale with bidders on a lagging gateway cannot have its old limits back. `LostLeaseTest.soThatCloseCannotComeSooner` repeats the case that once had 10 ms, and adds a timely bid of which the owner can hear nothing for 390 ms after the end.
 A system that met the old limit in the one would lose the bid in the other.
+
+## A gateway that had never had a link
+
+Seed 1000001628 then broke `IN_TIME`. A gateway had restarted while its only seed was cut off, so it knew no other address, and no ledger had ever heard it. It refused a timely bid 4.6 s later, and the retry came after the end.
+That is [a gateway that looks dead](bugs/gateway-that-looks-dead.md). The check withholds that excuse from one that has lately passed on a bid, and took this one to have done so, by a relay that it could not know of.
+A bid now counts as passed on only if the gateway's process had had some link by the end of its 1.3 s. `FinalEndTest.theCheckCountsABidAsPassedOnOnlyIfItsGatewayEverHadALink` has a case on each side.
+
+**A wrong guess** was that the gateway had never listened. Allowing for that left the seed failing.

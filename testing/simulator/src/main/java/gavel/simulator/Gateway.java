@@ -249,6 +249,7 @@ final class Gateway {
         && !gravelySickened
         && cutOffs.hadWay(process, replicas, madeAt, end + Deadlines.STRAGGLING)
         && earlierBids
+            .filter(at -> at + Deadlines.STRAGGLING >= process.firstLinkedAt)
             .filter(
                 at ->
                     at + Deadlines.STRAGGLING < end

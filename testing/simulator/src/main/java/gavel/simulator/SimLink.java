@@ -197,6 +197,7 @@ final class SimLink implements Link {
   }
 
   private void open() {
+    process.firstLinkedAt = Math.min(process.firstLinkedAt, world.time());
     open = true;
     process.links.add(this);
     process.execute(() -> listener.opened(this));

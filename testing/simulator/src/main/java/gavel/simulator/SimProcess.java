@@ -28,6 +28,9 @@ final class SimProcess implements Loop, Network {
   /** What it calls itself on a link. Only a second process under a node's name changes it. */
   String claimedName;
 
+  /** When its first link opened. Until then it knows no node but its seeds. */
+  long firstLinkedAt = Long.MAX_VALUE;
+
   /** The newest format that its release knows. */
   int format = Release.FORMAT;
 

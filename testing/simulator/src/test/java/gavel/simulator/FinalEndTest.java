@@ -13,6 +13,7 @@ import gavel.routing.Router;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -344,6 +345,22 @@ class FinalEndTest extends ClosingLot {
 
     closed();
     assertThat(inTime).singleElement().matches(Result::hasReceipt);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCheckCountsABidAsPassedOnOnlyIfItsGatewayEverHadALink(boolean reachesItsSeed) {
+    open(0);
+    List<String> seed = ledgers().subList(0, 1);
+    if (!reachesItsSeed) {
+      cluster.network.cut(new SimNetwork.Cut(List.of("new"), seed));
+    }
+    Gateway started = gateway("new", seed);
+    started.replicasOf = _ -> ledgers();
+    world.run(end + 2000 - world.time());
+
+    assertThat(started.wasAwaited(LOT.sale(), LongStream.of(end - 3000), end - 110, end))
+        .isEqualTo(reachesItsSeed);
   }
 
   /** Expected to fail likewise: it had none of the sale's bidders when it was given up. */
