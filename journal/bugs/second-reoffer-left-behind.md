@@ -6,6 +6,8 @@
 
 **Cause.** No file had given 2-R its cells, so its new end was in doubt, and a closed lot's doubtful cells are passed over. The turn did not move, but the row still counted as covering the goods.
 
-**Fix.** A later end in the row of a void or withdrawn lot always moves its turn. No edit by hand can have set a turn, so there is nothing to doubt. **Cost:** none.
+**Fix.** A new and later end in the row of a void or withdrawn lot moves its turn. If staff set that turn by hand, the file is refused. **Cost:** none.
 
-**Test.** `TimetableApiTest.aChainOfReoffersHasOneTurnWhicheverOfItsLotsAFileNames`.
+At first every later end applied, on the guess that no edit by hand can set a turn. One from before the void does, and a separately run test had a mistyped cell come back to the re-offer.
+
+**Test.** `TimetableApiTest.aChainOfReoffersHasOneTurnWhicheverOfItsLotsAFileNames` and `anEndThatWasCorrectedByHandDoesNotReturnToItsLotsReoffer`.

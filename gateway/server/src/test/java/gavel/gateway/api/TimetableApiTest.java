@@ -249,13 +249,47 @@ class TimetableApiTest extends ApiFixture {
   @Test
   void aReofferThatWasPutOffByHandKeepsItsDistanceUntilAGapSpacesTheLotsAfresh() {
     lots(FIRST, THREE).is(200);
+    post(SALE + "/lots/2/reoffer", admin, "{}").is(200);
+    endByHand("2-R", "1T20:00");
+    putOff("gap", 1, "2", "2");
+    putOff("first", 2, "2", "2");
+    assertThat(ends()).containsExactly("1 2T19:00", "2-R 2T20:00", "3 2T19:02");
+    putOff("gap", 3, "2", "2");
+    assertThat(ends()).containsExactly("1 3T19:00", "2-R 3T19:01", "3 3T19:02");
+  }
+
+  @Test
+  void aSaleThatWasPutOffByHandIsNotPutOffAgainByAFileThatAgrees() {
+    lots(FIRST, THREE).is(200);
     post(LOT + "/reoffer", admin, "{}").is(200);
-    put(LOT + "-R", admin, "{'title':'a','opening':500,'ends_at':'2030-07-01T20:00:00Z'}").is(200);
-    putOff("gap", 1, "1", "1");
-    putOff("first", 2, "1", "1");
-    assertThat(ends()).containsExactly("1-R 2T20:00", "2 2T19:01", "3 2T19:02");
-    putOff("gap", 3, "1", "1");
-    assertThat(ends()).containsExactly("1-R 3T19:00", "2 3T19:01", "3 3T19:02");
+    List<String> moved = List.of("1-R 8T19:00", "2 8T19:01", "3 8T19:02");
+    moved.forEach(it -> endByHand(it.split(" ", 0)[0], it.split(" ", 0)[1]));
+    lots(PUT_OFF, THREE).is(422, "errors/0/row=2");
+    lots("", TIMED.replace("8T19:00", "9T19:00")).is(422, "errors/0/row=2");
+    lots("", TIMED).is(200);
+    lots(PUT_OFF, THREE).is(200);
+    assertThat(ends()).isEqualTo(moved);
+  }
+
+  @Test
+  void anEndThatWasCorrectedByHandDoesNotReturnToItsLotsReoffer() {
+    String sale = "/v1/sales/draft";
+    put(sale, admin, "{'title':'T','currency':'GBP','visibility':'draft'}").is(201);
+    String mistyped = TIMED.replace("08T19:01", "20T19:01");
+    post(sale + "/catalogue", admin, mistyped).is(200);
+    String end = "2030-07-08T19:01:00.000Z";
+    put(sale + "/lots/2", admin, "{'title':'b','opening':500,'ends_at':'" + end + "'}").is(200);
+    put(sale, admin, "{'title':'T','currency':'GBP','visibility':'public'}").is(200);
+    post(sale + "/lots/2/reoffer", admin, "{}").is(200);
+    post(sale + "/catalogue", admin, mistyped).is(200, "kept_edits=1");
+    post(sale + "/catalogue", admin, mistyped.replace("20T", "21T")).is(422, "errors/0/cell=D3");
+    get(sale + "/lots/2-R", admin).is(200, "ends_at=" + end);
+  }
+
+  private void endByHand(String lot, String dayAndTime) {
+    String entry = "{'title':'%c','opening':500,'ends_at':'2030-07-0%s:00Z'}";
+    put(SALE + "/lots/" + lot, admin, entry.formatted(lot.charAt(0) - '1' + 'a', dayAndTime))
+        .is(200);
   }
 
   /** Moves the three lots to a day in July, with one of them under another id. */

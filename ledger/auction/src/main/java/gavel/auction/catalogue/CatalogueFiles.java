@@ -2,6 +2,7 @@ package gavel.auction.catalogue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
@@ -9,6 +10,7 @@ import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.AmountBasis;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
@@ -67,6 +69,8 @@ final class CatalogueFiles {
       }
       row.setMergedWith(digest(entry));
     }
+    boolean hasOwnEnd = spec.getEndsAt() != 0;
+    boolean isFirst = !sale.state.getImportOrBuilder().getTimetable().getBegun();
     if (sale.isTimed()) {
       if (cells == null) {
         schedule(sale, file, row, before, spec, problems);
@@ -89,7 +93,10 @@ final class CatalogueFiles {
       if (lot.getReofferedAs().isEmpty() && (takenOut || !lot.getReofferOf().isEmpty())) {
         turns.putOff(sale, id, cells.record(), later);
       } else if (takenOut) {
-        row.setPutsOffMs(later);
+        row.setPutsOffMs(later).setGivesTurn(hasOwnEnd || file.hasGapMs());
+        if (hasOwnEnd || (isFirst && !file.hasGapMs())) {
+          checkReofferInStep(sale, part, before, hasOwnEnd ? spec.getEndsAt() : 0, problems);
+        }
       }
     }
     cells.finish(before, spec.build());
@@ -147,6 +154,31 @@ final class CatalogueFiles {
         : 0;
   }
 
+  /**
+   * Refuses to reckon from a void lot's turn if its re-offer has left that. Staff may have moved it
+   * alone, or with the whole sale.
+   */
+  private void checkReofferInStep(
+      Sale sale, PutLots part, LotSpec before, long ownEnd, Problems problems) {
+    LotSpec latest = turns.latest(sale, before.getLot());
+    if (latest == null || turns.hasEnded(sale, latest.getLot())) {
+      return;
+    }
+    long end = turns.planned(sale, latest);
+    boolean settled =
+        ownEnd != 0
+            && (ownEnd == end
+                || part.getFile().getOnEdits() == OnEdits.REPLACE_EDITS
+                || part.getLotsList().stream().anyMatch(it -> it.getLot().equals(latest.getLot())));
+    if (end != turns.planned(sale, before) && !settled) {
+      problems.conflict(
+          Code.LOT_CONFLICT,
+          "ends_at",
+          "would move lot %s, which offers it again at a time of its own; give the row that id instead"
+              .formatted(SizeLimits.quote(latest.getLot())));
+    }
+  }
+
   /** The entry for an implied row, if the row {@code of} has put off a lot that has a re-offer. */
   @Nullable LotSpec movedReoffer(
       Sale sale, CatalogueFile file, String id, ImportRow.Builder of, ImportRow.Builder row) {
@@ -158,8 +190,8 @@ final class CatalogueFiles {
     long end = turns.planned(sale, latest) + later;
     if (turns.hasEnded(sale, latest.getLot())) {
       end = latest.getEndsAt();
-    } else if (file.hasGapMs()) {
-      // Spaced afresh, it takes the row's turn. Staff may have put it off by hand already.
+    } else if (of.getGivesTurn()) {
+      // Staff may have put it off by hand already.
       LotSpec given = workingSet.records.get(Keys.spec(sale.id, id), LotSpec.parser());
       long turn = turns.planned(sale, given) + later;
       end = turn > turns.planned(sale, latest) ? turn : latest.getEndsAt();

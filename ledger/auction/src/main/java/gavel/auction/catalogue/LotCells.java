@@ -181,14 +181,19 @@ final class LotCells {
         verdict = cells.doubt();
       }
       if (number == ENDS_AT && cell > has && new Turns(workingSet).isTakenOut(sale, lot.id())) {
-        // It moves only the turn, which no edit by hand has set.
-        verdict = Verdict.APPLIES;
+        verdict = isNewTurn(lot, cell) ? Verdict.APPLIES : verdict;
       } else if (verdict == Verdict.DOUBTFUL && lot.isClosed()) {
         verdict = Verdict.OUTDATED;
       }
       cells.note(number, cell, has);
       carryOut(verdict, field, before, present, spec);
     }
+  }
+
+  /** A turn may differ from its base only because the row of another offering has moved it. */
+  private boolean isNewTurn(Lot lot, long cell) {
+    return !cells.all(ENDS_AT).contains(cell)
+        && (cells.last(ENDS_AT) == null || new Turns(workingSet).movedEnd(sale, lot.id()) != 0);
   }
 
   /** A blank that has no base was cleared before format 5 if any save has changed its field. */
