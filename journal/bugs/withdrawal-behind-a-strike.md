@@ -12,8 +12,15 @@ Only that test uses the earlier time. Applying the whole command as of then, as 
 That alone would have let a later end reopen a lot on which a bid had just been refused as `closed`. So such a bid now waits too, behind the command.
 One can still slip in between the strike's last step and the command. The end then stands, and the save is refused.
 
+That passed the first script, but a second tester's failed nine times in nine, for two more causes. The unit test had logged the command again by hand, and so skipped both.
+
+| Cause | Fix |
+|---|---|
+| The owner keeps two batches of closes in flight. The one after the strike's last step was ahead of the command | That batch passes the sale over |
+| For a save or a re-offer, the gateway first reads the sale's time zone. That read waited for the strike, so the command held no close | It no longer waits |
+
 A file is not covered. Strike or no strike, it takes effect only once all of it has been checked, and is refused whole if a lot that it changes has ended by then.
 
-**Cost.** None outside a strike.
+**Cost.** After a strike for which something waited, its sale's next closes take one more entry.
 
-**Tests.** `LongStrikeTest.aCommandThatWaitsPastItsLotsEndCountsFromWhenItCame` and `noBidIsToldOfAnEndThatThenMoves`.
+**Tests.** `LongStrikeTest.aCommandThatWaitsPastItsLotsEndCountsFromWhenItCame`, `theTermsThatAGatewayNeedsForACommandDoNotWait` and `noBidIsToldOfAnEndThatThenMoves`.

@@ -101,8 +101,21 @@ public final class Strikes {
         && !usesLimitOf(workingSet, sale, strike, lot.state.getLeader());
   }
 
+  /**
+   * Whether this is the first batch of closes after a strike for which something waited. The owner
+   * may have logged it before it could log those commands again, so it must pass the sale over.
+   */
+  public static boolean holdsOneMoreBatch(Sale sale) {
+    if (sale.isStriking() || !sale.state.getStrikeHoldsCloses()) {
+      return false;
+    }
+    sale.state.clearStrikeHoldsCloses();
+    return true;
+  }
+
   /** Lists a strike that has taken its first step. Its events follow this position. */
   static void begun(Shard shard, Sale sale, long after) {
+    sale.state.clearStrikeHoldsCloses();
     if (shard.rules().listsStrikes()) {
       shard
           .state
@@ -116,7 +129,6 @@ public final class Strikes {
   static void ended(Shard shard, Sale sale) {
     var others =
         shard.state.getStrikesList().stream().filter(it -> !it.getSale().equals(sale.id)).toList();
-    sale.state.clearStrikeHoldsCloses();
     shard.state.clearStrikes().addAllStrikes(others);
   }
 

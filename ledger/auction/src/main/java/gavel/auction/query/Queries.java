@@ -96,7 +96,9 @@ public final class Queries {
     if (isHidden(sale, query)) {
       return Access.hidden(sale);
     }
-    if ((showsRowsOnTheirWay(sale, query) || sale.isBeingEnded() || sale.isStriking())
+    if ((showsRowsOnTheirWay(sale, query)
+            || sale.isBeingEnded()
+            || (sale.isStriking() && !query.getForTerms()))
         && query.getKind() != Query.Kind.IMPORT
         && query.getKind() != Query.Kind.BID_ANSWER) {
       return ImportSteps.WAITING;

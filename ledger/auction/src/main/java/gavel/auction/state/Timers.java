@@ -116,7 +116,11 @@ public final class Timers {
       if (sale.isStriking() && !sale.isPaused() && shard.rules().closesDuringStrikes()) {
         sweepDuringStrike(sale, cutoff, left, close);
       }
-      boolean held = isStopped(sale) || sale.isInstalling() || sale.isStriking();
+      boolean held =
+          Strikes.holdsOneMoreBatch(sale)
+              || isStopped(sale)
+              || sale.isInstalling()
+              || sale.isStriking();
       long through = sale.isPaused() ? Math.min(cutoff, sale.state.getPausedAt()) : cutoff;
       left -= held ? 1 : Math.max(1, sweep(sale, through, left, close));
       if (installer.advance(sale) || longCommand.test(sale)) {

@@ -175,6 +175,16 @@ class LongStrikeTest {
     while (room.machine.isStriking(Saleroom.SALE)) {
       room.entry(OwnerCommands.closeDue(10));
     }
+    // The owner has logged one more before it learns of the end.
+    room.entry(OwnerCommands.closeDue(10));
+  }
+
+  @Test
+  void theTermsThatAGatewayNeedsForACommandDoNotWait() {
+    strikeAtAnothersEnd();
+    var summary = Saleroom.query(Query.Kind.SUMMARY);
+    assertThat(room.ask(summary).hasSummary()).isFalse();
+    assertThat(room.ask(summary.setForTerms(true)).hasSummary()).isTrue();
   }
 
   @ParameterizedTest

@@ -18,7 +18,10 @@ public final class Closer {
   /** Few enough that a backlog of closes shares the log, and the loop, with bids. */
   private static final int CLOSES_PER_ENTRY = 200;
 
-  /** In a backlog, one batch is applied while the next is replicated. */
+  /**
+   * In a backlog, one batch is applied while the next is replicated. A third could overtake
+   * commands that waited for a strike.
+   */
   private static final int BATCHES_IN_FLIGHT = 2;
 
   private static final long LATE_MILLIS = 1000;
