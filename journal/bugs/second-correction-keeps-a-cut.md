@@ -9,11 +9,12 @@
 **Fix.** A carried bid keeps its uncut amount, which no route shows. A correction restores that, and checks the right bidder's limit against it.
 Following `carried_from` back through the earlier lots would need no field, but would have to find each lot's lowerings again.
 
-The same mistake had a cousin. Lowering the wrong bidder's own later raise also bound the corrected bid. It no longer does if that raise was made online.
-A raise that staff entered may have the wrong paddle too, so its lowering still binds both: it is safer to bid too little for a client than too much.
+**Still open.** Lowering the wrong bidder's own later raise also binds the corrected bid, so the right bidder bids too little.
+A fix was built and undone. It freed the bids before an online raise, which is surely its bidder's own. A separately run test moved such a bid to another paddle and back, and the client bought above the maximum that he had had lowered.
+That is the worse fault. A whole fix would have each carried bid remember for whom it was lowered, and still could not judge a raise that staff entered, which may have the wrong paddle too.
 
 **Cost.** A few bytes in a carried bid that was cut. A cut that 0.5.0 carried over has no original.
 
-**Tests.** Three in `RoomReplayTest`, from `aLaterCorrectionStillFreesABidOfTheWrongBiddersCut` on.
+**Tests.** Four in `RoomReplayTest`, from `aLaterCorrectionStillFreesABidOfTheWrongBiddersCut` on.
 `CorrectionsPropertyTest` missed it because its model had no limits, and no maximum that staff could correct. It has both now, fails without the fix, and compares every carried amount.
 Long runs showed two faults in the model itself, each once in over 2,000 sales: it could raise a hand above what it had bid, and under a hammer gave a tie to the earlier bid.

@@ -286,10 +286,6 @@ final class Replay {
           progress.setOldLeadingBid(move.getSequence());
         }
         moves.add(bounded(move));
-        if (move.getSource() == BidSource.INTERNET) {
-          // What was lowered is surely this bidder's own, and so not an earlier bid of another's.
-          lowered.remove(move.getBidder());
-        }
       }
       case ASK_SET -> moves.add(move);
       // It is not replayed, but may have raised the price, and so the ask that the next bid met.
