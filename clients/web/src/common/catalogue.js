@@ -249,7 +249,8 @@ export class Catalogue {
    */
   #take(entry, asked, basis) {
     this.#missing.delete(entry.lot);
-    if (asked >= (this.#readAt.get(entry.lot) ?? 0)) {
+    const readAt = this.#readAt.get(entry.lot) ?? 0;
+    if (asked > readAt || (asked === readAt && (basis ?? 0) >= (this.basis(entry.lot) ?? 0))) {
       this.#entries.set(entry.lot, entry);
       this.#readAt.set(entry.lot, asked);
       this.#bases.set(entry.lot, basis);
