@@ -42,11 +42,11 @@ public final class Strikes {
 
   /** A bid uses its bidder's limit, and frees or uses that of the lot's leader. */
   private static boolean turnsOnALimit(WorkingSet workingSet, Sale sale, BidRequest bid) {
-    if (!sale.terms().hasDefaultLimit() && !workingSet.bidder(sale, bid.bidder).state.hasLimit()) {
-      return false;
-    }
     StrikeRecord strike = workingSet.records.get(Keys.strike(sale.id), StrikeRecord.parser());
-    if (!strike.getReplaysTheRoom() || usesLimitOf(workingSet, sale, strike, bid.bidder)) {
+    if (!strike.getReplaysTheRoom()) {
+      return sale.terms().hasDefaultLimit() || workingSet.bidder(sale, bid.bidder).state.hasLimit();
+    }
+    if (usesLimitOf(workingSet, sale, strike, bid.bidder)) {
       return true;
     }
     Lot lot = workingSet.findLot(sale, bid.lot);

@@ -110,6 +110,20 @@ class LongStrikeTest {
     accepted(room.exact("free", "1-R", 900));
   }
 
+  @Test
+  void aBidWithNoLimitWaitsIfTheStrikeMayUseTheLeaders() {
+    open();
+    accepted(room.put(BidderSpec.newBuilder().setBidder("limited").setLimit(pounds(1000))));
+    accepted(room.exact("limited", "1", 100));
+    bid(1, 2000);
+    accepted(room.send(room.bid("limited", "2", pounds(950), BidKind.MAX)));
+    room.send(strike());
+    assertThat(room.exact("free", "2", 940).toByteString()).isEqualTo(Strikes.WAIT);
+    room.closeDue();
+    accepted(room.exact("free", "2", 940));
+    assertThat(room.view("2").getPrice()).isEqualTo(pounds(940) + 1);
+  }
+
   /** An open bug. It is the strike's last step that decides this bid, so the bid waits for all. */
   @ParameterizedTest
   @Tag("known-limit")
