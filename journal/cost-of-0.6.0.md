@@ -37,4 +37,12 @@ Two more batches were timed, each on one machine. The first adds the shard's tim
 
 From `d867d971` to `1d16beab`, bid-to-screen p50 went from 71, 59 and 65 ms to 64, 63 and 62, and p99 from 157, 138 and 144 to 205, 138 and 141. Receipt p99 was 20, 15 and 17, and then 20, 16 and 16. The CPU time was 9% less.
 
+Then every lane began to walk its streams each 5 s (`8bf32129`), and the owner to look for houses that are out of room before each command. The second pair of columns has both, with the other fixes since `1d16beab`. Neither pair shows a cost beyond the spread of its runs.
+
+| ms | `e1c1bd4a` | `8bf32129` | `1d16beab` | `0ce9fa2d` |
+|---|---|---|---|---|
+| Bid-to-screen p50 | 77, 74, 70 | 57, 69, 69 | 64, 71, 65 | 66, 68, 77 |
+| Bid-to-screen p99 | 183, 163, 156 | 131, 151, 157 | 151, 161, 150 | 151, 157, 163 |
+| Receipt p99 | 25, 18, 20 | 15, 17, 25 | 14, 20, 17 | 17, 20, 19 |
+
 A failover, the peak rate of bids and the times of imports were not measured.
