@@ -18,6 +18,7 @@ That a short freeze moves no end is checked in simulated time, now for frozen fo
 | A run's lots created within 1.5 s | 6 s with `--any-speed`. This is only a margin: the ends are fixed before the lots are sent |
 | `LoadIT`: no error for any bidder, so a failover within 2 s | The gate runs it with `--any-speed`. By hand it is as it was, and the simulator allows a failover 600 ms |
 | The parts of a run ready within 20 s | It starts again with 80 s if the tool says that they were not |
+| 0.5.0 built within 5 minutes, which failed at a load of 175 on 32 cores | 40 minutes |
 
 The third makes the gate check less than it did. That test had not failed: it passed unchanged beside the busy loops.
 A second reader found that the option also stops it from counting an attempt that has no answer in 3 s, or a 503 that was read too late to judge. The first row is looser too, and the stall test now believes any move of the end.

@@ -92,7 +92,7 @@ class RollingUpgradeIT {
 
   @BeforeEach
   void startThePreviousRelease() throws Exception {
-    Run build = Run.of(Run.command(Path.of("src/test/previous-release")));
+    Run build = Run.of(Run.command(Path.of("src/test/previous-release")), Duration.ofMinutes(40));
     if (build.status() == NOT_IN_THE_HISTORY) {
       Gate.skipOutside(build.err());
     }

@@ -6,9 +6,9 @@ import gavel.accounts.ServedCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 
 /** One finished run of the built command. */
@@ -54,11 +54,15 @@ record Run(int status, String out, String err) {
   }
 
   static Run of(ProcessBuilder builder) throws IOException, InterruptedException {
+    return of(builder, Duration.ofMinutes(5));
+  }
+
+  static Run of(ProcessBuilder builder, Duration hang) throws IOException, InterruptedException {
     Path out = Files.createTempFile("gavel", ".out");
     Path err = Files.createTempFile("gavel", ".err");
     Process process = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
     try {
-      assertThat(process.waitFor(5, TimeUnit.MINUTES)).as("%s ends", builder.command()).isTrue();
+      assertThat(process.waitFor(hang)).as("%s ends", builder.command()).isTrue();
       return new Run(process.exitValue(), Files.readString(out), Files.readString(err));
     } finally {
       process.destroy();
