@@ -315,6 +315,32 @@ class FilesAndEditsApiTest extends ApiFixture {
   }
 
   @Test
+  void aCutOutlastsTheClientsNextBidOnline() {
+    publish();
+    post(LOT + "/bids", admin, "{'bidder':'ada','amount':200000,'source':'commission'}").is(201);
+    put(SALE + "/bidders/ada", admin, "{'limit':70000}").is(200);
+    bids("", BIDS + "1,ben,1000").is(200, "accepted=1");
+    put(SALE + "/bidders/ada", admin, "{'clear_limit':true}").is(200);
+    bid("ada", "k", "{'amount':90000,'kind':'max'}").is(201);
+    bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
+  }
+
+  @Test
+  void anEditDoesNotPassToATwinFarDownALongFile() {
+    String jugs =
+        IntStream.range(3, 400).mapToObj("%s,Jug,5,,\n"::formatted).collect(Collectors.joining());
+    String file =
+        "Lot,Title,Opening,Reserve,Description\n%s,Chair,100,500,Oak\n"
+            + jugs
+            + "%s,Chair,100,500,Pine";
+    lots("", file.formatted(1, 400)).is(200);
+    ledger.pass(5_000);
+    post(LOT + "/reserve", admin, "{'reserve':12000}").is(200);
+    lots("", file.formatted(400, 1)).is(422, "errors/0/cell=D400");
+    lots("?same_goods=true", file.formatted(1, 400).replace("Oak", "Elm")).is(200, "kept_edits=1");
+  }
+
+  @Test
   void aSecondBarCounts() {
     String map = "?map=On%20Stop:Barred";
     bidders(map, "Bidder,On Stop\nben,yes").is(200, "updated=1");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,6 +96,24 @@ class TimetableApiTest extends ApiFixture {
         "{'title':'b','opening':500,'closing_group':'Pair','ends_at':'2030-07-01T20:00:00Z'}";
     put(SALE + "/lots/" + lot, admin, moved).is(200);
     lots(FIRST, file).is(200, "unchanged=3");
+  }
+
+  @Test
+  void theSameOptionsKeepAMovedEndThoughARowIsInserted() {
+    lots(FIRST, THREE).is(200);
+    put(SALE + "/lots/2", admin, "{'title':'b','opening':500,'ends_at':'2030-07-01T20:00:00Z'}")
+        .is(200);
+    lots(FIRST, THREE + "1A,d,5,").is(200, "kept_edits=1");
+    assertThat(ends()).containsExactly("1 1T19:00", "1A 1T19:01", "2 1T20:00", "3 1T19:03");
+  }
+
+  /** An open bug: lot 5 should close after lot 3, or the file be refused. */
+  @Test
+  @Tag("known-limit")
+  void aShortFilesNewLotFollowsOneThatIsAheadOfItsTurn() {
+    lots(FIRST, HEADER + "1,a,5,Pair\n2,b,5,\n3,c,5,\n4,d,5,Pair\n").is(200);
+    lots("", HEADER + "4,d,5,Pair\n5,e,5,").is(200);
+    assertThat(ends()).contains("3 1T19:02", "5 1T19:00");
   }
 
   @Test

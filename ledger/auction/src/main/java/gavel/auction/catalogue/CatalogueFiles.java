@@ -112,10 +112,10 @@ final class CatalogueFiles {
       LotSpec.Builder spec,
       LotCells cells,
       Problems problems) {
-    long turn = laidOutAt(sale, file, row.getIndex(), before, spec);
+    long layout = layout(sale, file, row.getIndex(), before, spec);
     FileCells.Builder record = cells.record();
     if (before == null) {
-      record.setOutOfTurn(schedule(sale, file, row, null, spec, problems)).setLaidOutAt(turn);
+      record.setOutOfTurn(schedule(sale, file, row, null, spec, problems)).setLayout(layout);
       return;
     }
     boolean oldFirstClose =
@@ -129,20 +129,20 @@ final class CatalogueFiles {
     long end = spec.getEndsAt();
     boolean moves = end != before.getEndsAt();
     boolean regroups = !spec.getClosingGroup().equals(before.getClosingGroup());
-    boolean sameTurn = turn != 0 && turn == record.getLaidOutAt() && !regroups;
+    boolean sameLayout = layout != 0 && layout == record.getLayout() && !regroups;
     if (oldFirstClose
         || (file.hasGapMs() && cells.isOutdatedEnd(before, end))
-        || (sameTurn && moves && turns.crossesMovedEnd(sale, before, end))) {
+        || (sameLayout && moves && turns.crossesMovedEnd(sale, before, end))) {
       spec.setEndsAt(before.getEndsAt());
       record.setOutOfTurn(true);
       cells.countKept();
-    } else if (turn != 0 || moves) {
-      record.setLaidOutAt(turn);
+    } else if (layout != 0 || moves) {
+      record.setLayout(layout);
     }
   }
 
-  /** The turn that a gap gives a row, whatever pauses and groups make of it, or 0 if none does. */
-  private static long laidOutAt(
+  /** A mark of the first close and the gap that lay a row out, or 0 if none do. */
+  private static long layout(
       Sale sale, CatalogueFile file, int index, @Nullable LotSpec before, LotSpec.Builder spec) {
     Timetable.Builder table = sale.state.getImportBuilder().getTimetableBuilder();
     if (index == 0) {
@@ -150,7 +150,7 @@ final class CatalogueFiles {
           file.hasFirstClose() || before == null ? file.getFirstClose() : before.getEndsAt());
     }
     return file.hasGapMs() && table.getOrigin() != 0 && spec.getEndsAt() == 0
-        ? table.getOrigin() + index * file.getGapMs()
+        ? Cells.mark(List.of(table.getOrigin(), file.getGapMs()))
         : 0;
   }
 

@@ -245,8 +245,16 @@ final class LotCells {
     }
     return !next.getTitle().equals(present.getTitle())
         || (Goods.replaced(present, next.build()) != null
-            && nearby.stream().filter(other -> other.getTitle().equals(present.getTitle())).count()
-                > 1);
+            && (hasUnseenRows()
+                || nearby.stream()
+                        .filter(other -> other.getTitle().equals(present.getTitle()))
+                        .count()
+                    > 1));
+  }
+
+  /** Whether the file has other steps, whose rows may say anything. */
+  private boolean hasUnseenRows() {
+    return nearby.size() < sale.state.getImport().getRows();
   }
 
   /** Refuses a file that moves goods without an edit of theirs, which this row happens to share. */
@@ -261,8 +269,7 @@ final class LotCells {
           ("was set to %s by hand for the goods that this file calls lot %s; correct their row,"
                   + " or say to replace edits by hand (edits)")
               .formatted(shown(field, present), SizeLimits.quote(moved.getFirst().getLot())));
-    } else if (nearby.size() < sale.state.getImport().getRows()) {
-      // The rest of the file is out of sight, and may have moved them.
+    } else if (hasUnseenRows()) {
       problems.conflict(
           Code.LOT_CONFLICT,
           "title",

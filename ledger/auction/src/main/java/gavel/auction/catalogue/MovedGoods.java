@@ -40,7 +40,7 @@ public final class MovedGoods {
             .setGoods(goods)
             .setUnlisted(true)
             .addAllDeparted(departedBesides(goods, stored(to).toKeep()))
-            .setLaidOutAt(carried.getLaidOutAt())
+            .setLayout(carried.getLayout())
             .setOutOfTurn(true);
     workingSet.records.put(key(to), arrived.build());
     record.setReserveCell(from.state.getReserveCell());
