@@ -70,6 +70,7 @@ public final class LocalCluster {
 
   static void requireFreePorts(List<Node> nodes) throws InterruptedException {
     for (Node node : nodes) {
+      NodeProcesses.awaitLastThread(node);
       Ports.requireFree(Addresses.parse(node.address()));
       if (node.role() == Role.LEDGER) {
         Ports.requireFree(Addresses.parse(node.monitorAddress()));

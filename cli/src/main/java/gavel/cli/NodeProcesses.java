@@ -16,6 +16,7 @@ import java.util.Optional;
 /** Starts, finds and stops the processes of a local cluster. */
 final class NodeProcesses {
   private static final Duration LONGEST_LAUNCH = Duration.ofSeconds(30);
+  private static final Duration LONGEST_EXIT = Duration.ofMinutes(2);
   private static final Duration GRACE = Duration.ofSeconds(30);
 
   // Job control gives the node a process group of its own, out of reach of the terminal's signals.
@@ -67,6 +68,18 @@ final class NodeProcesses {
         .flatMap(process -> process.info().command())
         .filter(command -> command.endsWith("/java"))
         .isPresent();
+  }
+
+  /** A dying process loses its command line with its first thread, and its ports with its last. */
+  static void awaitLastThread(Node node) throws InterruptedException {
+    Poll.until(LONGEST_EXIT, () -> withPid(node).filter(NodeProcesses::isDying).isEmpty());
+  }
+
+  private static boolean isDying(ProcessHandle process) {
+    String[] threads = Path.of("/proc", Long.toString(process.pid()), "task").toFile().list();
+    return threads != null
+        && threads.length > 1
+        && process.info().commandLine().orElse("").isEmpty();
   }
 
   boolean isRunning(Node node) {

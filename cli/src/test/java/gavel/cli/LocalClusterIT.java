@@ -189,6 +189,24 @@ class LocalClusterIT {
         .contains("Row 2, bidder bob: limit from none to 250.00 GBP");
   }
 
+  /** This one's first thread has ended, and another holds the port for 4 s more. */
+  private static void assertWaitsForADyingProcess(Node node, int port) throws Exception {
+    String script =
+        """
+        import ctypes, socket, sys, threading, time
+        held = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+        threading.Thread(target=time.sleep, args=[4]).start()
+        print(flush=True)
+        ctypes.CDLL(None).pthread_exit(None)
+        """;
+    Process dying = new ProcessBuilder("python3", "-c", script, Integer.toString(port)).start();
+    assertThat(dying.getInputStream().read()).isPositive();
+    assertThat(Poll.until(PATIENCE, () -> dying.info().commandLine().orElse("").isEmpty()))
+        .isTrue();
+    LocalCluster.requireFreePorts(List.of(node.withPid(dying.pid())));
+    assertThat(FreePorts.isFree(port)).isTrue();
+  }
+
   @Test
   @Order(5)
   void startsAKilledNodeWhosePidHasBeenReused() throws Exception {
@@ -199,6 +217,7 @@ class LocalClusterIT {
     // A killed process loses its command line some time before its port.
     int port = Addresses.parse(node.address()).getPort();
     assertThat(Poll.until(PATIENCE, () -> FreePorts.isFree(port))).isTrue();
+    assertWaitsForADyingProcess(node, port);
     Process stranger = new ProcessBuilder("sleep", "600").start();
     try {
       folder.write(
