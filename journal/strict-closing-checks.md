@@ -33,3 +33,8 @@ That is [a gateway that looks dead](bugs/gateway-that-looks-dead.md). The check 
 A bid now counts as passed on only if the gateway's process had had some link by the end of its 1.3 s. `FinalEndTest.theCheckCountsABidAsPassedOnOnlyIfItsGatewayEverHadALink` has a case on each side.
 
 **A wrong guess** was that the gateway had never listened. Allowing for that left the seed failing.
+
+## An old row from before a re-offer
+
+Once [a cut outdated an old row](bugs/old-row-undid-a-cut.md), `Commissions` allowed for that, and seed 1000002184 still failed. The client's row had been given on the first offering, and the cut came on the re-offer.
+The refusal was right, and the check had read only the re-offer's history. It now reads every offering up to that one, and wants the row's own amount first and a cut to less after it.

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** A clerk who enters clients' bids, one at a time or in a list. */
 final class Commissions {
@@ -98,8 +99,7 @@ final class Commissions {
       for (PlacedBids.Refused row : told.outdated()) {
         Lot lot = new Lot(told.lot().sale(), row.getLot());
         Check.RECEIPT_KEPT.require(
-            wasCorrected(row.getBidder(), lot, histories)
-                || repeatsACutBid(row, Objects.requireNonNull(histories.get(lot))),
+            wasCorrected(row.getBidder(), lot, histories) || repeatsACutBid(row, lot, histories),
             () -> told + ", but nothing had lessened a bid of " + row.getBidder() + "'s");
       }
     }
@@ -133,11 +133,18 @@ final class Commissions {
   }
 
   /** A cut outdates only an amount that the client had bid, and that is more than it left. */
-  private static boolean repeatsACutBid(PlacedBids.Refused row, List<Event> history) {
-    return history.stream()
+  private static boolean repeatsACutBid(
+      PlacedBids.Refused row, Lot lot, Map<Lot, List<Event>> histories) {
+    return sinceFirstOffering(lot, histories)
         .filter(it -> it.getBidder().equals(row.getBidder()))
         .dropWhile(it -> it.getAmount() != row.getAmount())
         .anyMatch(it -> it.getType() == Event.Type.MAXIMUM_CUT && it.getAmount() < row.getAmount());
+  }
+
+  private static Stream<Event> sinceFirstOffering(Lot lot, Map<Lot, List<Event>> histories) {
+    Lot earlier = new Lot(lot.sale(), lot.id().replaceFirst("-R$", ""));
+    Stream<Event> own = Objects.requireNonNull(histories.get(lot)).stream();
+    return earlier.equals(lot) ? own : Stream.concat(sinceFirstOffering(earlier, histories), own);
   }
 
   private static boolean offersAgain(Event event) {
