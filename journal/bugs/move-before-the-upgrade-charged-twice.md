@@ -8,9 +8,12 @@
 
 **Fix.** In format 5, an owner first logs the house's earlier moves from the directory, and only then copies more. Those addresses then keep their lots like any other. A charge that is pending at that step stays with the present address, which may have booked it.
 
+**What went wrong first.** Every lot went by the time of its close. A separately run test passed a lot under A, and sold it after the move, so that 0.5.0 charged the buyer in B. Its cancellation then went to A, and a resend left the sale out.
+An adjustment from before the step now goes by its own time, and later ones follow the last of those.
+
 **Cost.** If the old URL is gone, the first adjustment of such a lot waits, and `failure` asks for `replaces`. The step reads the shard's pending charges once for each house that has moved.
 
 **What no fix can mend.** 0.5.0 sent a charge that was pending at a move to the new URL, and logged only that it was booked. So "booked by A before the move" and "booked by B after it" leave the same state.
 Such a lot is taken for A's, which is far likelier. If A is gone, as it usually is when charges were pending, the adjustment waits, and `replaces` puts it right.
 
-**Test.** `ReceiverSwitchTest.aMoveFromBeforeFormat5KeepsSettledLotsWithTheFormerSystemAndPendingOnesWhereTheyAre`.
+**Test.** `ReceiverSwitchTest.aMoveFromBeforeFormat5KeepsSettledLotsWithTheFormerSystemAndPendingOnesWhereTheyAre`, and the one after it.

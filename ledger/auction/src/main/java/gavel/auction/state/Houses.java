@@ -1,6 +1,7 @@
 package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.store.LoggedEvent;
 import gavel.protocol.auction.store.SaleRecord;
@@ -112,9 +113,13 @@ public final class Houses {
   }
 
   private Settlement closeOf(Settlement charge) {
-    Sale sale = charge.getAdjusts().isEmpty() ? null : workingSet.findSale(charge.getSale());
-    Lot lot = sale == null ? null : workingSet.findLot(sale, charge.getLot());
+    Lot lot = adjustedLot(charge);
     return lot != null && lot.isClosed() ? lot.state.getSettlement() : charge;
+  }
+
+  private @Nullable Lot adjustedLot(Settlement charge) {
+    Sale sale = charge.getAdjusts().isEmpty() ? null : workingSet.findSale(charge.getSale());
+    return sale == null ? null : workingSet.findLot(sale, charge.getLot());
   }
 
   private Optional<FormerAccounts> formerOf(Settlement charge) {
@@ -127,14 +132,27 @@ public final class Houses {
       long own = adjustedUnder(charge.getId());
       return AccountsAddresses.formerAt(house, own == 0 ? adjustedUnder(charge.getAdjusts()) : own);
     }
+    Lot lot = adjustedLot(charge);
+    List<Adjustment> adjustments = lot == null ? List.of() : lot.state.getAdjustmentsList();
+    // Before format 5, an adjustment took its lot to the address of the day.
+    for (Adjustment each : adjustments.reversed()) {
+      if (each.getAt() < house.getEarlierMovesAt() && each.getAt() <= charge.getClosedAt()) {
+        return AccountsAddresses.formerAt(
+            house, Math.max(each.getAt(), pendingUnder(each.getId())));
+      }
+    }
     Settlement close = closeOf(charge);
     for (Settlement each : List.of(charge, close)) {
-      String givenAt = records.findId(Keys.pendingUnder(each.getId()));
-      if (!givenAt.isEmpty() && each.getAddressGivenAt() == 0) {
-        return AccountsAddresses.formerAt(house, Long.parseLong(givenAt));
+      long givenAt = pendingUnder(each.getId());
+      if (givenAt != 0 && each.getAddressGivenAt() == 0) {
+        return AccountsAddresses.formerAt(house, givenAt);
       }
     }
     return AccountsAddresses.former(house, close);
+  }
+
+  private long pendingUnder(String id) {
+    return timeAt(Keys.pendingUnder(id));
   }
 
   /** Pending charges stay with the present address, which may have booked them. */
@@ -144,7 +162,7 @@ public final class Houses {
       return;
     }
     long givenAt = Math.max(1, moves.getAddresses().getAccountsGivenAt());
-    var next = house.toBuilder().setAccountsGivenAt(givenAt);
+    var next = house.toBuilder().setAccountsGivenAt(givenAt).setEarlierMovesAt(shard.now());
     for (FormerAccounts former : moves.getAddresses().getFormerAccountsList()) {
       next.addFormerAccounts(former.toBuilder().setUntil(former.getLeftAt()));
     }
@@ -157,8 +175,12 @@ public final class Houses {
   }
 
   private long adjustedUnder(String id) {
-    String givenAt = records.findId(Keys.adjustedUnder(id));
-    return givenAt.isEmpty() ? 0 : Long.parseLong(givenAt);
+    return timeAt(Keys.adjustedUnder(id));
+  }
+
+  private long timeAt(Keys key) {
+    String time = records.findId(key);
+    return time.isEmpty() ? 0 : Long.parseLong(time);
   }
 
   /** Where a charge goes, if its {@link #receiverOf receiver} is its house's own. */

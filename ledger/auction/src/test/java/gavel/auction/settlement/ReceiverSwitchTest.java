@@ -254,6 +254,27 @@ class ReceiverSwitchTest {
     assertThat(addressOf(room, "2")).isEqualTo("second");
   }
 
+  @Test
+  void aLotThatWasAdjustedAfterSuchAMoveStaysWithTheSystemThatHasTheAdjustment() {
+    Saleroom room = Saleroom.inFormat(4).open(terms(), lot("1").setEndsAt(at("19:05:00")));
+    move(room, "first", "19:01:00");
+    Histories.books(Histories.sell(room, "1", "ann"));
+    move(room, "second", "20:00:30");
+    room.runUntil(at("20:01:00"));
+    Histories.books(Histories.adjust(room, 90));
+    room.runUntil(at("20:02:00"));
+    room.entry(OwnerCommands.upgrade());
+    var moves = List.of(change("first", "19:01:00").build(), change("second", "20:00:30").build());
+    room.entry(SettlementCommands.earlierMoves(HOUSE, moves));
+
+    room.entry(OwnerCommands.resend(resend().setHouse(HOUSE).setSince(at("20:00:30"))));
+    Histories.adjust(room, 80);
+
+    assertThat(room.machine.pendingSettlements(0, 10))
+        .map(it -> room.machine.houses().addressOf(it).getUrl())
+        .containsExactly("second", "second");
+  }
+
   @ParameterizedTest
   @CsvSource({"19:01:00, 0", "19:03:00, 1"})
   void booksThatAHouseReturnedToStayLostUntilTheirFirstSpellIsResent(String since, int awaited) {
