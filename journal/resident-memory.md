@@ -90,3 +90,19 @@ The same load ran for 36 minutes on `f5570da8`, on three cores, with a count of 
 | The same, resident | 301 | 349 | 386 | 431 |
 
 The gateway leaks no objects. What grows most in the ledger is log entries, and decoded lots and bidders. Those have budgets of 64 and 128 MB, which had not filled, so this run is too short to show them level.
+
+## Two hours with counts
+
+The load ran for 122 minutes on `1d16beab`, on two cores that the gate shared for half an hour, with a count every 890 s. Its 86 rounds broke no promise, and no process stopped.
+
+| MB at minute | 30 | 60 | 90 | 120 |
+|---|---|---|---|---|
+| The counted ledger, live | 97 | 151 | 152 | 152 |
+| The same, resident | 390 | 487 | 507 | 512 |
+| The other two ledgers, resident | 399, 398 | 506, 508 | 541, 530 | 564, 553 |
+| The counted gateway, live | 22 | 21 | 17 | 18 |
+| Both gateways, resident | 457, 485 | 463, 481 | 469, 493 | 469, 486 |
+| The receiver, resident | 214 | 216 | 213 | 213 |
+
+Files and threads were level: 117 to 129 and 41 to 49 in a ledger, and 89 to 91 and 24 to 27 in a gateway.
+A ledger's live objects level off within the hour, so it leaks none. The two ledgers that were never counted still gained about 0.8 MB a minute. That may be old garbage which nothing yet forces them to collect, but I did not show it.

@@ -74,3 +74,7 @@ From 0.5.0, `clients` passed, and so did `data` after a kill and from a backup. 
 
 **`roll` failed,** with storms of 3,000 bids. All seven storms passed, and no answer differed. It then kills each ledger as soon as the last has started, and each was down for up to 19 s.
 The second came back unproven, since the first had only just started when it went, and the third was dead by then. Nothing was served for 150 s, until the drill gave up. That is [a known stop](waiting-for-a-minority.md). The drill is unchanged.
+
+## New sales with no owner after a restore
+
+A separately run test of houses' recoveries saw this once, on a starved machine. After a restore and a second vouch, two new sales still got `no_quorum` after 60 tries. It is not traced.

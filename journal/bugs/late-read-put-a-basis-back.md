@@ -10,4 +10,4 @@
 
 **Wrong guess.** I first took it for a test that types too fast, since all the browser tests had just passed under `stall.py`. That freezes every process together, and so reorders nothing.
 
-**Test.** `clients/web/test/catalogue.test.js`.
+**Test.** `clients/web/test/catalogue.test.js`. With the random delays, the browser test failed in 2 runs of 6 before the fix, and in none of 25 after it.

@@ -306,9 +306,10 @@ class TimetableApiTest extends ApiFixture {
   }
 
   private void endByHand(String lot, String dayAndTime) {
-    String entry = "{'title':'%c','opening':500,'ends_at':'2030-07-0%s:00Z'}";
-    put(SALE + "/lots/" + lot, admin, entry.formatted(lot.charAt(0) - '1' + 'a', dayAndTime))
-        .is(200);
+    String entry =
+        "{'title':'%c','opening':500,'ends_at':'2030-07-0%s:00Z'}"
+            .formatted(lot.charAt(0) - '1' + 'a', dayAndTime);
+    put(SALE + "/lots/" + lot, admin, entry).is(200);
   }
 
   /** Moves the three lots to a day in July, with one of them under another id. */
