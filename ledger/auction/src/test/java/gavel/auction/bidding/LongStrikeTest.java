@@ -193,6 +193,45 @@ class LongStrikeTest {
     room.entry(OwnerCommands.closeDue(10));
   }
 
+  /** An open bug: the lot should stay open. */
+  @Test
+  @Tag("known-limit")
+  void aPauseThatWaitsPastALotsEndStillLetsItClose() {
+    long end = strikeAtAnothersEnd();
+    Command.Builder pause = room.staff();
+    pause.getPauseBuilder();
+    assertThat(room.send(pause).toByteString()).isEqualTo(Strikes.WAIT);
+    room.tickUntil(end + 1000);
+    finishStrike();
+    accepted(room.sendReadAt(end - 1, pause));
+    room.closeDue();
+    assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.PASSED);
+  }
+
+  /** An open bug: lot 3 should end with the re-offer. */
+  @Test
+  @Tag("known-limit")
+  void aReofferThatWaitsPastItsLotsEndStillLeavesItsGroupBehind() {
+    long end = room.now + 10 * Saleroom.MINUTE;
+    room.open(
+        terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)),
+        lot("1"),
+        lot("2").setClosingGroup("pair").setEndsAt(end),
+        lot("3").setClosingGroup("pair").setEndsAt(end));
+    bid(0, 3000);
+    accepted(room.exact("ada", "2", 100));
+    room.runUntil(end - 1);
+    room.send(strike());
+    var reoffer = room.staff().setReoffer(Reoffer.newBuilder().setLot("2").setCarryBids(true));
+    assertThat(room.send(reoffer).toByteString()).isEqualTo(Strikes.WAIT);
+    room.tickUntil(end + 1000);
+    finishStrike();
+    accepted(room.sendReadAt(end - 1, reoffer));
+    room.closeDue();
+    assertThat(room.view("2-R").getStatus()).isEqualTo(LotStatus.OPEN);
+    assertThat(room.view("3").getStatus()).isEqualTo(LotStatus.PASSED);
+  }
+
   @Test
   void theTermsThatAGatewayNeedsForACommandDoNotWait() {
     strikeAtAnothersEnd();
