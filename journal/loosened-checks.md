@@ -154,3 +154,10 @@ These are the rules that [the check of 0.5.0](checking-0.5.0.md#alarms-that-were
 
 Take three gateways in three cells, each with 19,000 places. The sale's own has 19,000 clients, the second has 16,150, and the third is slow, with a capacity of 6,000 and as many clients.
 The list then names only the first, though the third has 13,000 free places. The lenders' share is spread over the second too, which can take none of it.
+
+## Loosened for 0.6.0
+
+| Check | A second reader's verdict |
+|---|---|
+| The gate plays `LoadIT` and takeovers [at any speed](bugs/stall-test-expected-a-fixed-end.md) | Looser. The strict form runs outside the gate |
+| A simulated gateway that has never had a link has passed no bid on (`2a690c67`) | Narrowly looser, and tested both ways. It was changed after seed 1000001628 lost a timely bid at a gateway that no ledger had heard since its restart |

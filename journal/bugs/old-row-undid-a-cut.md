@@ -11,7 +11,8 @@ A new amount is placed, unlike after a lowering: a cut says nothing of what the 
 
 The first attempt read the cut only from the client's latest bid, and so forgot it at their next row. That row now records it.
 The second kept it among the other amounts, where it looked like a lowering and put the next new amount in doubt. Cut amounts now have a list of their own.
-A separately run test then showed that an online bid still erased the record. It is now written when the cut is made, at the cost of one read and one write for each cut.
+A separately run test then showed that an online bid still erases the record, which is **open**. Writing the record when the cut is made mended that, but the bid that makes a cut then took 28 reads and writes, where `CostTest` allows 24. That fix is undone; a leaner one should fit.
+`FilesAndEditsApiTest.aCutIsStillForgottenAtTheClientsNextBidOnline` pins it.
 
 The simulator's check had the old rule, that a cut outdates no row. It now allows that only for an amount which the client bid before a cut to less.
 

@@ -175,23 +175,13 @@ final class BidCells {
     remember(latest);
   }
 
-  /** Call once a cut is in the client's own bid, which their next one replaces. */
-  static void rememberCut(WorkingSet workingSet, Sale sale, Lot lot, Bidder client) {
-    if (workingSet.shard.rules().weighsCells()) {
-      var lowerings = new OlderLowerings(workingSet, sale);
-      var bids = new BidCells(workingSet, sale, lot, client, lowerings, OnEdits.REFUSE_FILE);
-      bids.cut.forEach(amount -> bids.cells.add(CUT, amount, MAX_AMOUNTS));
-      workingSet.records.put(bids.key, bids.cells.toKeep());
-    }
-  }
-
   /** Remembers an amount that the client has bid. */
   void remember(long amount) {
     if (wasLoweredUnrecorded()) {
       cells.add(AMOUNT, UNKNOWN, MAX_AMOUNTS);
     }
     if (standing < latest) {
-      // A cut from before format 5 is only in the client's own bid, which this one replaces.
+      // The record of a cut goes with the client's next bid.
       cut.forEach(each -> cells.add(CUT, each, MAX_AMOUNTS));
     }
     cells.add(AMOUNT, amount, MAX_AMOUNTS);

@@ -187,7 +187,6 @@ public final class Bidding {
         var cut = MaximumCut.newBuilder().setMaximum(event.getAmount()).setCode(event.getCode());
         OwnBids.amend(
             workingSet.records, sale, lot, bidder, own -> own.setAmount(left).setCut(cut));
-        BidCells.rememberCut(workingSet, sale, lot, bidder);
       }
     }
     workingSet.history.add(sale, lot, event);

@@ -192,7 +192,6 @@ public final class Eligibility {
     leader.commit(sale, lot.whole(cut.getMaximum() - lot.state.getMaximum()));
     lot.state.setMaximum(cut.getMaximum());
     OwnBids.amend(workingSet.records, sale, lot, leader, bid -> bid.setCut(cut));
-    BidCells.rememberCut(workingSet, sale, lot, leader);
     workingSet.history.add(
         sale,
         lot,
