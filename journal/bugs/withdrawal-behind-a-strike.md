@@ -24,3 +24,5 @@ A file is not covered. Strike or no strike, it takes effect only once all of it 
 **Cost.** After a strike for which something waited, its sale's next closes take one more entry.
 
 **Tests.** `LongStrikeTest.aCommandThatWaitsPastItsLotsEndCountsFromWhenItCame`, `theTermsThatAGatewayNeedsForACommandDoNotWait` and `noBidIsToldOfAnEndThatThenMoves`.
+
+**Open again for saves and re-offers.** The gateway's half of the fix is undone. It marked its query with `for_terms`, a field of format 5, so until the last node was upgraded every save of a lot got `upgrading`. `RollingUpgradeIT` caught that. The gateway should set the field only once format 5 has begun.

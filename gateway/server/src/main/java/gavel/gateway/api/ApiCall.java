@@ -366,14 +366,6 @@ final class ApiCall {
         next);
   }
 
-  /** The same for a command that must reach the ledger during a strike. Use only the terms. */
-  void withTerms(Consumer<SaleView> next) {
-    read(
-        request.query(Query.Kind.SUMMARY).setForTerms(true),
-        result -> unrefused(result).getSummary().getSale(),
-        next);
-  }
-
   /** Carries on with the directory's answer. */
   void ask(Ask ask, Consumer<gavel.protocol.directory.Answer> next) {
     lane.router()
