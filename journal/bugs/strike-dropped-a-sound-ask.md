@@ -15,3 +15,6 @@ And a maximum that is corrected under the hammer does not act at a reopening, wh
 **Cost.** None.
 
 **Tests.** `RoomReplayTest.anAskGoesWithAStruckBidThatTookItButNotWithOneThatJumpedIt` and the next.
+
+**Still open.** `RoomReplayTest.aMaximumThatWasCorrectedUnderTheHammerStillDoesNotActAtAReopening` pins the second lead. Two fixes were weighed, and neither was built.
+A replay at the reopening would change the lot's id under a program that goes on with the old one. Placing the maximum again would put it in the history twice, so that a strike of one copy left the other.

@@ -10,19 +10,20 @@
 Only that test uses the earlier time. Applying the whole command as of then, as is done for a bid, would put its event before later ones, and shorten a re-offer's two minutes.
 
 That alone would have let a later end reopen a lot on which a bid had just been refused as `closed`. So such a bid now waits too, behind the command.
-One can still slip in between the strike's last step and the command. The end then stands, and the save is refused.
+It waits on for up to 250 ms after the strike, while the owner logs the command again. If that takes longer, or a clerk's late bid for a client slips in, the end stands and the save is refused.
+At first any event after the end was taken for such a refusal, so one save that had waited made the next one late. The sale now [keeps the latest end that was told](pause-behind-a-strike.md).
 
 That passed the first script, but a second tester's failed nine times in nine, for two more causes. The unit test had logged the command again by hand, and so skipped both.
 
 | Cause | Fix |
 |---|---|
 | The owner keeps two batches of closes in flight. The one after the strike's last step was ahead of the command | That batch passes the sale over |
-| For a save or a re-offer, the gateway first reads the sale's time zone. That read waited for the strike, so the command held no close | It no longer waits |
+| For a save or a re-offer, the gateway first reads the sale's time zone. That read waited for the strike, so the command held no close | It asks as a list of sales does, which never waits |
 
 A file is not covered. Strike or no strike, it takes effect only once all of it has been checked, and is refused whole if a lot that it changes has ended by then.
 
 **Cost.** After a strike for which something waited, its sale's next closes take one more entry.
 
-**Tests.** `LongStrikeTest.aCommandThatWaitsPastItsLotsEndCountsFromWhenItCame`, `theTermsThatAGatewayNeedsForACommandDoNotWait` and `noBidIsToldOfAnEndThatThenMoves`.
+**Tests.** `LongStrikeTest.aCommandThatWaitsPastItsLotsEndCountsFromWhenItCame`, `aSaveThatWaitedDoesNotMakeTheNextOneLate` and `noBidIsToldOfAnEndThatThenMoves`, and `BehindAStrikeApiTest`.
 
-**Open again for saves and re-offers.** The gateway's half of the fix is undone. It marked its query with `for_terms`, a field of format 5, so until the last node was upgraded every save of a lot got `upgrading`. `RollingUpgradeIT` caught that. The gateway should set the field only once format 5 has begun.
+**A failed attempt.** The gateway first marked its query with a new field. That was of format 5, so until the last node was upgraded every save of a lot got `upgrading`. `RollingUpgradeIT` caught it, and the field is gone.

@@ -366,6 +366,14 @@ final class ApiCall {
         next);
   }
 
+  /**
+   * The same for a command that must wait for a strike or an import at the owner, which knows whose
+   * ends to keep open for it. Use only the terms and the revision.
+   */
+  void withTerms(Consumer<SaleView> next) {
+    SaleClaim.peek(this, next, () -> withSale(next));
+  }
+
   /** Carries on with the directory's answer. */
   void ask(Ask ask, Consumer<gavel.protocol.directory.Answer> next) {
     lane.router()

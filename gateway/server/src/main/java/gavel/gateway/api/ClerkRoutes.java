@@ -105,7 +105,7 @@ final class ClerkRoutes {
           .setSequence(paddle.number("sequence", 1, Fields.MAX_MONEY))
           .setPaddle(BidderJson.requiredPaddle(paddle));
     }
-    call.withSale(
+    call.withTerms(
         sale -> {
           if (fields.has("ends_at")) {
             reoffer.setEndsAt(fields.time("ends_at", SaleJson.zone(sale)));

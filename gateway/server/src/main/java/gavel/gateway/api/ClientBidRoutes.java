@@ -79,11 +79,9 @@ final class ClientBidRoutes {
   static void file(ApiCall call) {
     Request request = call.request();
     Hints hints = ImportFile.hints(request);
-    Consumer<SaleView> reading =
+    call.withTerms(
         sale ->
-            call.offLane(call.lane().fileReaders(), () -> read(call, sale, hints), Runnable::run);
-    // The file must wait for an import at the owner, which knows whose ends to keep open for it.
-    SaleClaim.peek(call, reading, () -> call.withSale(reading));
+            call.offLane(call.lane().fileReaders(), () -> read(call, sale, hints), Runnable::run));
   }
 
   /** Returns what the lane is to do next. */

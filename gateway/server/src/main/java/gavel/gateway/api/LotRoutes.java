@@ -159,7 +159,7 @@ final class LotRoutes {
   static void put(ApiCall call) {
     Request request = call.request();
     Fields fields = request.fields();
-    call.withSale(
+    call.withTerms(
         sale ->
             call.command(
                 request.readBy(
@@ -173,7 +173,7 @@ final class LotRoutes {
   }
 
   static void putMany(ApiCall call) {
-    call.withSale(sale -> putList(call, () -> putLots(call.request(), sale)));
+    call.withTerms(sale -> putList(call, () -> putLots(call.request(), sale)));
   }
 
   /** Sends the list of lots or bidders that a worker reads from the request. */

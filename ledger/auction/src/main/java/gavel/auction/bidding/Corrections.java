@@ -132,7 +132,7 @@ public final class Corrections {
     long logged = workingSet.history.end(sale.record().getHouse());
     Lot next = replace(sale, lot, spec, command);
     if (extended && !next.isClosed()) {
-      workingSet.groups.extendWith(sale, next, Long.MAX_VALUE);
+      workingSet.groups.extendWithCorrected(sale, next);
     }
     // After a recovery, a lot that the books have already is closed as soon as it is created.
     if (!reoffer.getCarryBids() || next.isClosed()) {

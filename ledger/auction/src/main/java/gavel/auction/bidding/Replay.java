@@ -156,7 +156,8 @@ final class Replay {
       }
       long held =
           bidder.id.equals(old.state.getLeader()) && !old.isClosed() ? old.state.getMaximum() : 0;
-      var barred = new Eligibility(workingSet).checkNew(sale, old, bidder, uncut(bid) - held);
+      long amount = keepsHammer() ? bid.getAmount() : uncut(bid);
+      var barred = new Eligibility(workingSet).checkNew(sale, old, bidder, amount - held);
       if (barred != null) {
         return barred;
       }

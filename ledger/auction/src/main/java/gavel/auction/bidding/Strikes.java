@@ -30,14 +30,21 @@ public final class Strikes {
           .result("a lot's bids are being carried over; retry with the same key")
           .toByteString();
 
+  /** How long the owner has, after a strike, to log again the commands that waited for it. */
+  private static final long RELOG_MS = 250;
+
   private Strikes() {}
 
   /** Part-way through, the wrong bidder has the lot counted against their limit. */
   public static boolean holdUp(WorkingSet workingSet, Sale sale, BidRequest bid) {
-    return sale.isStriking()
-        && (concerns(sale, bid.lot)
-            || turnsOnALimit(workingSet, sale, bid)
-            || (sale.state.getStrikeHoldsCloses() && isPastAHeldEnd(workingSet, sale, bid)));
+    if (!sale.isStriking()) {
+      return workingSet.shard.now() - RELOG_MS < sale.state.getStrikeHeldThrough()
+          && isPastAHeldEnd(workingSet, sale, bid, sale.state.getStrikeHeldThrough());
+    }
+    return concerns(sale, bid.lot)
+        || turnsOnALimit(workingSet, sale, bid)
+        || (sale.state.getStrikeHoldsCloses()
+            && isPastAHeldEnd(workingSet, sale, bid, Long.MAX_VALUE));
   }
 
   /** A bid uses its bidder's limit, and frees or uses that of the lot's leader. */
@@ -66,14 +73,15 @@ public final class Strikes {
   }
 
   /** A command that is waiting may yet move that end. */
-  private static boolean isPastAHeldEnd(WorkingSet workingSet, Sale sale, BidRequest bid) {
+  private static boolean isPastAHeldEnd(
+      WorkingSet workingSet, Sale sale, BidRequest bid, long heldThrough) {
     Lot lot = workingSet.findLot(sale, bid.lot);
-    return lot != null && !lot.isClosed() && lot.isOver(sale, bid.readAt);
+    return lot != null && !lot.isClosed() && lot.isOver(sale, Math.min(bid.readAt, heldThrough));
   }
 
   /** Call for a bid that waits. It may have come in time, so no lot closes before it is judged. */
   public static void noteWaiting(Shard shard, Sale sale, BidRequest bid) {
-    if (shard.rules().closesDuringStrikes() && !concerns(sale, bid.lot)) {
+    if (shard.rules().closesDuringStrikes() && sale.isStriking() && !concerns(sale, bid.lot)) {
       sale.state.setStrikeHoldsCloses(true);
     }
   }
@@ -127,6 +135,9 @@ public final class Strikes {
   }
 
   static void ended(Shard shard, Sale sale) {
+    if (sale.state.getStrikeHoldsCloses()) {
+      sale.state.setStrikeHeldThrough(shard.now());
+    }
     var others =
         shard.state.getStrikesList().stream().filter(it -> !it.getSale().equals(sale.id)).toList();
     shard.state.clearStrikes().addAllStrikes(others);

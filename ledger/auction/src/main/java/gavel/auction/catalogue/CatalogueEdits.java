@@ -374,22 +374,12 @@ public final class CatalogueEdits {
     }
   }
 
-  /**
-   * An end for which a bid has been refused must stay, even if a later one was asked for in time.
-   */
-  private boolean mayHaveToldOfEnd(Sale sale, Lot lot) {
-    if (!lot.isOver(sale, workingSet.shard.now())) {
-      return false;
-    }
-    Event last = workingSet.history.of(sale, lot).find(lot.state.getEvents());
-    return last != null && last.getAt() >= lot.state.getEndsAt();
-  }
-
   private void checkUpdate(
       Sale sale, LotSpec before, LotSpec spec, boolean sameGoods, Problems problems) {
     Lot lot = workingSet.lot(sale, spec.getLot());
-    if (lot.isOver(sale, workingSet.shard.askedAt())
-        || (spec.getEndsAt() != before.getEndsAt() && mayHaveToldOfEnd(sale, lot))) {
+    boolean movesEnd = spec.getEndsAt() != before.getEndsAt();
+    long asked = movesEnd ? workingSet.shard.movableAfter(sale) : workingSet.shard.askedAt();
+    if (lot.isOver(sale, asked)) {
       problems.conflict(Code.LOT_CONFLICT, "lot", whyFixed(sale, lot));
       return;
     }

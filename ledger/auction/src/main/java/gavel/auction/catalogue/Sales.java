@@ -100,7 +100,8 @@ public final class Sales {
 
   public Result pause(Sale sale, Command command) {
     if (!sale.isPaused()) {
-      workingSet.clocks.pause(sale, workingSet.shard.heard(sale));
+      long at = Math.min(workingSet.shard.heard(sale), workingSet.shard.movableAfter(sale));
+      workingSet.clocks.pause(sale, at);
       sale.state.setPausedByStaff(workingSet.shard.rules().closesDuringPauses());
       workingSet.history.add(sale, History.byStaff(Event.Type.PAUSED, command));
     }

@@ -96,9 +96,7 @@ public final class Queries {
     if (isHidden(sale, query)) {
       return Access.hidden(sale);
     }
-    if ((showsRowsOnTheirWay(sale, query)
-            || sale.isBeingEnded()
-            || (sale.isStriking() && !query.getForTerms()))
+    if ((showsRowsOnTheirWay(sale, query) || sale.isBeingEnded() || sale.isStriking())
         && query.getKind() != Query.Kind.IMPORT
         && query.getKind() != Query.Kind.BID_ANSWER) {
       return ImportSteps.WAITING;

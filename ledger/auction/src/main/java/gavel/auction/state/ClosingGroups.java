@@ -6,6 +6,7 @@ import gavel.protocol.auction.store.ClosingGroup;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,14 +61,20 @@ public final class ClosingGroups {
    *     then, and is not yet final, was still open to that bid.
    */
   public void extendWith(Sale sale, Lot extended, long readAt) {
+    extend(sale, extended, lot -> runs(sale, lot, readAt));
+  }
+
+  /** The same for the time that a correction leaves, which counts from when it was asked for. */
+  public void extendWithCorrected(Sale sale, Lot extended) {
+    extend(sale, extended, lot -> !lot.isOver(sale, workingSet.shard.movableAfter(sale)));
+  }
+
+  private void extend(Sale sale, Lot extended, Predicate<Lot> runs) {
     String group = extended.state.getClosingGroup();
     long end = extended.state.getEndsAt();
     for (String id : places(sale, group)) {
       Lot lot = workingSet.findLot(sale, id);
-      if (lot != null
-          && isMember(lot, group)
-          && lot.state.getEndsAt() < end
-          && runs(sale, lot, readAt)) {
+      if (lot != null && isMember(lot, group) && lot.state.getEndsAt() < end && runs.test(lot)) {
         lot.state.setEndsAt(end);
         lot.newVersion();
         var event = Event.newBuilder().setType(Event.Type.EXTENDED).setWithLot(extended.id());

@@ -5,6 +5,7 @@ import gavel.auction.bidding.Moves;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventPage;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.store.LoggedEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +83,9 @@ public final class History {
             .setStatus(state.getStatus())
             .build();
     record.setLot(lot.id()).setEvent(built);
+    if (tellsOfEnd(sale, lot, built) && shard.rules().datesCorrections()) {
+      sale.state.setEndsToldThrough(Math.max(sale.state.getEndsToldThrough(), built.getEndsAt()));
+    }
     sale.changed(lot);
     Editions.note(shard, sale, lot.id(), event.getType());
     if (!shard.rules().appendsEvents()) {
@@ -92,6 +96,17 @@ public final class History {
       record.setPreviousLeader(lot.previousLeader);
     }
     return append(sale, record, lot.trail(), last);
+  }
+
+  private static boolean tellsOfEnd(Sale sale, Lot lot, Event event) {
+    if (event.getAt() < event.getEndsAt() || !sale.isTimed()) {
+      return false;
+    }
+    return switch (event.getType()) {
+      case BID_REFUSED -> !lot.isClosed() && lot.isOver(sale, event.getAt());
+      case CLOSED -> lot.is(LotStatus.SOLD) || lot.is(LotStatus.PASSED);
+      default -> false;
+    };
   }
 
   public void add(Sale sale, Event.Builder event) {

@@ -142,6 +142,13 @@ public final class Shard {
     return now() - waited;
   }
 
+  /**
+   * That command may move the ends after this time: it came before them, and none has been told.
+   */
+  public long movableAfter(Sale sale) {
+    return Math.max(askedAt(), sale.state.getEndsToldThrough());
+  }
+
   /** The public form of a count that must outrank every count from before a restore. */
   public long version(long revision) {
     return Epoch.start(state.getEpoch()) + revision;

@@ -207,7 +207,8 @@ class CorrectionsPropertyTest {
           .addPaddlesBuilder()
           .setSequence(sequence(wrong))
           .setPaddle(BIDDERS.indexOf(right) + 1);
-      if (slip.uncut() > model.limit(right)) {
+      long carried = model.status == LotStatus.HAMMERED ? slip.amount() : slip.uncut();
+      if (carried > model.limit(right)) {
         Result refused = room.send(room.staff().setReoffer(reoffer.setLot(id)));
         assertThat(refused.getRefusal().getCode()).as("%s", story).isEqualTo("over_limit");
         return;

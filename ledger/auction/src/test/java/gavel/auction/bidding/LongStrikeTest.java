@@ -193,25 +193,54 @@ class LongStrikeTest {
     room.entry(OwnerCommands.closeDue(10));
   }
 
-  /** An open bug: the lot should stay open. */
-  @Test
-  @Tag("known-limit")
-  void aPauseThatWaitsPastALotsEndStillLetsItClose() {
-    long end = strikeAtAnothersEnd();
+  private Command.Builder pause() {
     Command.Builder pause = room.staff();
     pause.getPauseBuilder();
+    return pause;
+  }
+
+  @Test
+  void aPauseThatWaitsPastALotsEndStopsTheClocksWhenItCame() {
+    long end = room.now + 10 * Saleroom.MINUTE;
+    room.open(
+        terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)),
+        lot("1"),
+        lot("2").setEndsAt(end - 1),
+        lot("3").setEndsAt(end),
+        lot("4").setEndsAt(end + 900));
+    bid(0, 3000);
+    accepted(room.exact("ada", "3", 100));
+    room.runUntil(end - 2);
+    room.send(strike());
+    room.tickUntil(end - 1);
+    Command.Builder pause = pause();
     assertThat(room.send(pause).toByteString()).isEqualTo(Strikes.WAIT);
+    room.tickUntil(end + 500);
+    accepted(room.exact("ben", "4", 100));
     room.tickUntil(end + 1000);
     finishStrike();
     accepted(room.sendReadAt(end - 1, pause));
-    room.closeDue();
+    room.runUntil(end + Saleroom.MINUTE);
     assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.PASSED);
+    assertThat(room.view("3").getStatus()).isEqualTo(LotStatus.OPEN);
+
+    accepted(room.resume());
+    assertThat(room.view("3").getEndsAt()).isEqualTo(room.now + Saleroom.MINUTE + 1);
+    accepted(room.exact("cy", "3", 110));
+    room.runUntil(end + 10 * Saleroom.MINUTE);
+    assertThat(room.settlement("3").getBuyer()).isEqualTo("cy");
+    assertThat(room.settlement("4").getBuyer()).isEqualTo("ben");
   }
 
-  /** An open bug: lot 3 should end with the re-offer. */
   @Test
-  @Tag("known-limit")
-  void aReofferThatWaitsPastItsLotsEndStillLeavesItsGroupBehind() {
+  void aPauseGoesBackNoFurtherThanAClose() {
+    long end = strikeAtAnothersEnd();
+    room.runUntil(end + 1000);
+    assertThat(room.sendReadAt(end - 1, pause()).getSale().getPausedAt()).isEqualTo(end);
+  }
+
+  @Test
+  void aReofferThatWaitsPastItsLotsEndTakesItsGroupAlong() {
     long end = room.now + 10 * Saleroom.MINUTE;
     room.open(
         terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)),
@@ -229,15 +258,23 @@ class LongStrikeTest {
     accepted(room.sendReadAt(end - 1, reoffer));
     room.closeDue();
     assertThat(room.view("2-R").getStatus()).isEqualTo(LotStatus.OPEN);
-    assertThat(room.view("3").getStatus()).isEqualTo(LotStatus.PASSED);
+    assertThat(room.view("3").getStatus()).isEqualTo(LotStatus.OPEN);
+    assertThat(room.view("3").getEndsAt()).isEqualTo(room.view("2-R").getEndsAt());
   }
 
   @Test
-  void theTermsThatAGatewayNeedsForACommandDoNotWait() {
-    strikeAtAnothersEnd();
-    var summary = Saleroom.query(Query.Kind.SUMMARY);
-    assertThat(room.ask(summary).hasSummary()).isFalse();
-    assertThat(room.ask(summary.setForTerms(true)).hasSummary()).isTrue();
+  void aSaveThatWaitedDoesNotMakeTheNextOneLate() {
+    long end = strikeAtAnothersEnd();
+    var first = room.staff().setPutLot(lot("2").setEndsAt(end).setCondition("Chipped"));
+    var later = room.staff().setPutLot(lot("2").setEndsAt(end + Saleroom.MINUTE));
+    room.send(first);
+    room.send(later);
+    room.tickUntil(end + 1);
+    finishStrike();
+    accepted(room.sendReadAt(end - 1, first));
+    accepted(room.sendReadAt(end - 1, later));
+    room.closeDue();
+    assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.OPEN);
   }
 
   @ParameterizedTest
@@ -262,7 +299,7 @@ class LongStrikeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void noBidIsToldOfAnEndThatThenMoves(boolean overtakes) {
+  void noBidIsToldOfAnEndThatThenMoves(boolean commandsAreSlow) {
     long end = strikeAtAnothersEnd();
     var later = room.staff().setPutLot(lot("2").setEndsAt(end + Saleroom.MINUTE));
     room.send(later);
@@ -270,13 +307,29 @@ class LongStrikeTest {
     var bid = room.bid("ada", "2", pounds(100), BidKind.EXACT);
     assertThat(room.send(bid).toByteString()).isEqualTo(Strikes.WAIT);
     finishStrike();
-    if (overtakes) {
+    assertThat(room.send(bid).toByteString()).isEqualTo(Strikes.WAIT);
+    if (commandsAreSlow) {
+      room.tickUntil(room.now + 1000);
       assertThat(code(room.send(bid))).isEqualTo("closed");
       assertThat(room.sendReadAt(end - 1, later).hasRefusal()).isTrue();
+      accepted(room.sendReadAt(end - 1, pause()));
+      room.closeDue();
+      assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.PASSED);
     } else {
       accepted(room.sendReadAt(end - 1, later));
       accepted(room.send(bid));
     }
+  }
+
+  @Test
+  void aLateBidThatWaitsJustAfterAStrikeHoldsNoClose() {
+    long end = strikeAtAnothersEnd();
+    room.send(pause());
+    room.tickUntil(end + 1);
+    finishStrike();
+    assertThat(room.exact("ada", "2", 100).toByteString()).isEqualTo(Strikes.WAIT);
+    room.entry(OwnerCommands.closeDue(10));
+    assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.PASSED);
   }
 
   @Test

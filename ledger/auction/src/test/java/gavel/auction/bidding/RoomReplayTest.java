@@ -238,6 +238,18 @@ class RoomReplayTest {
     assertThat(strike(slip)).isEqualTo(standing);
   }
 
+  /** An open bug: p12's 500 should take the price to 550. */
+  @Test
+  @Tag("known-limit")
+  void aMaximumThatWasCorrectedUnderTheHammerStillDoesNotActAtAReopening() {
+    long slip = commission(11, 500);
+    accepted(room.max("p11", "1", 800));
+    clerk("1", act(HAMMER, 0));
+    correct(slip, 12);
+    clerk("1-R", act(REOPEN, 0));
+    assertThat(standing()).isEqualTo("OPEN p11 100");
+  }
+
   @Test
   void aMaximumThatWasCorrectedUnderTheHammerActsOnceItIsCorrectedAfterAReopening() {
     long slip = commission(11, 500);
@@ -246,6 +258,20 @@ class RoomReplayTest {
     assertThat(correct(slip, 12)).isEqualTo("HAMMERED p11 100");
     clerk("1-R", act(REOPEN, 0));
     assertThat(correctAgain("p12", 12)).isEqualTo("OPEN p11 550");
+  }
+
+  @Test
+  void underTheHammerTheRightBidderNeedsRoomOnlyForWhatIsLeftOfACutBid() {
+    long slip = commission(11, 900);
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(200))));
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p12").setLimit(pounds(200))));
+    hand(13, 150);
+    clerk("1", act(HAMMER, 0));
+    // The check sees only the cuts of the first step.
+    bidsAStep = Moves.A_STEP;
+    assertThat(correct(slip, 12)).isEqualTo("HAMMERED p12 160");
+    clerk("1-R", act(REOPEN, 0));
+    assertThat(room.max("p14", "1-R", 220).getReceipt().getLeading()).isTrue();
   }
 
   @Test
