@@ -16,26 +16,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Format 4 was released in 0.5.0, and replicas of two builds must make the same of its entries. If
- * a change fails here, give it a new format. Never record these files again.
+ * Replicas of two builds must make the same of a released format's entries. If a change fails here,
+ * give it a new format. Never record these files again.
  */
 class FrozenFormatTest {
-  private static final Path FOLDER = Path.of("src/test/stored/format-4");
-
-  @Test
-  void theFormatHasNotGrown() throws IOException {
-    assertThat(Rules.LEVEL).isEqualTo(8);
-    assertThat(Schema.lines())
-        .containsExactlyInAnyOrderElementsOf(Files.readAllLines(FOLDER.resolve("schema.txt")));
+  static IntStream formats() {
+    return IntStream.of(4);
   }
 
-  @Test
-  void everyRecordedEntryGivesItsAnswersAndRows() throws IOException {
-    for (RecordedLog then : logs()) {
+  @ParameterizedTest
+  @MethodSource("formats")
+  void theFormatHasNotGrown(int format) throws IOException {
+    assertThat(Rules.LEVEL).isEqualTo(8);
+    assertThat(new Schema(format).lines())
+        .containsExactlyInAnyOrderElementsOf(
+            Files.readAllLines(folder(format).resolve("schema.txt")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("formats")
+  void everyRecordedEntryGivesItsAnswersAndRows(int format) throws IOException {
+    for (RecordedLog then : logs(format)) {
       RecordedLog now = then.replayed();
       for (int i = 0; i < then.entries().size(); i++) {
         RecordedLog.Entry was = then.entries().get(i);
@@ -51,10 +58,11 @@ class FrozenFormatTest {
     }
   }
 
-  @Test
-  void theRecordHasEveryKindOfCommand() throws IOException {
+  @ParameterizedTest
+  @MethodSource("formats")
+  void theRecordHasEveryKindOfCommand(int format) throws IOException {
     Set<String> used =
-        logs().stream()
+        logs(format).stream()
             .flatMap(log -> log.entries().stream().flatMap(log::commands))
             .flatMap(Schema::usedBy)
             .collect(toSet());
@@ -64,7 +72,7 @@ class FrozenFormatTest {
             OwnerCommand.getDescriptor(),
             HouseCommand.getDescriptor(),
             Change.getDescriptor());
-    assertThat(commands.flatMap(it -> it.getFields().stream()).filter(Schema::isOfFormat4))
+    assertThat(commands.flatMap(it -> it.getFields().stream()).filter(new Schema(format)::has))
         .map(FieldDescriptor::getFullName)
         .filteredOn(name -> !used.contains(name))
         .isEmpty();
@@ -74,8 +82,12 @@ class FrozenFormatTest {
     return RecordedLog.decoded(Result.parser(), entry.answers()).toList();
   }
 
-  private static List<RecordedLog> logs() throws IOException {
-    try (var in = new ZstdInputStream(Files.newInputStream(FOLDER.resolve("logs.zst")))) {
+  private static Path folder(int format) {
+    return Path.of("src/test/stored/format-" + format);
+  }
+
+  private static List<RecordedLog> logs(int format) throws IOException {
+    try (var in = new ZstdInputStream(Files.newInputStream(folder(format).resolve("logs.zst")))) {
       return RecordedLog.readAll(in.readAllBytes());
     }
   }

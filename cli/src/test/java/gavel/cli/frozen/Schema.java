@@ -18,41 +18,40 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The Protobuf fields of what is logged and stored. */
-final class Schema {
+/** The Protobuf fields of what one format logs and stores. */
+record Schema(int format) {
   private static final List<Descriptor> LOGGED =
       List.of(Batch.getDescriptor(), Command.getDescriptor(), Change.getDescriptor());
 
-  /** Rows that only later formats write. */
-  private static final Set<Descriptor> LATER =
+  private static final Set<Descriptor> ROWS_FROM_FORMAT_5 =
       Set.of(
           FileCells.getDescriptor(),
           Postponement.getDescriptor(),
           Lowerings.getDescriptor(),
           HouseBytes.getDescriptor());
 
-  private Schema() {}
-
-  static boolean isOfFormat4(FieldDescriptor field) {
-    return field.getNumber() < Release.firstFieldAfter(4);
+  boolean has(FieldDescriptor field) {
+    return field.getNumber() < Release.firstFieldAfter(format);
   }
 
   /** One line for each field of an entry, a command or a row, less those of later formats. */
-  static List<String> lines() {
+  List<String> lines() {
     List<Descriptor> rows = ShardRecord.getDescriptor().getFile().getMessageTypes();
     Set<FieldDescriptor> found = new HashSet<>();
-    Stream.concat(LOGGED.stream(), rows.stream().filter(row -> !LATER.contains(row)))
+    Stream.concat(
+            LOGGED.stream(),
+            rows.stream().filter(row -> format >= 5 || !ROWS_FROM_FORMAT_5.contains(row)))
         .forEach(message -> collect(message, found));
-    return found.stream().map(Schema::line).sorted().toList();
+    return found.stream().map(this::line).sorted().toList();
   }
 
-  private static String line(FieldDescriptor field) {
+  private String line(FieldDescriptor field) {
     Object type =
         switch (field.getJavaType()) {
           case MESSAGE -> field.getMessageType().getFullName();
           case ENUM ->
               field.getEnumType().getValues().stream()
-                  .filter(it -> it.getNumber() < Release.firstFieldAfter(4))
+                  .filter(it -> it.getNumber() < Release.firstFieldAfter(format))
                   .map(it -> it.getName() + "=" + it.getNumber())
                   .toList();
           default -> field.getType();
@@ -61,9 +60,9 @@ final class Schema {
     return field.getFullName() + " = " + field.getNumber() + ": " + count + type;
   }
 
-  private static void collect(Descriptor message, Set<FieldDescriptor> found) {
+  private void collect(Descriptor message, Set<FieldDescriptor> found) {
     for (FieldDescriptor field : message.getFields()) {
-      if (isOfFormat4(field)
+      if (has(field)
           && found.add(field)
           && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
         collect(field.getMessageType(), found);
