@@ -180,8 +180,26 @@ def outages(record: SaleRecord) -> Iterator[Outage]:
         yield Outage(since, round(shut * 1000), silence.ended, away, first.old, first.new)
 
 
+def _first_open(first: Move, silence: Silence, after: int, moves: list[Move]) -> Move:
+    """An earlier lot may have had no bid near the silence. It moved just as far as `first`."""
+    ahead = [
+        move._replace(until=first.until, unaided=move.old)
+        for move in moves
+        if move.since <= silence.began < move.until
+        and after < move.old < first.old
+        and move.new - move.old == first.new - first.old
+    ]
+    return min(ahead, key=lambda move: move.old, default=first)
+
+
 def _long_gap(
-    silence: Silence, moves: list[Move], single: bool, earliest: int, widest: Silence, waited: int
+    silence: Silence,
+    moves: list[Move],
+    others: list[Move],
+    single: bool,
+    earliest: int,
+    widest: Silence,
+    waited: int,
 ) -> Iterator[str]:
     """Several gaps in one silence each have their own, shorter grace. Gaps next to the silence
     add their lengths, from the `earliest` on, and all lie within `widest`. The gap reaches back
@@ -191,6 +209,7 @@ def _long_gap(
     first = min(due, key=lambda move: move.old, default=None)
     if first is None or first.old > end_after(shortest, 0):
         return
+    first = _first_open(first, silence, widest.began, others)
     least = end_after(shortest, first.old) if single else first.old + shortest.length
     most = max(first.unaided, end_after(Silence(earliest, first.until + STAMP_MS), first.old))
     most = min(most, end_after(widest, first.old))
@@ -233,7 +252,7 @@ def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
             reach = max(0, silence.began - final)
             near = _across(silence, slow, reach)
             waited = reach if reach < MAX_WAIT_MS else 0
-            yield from _long_gap(silence, near, single, earliest, widest, waited)
+            yield from _long_gap(silence, near, slow, single, earliest, widest, waited)
         elif owners and not before and not followed:
             yield from _short_gap(shard, silence, near)
     moved = extensions(record)

@@ -47,6 +47,15 @@ def found(
     return "\n".join(lost_time_is_given_back(record))
 
 
+def found_behind_a_quiet_lot(due: float, moved: float) -> str:
+    """The first lot had its last bid at 9 s, so only the second shows where the silence began."""
+    record = outage(20, due + moved, due + 2 + moved, due=due)
+    quiet, busy = record.histories.values()
+    quiet[0]["at"] = rfc3339(T + 9)
+    busy[:0] = [{**busy[0], "at": rfc3339(T + at)} for at in (9.25, 9.5, 9.75)]
+    return "\n".join(lost_time_is_given_back(record))
+
+
 def cut_short(end: float, owned: list[float], *failed: tuple[float, int, int]) -> bool:
     """Bids are answered again at 20 s. Each that failed has its time, gateway and status."""
     record = outage(20, end)
@@ -67,6 +76,12 @@ class LostTime(unittest.TestCase):
     def test_a_long_gap_gives_no_more_than_its_grace(self) -> None:
         self.assertIn("the end should be", found(20, 30.6, 32.6, failed=(15, 25, 503)))
         self.assertIn("the end should be", found(20, 30.6, 32.6, failed=(9.4, 11, 503)))
+
+    def test_the_grace_is_the_first_lots_though_nobody_was_bidding_on_it(self) -> None:
+        self.assertEqual("", found_behind_a_quiet_lot(10.5, 19.5))
+        self.assertIn("the end should be", found_behind_a_quiet_lot(10.5, 20.1))
+        self.assertIn("the end should be", found_behind_a_quiet_lot(10.5, 15.9))
+        self.assertIn("the end should be", found_behind_a_quiet_lot(9, 21), "its time was up")
 
     def test_a_long_gap_reaches_back_to_a_bid_that_was_already_waiting(self) -> None:
         self.assertEqual("", found(20, 31.9, 33.9, failed=(8, 11, 503)))
