@@ -108,7 +108,11 @@ public final class VouchCommand implements Callable<Integer> {
           new Vouching(lost, statuses, survey.shards(), lastEpoch, fromArchive, Instant.now());
       boolean waiting = !vouching.shards().isEmpty() || !Vouching.awaitingBooks(statuses).isEmpty();
       if (!waiting && (!lost.isEmpty() || !survey.serving())) {
-        throw new CommandFailure("no shard on the nodes that answer is waiting to be vouched for");
+        throw new CommandFailure(
+            "no shard on the nodes that answer is waiting to be vouched for"
+                + (survey.serving()
+                    ? ""
+                    : "; if most of a shard's replicas are lost, first start them on empty folders"));
       }
       Optional<String> obstacle =
           Vouching.outdated(statuses).or(() -> vouching.absentees(statuses));

@@ -93,7 +93,7 @@ final class PeerMessages {
   }
 
   private void checkForAbsence() {
-    switch (vetting.checkForAbsence(this::groups)) {
+    switch (vetting.checkForAbsence(this::groups, peers::isAnyLinked)) {
       case ASK_FELLOWS -> peers.closeAll();
       case DISTRUST_UNEXCUSED ->
           replicas.all().stream()

@@ -196,6 +196,109 @@ class AbsenceTest {
     site.assertNothingIsLost();
   }
 
+  /** A and B hold and hear just what they do above, but here going on would lose receipts. */
+  @Test
+  void aNodeThatRanOnBehindACutAndWasPutBackIsNotExcused() {
+    var site = new Site(0, 3).founded().bid();
+    List<SimNetwork.Cut> cuts = Disaster.isolate(site.cluster, site.b);
+    site.world.run(3000);
+    Machine.Snapshot left = site.a.snapshot();
+    long ranAt = site.a.disk.ranAt();
+    site.a.start();
+    site.bid().bid();
+    List.of(site.a, site.c).forEach(machine -> machine.stop(true));
+    site.a.revertFilesTo(left);
+    site.a.disk.setRanAt(ranAt);
+    cuts.forEach(site.cluster.network::mend);
+    site.a.start();
+    site.world.run(A_WHILE_MILLIS);
+
+    site.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatComesBackBehindACutWaitsForItsFellowsWord(boolean wasPaused) {
+    var site = new Site(0, 3).founded().bid();
+    site.c.stop(false);
+    site.bid();
+    SimProcess process = Objects.requireNonNull(site.a.running()).process();
+    if (wasPaused) {
+      process.pause();
+    } else {
+      site.a.stop(true);
+    }
+    site.world.run(2 * A_WHILE_MILLIS);
+    List<SimNetwork.Cut> cuts = Disaster.isolate(site.cluster, site.a);
+    if (wasPaused) {
+      process.resume();
+    } else {
+      site.a.start();
+    }
+    site.world.run(2 * A_WHILE_MILLIS);
+    cuts.forEach(site.cluster.network::mend);
+
+    assertGoesOn(site, site.a);
+    site.bid().assertNothingIsLost();
+  }
+
+  /** B's own absence keeps it from speaking for A's, however long A waits or often it restarts. */
+  @Test
+  void aWaitBehindACutExcusesNothing() {
+    var site = new Site(0, 3).founded().bid();
+    site.first().forEach(machine -> machine.stop(true));
+    site.world.run(2 * A_WHILE_MILLIS);
+    site.a.start();
+    site.world.run(2 * A_WHILE_MILLIS);
+    site.a.stop(true);
+    List.of(site.a, site.b).forEach(Machine::start);
+
+    site.assertNothingIsProvenOn(site.a);
+    site.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLoneSurvivorThatStillWaitsForItsFellowsCanBeVouchedFor(int seed) {
+    var site = new Site(seed, 3).founded().bid();
+    site.first().forEach(machine -> machine.stop(machine.equals(site.a)));
+    site.world.run(2 * A_WHILE_MILLIS);
+    site.a.start();
+    site.world.run(2 * A_WHILE_MILLIS);
+    site.b.disk.wipe();
+    site.b.stopFounding();
+    site.b.start();
+    site.operator.vouch(List.of(site.b.name, site.c.name), () -> true);
+    site.await(site.operator::hasVouched);
+
+    assertGoesOn(site, site.a);
+  }
+
+  /** Its other shards may need it, so a node that reaches any ledger does not wait for long. */
+  @Test
+  @Tag("known-limit")
+  void aNodeThatComesBackInReachOfTooFewFellowsWaitsForTheDead() {
+    var site = new Site(0, 4).founded().founded();
+    ReplicaStatus shard = Cluster.replicasOn(site.a).getLast();
+    List<Machine> fellows =
+        site.cluster.machines.stream()
+            .filter(it -> !it.equals(site.a) && shard.getVotersList().contains(it.name))
+            .toList();
+    fellows.getFirst().stop(true);
+    site.world.run(2000);
+    site.a.stop(true);
+    site.world.run(2 * A_WHILE_MILLIS);
+    List<SimNetwork.Cut> cuts = Disaster.isolate(site.cluster, fellows.getLast());
+    site.a.start();
+    site.world.run(A_WHILE_MILLIS);
+    cuts.forEach(site.cluster.network::mend);
+    site.world.run(A_WHILE_MILLIS);
+
+    assertThat(Cluster.replicasOn(site.a))
+        .anyMatch(it -> it.getShard() == shard.getShard() && !it.getProven());
+    site.assertNothingIsLost();
+  }
+
   @Test
   void aSecondPauseDoesNotUseUpTheTimeForAnswers() {
     var site = new Site(0, 3).founded().bid();

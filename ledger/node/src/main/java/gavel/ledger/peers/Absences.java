@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -82,8 +83,12 @@ public final class Absences {
     }
   }
 
-  /** Notes that the node is running. */
-  Step advance(Supplier<List<Group>> groups) {
+  /**
+   * Notes that the node is running.
+   *
+   * @param isLinked whether it has a link to any other ledger
+   */
+  Step advance(Supplier<List<Group>> groups, BooleanSupplier isLinked) {
     long before = ranAt;
     ranAt = loop.millis();
     if (ranAt - LONG_MILLIS >= before) {
@@ -98,9 +103,15 @@ public final class Absences {
       return Step.ASK_FELLOWS;
     }
     verdictUnsaved = verdictUnsaved && groups.get().stream().anyMatch(Group::unsaved);
-    // No answer can be read in a further pause, so most of that does not count.
-    waited += Math.min(ranAt - before, Deadlines.PEER_HEARTBEAT);
-    return inQuestion ? judge(groups.get().stream().map(Group::fellows).toList()) : Step.NONE;
+    if (!inQuestion) {
+      return Step.NONE;
+    }
+    // To every fellow, a node that has yet to reach one is still away.
+    if (!answers.isEmpty() || isLinked.getAsBoolean()) {
+      // No answer can be read in a further pause, so most of that does not count.
+      waited += Math.min(ranAt - before, Deadlines.PEER_HEARTBEAT);
+    }
+    return judge(groups.get().stream().map(Group::fellows).toList());
   }
 
   private Step judge(List<List<String>> fellows) {

@@ -242,6 +242,10 @@ public final class Peers {
         });
   }
 
+  public boolean isAnyLinked() {
+    return peers.values().stream().anyMatch(peer -> !peer.links.isEmpty());
+  }
+
   public void closeAll() {
     peers.values().stream().flatMap(peer -> peer.links.stream()).toList().forEach(Link::close);
   }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,8 +61,9 @@ public final class Vetting {
    * Call at each tick, and before each message. If the disk is to be distrusted, a new generation
    * has begun.
    */
-  public Absences.Step checkForAbsence(Supplier<List<Absences.Group>> groups) {
-    Absences.Step step = absences.advance(groups);
+  public Absences.Step checkForAbsence(
+      Supplier<List<Absences.Group>> groups, BooleanSupplier isLinked) {
+    Absences.Step step = absences.advance(groups, isLinked);
     if (step == Absences.Step.DISTRUST_DISK) {
       generations.beginAfter(generations.of(self));
       LOG.warn("this node has not run for a while, so this disk must be proven again");
