@@ -34,8 +34,7 @@ Neither run had a violation or an unanswered bid.
 **`process-faults-5`, scaled down,** still failed. It had 100 bids a second and a fiftieth of each storm, but shared its four cores with the gate and another test. Restarts took 8 to 17 s, so kills overlapped again, and it had 75 misses.
 No check of receipts failed in 379,357 requests. It ended with 77 lots open, none over 1.1 s past its end when its sale was saved. The alarms that I read about screens and bookings named lots that were open then, or closed meanwhile. The drill has yet to pass on 0.6.0.
 
-**An end that moves too far** came back in that run, twice, by 1.1 to 1.2 s after outages of about 14 s. Both ends fit a gap that began 1.6 s before the quorum went, and 1.5 s after two other ledgers were cut off.
-A gap [begins at the last time that was final](evidence-for-an-end.md#how-each-gap-is-measured), so a watermark that stood still would explain them. None of the checker's bids was waiting then, and watermarks are not logged, so that is not shown. It gives bidders more time, and shuts none out.
+**An end that moves too far** came back in that run, twice, by 1.1 to 1.2 s after outages of about 14 s. A later run raised it twice more, and there [the checker had judged the wrong lot](bugs/checker-missed-the-first-lot.md).
 
 ## Did not come back
 
@@ -60,11 +59,19 @@ A gap [begins at the last time that was final](evidence-for-an-end.md#how-each-g
 ## The lot that never closed
 
 [This](stricter-gate.md#two-alarms-on-a-starved-machine) is still not traced. About 25 repeats and 300 simulated seeds closed.
-I read the leases, the owner's queue and closer, the shard's clock, and a lane's watermarks, markers and deferrals for a state that can stick, and found none. One stuck gateway would not be enough, since it would lose its lease. The owner's own commands are never refused, so `Leases.committing` ends with a commit or with the term.
+I read the leases, the owner's queue and closer, the shard's clock, and a lane's watermarks, markers and deferrals for a state that can stick, and found none. One stuck gateway would be enough only while the others were unsound or the owner strained, since otherwise it loses its lease. The owner's own commands are never refused, so `Leases.committing` ends with a commit or with the term.
 
 The record says less than it seemed to. The failed test printed no figures, and an unanswered bid is no violation, so it is not known that every bid was answered. Nor is it known that the lot was overdue.
 The tool waits about two minutes, and a minute of outage or refusals rightly moves an end by two: when I stalled every sync for 70 s on that build, the end moved to 143 s.
 That is only a lead. The owner was read 8 s after the pause, so the trouble would have had to begin later, with the lot still open. My three forced runs did not give the same output.
+
+A second reading added the timers, the gaps' lengths, and a gateway's turnstile and calls, and found nothing either. Nor did these runs:
+
+| Runs | Faults | Result |
+|---|---|---|
+| 18 on real processes, with five replicas and that test's load | Every process frozen at random for 20 s from before the bids, for up to 0.7, 2.5, 5 or 12 s at a time | No violation |
+| One more | Likewise for 95 s, up to 5 s at a time | No violation |
+| 1,085 simulated, and 1,301 on a build from the hour of the alarm | The owner paused for 8 to 13 s before the end. Most processes, and in a third of the runs every disk, stalled at random for 8 to 25 s | Every lot closed. After the trouble, none had more time left than the trouble had lasted, plus 1.1 s |
 
 The alarm now says where the lot's end was, and a failed test prints the figures.
 

@@ -1,4 +1,4 @@
-# A cut around a long stop, beside a dead ledger, needs a vouch
+# A cut before a long stop, beside a dead ledger, needs a vouch
 
 **Found by** a separately run test of [the rule about absences](../absences.md). **Open.**
 
@@ -8,6 +8,8 @@
 
 **Why it stays.** Take a second run, in which A is saved at that moment and runs on. C returns on A's side of the cut, they commit a bid, and C dies. A is put back, with its clock moved on. A and B hold the same bytes in both runs, and hear the same. Going on would lose that receipt.
 
-A node that starts while it is still cut off gives up after 3 s, with the same result. That half has no such proof. It could wait for its first answer, but a vouch that came meanwhile would then be undone by the verdict. This was not built.
+**A failed attempt.** I let any fellow that had run through the silence excuse it, whenever that began. The first run then went on. So did the second, and its replicas ended with logs that did not fit together.
 
-**Test.** `AbsenceTest.aLongStopBehindACutBesideADeadNodeWaitsForTheThird`.
+**Tests.** In `AbsenceTest`, `aLongStopBehindACutBesideADeadNodeWaitsForTheThird` is the first run, and `aNodeThatRanOnBehindACutAndWasPutBackIsNotExcused` the second.
+
+A node that is cut off only as it starts [now waits for its fellow](started-behind-a-cut.md).
