@@ -113,6 +113,50 @@ export const CONFIRMATIONS = {
     await fits(page, "staff-adjustments");
   },
 
+  async "a waiver stays when the buyer's own paddle is typed"(world) {
+    const { staff } = world.cluster;
+    const { api } = await soldLot(world, "own-paddle");
+    await staff.write("POST", `${api}/lots/1/adjustments`, { premium: 0, reason: "Trade" });
+    const { paddle } = await staff.get(`${api}/bidders/a`);
+    const page = await desk(world, "sales/own-paddle/lots/1");
+    await press(page, "Adjust");
+    await page.getByLabel("The right paddle").pressSequentially(`${paddle}`);
+    await page.getByLabel("The right hammer price").fill("90");
+    await page.getByLabel("Reason").fill("Misheard");
+    await confirm(page, "Adjust");
+    await sees(page, "tr", /After adjustment 2a£90.00£0.00£0.00£90.00/);
+  },
+
+  async "a waiver ends when its box is emptied"(world) {
+    const { staff } = world.cluster;
+    for (const boxes of [[/^Premium/], [/^Premium/, /^Tax/]]) {
+      const id = `emptied-${boxes.length}`;
+      const { api } = await soldLot(world, id);
+      await staff.write("POST", `${api}/lots/1/adjustments`, {
+        premium: 0,
+        tax: 0,
+        reason: "Slip",
+      });
+      const page = await desk(world, `sales/${id}/lots/1`);
+      await press(page, "Adjust");
+      for (const box of boxes) await page.getByRole("dialog").getByLabel(box).fill("");
+      await page.getByLabel("Reason").fill("Not waived");
+      await confirm(page, "Adjust");
+      await sees(page, "tr", /After adjustment 2a£100.00£24.00/);
+    }
+  },
+
+  async "the console names the buyer of a lot that was sold afterwards with no bids"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "sold-with-no-bids", [1]);
+    await staff.write("POST", `${sale.api}/bidders`, [{ bidder: "b", paddle: 12 }]);
+    for (const action of ["open", "pass"]) await sale.rostrum(1, action);
+    const page = await sale.console();
+    const sold = { paddle: 12, hammer: 9000, reason: "After-sale" };
+    await staff.write("POST", `${sale.api}/lots/1/adjustments`, sold);
+    await sees(page, ".leader", "Paddle 12");
+  },
+
   async "a second adjustment keeps a waived tax on the hammer, with no premium to tax"(world) {
     const page = await adjustAfterAWaiver(world, "both-waived", 2000);
     await page.getByLabel("Reason").fill("Misheard");

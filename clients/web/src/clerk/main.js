@@ -127,7 +127,7 @@ boot(async (http) => {
    * @param {LotEntry} entry
    */
   const leaderOf = (state, entry) => {
-    if (state.price === null) return "No bids yet";
+    if (state.price === null && !debt(entry)?.buyer) return "No bids yet";
     if (entry.version !== state.version) return "…";
     const id = buyerOf(entry);
     if (!id) return "In the room, no paddle";

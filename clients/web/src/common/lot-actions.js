@@ -166,7 +166,9 @@ export class LotActions {
       if (last.premium_stated ?? !last.premium) kept.set(premium, this.#money.plain(last.premium));
       if (last.tax_stated ?? !last.tax) kept.set(tax, this.#money.plain(last.tax));
     }
-    const fill = () => kept.forEach((figure, box) => (box.value = paddle.value ? "" : figure));
+    const stated = [...kept.keys()];
+    const isAnother = () => paddle.value && paddle.valueAsNumber !== owed?.paddle;
+    const fill = () => kept.forEach((figure, box) => (box.value = isAnother() ? "" : figure));
     for (const box of kept.keys()) box.addEventListener("input", () => kept.delete(box));
     paddle.addEventListener("input", fill);
     fill();
@@ -188,7 +190,8 @@ export class LotActions {
     ];
     this.#ask(lot, "adjustments", "Adjust", fields, () => ({
       paddle: paddle.value ? paddle.valueAsNumber : undefined,
-      hammer: amount(hammer),
+      // The ledger works out the charges afresh only if it is given a buyer or a price.
+      hammer: amount(hammer) ?? (stated.some((box) => !box.value) ? owed?.hammer : undefined),
       premium: amount(premium),
       tax: amount(tax),
     }));
