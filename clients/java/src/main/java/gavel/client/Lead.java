@@ -20,7 +20,7 @@ final class Lead {
   /** Up to this version, a standing has taken the place of the gateway's {@code outbid}. */
   private long outbidBy = -1;
 
-  /** The version of the last {@code outbid} that the listener got. */
+  /** The version of the last {@code outbid} or {@code passed} that the listener got. */
   private long toldOutbid = -1;
 
   /** The latest version at which a receipt or a notice for this stream's token said "leading". */
@@ -80,6 +80,12 @@ final class Lead {
       toldOutbid = notice.path("version").asLong(0);
       listener.notice(notice);
     }
+  }
+
+  /** The lot closed unsold, so a later sale of it outbids nobody. */
+  void takePass(long version) {
+    leader = null;
+    toldOutbid = version;
   }
 
   private void reportUnseenLead() {

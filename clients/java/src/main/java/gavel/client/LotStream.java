@@ -279,6 +279,7 @@ public final class LotStream implements AutoCloseable {
         case "stale" -> lots.markStale(id);
         case "standing" -> lots.takeStanding(id, (ObjectNode) message);
         case "outbid" -> lots.takeOutbid(id, message);
+        case "passed" -> lots.takePass(id, message);
         case "leading" -> {
           listener.notice(message);
           lots.takeLead(message);

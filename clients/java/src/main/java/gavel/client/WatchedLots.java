@@ -214,6 +214,14 @@ final class WatchedLots {
     }
   }
 
+  void takePass(LotId id, JsonNode notice) {
+    Watch watch = watches.get(id);
+    if (watch != null) {
+      watch.lead.takePass(notice.path("version").asLong(0));
+    }
+    listener.notice(notice);
+  }
+
   void takeOutbid(LotId id, JsonNode notice) {
     Watch watch = watches.get(id);
     if (watch == null) {

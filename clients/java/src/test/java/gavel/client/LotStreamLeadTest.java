@@ -63,6 +63,20 @@ class LotStreamLeadTest extends LotStreamFixture {
   }
 
   @Test
+  void aLeadThatEndedInAPassIsNotLostAgainToAnAfterSale() throws Exception {
+    send(first, standing(2, true));
+    send(first, json("{'type':'leading','sale':'s','lot':'1','version':2}"));
+    send(first, json("{'type':'passed','sale':'s','lot':'1','version':3}"));
+    send(first, json("{'type':'reconnect'}"));
+    first.getInputStream().readAllBytes();
+    try (Socket second = upgrade(acceptAfter(Backoff.DEFAULT.first()))) {
+      send(second, standing(3, false));
+      send(second, 3);
+      assertThat(take(3)).containsExactly("leading", "passed", "version 3");
+    }
+  }
+
+  @Test
   void reportsItAlsoIfTheTokenIsNotForTheJoinedSale() throws Exception {
     send(first, json("{'type':'standing','sale':'s','lot':'1','bidder':'a','leads':true}"));
     send(first, json("{'type':'reconnect'}"));
