@@ -248,7 +248,7 @@ public final class Leases {
     grant(at);
     collectDebts(at);
     advance(at);
-    reports.stream().filter(lane -> !isLeased(lane.lane())).forEach(stragglers::awaitHeldBids);
+    reports.forEach(lane -> stragglers.awaitHeldBids(lane, isLeased(lane.lane()), watermark));
     boolean mayBlame = at.mayBar() && mostAreSound(at.now());
     for (TrackedLane lane : lanes.values()) {
       if (lane.lease() == TrackedLane.Lease.HELD || lane.lease() == TrackedLane.Lease.REVOKED) {

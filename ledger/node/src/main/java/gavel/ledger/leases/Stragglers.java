@@ -64,10 +64,16 @@ final class Stragglers {
     }
   }
 
-  /** Call after {@link #review} for a lane with no lease, which may hold a sale's first bid. */
-  void awaitHeldBids(LaneReport lane) {
-    if (!lane.hasDied()) {
-      lane.unanswered().forEach((sale, at) -> answered.merge(sale, at, Math::min));
+  /**
+   * Call after {@link #review}. A lane may hold a sale's first bid, and a lease covers that only if
+   * the watermark had not passed it before the grant.
+   */
+  void awaitHeldBids(LaneReport lane, boolean isLeased, ShardWatermark watermark) {
+    for (var bid : lane.unanswered().entrySet()) {
+      boolean isCovered = isLeased && bid.getValue() + Deadlines.SLACK >= watermark.everySale();
+      if (!isCovered && !lane.hasDied()) {
+        answered.merge(bid.getKey(), bid.getValue(), Math::min);
+      }
     }
   }
 
