@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,7 @@ public final class Agent {
   private final Mover mover;
   private final Reporter reporter;
   private final HouseAudit houseAudit;
+  private final DirectoryShares shares;
   private final Inquiry inquiry;
   private final Orientation orientation;
   private final OwnCluster cluster;
@@ -96,6 +98,7 @@ public final class Agent {
     copier = new Copier(copy, host, calls, book, random, loop::millis);
     spread = new RevocationSpread(loop, copy, calls, book);
     houseAudit = new HouseAudit(copy, host, client);
+    shares = new DirectoryShares(copy);
     targets = new TargetCache(loop, copy, client, copier, calls);
     mover = new Mover(settings.name(), host, loop::millis, this::zoneOf);
     reporter = new Reporter(loop, copy, client, this::obey, copier::ownerHas);
@@ -141,6 +144,7 @@ public final class Agent {
     client.observe(directory.getLeader());
     copier.readLocal();
     copier.sweep();
+    shares.count();
     orientation.tick(status);
     boolean following = directory.getProven() && !directory.getLeader().isEmpty();
     if ((!following || copier.isOverdue()) && ticks++ % TICKS_PER_PULL == 0) {
@@ -392,6 +396,7 @@ public final class Agent {
         .setCold(cold)
         .setSuspectDisk(suspectDisk)
         .addAllHousesOverShare(housesOverShare)
+        .addAllHousesFillingDirectory(shares.overShare())
         .setFormat(format)
         .setAgreedFormat(agreedFormat())
         .setWaiting(orientation.waiting())
@@ -450,8 +455,11 @@ public final class Agent {
     this.suspectDisk = suspectDisk;
   }
 
-  public void setHousesOverShare(List<String> housesOverShare) {
-    this.housesOverShare = housesOverShare;
+  /** Says how full the disk is, in bytes, and whose records in its shards are over their share. */
+  public void reviewShares(long free, long size, List<String> overInShards) {
+    shares.review(free, size);
+    housesOverShare =
+        Stream.concat(overInShards.stream(), shares.overShare().stream()).distinct().toList();
   }
 
   /** Whether it has joined, is not leaving, and is proven and led wherever it votes. */

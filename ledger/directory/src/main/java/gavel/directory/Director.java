@@ -63,7 +63,8 @@ final class Director {
     supervisor = new Supervisor(log, records, nodeReports, planner);
     var lists = new ListTurns(loop, log);
     sales = new SaleRequests(log, lists, records, nodeReports, planner);
-    houses = new HouseRequests(log, lists, records, spread, new ArchivedRevisions(host));
+    houses =
+        new HouseRequests(log, lists, records, nodeReports, spread, new ArchivedRevisions(host));
     operator = new OperatorRequests(log, records, nodeReports);
   }
 

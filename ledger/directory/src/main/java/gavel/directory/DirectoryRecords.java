@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryRecords {
   private static final int PAGE = 1000;
 
+  /** A page has the fact that reaches this, and none after. */
+  private static final int PAGE_BYTES = 4 << 20;
+
   /** Over 100,000 sales, and well within what a link carries in one message. */
   private static final int RECALL_BYTES = 8 << 20;
 
@@ -325,13 +328,17 @@ final class DirectoryRecords {
     if (since >= revision) {
       return page.setThrough(revision).build();
     }
+    int[] bytes = {0};
     store.scan(
         key(index, Math.max(since, Epoch.start(Epoch.of(revision))) + 1),
         key(index, revision + 1),
-        (key, value) -> page.addFacts(fact(value)).getFactsCount() < PAGE);
-    boolean more = page.getFactsCount() == PAGE;
-    return page.setMore(more)
-        .setThrough(more ? page.getFacts(PAGE - 1).getRevision() : revision)
+        (_, value) -> {
+          bytes[0] += value.length;
+          page.addFacts(fact(value))
+              .setMore(page.getFactsCount() == PAGE || bytes[0] >= PAGE_BYTES);
+          return !page.getMore();
+        });
+    return page.setThrough(page.getMore() ? page.getFactsList().getLast().getRevision() : revision)
         .build();
   }
 

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.protocol.LostAddress;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.HouseIds;
@@ -15,6 +16,7 @@ final class HouseRequests {
   private final DirectoryLog log;
   private final ListTurns lists;
   private final DirectoryRecords records;
+  private final NodeReports nodeReports;
   private final RevocationSpread spread;
   private final ArchivedRevisions archived;
 
@@ -22,6 +24,7 @@ final class HouseRequests {
       DirectoryLog log,
       ListTurns lists,
       DirectoryRecords records,
+      NodeReports nodeReports,
       RevocationSpread spread,
       ArchivedRevisions archived) {
     this.archived = archived;
@@ -29,6 +32,7 @@ final class HouseRequests {
     this.log = log;
     this.lists = lists;
     this.records = records;
+    this.nodeReports = nodeReports;
   }
 
   void claim(HouseIds ids, Consumer<Answer> reply) {
@@ -72,6 +76,32 @@ final class HouseRequests {
   }
 
   void edit(HouseChange asked, Consumer<Answer> reply) {
+    if (hasRoomFor(asked)) {
+      record(asked, reply);
+      return;
+    }
+    // Only a current copy can say that the key has no answer.
+    log.confirm(
+        stillOwner -> {
+          if (!stillOwner) {
+            reply.accept(ControlAnswers.NOT_OWNER);
+          } else if (hasRoomFor(asked)) {
+            record(asked, reply);
+          } else {
+            reply.accept(ControlAnswers.refused("too_large"));
+          }
+        });
+  }
+
+  /** There is always room for a retry, a recovery's word and a webhook's deletion. */
+  private boolean hasRoomFor(HouseChange asked) {
+    return !nodeReports.lacksRoomFor(asked.getHouse())
+        || records.houses().underKeyOf(asked) != null
+        || LostAddress.is(asked.getAccounts())
+        || asked.getWebhook().getDeleted();
+  }
+
+  private void record(HouseChange asked, Consumer<Answer> reply) {
     log.change(
         Change.newBuilder().setChangeHouse(asked).build(),
         answer -> spread.await(answer, archived, reply),

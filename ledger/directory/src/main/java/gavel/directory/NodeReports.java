@@ -225,6 +225,12 @@ final class NodeReports {
     return clock.getAsLong() < flappingUntil.getOrDefault(node, Long.MIN_VALUE);
   }
 
+  /** Whether a node that is up has no room for more of this house's facts. */
+  boolean lacksRoomFor(String house) {
+    return reports.values().stream()
+        .anyMatch(it -> it.status.getHousesFillingDirectoryList().contains(house) && fresh(it.at));
+  }
+
   boolean hasSuspectDisk(String node) {
     NodeStatus status = status(node);
     return status != null && status.getSuspectDisk();

@@ -37,10 +37,13 @@ final class SaleRequests {
           DirectoryLog.answer(reply, () -> ControlAnswers.of(records.route(find.getSale()))));
       return;
     }
-    if (!find.getBooked()
-        && records.sale(find.getSale()) == null
-        && records.mayLackSales()
-        && nodeReports.awaitsBooksOf(find.getHouse())) {
+    boolean isNew = !find.getBooked() && records.sale(find.getSale()) == null;
+    if (isNew && nodeReports.lacksRoomFor(find.getHouse())) {
+      reply.accept(
+          ControlAnswers.unavailable("a disk is filling, and this house has had its share"));
+      return;
+    }
+    if (isNew && records.mayLackSales() && nodeReports.awaitsBooksOf(find.getHouse())) {
       // It may be a lost sale, whose bookings must reach its shard first.
       reply.accept(ControlAnswers.unavailable("an operator has yet to finish a recovery"));
       return;

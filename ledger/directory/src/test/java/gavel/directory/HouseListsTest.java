@@ -7,11 +7,15 @@ import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.Pull;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HousePage;
 import gavel.protocol.house.ReadHouse;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +52,25 @@ class HouseListsTest {
     HousePage second = cluster.ask(0, Link.Role.GATEWAY, bars("h", last)).getHouse();
     assertThat(second.getMore()).isFalse();
     assertThat(first.getChangesCount() + second.getChangesCount()).isEqualTo(BARS);
+  }
+
+  @Test
+  void aPageForAnotherNodesCopyEndsAtItsBytesToo() {
+    for (int n = 0; n < 100; n++) {
+      var change = HouseChange.newBuilder().setHouse("h").setBy("ann").setKey("move" + n);
+      change.getAccountsBuilder().setUrl("https://books.example/" + n);
+      change.getReplacedBuilder().addAllBooked(Collections.nCopies(1_000, "x".repeat(80)));
+      cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setChangeHouse(change));
+    }
+
+    List<Fact> copied = new ArrayList<>();
+    for (Facts page = Facts.newBuilder().setMore(true).build(); page.getMore(); ) {
+      var pull = Pull.newBuilder().setSince(page.getThrough());
+      page = cluster.ask(0, Link.Role.LEDGER, Ask.newBuilder().setPull(pull)).getFacts();
+      assertThat(page.getSerializedSize()).isLessThan(5 << 20);
+      copied.addAll(page.getFactsList());
+    }
+    assertThat(copied.stream().filter(Fact::hasHouseChange).count()).isEqualTo(BARS + 100);
   }
 
   @Test

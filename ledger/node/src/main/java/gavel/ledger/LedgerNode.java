@@ -353,7 +353,8 @@ public final class LedgerNode implements Link.Listener {
       replica.setAbandoned(agent.isAbandoned(replica.shard()));
     }
     agent.setSuspectDisk(replicas.diskHealth().isSuspect());
-    agent.setHousesOverShare(replicas.diskShares().overShare());
+    var space = replicas.diskShares().space();
+    agent.reviewShares(space.free(), space.size(), replicas.diskShares().overShare());
     peerHeartbeats.forgetDonorsIfFilled();
     peerHeartbeats.send();
   }

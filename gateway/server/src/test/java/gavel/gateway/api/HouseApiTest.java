@@ -37,6 +37,12 @@ class HouseApiTest extends ApiFixture {
   }
 
   @Test
+  void aHouseWhoseBarsAreFillingADiskIsToldSo() {
+    ledger.directoryIsFull = true;
+    put(BEN, admin, "{'status':'barred'}").refuses(413, "too_large", "tell the operator");
+  }
+
+  @Test
   void anIdWithAPastedSpaceIsRefusedUnlessThatIsMeant() {
     put(BEN + "%20", admin, "{'status':'barred'}").refuses(400, "invalid", "exact_id");
     post(BEN + "%C2%A0/erase", admin, "").refuses(400, "invalid", "exact_id");

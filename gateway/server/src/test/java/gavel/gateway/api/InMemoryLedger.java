@@ -94,6 +94,8 @@ final class InMemoryLedger implements Loop, Network {
   private long now;
   private long order;
 
+  boolean directoryIsFull;
+
   InMemoryLedger() {
     machine.apply(1, 0, List.of(OwnerCommands.upgrade()));
     every(200, this::closeDue);
@@ -250,6 +252,8 @@ final class InMemoryLedger implements Loop, Network {
       answer.setFacts(revocationsSince(control.getAsk().getListRevocations().getSince()));
     } else if (control.getAsk().getSteer().getSale().equals("steered")) {
       answer.getTargetsBuilder().addTargetsBuilder().setUrl("https://home.example").setWeight(7);
+    } else if (control.getAsk().hasChangeHouse() && directoryIsFull) {
+      answer.setStatus(Answer.Status.REFUSED).setDetail("too_large");
     } else if (control.getAsk().hasChangeHouse()) {
       HouseChange asked = control.getAsk().getChangeHouse();
       var change = Change.newBuilder().setChangeHouse(asked).build();

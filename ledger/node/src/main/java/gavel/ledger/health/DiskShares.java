@@ -47,6 +47,7 @@ public final class DiskShares {
   private final Collection<Replica> replicas;
   private List<String> overShare = List.of();
   private List<String> outOfRoom = List.of();
+  private Database.Space space = new Database.Space(0, 0);
   private long reviewAt = Long.MIN_VALUE;
 
   public DiskShares(Services services, Collection<Replica> replicas) {
@@ -60,7 +61,7 @@ public final class DiskShares {
       return;
     }
     reviewAt = now + REVIEW_MILLIS;
-    Database.Space space = services.keyspaces().space();
+    space = services.keyspaces().space();
     List<String> houses =
         space.free() < space.size() / 2 ? housesOver(space.free() / COPIES) : List.of();
     if (!overShare.containsAll(houses)) {
@@ -94,6 +95,11 @@ public final class DiskShares {
     }
     stored.values().removeIf(its -> its <= bytes);
     return List.copyOf(stored.keySet());
+  }
+
+  /** As of the last review. */
+  public Database.Space space() {
+    return space;
   }
 
   public List<String> overShare() {
