@@ -52,6 +52,7 @@ class BidDatesTest {
   }
 
   @Test
+  @Tag("known-limit")
   void aBidHasNoDateUntilTheTimeIsHeard() {
     assertHasOnlyAnAgeOfAnHour(shifted(-HOUR, -HOUR));
   }

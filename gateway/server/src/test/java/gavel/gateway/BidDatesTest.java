@@ -272,6 +272,16 @@ class BidDatesTest extends GatewayFixture {
     assertThatThrownBy(() -> assertThat(versions).isSorted()).isInstanceOf(AssertionError.class);
   }
 
+  /** An open bug: it came with the first bid, but is not decoded until that has been answered. */
+  @Test
+  @Tag("known-limit")
+  void aBidBehindADeepBacklogIsStillDatedAtItsTurn() throws Exception {
+    String read = "GET /healthz HTTP/1.1\r\nX-Padding: " + "x".repeat(500) + "\r\n\r\n";
+    pipeline(read.repeat(60) + bidBy("b"));
+    assertThat(owner.readTimes).hasSize(2);
+    assertThat(owner.readTimes.getLast()).isGreaterThan(owner.readTimes.getFirst());
+  }
+
   @Test
   void pipelinedBidsThatComeInLaterPacketsArePlacedAsTheyCome() throws Exception {
     watching(stream(), "1");

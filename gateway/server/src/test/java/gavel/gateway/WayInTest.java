@@ -183,6 +183,7 @@ class WayInTest extends GatewayFixture {
   }
 
   @Test
+  @Tag("known-limit")
   void oneThatNobodyVisitsCountsAfterAMinute() throws Exception {
     int seconds = 0;
     for (; !owner.hasAWayIn(); seconds++) {

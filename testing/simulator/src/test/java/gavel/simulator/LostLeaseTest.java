@@ -171,6 +171,18 @@ class LostLeaseTest extends ClosingLot {
     assertThat(answers.getFirst().getRefusal().getCode()).isEqualTo("closed");
   }
 
+  @Test
+  @Tag("known-limit")
+  void aBidThatALaneWithNoLeaseRefusesIsKnownToLose() {
+    lag(500, -12_000, true);
+    at(-3000, () -> sick.visit(LOT.sale()));
+    at(-110, () -> sick.tell(router -> router.turnedAway(LOT.sale())));
+    List<Result> retry = bidAt(1500, 0);
+
+    world.run(end + 5000 - world.time());
+    assertThat(retry.getFirst().getRefusal().getCode()).isEqualTo("closed");
+  }
+
   /** A bidder with no stream, and no balancer, hears of the loss only by bidding. */
   @Test
   @Tag("known-limit")

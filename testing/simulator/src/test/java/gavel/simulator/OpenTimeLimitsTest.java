@@ -73,6 +73,15 @@ class OpenTimeLimitsTest extends ClosingLot {
   }
 
   @Test
+  void noLotClosesWhileMostClocksDisputeTheTime() {
+    open(0);
+    at(-12_000, () -> cluster.machines.subList(0, 2).forEach(it -> it.clockStep = 4000));
+
+    LotStatus status = lotAt(60_000).getView().getStatus();
+    assertStillFails(() -> assertThat(status).matches(Messages::isClosed));
+  }
+
+  @Test
   void noLotClosesWhileNoGatewayRuns() {
     open(0);
     at(-5000, () -> cluster.gateways.forEach(gateway -> gateway.process.kill(true)));

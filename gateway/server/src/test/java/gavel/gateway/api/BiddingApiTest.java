@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class BiddingApiTest extends ApiFixture {
@@ -130,6 +131,15 @@ class BiddingApiTest extends ApiFixture {
     bidWith("l", "Made-At", "yesterday").is(400);
     assertThat(get("/v1/gateways", NOBODY).text()).contains("server_time");
     bidWithin("l", "14000").is(201);
+  }
+
+  /** An open bug: its bidder may have seen only the lot as it was. */
+  @Test
+  @Tag("known-limit")
+  void aBidThatSaysNothingOfWhatItsBidderSawStillBuysAChangedLot() {
+    put(LOT, admin, RUG).is(200);
+    bidWith("k", "Edition", "1").is(409, "code=lot_changed");
+    bidWith("l", "Accept", "application/json").is(201);
   }
 
   @Test

@@ -246,10 +246,7 @@ class RevocationApiTest extends ApiFixture {
   @Test
   void tokensAndLinksWithNoDateAreOlderThanAnyRevocation() throws JOSEException {
     long expiry = ledger.wallMillis() + 3_600_000;
-    var claims = new JWTClaimsSet.Builder().issuer("gavel").subject("alice").claim("house", "h");
-    claims.claim("role", "bidder").claim("exp", expiry / 1000);
-    var token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims.build());
-    token.sign(new MACSigner(SECRETS.getFirst()));
+    SignedJWT token = earlierReleasesToken("alice", "bidder");
     String unsigned = "{'id':'1','house':'h','sale':'s','bidder':'alice','expiresAt':%d,'epoch':0}";
     String link = SignInLink.sign(unsigned.replace('\'', '"').formatted(expiry), SECRETS);
     get("/v1/me", token.serialize()).is(200);
@@ -258,6 +255,34 @@ class RevocationApiTest extends ApiFixture {
     revoke(ALICE).is(200);
     areRevoked(token.serialize());
     signIn(link).is(401, "code=token_revoked");
+  }
+
+  /** An open bug: bob had 0.4.0 issue cleo's token, which does not say so. */
+  @Test
+  @Tag("known-limit")
+  void aTokenThatNamesNoIssuerStillOutlivesItsIssuersRevocation() throws JOSEException {
+    String bob = earlierReleasesToken("bob", "admin").serialize();
+    String cleo = earlierReleasesToken("cleo", "admin").serialize();
+    revoke("{'staff':'bob'}").is(200);
+    areRevoked(bob);
+    get("/v1/me", cleo).is(200);
+  }
+
+  /** An open bug: someone of that name may hold a token that has yet to be shown. */
+  @Test
+  @Tag("known-limit")
+  void aRevocationOfAMistypedNameIsStillConfirmed() {
+    String alice = issue(admin, ALICE);
+    revoke("{'bidder':'alcie'}").is(200, "bidder=alcie");
+    get("/v1/me", alice).is(200);
+  }
+
+  private SignedJWT earlierReleasesToken(String name, String role) throws JOSEException {
+    var claims = new JWTClaimsSet.Builder().issuer("gavel").subject(name).claim("house", "h");
+    claims.claim("role", role).claim("exp", ledger.wallMillis() / 1000 + 3600);
+    var token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims.build());
+    token.sign(new MACSigner(SECRETS.getFirst()));
+    return token;
   }
 
   @Test

@@ -30,13 +30,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class WorkTest {
   private static final String WIDE = "😀";
   private static final int LONG_LOTS = 100;
 
-  private final Saleroom room = Saleroom.of(terms());
+  private Saleroom room = Saleroom.of(terms());
 
   @Test
   void aShortFileOverLongLotsIsCheckedAndSavedALittleAtATime() {
@@ -65,6 +66,17 @@ class WorkTest {
       assertThat(saved.getLowEstimate()).isEqualTo(pounds(7));
       assertThat(saved.getDescription()).startsWith(WIDE);
     }
+  }
+
+  /** An open bug: such an entry must give the results that it did, so it cannot be cut. */
+  @Test
+  @Tag("known-limit")
+  void anEntryOfFormat4StillHoldsAllThoseLotsAtOnce() {
+    room = Saleroom.inFormat(4).open(terms());
+    List<ByteString> steps = estimatesOfLongLots();
+    room.entry(steps.get(0), steps.get(1));
+    assertThat(records().find(Keys.importRow(SALE, "" + LONG_LOTS), ImportRow.parser()))
+        .isNotNull();
   }
 
   @Test

@@ -1,0 +1,85 @@
+package gavel.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Result;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs of ledgers that seldom get a core. All times are simulated. */
+@Tag("known-limit")
+class OpenStarvationTest extends ClosingLot {
+  /** For how long one large save occupies ledgers whose cores the flood has taken. */
+  private static final int MILLIS_A_SAVE = 1500;
+
+  private long busyUntil;
+
+  OpenStarvationTest() {
+    super(Scenario.calm(3));
+    open(0);
+  }
+
+  /** A bid does not overtake the saves that have had their turn. */
+  @Test
+  void aFloodOfLargeSavesStillStopsAnotherSalesBid() {
+    String flooded = anotherSaleInTheShard();
+    assertThat(millisToAReceipt(100)).isLessThan(100);
+
+    for (int lot = 0; lot < 30; lot++) {
+      var save = Command.newBuilder();
+      save.getPutLotBuilder()
+          .setLot("l" + lot)
+          .setTitle("T")
+          .setOpening(100)
+          .setEndsAt(end + 600_000)
+          .setDescription("語".repeat(70_000));
+      clients.staff(flooded, save, _ -> occupyLedgers());
+    }
+    assertThat(world.poll(() -> busyUntil > 0, 1000)).isTrue();
+
+    assertThat(millisToAReceipt(200)).isGreaterThanOrEqualTo(2 * MILLIS_A_SAVE);
+  }
+
+  @Test
+  void aFailoverStillTakesOverASecond() {
+    Machine owner = owner();
+    owner.stop(true);
+    for (Machine machine : cluster.machines) {
+      if (!machine.equals(owner)) {
+        SickGateway.inSpells(world, () -> SickGateway.freeze(process(machine)), () -> 400, 2);
+      }
+    }
+
+    assertThat(millisToAReceipt(100)).isGreaterThan(1000);
+  }
+
+  private void occupyLedgers() {
+    long until = Math.max(busyUntil, world.time()) + MILLIS_A_SAVE;
+    busyUntil = until;
+    cluster.machines.forEach(machine -> process(machine).pause());
+    world.after(
+        until - world.time(),
+        () -> {
+          if (busyUntil == until) {
+            cluster.machines.forEach(machine -> process(machine).resume());
+          }
+        });
+  }
+
+  private static SimProcess process(Machine machine) {
+    return requireNonNull(machine.running()).process();
+  }
+
+  private long millisToAReceipt(long amount) {
+    long began = world.time();
+    List<Result> answers = new ArrayList<>();
+    clients.insist(command(LOT.id(), amount), answers::add);
+    assertThat(world.poll(() -> !answers.isEmpty(), 60_000)).isTrue();
+    assertThat(answers.getFirst()).matches(Result::hasReceipt);
+    return world.time() - began;
+  }
+}
