@@ -10,7 +10,7 @@ Most arguments have one form: two runs give a process the same inputs, and in on
 | A sale's first request at such a gateway, or at a guest | [The owner has heard nothing of it](stragglers.md#what-remains-and-why). Both were tried | `LostLeaseTest`, `GuestTest` |
 | The bidder's own network is slow, or they are over a rate limit | A bid that comes late looks like one that was sent late. And anyone can exceed a limit, so time for that would keep a lot open at will | |
 | More input follows a bid in a short stall | [The kernel keeps one time](bugs/short-stall-dated-bids-late.md), so the bid looks like a late one. Off Linux it gives none. Tried | `WatermarksTest` |
-| A bid is behind its sender's backlog | [A stranger's flood looks the same](bugs/waiting-bids-lost-their-turn.md) | `BusyLaneTest` |
+| A bid is behind its sender's backlog | [A stranger's flood looks the same](bugs/waiting-bids-lost-their-turn.md) | `BusyLaneTest`, the gateway's `BidDatesTest` |
 | A provider is down, and has a new key | A forged token names an unknown key too. Time for one is time for the other, for as long as the provider is down | `KeyWaitApiTest` |
 | A balancer sends nobody | [So does a quiet sale](bugs/lots-closed-behind-a-dead-balancer.md) | The gateway's `WayInTest` |
 | A client goes round a balancer whose address is not given | [It looks like one that came through](bugs/staff-page-round-a-dead-balancer.md) | The gateway's `WayInTest` |

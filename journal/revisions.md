@@ -22,6 +22,9 @@ it writes has a later number. A revision that is older than need be can only ref
 - A list without `based_on` is based on the moment at which it begins.
 - The gateway adds the revision by whose currency and zone it read a request, which is checked only against changes to those.
 
+A `PUT` without `based_on` can still undo an edit that it has not seen, and no rule can prevent that. Its bytes are the same as those of one whose sender saw the edit and means to undo it, which must pass.
+Refusing both would stop every program that was written to an earlier manual.
+
 The forms for terms and bidders do not pass a refusal straight on. They read the record again, and give up only if a field that they
 are saving is no longer as shown. So two people can still save different fields at once.
 
