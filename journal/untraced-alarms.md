@@ -84,4 +84,7 @@ The second came back unproven, since the first had only just started when it wen
 
 ## New sales with no owner after a restore
 
-A separately run test of houses' recoveries saw this once, on a starved machine. After a restore and a second vouch, two new sales still got `no_quorum` after 60 tries. It is not traced.
+A separately run test of houses' recoveries saw this once, on a starved machine. After a restore and a second vouch, two new sales still got `no_quorum` after 60 tries. That run's record is gone, and two causes fit it.
+
+- **The shards were still being copied.** After a backup's restore they are copied one at a time, in about 1.5 s each, and take no command until a quorum has them. In another separately run test, the slowest of 40 new sales took 17 and 21 s, against 5 s otherwise. Sixty tries last about 18 s. It did not record the errors' code.
+- **The house was still held.** A vouch succeeds once it has released any house. The directory refuses a held house's new sale, but the gateway hears only that it is unavailable, and answers `no_quorum` where `recovering` is due. `HouseLimitsIT` pins that, and no fix has been tried.

@@ -12,4 +12,4 @@ The house's own receiver is still called, and the address must still be archived
 **What is left.** The first charge at an address [must wait](../hand-overs.md#limits). With more ledgers than replicas, an owner may share its node with no shard that has made the hand-over, and waits as before.
 A record in the directory would cover that. It was not built: it needs a request from shards to the directory and a new kind of fact, which each restore and resend must withdraw, all for a delay that loses nothing.
 
-**Test.** `HouseIT.aHousesFirstChargeInAnotherShardDoesNotWaitForTheClustersReceiver`.
+**Test.** `HouseIT.aHousesFirstChargeInAnotherShardDoesNotWaitForTheClustersReceiver`. `HouseLimitsIT` pins what is left.

@@ -16,4 +16,6 @@ An adjustment from before the step now goes by its own time, and later ones foll
 **What no fix can mend.** 0.5.0 sent a charge that was pending at a move to the new URL, and logged only that it was booked. So "booked by A before the move" and "booked by B after it" leave the same state.
 Such a lot is taken for A's, which is far likelier. If A is gone, as it usually is when charges were pending, the adjustment waits, and `replaces` puts it right.
 
-**Test.** `ReceiverSwitchTest.aMoveFromBeforeFormat5KeepsSettledLotsWithTheFormerSystemAndPendingOnesWhereTheyAre`, and the one after it.
+**Test.** `ReceiverSwitchTest.aMoveFromBeforeFormat5KeepsSettledLotsWithTheFormerSystemAndPendingOnesWhereTheyAre`, and the one after it. `aChargeThatFollowedAMoveBeforeFormat5IsStillAdjustedInTheFormerSystem` pins what is left.
+
+**What followed.** A restore [moved such a lot again](restore-moved-an-adjusted-lot.md).

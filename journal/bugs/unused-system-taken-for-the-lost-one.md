@@ -18,6 +18,6 @@ If it is another, the house stays held, and `failure` gives the lost address's n
 
 **Cost.** None if the URL is right. Otherwise two more `PUT`s and another export.
 
-**What it rests on.** `replaces` is believed, since a stopped system can show nothing. So is `--incomplete-house-bookings`, which waives the marks.
+**What it rests on.** `replaces` is believed, since a stopped system can show nothing. If the marks are waived, [no URL is taken for the lost one](waived-marks-trusted-an-address.md).
 
 **Tests.** `HouseRecoveryIT.aSystemThatTookNoChargeIsNotTakenForALostOneAndAResendMakesThatOnesExportWhole`, and the correction in `ReceiverSwitchTest`.

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,10 +139,59 @@ class HouseRecoveryIT extends TwoHouses {
     restore(backup, export("north", norths));
   }
 
-  private void restore(Path backup, String houseBookings) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withTheMarksWaivedNoUrlIsTakenForTheLostOne(boolean atTheRestore) throws Exception {
+    var terms = Map.of("title", "T", "currency", "GBP", "kind", "live");
+    north.sendJson("PUT", "/v1/sales/n", terms);
+    north.sendJson("PUT", "/v1/sales/n/lots/1", Map.of("title", "Jug", "opening", 100));
+    north.sendJson("PUT", "/v1/sales/n/bidders/ada", Map.of("status", "approved"));
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    settleWith(north, norths);
+    assertThat(north.sendJson("POST", "/v1/sales/n/end", WHY).ok()).isTrue();
+    await(() -> isSettled("1"));
+    settleWith(north, souths);
+
+    String waiver = "--incomplete-house-bookings=north";
+    String books = export("north", norths);
+    restore(backup, atTheRestore ? new String[] {books, waiver} : new String[] {books});
+    gavel("up", "--dir", dir, "--detach").succeeded();
+    settleWith(north, souths);
+    if (!atTheRestore) {
+      gavel("vouch", "--dir", dir, waiver).succeeded();
+    }
+    var afterSale = Map.of("bidder", "ada", "hammer", 100, "reason", "x");
+    assertThat(north.sendJson("POST", "/v1/sales/n/lots/1/adjustments", afterSale).ok()).isTrue();
+    open(north, "new", 2);
+    withdraw(north, "new", 2);
+    await(() -> lotsOf(souths).contains("2"));
+    await(() -> chargesAda(souths) || failure("/v1/house").contains("lost-"));
+    assertThat(chargesAda(souths)).isFalse();
+
+    String lost = failure("/v1/house").replaceFirst(".*(lost-\\S+).*", "$1");
+    settleWith(north, norths, Map.of("replaces", lost));
+    settleWith(north, souths);
+    await(() -> chargesAda(norths));
+    gavel("vouch", "--dir", dir, waiver).succeeded();
+    gavel("resend", "--dir", dir, "--house", "north", "--since", Instant.EPOCH).succeeded();
+    for (String sale : List.of("/v1/sales/n", "/v1/sales/new")) {
+      await(() -> north.get(sale + "/summary").body().get("unsettled").asInt() == 0);
+    }
+    assertThat(lotsOf(norths)).containsOnly("1");
+    assertThat(lotsOf(souths)).containsOnly("2");
+    assertThat(chargesAda(souths)).isFalse();
+  }
+
+  private static boolean chargesAda(HouseSystem system) {
+    return system.bodies().stream().anyMatch(it -> it.contains("\"ada\""));
+  }
+
+  private void restore(Path backup, String... options) throws Exception {
     Run.discardCluster(dir);
     Files.move(folder.dataDir("ledger-1"), Files.createTempDirectory(temp, "lost").resolve("data"));
-    gavel("restore", backup, "--dir", dir, houseBookings).succeeded();
+    gavel(Stream.concat(Stream.of("restore", backup, "--dir", dir), Stream.of(options)).toArray())
+        .succeeded();
   }
 
   @Test

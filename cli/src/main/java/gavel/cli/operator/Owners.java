@@ -9,6 +9,9 @@ import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.SalePlacement;
+import gavel.protocol.house.HouseChange;
+import gavel.protocol.house.HousePage;
+import gavel.protocol.house.ReadHouse;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -57,6 +60,24 @@ final class Owners {
       page.getFactsList().stream().filter(Fact::hasSale).map(Fact::getSale).forEach(sales::add);
     } while (page.getMore());
     return sales;
+  }
+
+  /** Those that gave an address of the house's accounts system, oldest first. */
+  List<HouseChange> accountsChanges(String house) throws InterruptedException {
+    List<HouseChange> changes = new ArrayList<>();
+    var read =
+        ReadHouse.newBuilder().setHouse(house).setHistory(ReadHouse.Page.getDefaultInstance());
+    HousePage page;
+    do {
+      page = askDirectory(Ask.newBuilder().setReadHouse(read).build()).getHouse();
+      for (HouseChange change : page.getChangesList()) {
+        read.getHistoryBuilder().setSince(change.getRevision());
+        if (change.hasAccounts()) {
+          changes.add(change);
+        }
+      }
+    } while (page.getMore());
+    return changes;
   }
 
   private boolean attempt(int shard, Ask ask) {

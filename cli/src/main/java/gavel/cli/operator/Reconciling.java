@@ -8,6 +8,7 @@ import gavel.cli.CommandFailure;
 import gavel.directory.Vouching;
 import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
+import gavel.ledger.settlement.PresumedAddress;
 import gavel.protocol.LostAddress;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Answer;
@@ -19,6 +20,7 @@ import gavel.protocol.directory.SalePlacement;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -176,6 +178,7 @@ final class Reconciling {
       }
     }
     shortfall.check(books, settled, sales);
+    setLostAddressesAside();
     var last = Reconcile.newBuilder().setEpoch(epoch).addAllMarks(books.marks());
     last.addAllHouseMarks(books.houseMarks()).setToConfirm(shortfall.toConfirm(books));
     for (int shard : holds.keySet()) {
@@ -204,6 +207,16 @@ final class Reconciling {
           .getHouse()
           .getChangesList()
           .forEach(it -> recorded.put(each.house(), it.getRevision()));
+    }
+  }
+
+  private void setLostAddressesAside() throws InterruptedException {
+    for (String house : shortfall.acceptedHouses) {
+      var change =
+          PresumedAddress.setAside(owners.accountsChanges(house), Instant.now().toEpochMilli());
+      if (change.isPresent()) {
+        owners.askDirectory(Ask.newBuilder().setChangeHouse(change.get()).build());
+      }
     }
   }
 

@@ -9,8 +9,6 @@ import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Reconcile;
 import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.house.HouseChange;
-import gavel.protocol.house.HousePage;
-import gavel.protocol.house.ReadHouse;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -126,21 +124,14 @@ public final class ResendCommand implements Callable<Integer> {
   private static List<HouseChange> addresses(Owners owners, String house)
       throws InterruptedException {
     List<HouseChange> addresses = new ArrayList<>();
-    var read =
-        ReadHouse.newBuilder().setHouse(house).setHistory(ReadHouse.Page.getDefaultInstance());
-    HousePage page;
-    do {
-      page = owners.askDirectory(Ask.newBuilder().setReadHouse(read).build()).getHouse();
-      for (HouseChange change : page.getChangesList()) {
-        read.getHistoryBuilder().setSince(change.getRevision());
-        if (change.hasAccounts()
-            && (addresses.isEmpty()
-                || url(change).isEmpty()
-                || !url(addresses.getLast()).equals(url(change)))) {
-          addresses.add(HandOver.asCopied(change));
-        }
+    for (HouseChange change : owners.accountsChanges(house)) {
+      if (!change.hasSetAside()
+          && (addresses.isEmpty()
+              || url(change).isEmpty()
+              || !url(addresses.getLast()).equals(url(change)))) {
+        addresses.add(HandOver.asCopied(change));
       }
-    } while (page.getMore());
+    }
     return addresses;
   }
 

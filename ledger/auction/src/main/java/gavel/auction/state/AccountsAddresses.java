@@ -85,7 +85,9 @@ public final class AccountsAddresses {
   public static HouseState after(List<HouseChange> changes) {
     var house = HouseState.newBuilder();
     for (HouseChange change : changes) {
-      if (isMove(house, change)) {
+      if (change.hasSetAside()) {
+        setAside(house, change.getSetAside());
+      } else if (isMove(house, change)) {
         leave(house, change, 0);
       }
       replace(house, change);
@@ -96,10 +98,29 @@ public final class AccountsAddresses {
 
   /** Takes a change, before its address becomes the present one. */
   static void follow(HouseState.Builder house, HouseChange change, Shard shard) {
-    if (isMove(house, change)) {
+    if (change.hasSetAside()) {
+      setAside(house, change.getSetAside());
+    } else if (isMove(house, change)) {
       move(house, change, shard);
     }
     replace(house, change);
+  }
+
+  /**
+   * Parts a lost system's lots from the later ones of the URL that is, or would be, taken for it.
+   */
+  private static void setAside(HouseState.Builder house, FormerAccounts lost) {
+    if (house.getAccountsGivenAt() == lost.getGivenAt()) {
+      house.addFormerAccounts(lost).setAccountsGivenAt(lost.getLeftAt());
+      return;
+    }
+    for (int i = house.getFormerAccountsCount() - 1; i >= 0; i--) {
+      if (house.getFormerAccounts(i).getGivenAt() == lost.getGivenAt()) {
+        house.getFormerAccountsBuilder(i).setGivenAt(lost.getLeftAt());
+        house.addFormerAccounts(i, lost);
+        return;
+      }
+    }
   }
 
   /** A recovery records one lost address for each system. */

@@ -152,7 +152,7 @@ public final class Houses {
   }
 
   private long pendingUnder(String id) {
-    return timeAt(Keys.pendingUnder(id));
+    return numberAt(Keys.pendingUnder(id));
   }
 
   /** Pending charges stay with the present address, which may have booked them. */
@@ -175,10 +175,10 @@ public final class Houses {
   }
 
   private long adjustedUnder(String id) {
-    return timeAt(Keys.adjustedUnder(id));
+    return numberAt(Keys.adjustedUnder(id));
   }
 
-  private long timeAt(Keys key) {
+  private long numberAt(Keys key) {
     String time = records.findId(key);
     return time.isEmpty() ? 0 : Long.parseLong(time);
   }
@@ -221,8 +221,12 @@ public final class Houses {
           Math.max(booking.getClosedAt(), shard.state.getLastRecoveredAt()));
       long givenAt = booking.getAddressGivenAt();
       if (givenAt != 0 && !booking.getAdjusts().isEmpty()) {
-        for (String id : List.of(booking.getId(), booking.getAdjusts())) {
-          records.putId(Keys.adjustedUnder(id), "" + Math.max(givenAt, adjustedUnder(id)));
+        String system = "" + Math.max(givenAt, adjustedUnder(booking.getId()));
+        records.putId(Keys.adjustedUnder(booking.getId()), system);
+        // A house may return to a system, so the newest system need not have the last adjustment.
+        if (booking.getSequence() >= numberAt(lastRecoveredSequence(booking))) {
+          records.putId(lastRecoveredSequence(booking), "" + booking.getSequence());
+          records.putId(Keys.adjustedUnder(booking.getAdjusts()), system);
         }
       }
       if (givenAt == 0
@@ -232,6 +236,10 @@ public final class Houses {
         delivered(booking);
       }
     }
+  }
+
+  private static Keys lastRecoveredSequence(Settlement adjustment) {
+    return Keys.adjustedUnder(adjustment.getAdjusts()).text("sequence");
   }
 
   /** Takes the next changes of one house. Those that it has already had do nothing. */

@@ -71,8 +71,8 @@ public final class Keys {
   }
 
   /**
-   * As text, the address_given_at of a recovered adjustment. Under a close's id it is the latest of
-   * those of its lot.
+   * As text, the address_given_at of a recovered adjustment. Under a close's id it is that of the
+   * lot's last one.
    */
   static Keys adjustedUnder(String id) {
     return new Keys('&').text(id);

@@ -220,17 +220,62 @@ class ReceiverSwitchTest {
     assertThat(addressOf(room, "1")).isEqualTo("first");
   }
 
-  /** Pins a limit: with the marks waived, nothing shows which system a URL leads to. */
   @Test
-  @Tag("known-limit")
-  void inAHouseThatIsNotHeldAnyUrlIsStillTakenForTheLostOne() {
+  void noUrlIsTakenForALostOneThatIsSetAside() {
     Saleroom room = until("19:01:00");
     room.entry(OwnerCommands.restored(1));
     room.entry(OwnerCommands.booked(bookedUnder("19:02:00")));
     move(room, "", "19:02:00");
     move(room, "another system", "19:30:00");
+    var waiver = change("another system", "19:31:00");
+    var lost = waiver.getSetAsideBuilder().setAccounts(change("", "19:02:00").getAccounts());
+    lost.setGivenAt(at("19:02:00")).setLeftAt(at("19:30:00")).setUntil(at("19:30:00"));
+    var copy = HouseCommand.Copy.newBuilder().addChanges(waiver);
+    room.entry(HouseDesk.command(HouseCommand.newBuilder().setCopy(copy)));
 
-    assertThat(addressOf(room, "1")).isEqualTo("another system");
+    assertThat(addressOf(room, "1")).isEmpty();
+  }
+
+  /** Pins a limit: format 4 kept nothing that shows which system a lost address led to. */
+  @Test
+  @Tag("known-limit")
+  void aUrlThatWasTakenForALostOneBeforeFormat5IsStillBelieved() {
+    Saleroom room = Saleroom.inFormat(4).open(terms(), lot("1").setEndsAt(at("19:05:00")));
+    room.entry(OwnerCommands.restored(1));
+    room.entry(
+        OwnerCommands.booked(bookedUnder("19:02:00").toBuilder().clearAddressGivenAt().build()));
+    room.now = at("19:30:00");
+    move(room, "", "19:02:00");
+    move(room, "another", "19:30:00");
+
+    room.entry(OwnerCommands.upgrade());
+    var moves = List.of(change("", "19:02:00").build(), change("another", "19:30:00").build());
+    room.entry(SettlementCommands.earlierMoves(HOUSE, moves));
+
+    assertThat(addressOf(room, "1")).isEqualTo("another");
+  }
+
+  /** Pins a limit: format 4 logged that a charge was booked, but not where or when. */
+  @Test
+  @Tag("known-limit")
+  void aChargeThatFollowedAMoveBeforeFormat5IsStillAdjustedInTheFormerSystem() {
+    Saleroom room = Saleroom.inFormat(4).open(terms(), lot("1").setEndsAt(at("19:05:00")));
+    move(room, "first", "19:01:00");
+    Histories.sell(room, "1", "ann");
+    move(room, "second", "20:00:30");
+    room.runUntil(at("20:01:00"));
+    assertThat(addressOf(room, "1")).isEqualTo("second");
+    assertThat(Histories.books(room)).hasSize(1);
+
+    room.entry(OwnerCommands.upgrade());
+    var moves = List.of(change("first", "19:01:00").build(), change("second", "20:00:30").build());
+    room.entry(SettlementCommands.earlierMoves(HOUSE, moves));
+    room.runUntil(at("20:02:00"));
+    Histories.adjust(room, 90);
+
+    assertThat(room.machine.pendingSettlements(0, 10))
+        .map(it -> room.machine.houses().addressOf(it).getUrl())
+        .containsExactly("first");
   }
 
   @Test
@@ -273,6 +318,35 @@ class ReceiverSwitchTest {
     assertThat(room.machine.pendingSettlements(0, 10))
         .map(it -> room.machine.houses().addressOf(it).getUrl())
         .containsExactly("second", "second");
+  }
+
+  @Test
+  void aRecoveredLotStaysWithItsLastAdjustmentThoughTheHouseHasReturnedToAnEarlierOnesSystem() {
+    Saleroom room = Saleroom.inFormat(4).open(terms(), lot("1").setEndsAt(at("19:05:00")));
+    move(room, "first", "19:01:00");
+    Histories.books(Histories.sell(room, "1", "ann"));
+    var inFirst = Histories.books(Histories.adjust(room, 95)).getFirst().toBuilder();
+    move(room, "second", "20:00:30");
+    room.runUntil(at("20:01:00"));
+    var inSecond = Histories.books(Histories.adjust(room, 90)).getFirst().toBuilder();
+    room.runUntil(at("20:02:00"));
+    room.entry(OwnerCommands.upgrade());
+    var moves = List.of(change("first", "19:01:00").build(), change("second", "20:00:30").build());
+    room.entry(SettlementCommands.earlierMoves(HOUSE, moves));
+    move(room, "first", "20:02:00");
+
+    room.entry(OwnerCommands.restored(1));
+    inFirst.setBookedByHouse(true).setAddressGivenAt(at("20:02:00"));
+    inSecond.setBookedByHouse(true).setAddressGivenAt(at("20:00:30"));
+    // A later vouch may bring one export alone.
+    for (Settlement.Builder each : List.of(inFirst, inSecond, inFirst)) {
+      room.entry(OwnerCommands.booked(each.build()));
+    }
+    Histories.adjust(room, 80);
+
+    assertThat(room.machine.pendingSettlements(0, 10))
+        .map(it -> room.machine.houses().addressOf(it).getUrl())
+        .containsExactly("second");
   }
 
   @ParameterizedTest

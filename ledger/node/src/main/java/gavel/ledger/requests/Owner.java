@@ -21,7 +21,6 @@ import gavel.ledger.replication.ShardState;
 import gavel.ledger.settlement.Settler;
 import gavel.ports.Release;
 import gavel.protocol.auction.BooksGiven;
-import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Reconcile;
 import gavel.protocol.directory.SickGateway;
 import gavel.protocol.disk.Batch;
@@ -207,8 +206,8 @@ public final class Owner {
     return settler == null ? "" : settler.trouble(house);
   }
 
-  boolean knowsOfHandOvers(List<Settlement> marks) {
-    return settler != null && settler.knowsOfHandOvers(marks);
+  boolean knowsOfHandOvers(Reconcile given) {
+    return settler != null && settler.knowsOfHandOvers(given);
   }
 
   Set<String> unshownHouses(BooksGiven recovery, Reconcile marks) {

@@ -87,7 +87,7 @@ public final class Reconciler {
                   status == Status.OK
                       ? Answer.newBuilder().setNext(parse(result).getLots().getNext()).build()
                       : unavailable(request, "changed its owner")));
-    } else if (!owner.knowsOfHandOvers(request.getMarksList())) {
+    } else if (!owner.knowsOfHandOvers(request)) {
       reply.accept(unavailable(request, "has yet to hear of a house's accounts system"));
     } else {
       new Reconciler(auction, request, reply).finishStepsAndLog(owner);

@@ -15,6 +15,7 @@ import gavel.ledger.replication.ShardState;
 import gavel.ledger.requests.Reconciler;
 import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
+import gavel.ledger.settlement.PresumedAddress;
 import gavel.ports.Release;
 import gavel.protocol.Epoch;
 import gavel.protocol.LostAddress;
@@ -224,12 +225,23 @@ public final class Restore {
 
   /** With books to confirm, every shard is held until they are known to be whole. */
   public void booksRead(Optional<BooksGiven> toConfirm) {
+    toConfirm.ifPresent(this::setLostAddressesAside);
     ByteString[] commands =
         toConfirm
             .map(this::hold)
             .orElse(List.of(OwnerCommands.booksRead(epoch)))
             .toArray(ByteString[]::new);
     homes.stream().filter(this::votesIn).forEach(shard -> apply(state(shard), commands));
+  }
+
+  private void setLostAddressesAside(BooksGiven given) {
+    ShardState directory = state(Shards.DIRECTORY);
+    for (String house : given.getIncompleteHousesList()) {
+      var changes = ((DirectoryMachine) directory.machine()).houses().accountsChanges(house);
+      PresumedAddress.setAside(changes, given.getAt())
+          .map(it -> Change.newBuilder().setChangeHouse(it).build())
+          .ifPresent(it -> apply(directory, it.toByteString()));
+    }
   }
 
   private List<ByteString> hold(BooksGiven given) {

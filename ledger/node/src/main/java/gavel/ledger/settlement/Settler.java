@@ -202,10 +202,17 @@ public final class Settler {
     return booksCheck.houses.unshown(recovery, marks, replica.shard());
   }
 
-  /** Whether this node's copy of the directory has heard of each hand-over among these marks. */
-  public boolean knowsOfHandOvers(List<Settlement> marks) {
-    return HandOver.among(marks).stream()
-        .allMatch(it -> services.houseRecords().get().hasAccountsSince(it.house(), it.revision()));
+  /**
+   * Whether this node's copy of the directory has heard of each hand-over in these books, and of
+   * each lost address that is set aside for want of marks.
+   */
+  public boolean knowsOfHandOvers(Reconcile given) {
+    return HandOver.among(given.getMarksList()).stream()
+            .allMatch(
+                it -> services.houseRecords().get().hasAccountsSince(it.house(), it.revision()))
+        && given.getToConfirm().getIncompleteHousesList().stream()
+            .map(it -> services.houseRecords().get().accountsChanges(it))
+            .allMatch(it -> PresumedAddress.setAside(it, replica.wallTime()).isEmpty());
   }
 
   /** Why a house's own receivers are not booking, or "". It names URLs, so it is for admins. */
