@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -315,17 +314,22 @@ class FilesAndEditsApiTest extends ApiFixture {
     bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
   }
 
-  /** An open bug: the old row should get edited_meanwhile. */
-  @Test
-  @Tag("known-limit")
-  void aCutIsStillForgottenAtTheClientsNextBidOnline() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCutOutlastsTheClientsLaterBidsOnline(boolean alsoOnAnotherLot) {
     publish();
     post(LOT + "/bids", admin, "{'bidder':'ada','amount':200000,'source':'commission'}").is(201);
     put(SALE + "/bidders/ada", admin, "{'limit':70000}").is(200);
     bids("", BIDS + "1,ben,1000").is(200, "accepted=1");
     put(SALE + "/bidders/ada", admin, "{'clear_limit':true}").is(200);
-    bid("ada", "k", "{'amount':90000,'kind':'max'}").is(201);
-    bids("", BIDS + "1,ada,2000").is(200, "accepted=1");
+    for (int pounds : List.of(900, 1_200)) {
+      if (alsoOnAnotherLot) {
+        bids("", BIDS + "2,ada," + pounds).is(200, "accepted=1");
+      }
+      bid("ada", "k" + pounds, "{'amount':%s00,'kind':'max'}".formatted(pounds)).is(201);
+      bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
+    }
+    bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
   }
 
   @Test

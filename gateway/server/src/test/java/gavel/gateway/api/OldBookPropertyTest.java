@@ -24,10 +24,21 @@ class OldBookPropertyTest extends ApiFixture {
   @ParameterizedTest
   @MethodSource("seeds")
   void noRowIsPlacedTwice(int seed) {
+    play(seed, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norAmongBidsByHandAndOnline(int seed) {
+    play(seed, true);
+  }
+
+  private void play(int seed, boolean online) {
     var random = new Random(seed);
     put(SALE, admin, "{'title':'T','currency':'GBP','kind':'live'}").is(201);
     put(LOT, admin, "{'title':'Vase','opening':10000}").is(201);
     CLIENTS.forEach(client -> put(SALE + "/bidders/" + client, admin, "{}").is(201));
+    put(SALE + "/bidders/dee", admin, "{}").is(201);
     var book = new StringBuilder(HEADER + "1,ada,500\n");
     post(SALE + "/bids/import", admin, book.toString()).is(200, "accepted=1");
     String lot = LOT;
@@ -35,12 +46,14 @@ class OldBookPropertyTest extends ApiFixture {
       String client = CLIENTS.get(random.nextInt(CLIENTS.size()));
       String bidder = SALE + "/bidders/" + client;
       long price = get(lot + "/entry", admin).json().path("price").asLong(0);
-      switch (random.nextInt(9)) {
+      switch (random.nextInt(online ? 12 : 9)) {
         case 0 -> act("PUT", bidder, "{'limit':%s}".formatted(price + 5_000));
         case 1 -> act("PUT", bidder, "{'status':'declined'}");
         case 2, 3 -> act("PUT", bidder, "{'status':'approved','clear_limit':true}");
         case 4 -> act("POST", lot + "/maximum", "{'amount':%s}".formatted(price));
         case 5 -> lot = strike(lot, random);
+        case 9 -> bidOnline(lot, client, step);
+        case 10, 11 -> book.append(cutABidByHand(lot, client, step));
         default -> {
           String row =
               "1,%s,%s\n".formatted(client, (price / 10_000 + 1 + random.nextInt(5)) * 100);
@@ -52,6 +65,38 @@ class OldBookPropertyTest extends ApiFixture {
       Reply again = post(SALE + "/bids/import?edits=replace", admin, book.toString()).is(200);
       assertThat(again.json().get("accepted").asInt()).as(String.join("\n", steps)).isZero();
     }
+  }
+
+  /** Returns the row that a book would have for that bid, or nothing if it was not cut. */
+  private String cutABidByHand(String lot, String client, int step) {
+    long price = get(lot + "/entry", admin).json().path("price").asLong(0);
+    long pounds = (price / 100_000 + 3) * 1_000;
+    String bid = "{'bidder':'%s','amount':%s00,'source':'commission'}".formatted(client, pounds);
+    JsonNode receipt = act("POST", lot + "/bids", bid);
+    if (!receipt.path("standing").asString("").equals("leading")
+        || receipt.get("price").asLong() >= pounds * 100) {
+      return "";
+    }
+    act("PUT", SALE + "/bidders/" + client, "{'status':'declined'}");
+    boolean cut = bidOnline(lot, "dee", step);
+    act("PUT", SALE + "/bidders/" + client, "{'status':'approved'}");
+    return cut ? "1,%s,%s\n".formatted(client, pounds) : "";
+  }
+
+  /** Bids the ask, and returns whether that was accepted. */
+  private boolean bidOnline(String lot, String client, int step) {
+    String body = "{'amount':%s,'kind':'max'}".formatted(get(lot, admin).json().get("ask"));
+    int status =
+        send(
+                "POST",
+                lot + "/bids",
+                bidder(client),
+                body.replace('\'', '"'),
+                "Idempotency-Key",
+                "k" + step)
+            .status();
+    steps.add(client + " online " + body + " " + status);
+    return status == 201;
   }
 
   /** Strikes any one bid, and returns the path of the lot on which bidding goes on. */

@@ -46,6 +46,8 @@ class TimetableAndEditsPropertyTest extends ApiFixture {
   /** The options that the rows were last laid out with, or none if they have changed since. */
   private String options = "";
 
+  private boolean triesShortFiles;
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("gavel.fuzz", 40));
   }
@@ -76,6 +78,13 @@ class TimetableAndEditsPropertyTest extends ApiFixture {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void evenIfNewLotsComeInShortFiles(int seed) {
+    triesShortFiles = true;
+    lotsCloseInOrderAndMovedEndsStay(seed);
+  }
+
   private void layOut() {
     firstClose = firstClose.plus(Duration.ofDays(1));
     int gap = 1 + random.nextInt(3);
@@ -102,7 +111,19 @@ class TimetableAndEditsPropertyTest extends ApiFixture {
     firstClose = firstClose.plus(Duration.ofDays(1));
     options = "first_close=" + firstClose;
     var before = ends();
-    send(options);
+    Reply reply = send(options, rows);
+    int first = rows.firstKey();
+    if (triesShortFiles
+        && reply.status() != 200
+        && ids.containsKey(first)
+        && movedByHand.contains(first)) {
+      // Its row cannot take the first close from a re-offer that has a time of its own.
+      assertThat(reply.json().get("errors").toString()).as(story(0)).contains("a time of its own");
+      assertThat(ends()).as(story(0)).isEqualTo(before);
+      options = "";
+      return;
+    }
+    assertThat(reply.status()).as(story(0)).isEqualTo(200);
     Set<Duration> delays = new HashSet<>();
     ends().forEach((lot, end) -> delays.add(Duration.between(before.get(lot), end)));
     assertThat(delays).as(story(0)).hasSize(1);
@@ -123,6 +144,9 @@ class TimetableAndEditsPropertyTest extends ApiFixture {
     }
     options = "";
     var before = ends();
+    if (triesShortFiles) {
+      sendShort(lot);
+    }
     send(options);
     var after = ends();
     Instant end = Objects.requireNonNull(after.remove(lot));
@@ -190,12 +214,29 @@ class TimetableAndEditsPropertyTest extends ApiFixture {
     return post(path(lot) + "/" + action, admin, "{}").is(200);
   }
 
+  /** Sends a new lot with the row before it and a few others. Only its turn may refuse that. */
+  private void sendShort(int lot) {
+    var some = new TreeMap<>(rows);
+    some.keySet()
+        .removeIf(it -> it != lot && !it.equals(rows.lowerKey(lot)) && random.nextInt(4) != 0);
+    Reply reply = send("", some);
+    if (reply.status() != 200) {
+      assertThat(reply.json().get("errors").toString())
+          .as(story(lot))
+          .contains("would not come after");
+    }
+  }
+
   private void send(String query) {
+    assertThat(send(query, rows).status()).as(story(0)).isEqualTo(200);
+  }
+
+  private Reply send(String query, Map<Integer, String> some) {
     var file = new StringBuilder("Lot,Title,Opening,Closing Group\n");
-    rows.forEach((lot, group) -> file.append("%s,t%s,5,%s\n".formatted(lot, lot, group)));
+    some.forEach((lot, group) -> file.append("%s,t%s,5,%s\n".formatted(lot, lot, group)));
     Reply reply = post(SALE + "/catalogue?" + query, admin, file.toString());
-    steps.add("import " + rows + " " + query + "\n  " + ends() + reply.json().path("errors"));
-    assertThat(reply.status()).as(story(0)).isEqualTo(200);
+    steps.add("import " + some + " " + query + "\n  " + ends() + reply.json().path("errors"));
+    return reply;
   }
 
   /** When the goods of each row end, unless they have been withdrawn. */

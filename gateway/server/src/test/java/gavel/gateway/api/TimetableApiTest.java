@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,13 +106,32 @@ class TimetableApiTest extends ApiFixture {
     assertThat(ends()).containsExactly("1 1T19:00", "1A 1T19:01", "2 1T20:00", "3 1T19:03");
   }
 
-  /** An open bug: lot 5 should close after lot 3, or the file be refused. */
-  @Test
-  @Tag("known-limit")
-  void aShortFilesNewLotFollowsOneThatIsAheadOfItsTurn() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"''|''", "?gap=1m|''", "''|1,a,5,Pair", "''|4A,f,5,Pair"})
+  void aShortFilesNewLotDoesNotFollowOneThatIsAheadOfItsTurn(String options, String otherRow) {
     lots(FIRST, HEADER + "1,a,5,Pair\n2,b,5,\n3,c,5,\n4,d,5,Pair\n").is(200);
-    lots("", HEADER + "4,d,5,Pair\n5,e,5,").is(200);
-    assertThat(ends()).contains("3 1T19:02", "5 1T19:00");
+    String file = HEADER + "5,e,5,\n4,d,5,Pair\n" + otherRow;
+    Reply refused = lots(options, file).is(422, "errors/0/row=2", "errors/1=");
+    assertThat(refused.json().at("/errors/0").toString()).contains("after that of lot \\\"3");
+    lots("", file + "\n3,c,5,").is(200);
+    assertThat(get(SALE + "/lots/5", admin).json().get("ends_at").asString())
+        .isGreaterThan(get(SALE + "/lots/3", admin).json().get("ends_at").asString());
+  }
+
+  @Test
+  void aShortFilesNewLotFollowsItsRowWhereEachLotHasItsOwnTime() {
+    lots("", TIMED.replace("19:01", "23:00")).is(200);
+    lots("", HEADER + "3,c,5,\n4,d,5,").is(200);
+    assertThat(ends()).contains("4 8T19:02");
+  }
+
+  @Test
+  void aFirstCloseMayPutALaterPartOfTheSaleFirst() {
+    lots(PUT_OFF, THREE).is(200);
+    lots(FIRST, "Lot,Title,Opening,Ends At\n4,d,5,2030-07-01T18:00Z\n5,e,5,").is(200);
+    assertThat(ends()).contains("5 1T19:01");
   }
 
   @Test

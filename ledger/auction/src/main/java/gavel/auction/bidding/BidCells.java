@@ -100,7 +100,8 @@ final class BidCells {
     if (amount <= standing) {
       return null;
     }
-    String how = standing < latest ? "cut to " : "corrected to ";
+    String earlier = wasCut(amount) ? "cut, and is now " : "corrected to ";
+    String how = standing < latest ? "cut to " : earlier;
     String since = standing == 0 ? "struck or dropped" : how + sale.money(standing);
     return switch (weigh(amount)) {
       case AGREES, APPLIES -> null;
@@ -120,7 +121,7 @@ final class BidCells {
    */
   private Cells.Verdict weigh(long amount) {
     List<Long> known = cells.all(AMOUNT);
-    if (amount == dropped || known.contains(amount) || cut.contains(amount)) {
+    if (amount == dropped || known.contains(amount) || wasCut(amount)) {
       return Cells.Verdict.OUTDATED;
     }
     boolean above = known.stream().anyMatch(other -> other > standing && !cut.contains(other));
@@ -131,10 +132,16 @@ final class BidCells {
         : Cells.Verdict.APPLIES;
   }
 
+  private boolean wasCut(long amount) {
+    return cut.contains(amount)
+        || (standing != 0
+            && offers.stream().anyMatch(lot -> lowerings.wasCut(lot, client.id, amount)));
+  }
+
   /** A cut is final, but says nothing of the client's wishes, so it puts no new amount in doubt. */
   private List<Long> cutAmounts() {
     List<Long> cut = new ArrayList<>(cells.all(CUT));
-    offers.stream().map(this::own).filter(OwnBid::hasCut).forEach(bid -> cut.add(bid.getAmount()));
+    offers.stream().map(this::own).flatMap(OwnBids::cutAmounts).forEach(cut::add);
     cells.all(AMOUNT).stream().filter(it -> it > standing && it <= latest).forEach(cut::add);
     return cut;
   }
@@ -181,7 +188,7 @@ final class BidCells {
       cells.add(AMOUNT, UNKNOWN, MAX_AMOUNTS);
     }
     if (standing < latest) {
-      // The record of a cut goes with the client's next bid.
+      // The client's next bid keeps only the highest of the amounts that a cut took away.
       cut.forEach(each -> cells.add(CUT, each, MAX_AMOUNTS));
     }
     cells.add(AMOUNT, amount, MAX_AMOUNTS);
@@ -194,11 +201,7 @@ final class BidCells {
   }
 
   private OwnBid own(Lot on) {
-    if (client.state.getLastBid().getLot().equals(on.id())) {
-      return client.state.getLastBid();
-    }
-    OwnBid filed =
-        workingSet.records.find(Keys.ownBids(sale.id, client.id).lot(on.id()), OwnBid.parser());
-    return filed == null ? OwnBid.getDefaultInstance() : filed;
+    OwnBid own = OwnBids.find(workingSet.records, sale, on, client);
+    return own == null ? OwnBid.getDefaultInstance() : own;
   }
 }

@@ -185,8 +185,8 @@ public final class Bidding {
       OwnBids.remember(workingSet.records, sale, lot, bidder, event);
       if (event.getAmount() < left) {
         var cut = MaximumCut.newBuilder().setMaximum(event.getAmount()).setCode(event.getCode());
-        OwnBids.amend(
-            workingSet.records, sale, lot, bidder, own -> own.setAmount(left).setCut(cut));
+        OwnBids.amend(workingSet.records, sale, lot, bidder, own -> own.setAmount(left));
+        OwnBids.cut(workingSet, sale, lot, bidder, cut.build());
       }
     }
     workingSet.history.add(sale, lot, event);

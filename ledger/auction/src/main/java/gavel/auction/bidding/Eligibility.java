@@ -191,7 +191,7 @@ public final class Eligibility {
     Bidder leader = workingSet.bidder(sale, lot.state.getLeader());
     leader.commit(sale, lot.whole(cut.getMaximum() - lot.state.getMaximum()));
     lot.state.setMaximum(cut.getMaximum());
-    OwnBids.amend(workingSet.records, sale, lot, leader, bid -> bid.setCut(cut));
+    OwnBids.cut(workingSet, sale, lot, leader, cut);
     workingSet.history.add(
         sale,
         lot,

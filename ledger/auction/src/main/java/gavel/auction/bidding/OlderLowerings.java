@@ -7,11 +7,10 @@ import gavel.auction.state.Timeline;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.store.Lowerings;
-import java.util.function.Predicate;
 
 /**
- * Finds whose maximums staff lowered before format 5. Each lot's moves are read once, and a command
- * that cannot read them all leaves the rest to the next.
+ * Finds whose maximums were lowered or cut before format 5. Each lot's moves are read once, and a
+ * command that cannot read them all leaves the rest to the next.
  */
 final class OlderLowerings {
   private final WorkingSet workingSet;
@@ -29,11 +28,17 @@ final class OlderLowerings {
 
   boolean mayInclude(Lot lot, String bidder) {
     Lowerings found = read(lot);
-    return found.getNext() != 0 || found.getBiddersList().contains(bidder);
+    return lot.mayHaveOlderEdits(sale)
+        && (found.getNext() != 0 || found.getBiddersList().contains(bidder));
+  }
+
+  boolean wasCut(Lot lot, String bidder, long amount) {
+    return read(lot).getCutsList().stream()
+        .anyMatch(cut -> cut.getBidder().equals(bidder) && cut.getAmount() == amount);
   }
 
   private Lowerings read(Lot lot) {
-    if (!lot.mayHaveOlderEdits(sale)) {
+    if (!sale.isFromFirstRules() && sale.lastEditBeforeFifth() == 0) {
       return Lowerings.getDefaultInstance();
     }
     Keys key = Keys.lowerings(sale.id, lot.id());
@@ -44,18 +49,27 @@ final class OlderLowerings {
     var found =
         before == null ? Lowerings.newBuilder().setNext(Moves.newest(lot)) : before.toBuilder();
     Timeline timeline = workingSet.history.of(sale, lot);
-    Predicate<Event> note =
-        move -> {
-          if (move.getType() == Event.Type.MAXIMUM_LOWERED
-              && !found.getBiddersList().contains(move.getBidder())) {
-            found.addBidders(move.getBidder());
-          }
-          return true;
-        };
     for (; left > 0 && found.getNext() != 0; left--) {
-      found.setNext(Moves.walk(timeline, found.getNext(), 1, note));
+      found.setNext(Moves.walk(timeline, found.getNext(), 1, move -> note(move, found)));
     }
     workingSet.records.put(key, found.build());
     return found.build();
+  }
+
+  /** Moves come newest first, so a cut is met before the maximum that it cut. */
+  private static boolean note(Event move, Lowerings.Builder found) {
+    String bidder = move.getBidder();
+    boolean lowers = move.getType() == Event.Type.MAXIMUM_LOWERED;
+    if (lowers && !found.getBiddersList().contains(bidder)) {
+      found.addBidders(bidder);
+    }
+    if (move.getType() == Event.Type.MAXIMUM_CUT) {
+      found.setCutLeader(bidder);
+    } else if ((lowers || move.getType() == Event.Type.BID_ACCEPTED)
+        && !bidder.isEmpty()
+        && bidder.equals(found.getCutLeader())) {
+      found.clearCutLeader().addCutsBuilder().setBidder(bidder).setAmount(move.getAmount());
+    }
+    return true;
   }
 }

@@ -5,12 +5,19 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.store.OwnBid;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A bidder's latest bid on each lot: for their own list, and for an adjustment that names them. */
 final class OwnBids {
+  /** How many of a bidder's cuts on one lot outlast their next bid. */
+  private static final int MAX_CUTS = 32;
+
   private OwnBids() {}
 
   static void remember(Records records, Sale sale, Lot lot, Bidder bidder, Event.Builder bid) {
@@ -18,19 +25,48 @@ final class OwnBids {
     if (bidder.state.hasLastBid() && !last.getLot().equals(lot.id())) {
       records.put(Keys.ownBids(sale.id, bidder.id).lot(last.getLot()), last);
     }
-    bidder.state.setLastBid(
+    var next =
         OwnBid.newBuilder()
             .setLot(lot.id())
             .setAmount(bid.getAmount())
             .setKind(bid.getKind())
             .setChargeChanges(bid.getChargeChanges())
-            .setBeforeTaxCode(bid.getBeforeTaxCode()));
+            .setBeforeTaxCode(bid.getBeforeTaxCode());
+    boolean mayBeCut = (lot.state.getCutBidders() & bit(bidder)) != 0;
+    OwnBid replaced = mayBeCut ? find(records, sale, lot, bidder) : null;
+    if (replaced != null) {
+      cutAmounts(replaced).limit(MAX_CUTS).forEach(next::addCutBefore);
+    }
+    bidder.state.setLastBid(next);
     sale.tallied(bidder);
   }
 
+  /** Records that the bidder's latest bid on the lot is cut. The lot must then be saved. */
+  static void cut(WorkingSet workingSet, Sale sale, Lot lot, Bidder bidder, MaximumCut cut) {
+    amend(workingSet.records, sale, lot, bidder, bid -> bid.setCut(cut));
+    if (workingSet.shard.rules().weighsCells()) {
+      lot.state.setCutBidders(lot.state.getCutBidders() | bit(bidder));
+    }
+  }
+
+  private static long bit(Bidder bidder) {
+    return 1L << (bidder.state.getNumber() % Long.SIZE);
+  }
+
+  /** The amounts of the bidder's bids on that lot which were cut, the latest first. */
+  static Stream<Long> cutAmounts(OwnBid bid) {
+    Stream<Long> own = bid.hasCut() ? Stream.of(bid.getAmount()) : Stream.of();
+    return Stream.concat(own, bid.getCutBeforeList().stream()).distinct();
+  }
+
   static boolean exists(Records records, Sale sale, Lot lot, Bidder bidder) {
+    return find(records, sale, lot, bidder) != null;
+  }
+
+  static @Nullable OwnBid find(Records records, Sale sale, Lot lot, Bidder bidder) {
     return bidder.state.getLastBid().getLot().equals(lot.id())
-        || records.find(Keys.ownBids(sale.id, bidder.id).lot(lot.id()), OwnBid.parser()) != null;
+        ? bidder.state.getLastBid()
+        : records.find(Keys.ownBids(sale.id, bidder.id).lot(lot.id()), OwnBid.parser());
   }
 
   /** The bidder must have an accepted bid on the lot. */

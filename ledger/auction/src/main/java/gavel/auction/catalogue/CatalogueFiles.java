@@ -288,6 +288,10 @@ final class CatalogueFiles {
     }
     boolean weighs = workingSet.shard.rules().weighsCells() && SizeLimits.isId(spec.getLot());
     boolean timetabled = weighs && spec.getEndsAt() == 0;
+    var skipped = new SkippedLots(workingSet, sale);
+    if (weighs && row.getIndex() == 0 && file.hasFirstClose()) {
+      skipped.startAfter(spec.getLot());
+    }
     if (timetabled && turns.joinGroup(sale, file, before, spec, problems)) {
       table.setLastRow(spec.getLot());
       // Where lots are being laid out its turn passes unused, as that of a lot with a time does.
@@ -326,9 +330,17 @@ final class CatalogueFiles {
       table.setBegun(shifts);
     }
     if (timetabled && before == null && spec.getEndsAt() != 0 && sale.state.getLots() > 0) {
-      turns.checkSkipped(sale, spec, problems);
+      skipped.check(spec, problems);
     }
     if (weighs) {
+      // A gap alone leaves the first lot where it is, though that may be ahead of its turn.
+      if (!outOfTurn
+          && !(file.hasGapMs()
+              && !file.hasFirstClose()
+              && before != null
+              && turns.isOutOfTurn(sale, before))) {
+        skipped.startAfter(spec.getLot());
+      }
       table.setLastRow(spec.getLot());
       if (table.hasNext() && (timetabled || (!file.hasFirstClose() && !file.hasGapMs()))) {
         keepOrder(table, outOfTurn);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeftBehind {
   /** Counts the reads that even a short lot takes. */
-  private static final int BYTES_A_LOT = 1 << 10;
+  static final int BYTES_A_LOT = 1 << 10;
 
   private final WorkingSet workingSet;
   private final Sale sale;

@@ -162,10 +162,16 @@ public final class Staging {
     boolean bounded = workingSet.shard.rules().boundsWork();
     long bytes = 0;
     var changes = new Changes(workingSet, sale, namesChanges(step));
-    while (done < rows && bytes < Work.STEP_BYTES) {
-      int i = done++;
+    var skipped = new SkippedLots(workingSet, sale);
+    for (; done < rows && bytes < Work.STEP_BYTES; done++) {
+      int i = done;
       var row = ImportRow.newBuilder().setIndex(before + i);
       String id = identify(sale, step, i, row.getIndex(), problems);
+      if (step.getLots().hasFile()
+          && !problems.any()
+          && !skipped.searchUpTo(id, step.getLots().getLots(i))) {
+        break;
+      }
       ImportRow earlier = workingSet.findRow(sale, id);
       boolean first = earlier == null || earlier.getImplied();
       // An edit that the sender cannot have seen is all that need be said of the row's cells.
@@ -206,6 +212,9 @@ public final class Staging {
         }
         moveReoffer(sale, step.getLots().getFile(), id, row, part, changes, problems);
       }
+    }
+    if (done == 0) {
+      return progress(sale);
     }
     part.addAllChanges(changes.noted());
     open.setParts(step.getNumber())

@@ -4,7 +4,6 @@ import gavel.auction.settlement.Reoffers;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
-import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.CatalogueFile;
@@ -13,10 +12,7 @@ import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
-import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.Timetable;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * move is recorded once, with the latest of them.
  */
 public final class Turns {
-  /** Bounds the look at lots that a file leaves out between two of its rows. */
-  private static final int MAX_SKIPPED = 8;
+  /** Bounds the look at a re-offer's earlier offerings. */
+  private static final int MAX_EARLIER = 8;
 
   /** How far a turn lies after its lot's entry, and the sale's shift when a file last moved it. */
   private record Delay(long millis, long shiftThen) {}
@@ -179,7 +175,7 @@ public final class Turns {
   /** A re-offer has no row of its own if that of the lot which it replaces leaves it in place. */
   private boolean hasRowOfFirstOffer(Sale sale, String id) {
     Lot lot = workingSet.findLot(sale, id);
-    for (int i = 0; i < MAX_SKIPPED && lot != null && !lot.state.getReofferOf().isEmpty(); i++) {
+    for (int i = 0; i < MAX_EARLIER && lot != null && !lot.state.getReofferOf().isEmpty(); i++) {
       if (workingSet.findRow(sale, lot.state.getReofferOf()) != null) {
         return true;
       }
@@ -199,41 +195,6 @@ public final class Turns {
       return before.getEndsAt();
     }
     return end == planned ? before.getEndsAt() : end;
-  }
-
-  /** Refuses a new lot whose end would be out of order with a lot that the file has left out. */
-  void checkSkipped(Sale sale, LotSpec.Builder spec, Problems problems) {
-    String lastRow = sale.state.getImport().getTimetable().getLastRow();
-    if (lastRow.isEmpty()) {
-      return;
-    }
-    for (LotRecord lot : between(sale, lastRow, spec.getLot())) {
-      LotSpec given = entry(sale, lot.getLot());
-      if (given == null || lot.hasSettlement() || workingSet.findRow(sale, lot.getLot()) != null) {
-        continue;
-      }
-      if (lot.getReofferOf().isEmpty() && planned(sale, given) >= spec.getEndsAt()) {
-        problems.require(
-            false,
-            "ends_at",
-            "would not come after that of lot %s; put the lot before this one in the file too, or give a time"
-                .formatted(SizeLimits.quote(lot.getLot())));
-        return;
-      }
-    }
-  }
-
-  private List<LotRecord> between(Sale sale, String from, String to) {
-    List<LotRecord> found = new ArrayList<>();
-    byte[] end = Keys.lots(sale.id).lot(to).bytes();
-    workingSet.records.scanAfter(
-        Keys.lots(sale.id),
-        Keys.lots(sale.id).lot(from),
-        (key, value) ->
-            Arrays.compareUnsigned(key, end) < 0
-                && found.add(Records.parse(value, LotRecord.parser()))
-                && found.size() < MAX_SKIPPED);
-    return found;
   }
 
   private Delay delay(Sale sale, String id) {

@@ -110,6 +110,23 @@ class FilesAfterUpgradeTest {
     assertThat(bids(2000, 200, 2000)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCutFromFormat4OutlastsTheClientsNextBidOnline(boolean upgradedFirst) {
+    accepted(bidders(ada("ada")));
+    assertThat(bids(2000)).isOne();
+    accepted(room.put(ada("ada").setStatus(RegistrationStatus.DECLINED)));
+    accepted(room.max("ben", "1", 1000));
+    accepted(room.put(ada("ada").setStatus(RegistrationStatus.APPROVED)));
+    if (upgradedFirst) {
+      room.upgrade();
+    }
+    accepted(room.max("ada", "1", 900));
+    room.upgrade();
+    assertThat(bids(2000)).isZero();
+    assertThat(bids(1500, 2000)).isOne();
+  }
+
   @Test
   void aMaximumThatNobodyLoweredCanBeRaised() {
     accepted(bidders(ada("ada")));

@@ -17,6 +17,9 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Withdraw;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TimetableTest {
@@ -65,6 +68,26 @@ class TimetableTest {
     load(from(EIGHT), inTurn("1"));
     load(CatalogueFile.newBuilder(), inTurn("1"), lot("2").setEndsAt(at("23:00:00")), inTurn("3"));
     assertThat(room.end("3")).isEqualTo(at("23:00:30"));
+  }
+
+  @Test
+  void theLotsBeforeAShortFileAreSearchedInSteps() {
+    var lots = IntStream.rangeClosed(1, 5_000).mapToObj(n -> inTurn("" + n));
+    send(from(EIGHT).setGapMs(SECOND), lots.toArray(LotSpec.Builder[]::new));
+    room.runUntil(room.now + 5 * SECOND);
+    load(CatalogueFile.newBuilder(), lot("5001").setEndsAt(EIGHT));
+    var file = list(inTurn("5001"), inTurn("5002")).setFile(CatalogueFile.newBuilder());
+    var steps = ImportSteps.of(room.staff().setPutLots(file).build());
+
+    List<Integer> asked = new ArrayList<>();
+    Result answer = parse(room.entry(steps.getFirst()).getFirst());
+    while (answer.hasProgress() && asked.size() < 10) {
+      asked.add(answer.getProgress().getNext());
+      answer = parse(room.entry(steps.get(asked.getLast())).getFirst());
+    }
+
+    assertThat(asked).containsExactly(1, 1, 1, 2);
+    assertThat(answer.getRefusal().getDetail()).contains("after that of lot \"5000\"");
   }
 
   @Test
