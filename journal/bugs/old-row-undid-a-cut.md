@@ -11,9 +11,17 @@ A new amount is placed, unlike after a lowering: a cut says nothing of what the 
 
 The first attempt read the cut only from the client's latest bid, and so forgot it at their next row. That row now records it.
 The second kept it among the other amounts, where it looked like a lowering and put the next new amount in doubt. Cut amounts now have a list of their own.
-A separately run test then showed that an online bid still erases the record, which is **open**. Writing the record when the cut is made mended that, but the bid that makes a cut then took 28 reads and writes, where `CostTest` allows 24. That fix is undone; a leaner one should fit.
-`FilesAndEditsApiTest.aCutIsStillForgottenAtTheClientsNextBidOnline` pins it.
+A separately run test then showed that an online bid still erased the record of a bid that was entered by hand.
+Writing the record when the cut is made mended that, but the bid that makes a cut then took 28 reads and writes, where `CostTest` allows 24, so that fix was undone.
+
+Now each bid takes over the cut amounts of the one that it replaces, in the row that it writes anyway. That may take a read.
+A flag on the lot, to say when, still gave 25, because the rival's bid read too. So the lot has 64 bits, and a cut sets its bidder's.
+Cuts from before format 5 left no such record. They are found in the lot's history, by the walk that finds older lowerings.
+
+**Cost.** One read when a bidder with that bit comes back to the lot from another. In a sale from before the upgrade, a row that raises a bid has its lot's moves read, once.
+
+**Not covered.** Only the amount that was cut counts as old, and not a lower one that had been entered by hand before it.
 
 The simulator's check had the old rule, that a cut outdates no row. It now allows that only for an amount which the client bid before a cut to less.
 
-**Tests.** `OldBookPropertyTest` and `FilesAndEditsApiTest.aCutIsFinalButANewAmountIsANewBid`.
+**Tests.** `OldBookPropertyTest`, `FilesAndEditsApiTest.aCutIsFinalButANewAmountIsANewBid` and `aCutOutlastsTheClientsLaterBidsOnline`, and `FilesAfterUpgradeTest.aCutFromFormat4OutlastsTheClientsNextBidOnline`.

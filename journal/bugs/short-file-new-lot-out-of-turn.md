@@ -1,11 +1,18 @@
 # A short file's new lot closes ahead of its turn
 
-**Found by** a separately run test of imports. It is open.
+**Found by** a separately run test of imports.
 
 **How it showed.** A file had only a new lot 6 and lot 5, which closes early with its group. Lot 6 closed before lots 2 to 4.
 
 **Cause.** [The last lot in its turn](new-lot-followed-one-out-of-turn.md) is known only from the file's own rows.
 
-**Fix.** None has been tried. Refusing every such file would also refuse those of sales in which each lot has its own time. The sale's earlier lots must be read instead, in bounded steps.
+**Fix.** Before a new lot without a time is staged, `SkippedLots` reads the sale's lots since the file's last row that is in its turn, in bounded steps.
+If the last of them that is in its turn would not close first, the file is refused, and that lot is named. A first close says where the file begins, so no lot before its first row counts.
 
-**Test.** `TimetableApiTest.aShortFilesNewLotFollowsOneThatIsAheadOfItsTurn` pins it.
+Two others were rejected on paper. Refusing every such file would also refuse those of sales in which each lot has its own time.
+Placing the new lot after the one that was found would guess at the gap, and at whether the sale's parts close in the order of their numbers.
+
+**Cost.** Two more looks at the store for each new lot of a timed sale that has lots. A short file that begins out of turn takes one more step for every 2,000 or so lots before it.
+
+**Tests.** `TimetableApiTest.aShortFilesNewLotDoesNotFollowOneThatIsAheadOfItsTurn`, `TimetableTest.theLotsBeforeAShortFileAreSearchedInSteps`, and `TimetableAndEditsPropertyTest.evenIfNewLotsComeInShortFiles`, of whose 40 seeds 15 showed the bug.
+One more met a documented refusal that the model lacked: a first close for a row whose re-offer has a time of its own. Only the new runs allow that.
