@@ -42,6 +42,7 @@ public final class Intake {
     private final Reading reading = reading();
     private final String sale;
     private boolean keepsSaleOpen;
+    private boolean inDoubt;
     private boolean turnedAway;
     private boolean released;
 
@@ -52,7 +53,7 @@ public final class Intake {
     /** Runs a step, and dates any bid that it routes from when this hold began. */
     public void resume(Runnable step) {
       resumed = released || isOver() ? null : reading;
-      if (keepsSaleOpen && !released && isOver()) {
+      if (!released && movesEnds()) {
         moveEnds();
       }
       try {
@@ -76,6 +77,14 @@ public final class Intake {
       }
     }
 
+    /**
+     * Call on asking whether the hold may {@link #keepSaleOpen}. If it is over before the answer
+     * comes, it does so until released. A question that was asked late earns no such benefit.
+     */
+    public void keepSaleOpenIfInDoubt() {
+      inDoubt |= loop.millis() - reading.at() < Deadlines.CALL / 2;
+    }
+
     /** Call in place of {@link #release} if the bid's sender is told to try again. */
     public void turnAway() {
       turnedAway = true;
@@ -93,6 +102,15 @@ public final class Intake {
     /** Whether the bid has yet to be routed or answered. */
     public boolean isWaiting() {
       return !released && !turnedAway;
+    }
+
+    /** Whether it delays the sale's closes or moves its ends. */
+    public boolean isInForce() {
+      return !released && (!isOver() || movesEnds());
+    }
+
+    private boolean movesEnds() {
+      return (keepsSaleOpen || inDoubt) && isOver();
     }
 
     private void moveEnds() {
@@ -251,7 +269,7 @@ public final class Intake {
 
   void report(Unrouted unrouted) {
     for (Hold hold : holds) {
-      if (hold.keepsSaleOpen && hold.isOver()) {
+      if (hold.movesEnds()) {
         hold.moveEnds();
       } else {
         unrouted.add(hold.sale, hold.reading.from());
@@ -279,7 +297,11 @@ public final class Intake {
   public void tick() {
     unreadInput.tick();
     unaccepted.tick();
-    holds.removeIf(hold -> hold.isOver() && !hold.keepsSaleOpen);
+    holds.stream()
+        .filter(hold -> hold.turnedAway && hold.movesEnds())
+        .toList()
+        .forEach(Hold::keepSaleOpen);
+    holds.removeIf(hold -> !hold.isInForce());
   }
 
   /** Call when a ledger's clock shows that the loop's has just stood still for so long. */

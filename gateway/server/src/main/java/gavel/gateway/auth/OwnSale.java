@@ -21,6 +21,7 @@ public final class OwnSale {
    * asks as a list of sales does, which waits for no import.
    */
   public static void keepOpen(Loop loop, Router router, String sale, Actor by, Intake.Hold hold) {
+    hold.keepSaleOpenIfInDoubt();
     var query = Query.newBuilder().setKind(Query.Kind.SALE).setSale(sale).addSales(sale);
     router.query(
         sale,
@@ -30,7 +31,7 @@ public final class OwnSale {
             case Outcome.Done<ByteString>(ByteString list) when hasOwn(list, by) ->
                 hold.keepSaleOpen();
             case Outcome.Failed<ByteString>(Failure why)
-                when why != Failure.NO_SUCH_SALE && hold.isWaiting() ->
+                when why != Failure.NO_SUCH_SALE && (hold.isWaiting() || hold.isInForce()) ->
                 loop.schedule(RETRY_NANOS, () -> keepOpen(loop, router, sale, by, hold));
             default -> hold.release();
           }

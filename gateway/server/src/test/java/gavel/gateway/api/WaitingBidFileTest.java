@@ -83,6 +83,32 @@ class WaitingBidFileTest extends ApiFixture {
     assertThat(ledger.watermark.getSalesCount()).isZero();
   }
 
+  @Test
+  void oneWhoseSaleCannotBeReadEarnsTimeForItsRetry() {
+    ledger.mute = true;
+    send("POST", SALE + "/bids/import", admin, FILE).is(503);
+    ledger.pass(400);
+    assertThat(ledger.watermark.getKeptOpenCount()).isOne();
+    ledger.pass(1000);
+    assertThat(ledger.watermark).matches(mark -> !holdsCloses(mark) && !keepsOpen(mark));
+  }
+
+  @Test
+  void oneThatWaitsKeepsItsSaleOpenWhileThatCannotBeRead() {
+    ledger.mute = true;
+    ledger.schedule(6_000_000_000L, () -> ledger.mute = false);
+    sendAndWait(admin, 10_000).is(200);
+    assertThat(whileItWaited).isNotEmpty().allMatch(mark -> holdsCloses(mark) || keepsOpen(mark));
+  }
+
+  @Test
+  void anotherHousesFileStopsMovingEndsOnceTheSaleCanBeRead() {
+    ledger.mute = true;
+    ledger.schedule(4_000_000_000L, () -> ledger.mute = false);
+    sendAndWait(token("other", "kit", Role.CLERK), 10_000).is(404);
+    assertThat(whileItWaited.getLast()).matches(mark -> !holdsCloses(mark) && !keepsOpen(mark));
+  }
+
   private static boolean keepsOpen(Watermark mark) {
     return mark.getKeptOpenList().stream()
         .anyMatch(sale -> sale.getTurnedAwayAt() > mark.getHeartbeat() - 100);
