@@ -6,6 +6,6 @@
 
 **Cause.** It reports any lead that has gone with no `outbid`, and a pass did not end the lead.
 
-**Fix.** It now does. The pages make up no notices, and show a closed lot only as won or lost.
+**Fix.** It now does, until the lot is seen open again. The first fix only cleared the lead, and a second test showed that the next sign-in's standing began it anew. The pages make up no notices, and show a closed lot only as won or lost.
 
 **Test.** `LotStreamLeadTest.aLeadThatEndedInAPassIsNotLostAgainToAnAfterSale`.

@@ -127,6 +127,26 @@ export const CONFIRMATIONS = {
     await sees(page, "tr", /After adjustment 2a£90.00£0.00£0.00£90.00/);
   },
 
+  async "a waiver follows its buyer, and not a paddle that has changed hands"(world) {
+    const { staff } = world.cluster;
+    for (const [buyer, premium] of Object.entries({ a: "0.00", b: "21.60" })) {
+      const { api } = await soldLot(world, `new-paddle-${buyer}`);
+      const paddleOf = async (/** @type {string} */ bidder) =>
+        (await staff.get(`${api}/bidders/${bidder}`)).paddle;
+      await staff.write("POST", `${api}/lots/1/adjustments`, { premium: 0, reason: "Trade" });
+      const paddle = await paddleOf("a");
+      await staff.write("POST", `${api}/bidders`, [{ bidder: "a", paddle: 77 }]);
+      await staff.write("POST", `${api}/bidders`, [{ bidder: "b", paddle }]);
+      const page = await desk(world, `sales/new-paddle-${buyer}/lots/1`);
+      await press(page, "Adjust");
+      await page.getByLabel("The right paddle").fill(`${await paddleOf(buyer)}`);
+      await page.getByLabel("The right hammer price").fill("90");
+      await page.getByLabel("Reason").fill("Misheard");
+      await confirm(page, "Adjust");
+      await sees(page, "tr", new RegExp(`After adjustment 2${buyer}£90.00£${premium}`));
+    }
+  },
+
   async "a waiver ends when its box is emptied"(world) {
     const { staff } = world.cluster;
     for (const boxes of [[/^Premium/], [/^Premium/, /^Tax/]]) {

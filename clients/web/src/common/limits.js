@@ -16,12 +16,18 @@ import { debt } from "./invoice.js";
 export function limitWarning(http, money, lot) {
   const owed = debt(lot);
   let checked = "";
-  return async ({ paddle = owed?.paddle, hammer = owed?.hammer ?? 0 }) => {
-    const more = hammer - (paddle === owed?.paddle ? (owed?.hammer ?? 0) : 0);
-    if (!paddle || more <= 0 || checked === `${paddle} ${hammer}`) return;
-    const { name, bidder, limit, committed = 0 } = (await holder(http, lot.sale, paddle)) ?? {};
+  return async ({ paddle, hammer = owed?.hammer ?? 0 }) => {
+    const raise = hammer - (owed?.hammer ?? 0);
+    const chargesSomeone = paddle ?? (raise > 0 && owed?.paddle);
+    if (!chargesSomeone || checked === `${paddle} ${hammer}`) return;
+    /** @type {Registration | undefined} */
+    const buyer = await (paddle
+      ? holder(http, lot.sale, paddle)
+      : http.get(path`/v1/sales/${lot.sale}/bidders/${owed?.buyer ?? ""}`));
+    const { name, bidder, limit, committed = 0 } = buyer ?? {};
+    const more = bidder === owed?.buyer ? raise : hammer;
     checked = `${paddle} ${hammer}`;
-    if (limit === undefined || committed + more <= limit) return;
+    if (limit === undefined || more <= 0 || committed + more <= limit) return;
     const [total, most] = [committed + more, limit].map((amount) => money.short(amount));
     throw new Error(
       `Not saved yet. This takes ${name ?? bidder} to ${total}, over their limit of ${most}. Confirm again to go ahead`,
@@ -35,7 +41,7 @@ export function limitWarning(http, money, lot) {
  * @param {number} paddle
  * @returns {Promise<Registration | undefined>}
  */
-async function holder(http, sale, paddle) {
+export async function holder(http, sale, paddle) {
   for (let next = ""; next !== null;) {
     const page = await http.page(path`/v1/sales/${sale}/bidders`, next, 1000, `search=${paddle}`);
     const found = page.bidders.find((/** @type {Registration} */ each) => each.paddle === paddle);

@@ -3,7 +3,7 @@ import { sayHowItClosed } from "./closed-lots.js";
 import { Correction } from "./correction.js";
 import { ask, explain, field, h } from "./dom.js";
 import { amountCells, debt } from "./invoice.js";
-import { limitWarning } from "./limits.js";
+import { holder, limitWarning } from "./limits.js";
 import { isOvertaken } from "./revisions.js";
 import { count, lotNumber, whole } from "./words.js";
 
@@ -167,10 +167,19 @@ export class LotActions {
       if (last.tax_stated ?? !last.tax) kept.set(tax, this.#money.plain(last.tax));
     }
     const stated = [...kept.keys()];
-    const isAnother = () => paddle.value && paddle.valueAsNumber !== owed?.paddle;
-    const fill = () => kept.forEach((figure, box) => (box.value = isAnother() ? "" : figure));
+    const fill = (sameBuyer = paddle.valueAsNumber === owed?.paddle) =>
+      kept.forEach((figure, box) => (box.value = sameBuyer || !paddle.value ? figure : ""));
+    // Paddles may have changed hands since the sale.
+    const fillForHolder = async () => {
+      const typed = paddle.valueAsNumber;
+      if (!typed || !kept.size) return;
+      const found = await holder(this.#http, lot.sale, typed);
+      if (typed === paddle.valueAsNumber) fill(found?.bidder === owed?.buyer);
+    };
     for (const box of kept.keys()) box.addEventListener("input", () => kept.delete(box));
-    paddle.addEventListener("input", fill);
+    paddle.addEventListener("input", () => fill());
+    // Confirming asks again, and shows any failure.
+    paddle.addEventListener("change", () => fillForHolder().catch(() => {}));
     fill();
     const [sold, charged, taxed] = owed ? amountCells(owed, this.#money) : [];
     const fields = [
@@ -188,13 +197,16 @@ export class LotActions {
       field("Premium", premium),
       field("Tax", tax, "Leave these two empty to charge what the buyer's terms give."),
     ];
-    this.#ask(lot, "adjustments", "Adjust", fields, () => ({
-      paddle: paddle.value ? paddle.valueAsNumber : undefined,
-      // The ledger works out the charges afresh only if it is given a buyer or a price.
-      hammer: amount(hammer) ?? (stated.some((box) => !box.value) ? owed?.hammer : undefined),
-      premium: amount(premium),
-      tax: amount(tax),
-    }));
+    this.#ask(lot, "adjustments", "Adjust", fields, async () => {
+      await fillForHolder();
+      return {
+        paddle: paddle.value ? paddle.valueAsNumber : undefined,
+        // The ledger works out the charges afresh only if it is given a buyer or a price.
+        hammer: amount(hammer) ?? (stated.some((box) => !box.value) ? owed?.hammer : undefined),
+        premium: amount(premium),
+        tax: amount(tax),
+      };
+    });
   }
 
   /** @param {LotEntry} lot */
@@ -248,7 +260,7 @@ export class LotActions {
    * @param {string} route
    * @param {string} verb
    * @param {HTMLElement[]} fields
-   * @param {(version: number) => Record<string, any>} read
+   * @param {(version: number) => Record<string, any> | Promise<Record<string, any>>} read
    */
   #ask(entry, route, verb, fields, read, turn = atOnce, why = "") {
     const warnOfLimit = limitWarning(this.#http, this.#money, entry);
@@ -266,16 +278,21 @@ export class LotActions {
         throw new Error(`${explain(error)} Cancel, and look at the lot again`, { cause: error });
       }
     };
+    /** @param {Record<string, any>} values */
+    const confirm = (values) => {
+      const body = { ...values, reason: reason.value };
+      const amount = values.opening ?? values.reserve ?? values.amount;
+      const what = amount === undefined ? verb : `${verb}, ${this.#money.each(amount, entry)}`;
+      return turn(what, () => send(body));
+    };
     return ask(
       `${verb}: lot ${lotNumber(entry)}`,
       [...fields, field("Reason", reason)],
       verb,
       () => {
+        // A queued command must take its turn at once.
         const values = read(entry.version);
-        const body = { ...values, reason: reason.value };
-        const amount = values.opening ?? values.reserve ?? values.amount;
-        const what = amount === undefined ? verb : `${verb}, ${this.#money.each(amount, entry)}`;
-        return turn(what, () => send(body));
+        return values instanceof Promise ? values.then(confirm) : confirm(values);
       },
     );
   }

@@ -29,6 +29,9 @@ final class Lead {
   /** The latest version and price at which this sign-in's bidder is known not to lead. */
   private @Nullable ObjectNode trailing;
 
+  /** Whether the lot has closed unsold. A standing still says that its highest bidder leads. */
+  private boolean passed;
+
   Lead(LotStream.Listener listener) {
     this.listener = listener;
   }
@@ -52,6 +55,7 @@ final class Lead {
   }
 
   void takeState(LotState state) {
+    passed &= !state.status().equals("open");
     if (trailing != null) {
       trailing.put("version", state.version()).put("price", state.price());
       reportUnseenLead();
@@ -64,7 +68,7 @@ final class Lead {
     boolean leads = standing.path("leads").asBoolean();
     trailing = leads ? null : standing.deepCopy();
     if (leads) {
-      leader = bidder;
+      leader = passed ? null : bidder;
       leadsHere = true;
     } else if (!bidder.equals(leader)) {
       leader = null;
@@ -84,6 +88,7 @@ final class Lead {
 
   /** The lot closed unsold, so a later sale of it outbids nobody. */
   void takePass(long version) {
+    passed = true;
     leader = null;
     toldOutbid = version;
   }

@@ -12,6 +12,8 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a bidder is told of a lead that is lost, across connections, receipts and sign-ins. */
 class LotStreamLeadTest extends LotStreamFixture {
@@ -62,11 +64,15 @@ class LotStreamLeadTest extends LotStreamFixture {
     }
   }
 
-  @Test
-  void aLeadThatEndedInAPassIsNotLostAgainToAnAfterSale() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeadThatEndedInAPassIsNotLostAgainToAnAfterSale(boolean signsInAgain) throws Exception {
     send(first, standing(2, true));
     send(first, json("{'type':'leading','sale':'s','lot':'1','version':2}"));
     send(first, json("{'type':'passed','sale':'s','lot':'1','version':3}"));
+    if (signsInAgain) {
+      send(first, standing(3, true));
+    }
     send(first, json("{'type':'reconnect'}"));
     first.getInputStream().readAllBytes();
     try (Socket second = upgrade(acceptAfter(Backoff.DEFAULT.first()))) {
