@@ -105,8 +105,8 @@ public final class Commands {
     drafts = new Drafts(workingSet, timers, catalogue, views);
     watchLists = new WatchLists(workingSet);
     endOfSale = new EndOfSale(workingSet, settlements);
-    clerk = new Clerk(workingSet, bidding, registry, settlements, views);
     corrections = new Corrections(workingSet, bidding, catalogue, registry, settlements, views);
+    clerk = new Clerk(workingSet, bidding, registry, settlements, views, corrections);
     releases = new Releases(workingSet, timers, settlements);
     adjustments = new Adjustments(workingSet, registry, settlements);
   }

@@ -27,19 +27,22 @@ public final class Clerk {
   private final Registry registry;
   private final Settlements settlements;
   private final Views views;
+  private final Corrections corrections;
 
   public Clerk(
       WorkingSet workingSet,
       Bidding bidding,
       Registry registry,
       Settlements settlements,
-      Views views) {
+      Views views,
+      Corrections corrections) {
     this.workingSet = workingSet;
     this.bidding = bidding;
     eligibility = new Eligibility(workingSet);
     this.registry = registry;
     this.settlements = settlements;
     this.views = views;
+    this.corrections = corrections;
   }
 
   public Result act(Sale sale, Lot lot, Command command) {
@@ -56,6 +59,11 @@ public final class Clerk {
       }
     }
     var refusal = check(sale, lot, rostrum);
+    if (refusal == null
+        && rostrum.getAction() == Rostrum.Action.REOPEN
+        && lot.state.getReplaysAtReopening()) {
+      return corrections.reoffer(sale, lot, command);
+    }
     if (refusal == null) {
       if (admits && bidder != null) {
         registry.admitIfOpen(sale, bidder);

@@ -77,7 +77,7 @@ public final class Corrections {
    * If this leaves the sale striking, the result is empty, and {@link #carryOn} gives the real one.
    */
   public Result reoffer(Sale sale, Lot lot, Command command) {
-    Reoffer reoffer = command.getReoffer();
+    Reoffer reoffer = Replay.askedBy(command);
     Rules rules = workingSet.shard.rules();
     Refusal.Builder refusal;
     if (lot.isCancelled()
@@ -202,7 +202,7 @@ public final class Corrections {
 
   /** Voids a lot unless it has closed, and returns the one that takes its place. */
   private Lot replace(Sale sale, Lot lot, LotSpec spec, Command command) {
-    Reoffer reoffer = command.getReoffer();
+    Reoffer reoffer = Replay.askedBy(command);
     var record = Lot.blank(sale).setReofferOf(lot.id());
     if (reoffer.getNewLot().isEmpty()) {
       String number = lot.state.getNumber();

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class Replay {
   private static final int MAX_LISTED = 100;
   private static final int PARTS_READ_A_STEP = 3;
+  private static final int BIDS_A_STEP_AT_A_REOPENING = 500;
   private static final String STRUCK = "struck";
   private static final String WRONG_PADDLE = "wrong_paddle";
 
@@ -48,6 +49,7 @@ final class Replay {
   private final Sale sale;
   private final Lot old;
   private final Command command;
+  private final Reoffer reoffer;
   private final int step;
   private final StrikeRecord.Builder progress;
   private final Set<Long> struck;
@@ -62,6 +64,11 @@ final class Replay {
 
   /** Those of the ceilings that staff set. The rest were set for a bidder, and not for a bid. */
   private final Map<String, Long> lowered = new TreeMap<>();
+
+  /**
+   * Those bidders whose lowered maximum has been read, so that any more of theirs came before it.
+   */
+  private final Set<String> pastLoweredBid = new HashSet<>();
 
   /** The part in hand of the old lot's bids and asks, newest first. */
   private final List<Event> moves = new ArrayList<>();
@@ -84,7 +91,7 @@ final class Replay {
     this.old = old;
     this.command = command;
     this.progress = progress;
-    Reoffer reoffer = command.getReoffer();
+    reoffer = askedBy(command);
     step =
         reoffer.getBidsAStep() == 0
             ? Moves.MAX_READ
@@ -95,7 +102,12 @@ final class Replay {
       rightBidders.put(reoffer.getPaddles(i).getSequence(), progress.getRightBidders(i));
     }
     progress.getCeilingsList().forEach(cut -> ceilings.put(cut.getBidder(), cut.getAmount()));
-    progress.getLoweredList().forEach(cut -> lowered.put(cut.getBidder(), cut.getAmount()));
+    for (Event lowering : progress.getLoweredList()) {
+      lowered.put(lowering.getBidder(), lowering.getAmount());
+      if (lowering.getLeading()) {
+        pastLoweredBid.add(lowering.getBidder());
+      }
+    }
     String buyer = old.state.getSettlement().getBuyer();
     formerBuyers.add(buyer);
     for (Adjustment adjustment : old.state.getAdjustmentsList()) {
@@ -109,22 +121,34 @@ final class Replay {
     formerBuyers.remove("");
   }
 
+  /** A reopening asks for all of its lot's bids as they are. */
+  static Reoffer askedBy(Command command) {
+    return command.hasRostrum()
+        ? Reoffer.newBuilder()
+            .setLot(command.getRostrum().getLot())
+            .setCarryBids(true)
+            .setBidsAStep(BIDS_A_STEP_AT_A_REOPENING)
+            .build()
+        : command.getReoffer();
+  }
+
   /** Reads the bids and checks what the command says of them. It changes nothing in the sale. */
   Refusal.@Nullable Builder prepare(Registry registry) {
-    Reoffer reoffer = command.getReoffer();
     if (!reoffer.getCarryBids()) {
       return reoffer.getStrikeCount() + reoffer.getPaddlesCount() == 0
           ? null
           : Code.INVALID.refusal("strike and paddles need carry_bids");
     }
-    progress.setWasHammered(old.is(LotStatus.HAMMERED)).setNext(Moves.newest(old));
+    progress
+        .setWasHammered(old.is(LotStatus.HAMMERED) && !command.hasRostrum())
+        .setNext(Moves.newest(old));
     if (progress.getReplaysTheRoom()) {
       boolean sameOpening =
           reoffer.getOpening() == 0 || reoffer.getOpening() == old.state.getOpening();
+      boolean renames = reoffer.getPaddlesCount() > 0 || command.hasRostrum();
       progress
           .setOldAsk(old.state.getOpening())
-          .setOnlyRenames(
-              struck.isEmpty() && reoffer.getPaddlesCount() > 0 && sameOpening && !old.isClosed());
+          .setOnlyRenames(struck.isEmpty() && renames && sameOpening && !old.isClosed());
     }
     MaximumCut cut = makesLeaderAct() ? new Eligibility(workingSet).dueCut(sale, old) : null;
     if (cut != null) {
@@ -154,10 +178,8 @@ final class Replay {
       if (bidder == null) {
         return Code.noSuchBidder().getRefusal().toBuilder();
       }
-      long held =
-          bidder.id.equals(old.state.getLeader()) && !old.isClosed() ? old.state.getMaximum() : 0;
       long amount = keepsHammer() ? bid.getAmount() : uncut(bid);
-      var barred = new Eligibility(workingSet).checkNew(sale, old, bidder, amount - held);
+      var barred = new Eligibility(workingSet).checkNew(sale, old, bidder, amount - held(bidder));
       if (barred != null) {
         return barred;
       }
@@ -166,15 +188,64 @@ final class Replay {
       }
       progress.addRightBidders(bidder.id);
     }
+    long oldestMoved =
+        rightBidders.keySet().stream()
+            .map(bySequence::get)
+            .filter(
+                bid -> bid.getKind() == BidKind.MAX && !rightBidder(bid).equals(bid.getBidder()))
+            .mapToLong(Event::getSequence)
+            .min()
+            .orElse(0);
+    return oldestMoved != 0 && progress.getReplaysTheRoom() ? checkLowerings(oldestMoved) : null;
+  }
+
+  private String rightBidder(Event bid) {
+    return rightBidders.getOrDefault(bid.getSequence(), bid.getBidder());
+  }
+
+  /**
+   * Refuses to part a maximum from the raise with which it was lowered. Either of the two bidders
+   * may have asked for that.
+   */
+  private Refusal.@Nullable Builder checkLowerings(long oldest) {
+    var reader = new Replay(workingSet, bidding, sale, old, command, progress.clone());
+    long unread =
+        Moves.walk(
+            workingSet.history.of(sale, old),
+            Moves.newest(old),
+            Moves.MAX_READ,
+            move -> reader.gather(move) && move.getSequence() > oldest);
+    String remedy = "; strike it, and enter the right bidder's maximum";
+    if (unread != 0) {
+      return Code.TOO_LARGE.refusal(
+          "a maximum is over " + Moves.MAX_READ + " bids back, too far to check" + remedy);
+    }
+    // By bidder: to whom their later bids go.
+    Map<String, Set<String>> later = new HashMap<>();
+    for (Event bid : reader.moves) {
+      String right = rightBidder(bid);
+      Set<String> heirs = later.computeIfAbsent(bid.getBidder(), _ -> new HashSet<>());
+      if (bid.getLoweredWithRaise()
+          && !right.equals(bid.getBidder())
+          && !heirs.equals(Set.of(right))) {
+        return Code.LOT_CONFLICT.refusal(
+            "bid %s was lowered along with a later raise, which either bidder may have asked for%s"
+                .formatted(Long.toUnsignedString(bid.getSequence()), remedy));
+      }
+      heirs.add(right);
+    }
     return null;
   }
 
   /** The leader has yet to answer a bid that is taken from them, or that is freed of a cut. */
   boolean makesLeaderAct() {
+    if (command.hasRostrum()) {
+      return true;
+    }
     Timeline timeline = workingSet.history.of(sale, old);
     return progress.getOnlyRenames()
         && !keepsHammer()
-        && command.getReoffer().getPaddlesList().stream()
+        && reoffer.getPaddlesList().stream()
             .map(paddle -> timeline.find(paddle.getSequence()))
             .anyMatch(
                 bid ->
@@ -201,7 +272,13 @@ final class Replay {
       ceilings.forEach(
           (id, amount) -> progress.addCeilingsBuilder().setBidder(id).setAmount(amount));
       progress.clearLowered();
-      lowered.forEach((id, amount) -> progress.addLoweredBuilder().setBidder(id).setAmount(amount));
+      lowered.forEach(
+          (id, amount) ->
+              progress
+                  .addLoweredBuilder()
+                  .setBidder(id)
+                  .setAmount(amount)
+                  .setLeading(pastLoweredBid.contains(id)));
       return null;
     }
     if (progress.getParts() > 0) {
@@ -278,8 +355,9 @@ final class Replay {
       case MAXIMUM_CUT -> ceilings.merge(move.getBidder(), move.getAmount(), Math::min);
       case MAXIMUM_LOWERED -> {
         ceilings.merge(move.getBidder(), move.getAmount(), Math::min);
-        if (progress.getReplaysTheRoom()) {
-          lowered.merge(move.getBidder(), move.getAmount(), Math::min);
+        if (progress.getReplaysTheRoom()
+            && lowered.merge(move.getBidder(), move.getAmount(), Math::min) == move.getAmount()) {
+          pastLoweredBid.remove(move.getBidder());
         }
       }
       case BID_ACCEPTED -> {
@@ -287,6 +365,9 @@ final class Replay {
           progress.setOldLeadingBid(move.getSequence());
         }
         moves.add(bounded(move));
+        if (move.getLeading() && lowered.containsKey(move.getBidder())) {
+          pastLoweredBid.add(move.getBidder());
+        }
       }
       case ASK_SET -> moves.add(move);
       // It is not replayed, but may have raised the price, and so the ask that the next bid met.
@@ -303,11 +384,41 @@ final class Replay {
   private Event bounded(Event bid) {
     long uncut = Math.min(uncut(bid), lowered.getOrDefault(bid.getBidder(), Long.MAX_VALUE));
     long cut = Math.min(bid.getAmount(), ceilings.getOrDefault(bid.getBidder(), Long.MAX_VALUE));
-    long amount = escapesCuts(bid) ? uncut : cut;
+    // A cut that was made for the wrong paddle does not bind the right one, if bidding goes on.
+    boolean corrected = isCorrected(bid);
+    long amount = cut;
+    if (!keepsHammer() && corrected) {
+      amount = uncut;
+    } else if (!keepsHammer() && bid.getAwaitsReopening()) {
+      amount = Math.max(cut, affordable(bid.getBidder(), uncut));
+    }
     long kept = amount < uncut && progress.getReplaysTheRoom() ? uncut : 0;
-    return amount == bid.getAmount() && kept == bid.getUncutAmount()
+    boolean awaits = keepsHammer() && kept != 0 && (corrected || bid.getAwaitsReopening());
+    boolean withRaise =
+        uncut < uncut(bid) ? pastLoweredBid.contains(bid.getBidder()) : bid.getLoweredWithRaise();
+    return amount == bid.getAmount() && bid.getUncutAmount() == 0
         ? bid
-        : bid.toBuilder().setAmount(amount).setUncutAmount(kept).build();
+        : bid.toBuilder()
+            .setAmount(amount)
+            .setUncutAmount(kept)
+            .setAwaitsReopening(awaits)
+            .setLoweredWithRaise(withRaise)
+            .build();
+  }
+
+  /** As much of this amount as the bidder may bid now. */
+  private long affordable(String id, long amount) {
+    Bidder bidder = workingSet.bidder(sale, id);
+    long room = Eligibility.room(sale, old, bidder, held(bidder));
+    if (room <= 0 || new Eligibility(workingSet).check(sale, old, bidder, -held(bidder)) != null) {
+      return 0;
+    }
+    return room >= amount ? amount : sale.increments().floor(room);
+  }
+
+  /** What the old lot still counts against the bidder's limit. */
+  private long held(Bidder bidder) {
+    return bidder.id.equals(old.state.getLeader()) && !old.isClosed() ? old.state.getMaximum() : 0;
   }
 
   private static long uncut(Event bid) {
@@ -330,11 +441,9 @@ final class Replay {
     }
   }
 
-  /** A cut that was made for the wrong paddle does not bind the right one, if bidding goes on. */
-  private boolean escapesCuts(Event bid) {
+  private boolean isCorrected(Event bid) {
     return progress.getReplaysTheRoom()
-        && !keepsHammer()
-        && command.getReoffer().getPaddlesList().stream()
+        && reoffer.getPaddlesList().stream()
             .anyMatch(paddle -> paddle.getSequence() == bid.getSequence());
   }
 
@@ -399,6 +508,9 @@ final class Replay {
     var placed = bid.clone().setBidder(bidder == null ? "" : bidder.id);
     Refusal.Builder refusal = null;
     if (progress.getOnlyRenames()) {
+      if (keepsHammer() && (placed.getAwaitsReopening() || wouldPassHammer(lot, placed))) {
+        lot.state.setReplaysAtReopening(true);
+      }
       bidding.repeat(sale, lot, bidder, placed, keepsHammer() ? old.state.getPrice() : 0);
     } else {
       soften(lot, placed);
@@ -413,6 +525,15 @@ final class Replay {
     } else {
       list(lot, bid.setBidder(placed.getBidder()), refusal.getCode());
     }
+  }
+
+  private boolean wouldPassHammer(Lot lot, Event.Builder bid) {
+    long hammer = old.state.getPrice();
+    long maximum = lot.state.getMaximum();
+    return lot.hasBids()
+        && !bid.getBidder().equals(lot.state.getLeader())
+        && Math.max(maximum, bid.getAmount()) > hammer
+        && sale.increments().next(Math.min(maximum, bid.getAmount())) > hammer;
   }
 
   /** If so, the slip may have been in the ask. An exact bid above it has a figure of its own. */

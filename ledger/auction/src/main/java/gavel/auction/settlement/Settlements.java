@@ -145,7 +145,8 @@ public final class Settlements {
                       && it.getBuyer().equals(made.getBuyer())
                       && it.getAmounts().equals(made.getAmounts()));
     }
-    boolean closedIt = first.getLot().hasSettlement() || (command.hasReoffer() && first.hasLot());
+    boolean reoffered = first.hasLot() && !first.getLot().getView().getLot().equals(id);
+    boolean closedIt = first.getLot().hasSettlement() || reoffered;
     return closedIt && lot.state.getOverruled();
   }
 

@@ -103,8 +103,8 @@ class CorrectionsPropertyTest {
       } else if (choice < 7 && !model.bids.isEmpty()) {
         correctPaddle();
       } else if (hammered && choice < 11) {
-        clerk(REOPEN, "");
-        model.reopen();
+        id = clerk(REOPEN, "").getLot().getView().getLot();
+        model = model.reopened();
       } else if (hammered) {
         confirm();
       } else if (choice < 18) {
@@ -273,9 +273,9 @@ class CorrectionsPropertyTest {
       return BIDDERS.get(random.nextInt(BIDDERS.size()));
     }
 
-    private void clerk(Rostrum.Action action, String bidder) {
+    private Result clerk(Rostrum.Action action, String bidder) {
       story.add(action + " " + bidder);
-      accepted(act(Rostrum.newBuilder().setAction(action).setBidder(bidder)));
+      return accepted(act(Rostrum.newBuilder().setAction(action).setBidder(bidder)));
     }
 
     private Result act(Rostrum.Builder step) {

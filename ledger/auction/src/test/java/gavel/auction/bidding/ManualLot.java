@@ -56,6 +56,9 @@ final class ManualLot {
   String leader = "";
   int leading = -1;
 
+  /** The bids that kept a cut when they were corrected under the hammer. */
+  private final Set<Integer> stillCut = new TreeSet<>();
+
   /** Those whose bids a second offer drops. */
   final Set<String> formerBuyers = new TreeSet<>();
 
@@ -138,9 +141,30 @@ final class ManualLot {
     leader = leader.isEmpty() ? named : leader;
   }
 
-  void reopen() {
+  /** Whatever the hammer held back now acts. */
+  ManualLot reopened() {
+    if (!stillCut.isEmpty() || unhammered().price > price) {
+      checkMaximum();
+      return unhammered();
+    }
     status = LotStatus.OPEN;
     leader = leadingBid().bidder();
+    return this;
+  }
+
+  private ManualLot unhammered() {
+    var next = new ManualLot(reserve, limits);
+    for (int i = 0; i < bids.size(); i++) {
+      next.place(freed(i), bids.get(i).price(), Long.MAX_VALUE);
+    }
+    return next;
+  }
+
+  private Bid freed(int index) {
+    Bid bid = bids.get(index).bid();
+    return stillCut.contains(index)
+        ? bid.of(bid.bidder(), Math.clamp(limit(bid.bidder()), bid.amount(), bid.uncut()))
+        : bid;
   }
 
   Bid leadingBid() {
@@ -152,7 +176,7 @@ final class ManualLot {
     var next = new ManualLot(reserve, limits);
     boolean slipped = false;
     for (int i = 0; i < bids.size(); i++) {
-      Bid bid = bids.get(i).bid();
+      Bid bid = freed(i);
       if (i == struck || formerBuyers.contains(i == leading ? leader : bid.bidder())) {
         slipped = true;
         continue;
@@ -209,6 +233,10 @@ final class ManualLot {
     }
     if (hammered) {
       next.hammer(leader);
+      next.stillCut.addAll(stillCut);
+      if (slip.amount() < slip.uncut()) {
+        next.stillCut.add(wrong);
+      }
     }
     return next;
   }

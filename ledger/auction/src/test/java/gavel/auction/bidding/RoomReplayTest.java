@@ -27,7 +27,6 @@ import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -165,25 +164,62 @@ class RoomReplayTest {
 
   @Test
   void noCorrectionGivesABidderBackAMaximumThatWasLowered() {
-    correct(slipUnderALoweredRaise(), 12);
+    long slip = commission(11, 900);
+    lowerTo(300);
+    correct(slip, 12);
     correctAgain("p12", 11);
     assertThat(room.max("p13", "1-R-R", 500).getReceipt().getLeading()).isTrue();
   }
 
-  /** An open bug: p12 asked for no lowering, and should lead at 420. */
   @Test
-  @Tag("known-limit")
-  void aLoweringOfTheWrongBiddersOwnRaiseBindsTheCorrectedBid() {
-    long slip = slipUnderALoweredRaise();
+  void norOneThatWasLoweredWithItsRaise() {
+    correct(slipUnderALoweredRaise(), 11);
+    assertThat(room.max("p13", "1-R", 500).getReceipt().getLeading()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMaximumIsNotPartedFromTheRaiseWithWhichItWasLowered(boolean carriedFirst) {
+    long other = hand(14, 100);
+    slipUnderALoweredRaise();
     accepted(room.max("p13", "1", 400));
-    assertThat(correct(slip, 12)).isEqualTo("OPEN p13 320");
+    if (carriedFirst) {
+      strike(other);
+    }
+    String lot = carriedFirst ? "1-R" : "1";
+    var slip = room.history(lot).stream().filter(it -> it.getBidder().equals("p11")).findFirst();
+    long sequence = slip.orElseThrow().getSequence();
+    var reoffer = Reoffer.newBuilder().setLot(lot).setCarryBids(true).setBidsAStep(bidsAStep);
+    reoffer.addPaddlesBuilder().setSequence(sequence).setPaddle(12);
+    assertThat(room.send(room.staff().setReoffer(reoffer)).getRefusal().getDetail())
+        .contains("lowered along with a later raise", "strike it");
+    assertThat(standing(lot)).isEqualTo("OPEN p13 320");
+
+    replay(lot, Reoffer.newBuilder().addStrike(sequence));
+    accepted(room.max("p12", lot + "-R", 900));
+    assertThat(standing(lot + "-R")).isEqualTo("OPEN p12 420");
+  }
+
+  @Test
+  void aMaximumAndItsLoweredRaiseMayBeCorrectedTogether() {
+    var both = Reoffer.newBuilder();
+    both.addPaddlesBuilder().setSequence(commission(11, 900)).setPaddle(12);
+    both.addPaddlesBuilder().setSequence(commission(11, 1000)).setPaddle(12);
+    lowerTo(300);
+    assertThat(replay(both)).isEqualTo("OPEN p12 100");
+    accepted(room.max("p13", "1-R", 500));
+    assertThat(standing()).isEqualTo("OPEN p13 320");
+  }
+
+  private void lowerTo(long pounds) {
+    var lower = LowerMaximum.newBuilder().setLot("1").setAmount(pounds(pounds));
+    accepted(room.send(room.staff().setLowerMaximum(lower)));
   }
 
   private long slipUnderALoweredRaise() {
     long slip = commission(11, 900);
     accepted(room.max("p11", "1", 1000));
-    var lower = LowerMaximum.newBuilder().setLot("1").setAmount(pounds(300));
-    accepted(room.send(room.staff().setLowerMaximum(lower)));
+    lowerTo(300);
     return slip;
   }
 
@@ -238,26 +274,48 @@ class RoomReplayTest {
     assertThat(strike(slip)).isEqualTo(standing);
   }
 
-  /** An open bug: p12's 500 should take the price to 550. */
-  @Test
-  @Tag("known-limit")
-  void aMaximumThatWasCorrectedUnderTheHammerStillDoesNotActAtAReopening() {
-    long slip = commission(11, 500);
-    accepted(room.max("p11", "1", 800));
-    clerk("1", act(HAMMER, 0));
-    correct(slip, 12);
-    clerk("1-R", act(REOPEN, 0));
-    assertThat(standing()).isEqualTo("OPEN p11 100");
+  private String reopen(String lot) {
+    var reopen = act(REOPEN, 0).setLot(lot).setVersion(room.view(lot).getVersion());
+    Command.Builder command = room.staff().setRostrum(reopen);
+    room.send(command);
+    room.closeDue();
+    String id = accepted(room.send(command)).getLot().getView().getLot();
+    assertThat(room.view("").getLot()).isEqualTo(id);
+    return id + " " + standing(id);
   }
 
-  @Test
-  void aMaximumThatWasCorrectedUnderTheHammerActsOnceItIsCorrectedAfterAReopening() {
+  @ParameterizedTest
+  @CsvSource({"900,1-R-R OPEN p11 550", "250,1-R-R OPEN p12 260"})
+  void aMaximumThatWasCorrectedUnderTheHammerActsAtAReopening(long leadersLimit, String standing) {
     long slip = commission(11, 500);
     accepted(room.max("p11", "1", 800));
     clerk("1", act(HAMMER, 0));
     assertThat(correct(slip, 12)).isEqualTo("HAMMERED p11 100");
-    clerk("1-R", act(REOPEN, 0));
-    assertThat(correctAgain("p12", 12)).isEqualTo("OPEN p11 550");
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(leadersLimit))));
+    assertThat(reopen("1-R")).isEqualTo(standing);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900,1-R-R-R OPEN p12 320", "260,1-R-R-R OPEN p13 280"})
+  void aReopeningFreesItOfTheWrongBiddersCutAsFarAsTheRightOneMayBid(long limit, String standing) {
+    hand(14, 100);
+    long slip = commission(11, 900);
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(200))));
+    accepted(room.max("p13", "1", 300));
+    clerk("1", act(HAMMER, 0));
+    correct(slip, 12);
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p12").setLimit(pounds(limit))));
+    assertThat(correctAgain("p14", 13)).isEqualTo("HAMMERED p13 220");
+    assertThat(reopen("1-R-R")).isEqualTo(standing);
+  }
+
+  @Test
+  void aReopeningKeepsItsLotIfTheHammerHeldNothingBack() {
+    long slip = commission(11, 500);
+    hand(13, 200);
+    clerk("1", act(HAMMER, 0));
+    correct(slip, 12);
+    assertThat(reopen("1-R")).isEqualTo("1-R OPEN p12 220");
   }
 
   @Test
@@ -271,7 +329,7 @@ class RoomReplayTest {
     bidsAStep = Moves.A_STEP;
     assertThat(correct(slip, 12)).isEqualTo("HAMMERED p12 160");
     clerk("1-R", act(REOPEN, 0));
-    assertThat(room.max("p14", "1-R", 220).getReceipt().getLeading()).isTrue();
+    assertThat(room.max("p14", "1-R-R", 220).getReceipt().getLeading()).isTrue();
   }
 
   @Test
