@@ -9,12 +9,15 @@
 **Fix.** A carried bid keeps its uncut amount, which no route shows. A correction restores that, and checks the right bidder's limit against it.
 Following `carried_from` back through the earlier lots would need no field, but would have to find each lot's lowerings again.
 
-**Still open.** Lowering the wrong bidder's own later raise also binds the corrected bid, so the right bidder bids too little.
-A fix was built and undone. It freed the bids before an online raise, which is surely its bidder's own. A separately run test moved such a bid to another paddle and back, and the client bought above the maximum that he had had lowered.
-That is the worse fault. A whole fix would have each carried bid remember for whom it was lowered, and still could not judge a raise that staff entered, which may have the wrong paddle too.
+**A lowering did the same.** A lowering of the wrong bidder's own later raise also bound the corrected bid, so the right bidder bid too little.
+A first fix was built and undone. It freed the bids before an online raise, which is surely its bidder's own. A separately run test moved such a bid to another paddle and back, and the client bought above the maximum that he had had lowered.
 
-**Cost.** A few bytes in a carried bid that was cut. A cut that 0.5.0 carried over has no original.
+Gavel cannot know which of the two asked for the lowering, and a raise that staff entered may have the wrong paddle too.
+So it refuses to part a maximum from the raise with which it was lowered, and tells staff to strike it and enter the right one. The two may be corrected together. A carried bid remembers that it was lowered so.
 
-**Tests.** Four in `RoomReplayTest`, from `aLaterCorrectionStillFreesABidOfTheWrongBiddersCut` on.
+**Cost.** A few bytes in a carried bid that was cut. A cut that 0.5.0 carried over has no original, and a lowering that it carried over is not noticed.
+A maximum that is entered again loses its place in a tie. Correcting a maximum reads the later bids in one entry, and is refused in the same way if there are over 25,000.
+
+**Tests.** Those in `RoomReplayTest`, from `aLaterCorrectionStillFreesABidOfTheWrongBiddersCut` to `aMaximumAndItsLoweredRaiseMayBeCorrectedTogether`.
 `CorrectionsPropertyTest` missed it because its model had no limits, and no maximum that staff could correct. It has both now, fails without the fix, and compares every carried amount.
 Long runs showed two faults in the model itself, each once in over 2,000 sales: it could raise a hand above what it had bid, and under a hammer gave a tie to the earlier bid.

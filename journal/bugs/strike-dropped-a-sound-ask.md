@@ -9,12 +9,9 @@
 **Fix.** From format 5, an exact bid above the ask leaves it standing.
 A struck bid at the ask still takes it along. A mistyped ask that was taken, and a sound one with a bid that nobody made, leave the same history. The lower price overcharges nobody, and the lot is open for a new ask.
 
-**Two leads of the same test are the rules as written.** A strike can raise a price, because an online bid that answered the slip comes back as a maximum.
-And a maximum that is corrected under the hammer does not act at a reopening, which replays nothing. Correcting it again does that, as the manual now says.
+**One lead of the same test is the rules as written.** A strike can raise a price, because an online bid that answered the slip comes back as a maximum.
+Another was [a bug of its own](corrected-maximum-idle-after-reopening.md).
 
 **Cost.** None.
 
 **Tests.** `RoomReplayTest.anAskGoesWithAStruckBidThatTookItButNotWithOneThatJumpedIt` and the next.
-
-**Still open.** `RoomReplayTest.aMaximumThatWasCorrectedUnderTheHammerStillDoesNotActAtAReopening` pins the second lead. Two fixes were weighed, and neither was built.
-A replay at the reopening would change the lot's id under a program that goes on with the old one. Placing the maximum again would put it in the history twice, so that a strike of one copy left the other.

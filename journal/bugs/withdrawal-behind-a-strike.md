@@ -20,10 +20,14 @@ That passed the first script, but a second tester's failed nine times in nine, f
 | The owner keeps two batches of closes in flight. The one after the strike's last step was ahead of the command | That batch passes the sale over |
 | For a save or a re-offer, the gateway first reads the sale's time zone. That read waited for the strike, so the command held no close | It asks as a list of sales does, which never waits |
 
-A file is not covered. Strike or no strike, it takes effect only once all of it has been checked, and is refused whole if a lot that it changes has ended by then.
+A catalogue file takes several entries, and takes effect only at the last, so it cannot count from its arrival. It gets back the time that it waited instead.
+While the rest is checked, its sale's closes and late bids run that far behind, and its rows are judged by the same clock. Holding them until the file was done would let a dead gateway stop closes for 10 s.
 
 **Cost.** After a strike for which something waited, its sale's next closes take one more entry.
+If that was a catalogue, they can be as late as its wait was long until it has been checked. Meanwhile the owner logs the due closes and late bids over and over.
 
-**Tests.** `LongStrikeTest.aCommandThatWaitsPastItsLotsEndCountsFromWhenItCame`, `aSaveThatWaitedDoesNotMakeTheNextOneLate` and `noBidIsToldOfAnEndThatThenMoves`, and `BehindAStrikeApiTest`.
+**Still open.** `LongStrikeTest.aLateBidThatIsRefusedJustAfterAStrikeStillDefeatsASaveThatWaited` pins both ways in which a late bid gets ahead.
+
+**Tests.** `LongStrikeTest.aCommandThatWaitsPastItsLotsEndCountsFromWhenItCame`, `aSaveThatWaitedDoesNotMakeTheNextOneLate`, `noBidIsToldOfAnEndThatThenMoves` and `aFileGetsBackTheTimeThatItWaited`, and `BehindAStrikeApiTest`.
 
 **A failed attempt.** The gateway first marked its query with a new field. That was of format 5, so until the last node was upgraded every save of a lot got `upgrading`. `RollingUpgradeIT` caught it, and the field is gone.

@@ -308,11 +308,17 @@ public final class Commands {
     if (role(command) != Role.BIDDER && !dryRun && answers.isOverAllowance(command)) {
       return Answers.OVER_ALLOWANCE;
     }
+    boolean savesLots = command.getImportStep().hasLots() && !dryRun;
+    if (savesLots) {
+      Strikes.noteStep(workingSet.shard, sale, readAt);
+    }
     // An import takes effect only once it is whole, and lots close meanwhile.
-    Result result =
-        command.hasImportStep()
-            ? run(sale, command, readAt)
-            : workingSet.shard.askedAt(readAt, () -> run(sale, command, readAt));
+    long asked = command.hasImportStep() ? workingSet.shard.now() - sale.importWaitedMs() : readAt;
+    Result result = workingSet.shard.askedAt(asked, () -> run(sale, command, readAt));
+    if (savesLots) {
+      // The first step has only now made the record.
+      Strikes.noteStep(workingSet.shard, sale, readAt);
+    }
     timers.reindex(sale);
     if (sale.isStriking()) {
       return Strikes.WAIT;

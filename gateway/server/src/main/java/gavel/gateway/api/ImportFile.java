@@ -49,8 +49,8 @@ final class ImportFile {
     }
   }
 
-  void start() {
-    call.withSale(sale -> offLane(() -> judge(sale)));
+  void start(SaleView sale) {
+    offLane(() -> judge(sale));
   }
 
   /** Returns what the lane is to do next. */

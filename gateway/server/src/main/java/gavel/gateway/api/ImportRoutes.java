@@ -14,11 +14,16 @@ final class ImportRoutes {
   private ImportRoutes() {}
 
   static void catalogue(ApiCall call) {
-    new ImportFile(call, Catalogue::read).start();
+    var file = new ImportFile(call, Catalogue::read);
+    if (call.request().flag("dry_run")) {
+      call.withSale(file::start);
+    } else {
+      call.withTerms(file::start);
+    }
   }
 
   static void bidders(ApiCall call) {
-    new ImportFile(call, BidderList::read).start();
+    call.withSale(new ImportFile(call, BidderList::read)::start);
   }
 
   static void progress(ApiCall call) {

@@ -40,6 +40,11 @@ class BehindAStrikeApiTest extends ApiFixture {
   }
 
   @Test
+  void soDoesACatalogueFile() {
+    reachedTheOwner(post(SALE + "/catalogue", admin, "Lot,Title,Opening\n2,Vase,100"));
+  }
+
+  @Test
   void soDoesAList() {
     reachedTheOwner(post(SALE + "/lots", admin, "[{'lot':'2'," + FIELDS + "}]"));
   }

@@ -37,6 +37,9 @@ public final class Strikes {
 
   /** Part-way through, the wrong bidder has the lot counted against their limit. */
   public static boolean holdUp(WorkingSet workingSet, Sale sale, BidRequest bid) {
+    if (sale.importWaitedMs() > 0 && awaitsAList(workingSet, sale, bid)) {
+      return true;
+    }
     if (!sale.isStriking()) {
       return workingSet.shard.now() - RELOG_MS < sale.state.getStrikeHeldThrough()
           && isPastAHeldEnd(workingSet, sale, bid, sale.state.getStrikeHeldThrough());
@@ -77,6 +80,22 @@ public final class Strikes {
       WorkingSet workingSet, Sale sale, BidRequest bid, long heldThrough) {
     Lot lot = workingSet.findLot(sale, bid.lot);
     return lot != null && !lot.isClosed() && lot.isOver(sale, Math.min(bid.readAt, heldThrough));
+  }
+
+  /** So may a list that waited, until it has had that time again. */
+  private static boolean awaitsAList(WorkingSet workingSet, Sale sale, BidRequest bid) {
+    return isPastAHeldEnd(workingSet, sale, bid, Long.MAX_VALUE)
+        && !isPastAHeldEnd(workingSet, sale, bid, workingSet.shard.now() - sale.importWaitedMs());
+  }
+
+  /** Call after a step of a list of lots that is to be saved. */
+  public static void noteStep(Shard shard, Sale sale, long readAt) {
+    if (sale.isStaging() && readAt < sale.state.getStrikeHeldThrough()) {
+      var list = sale.state.getImportBuilder();
+      // Several steps may have waited side by side.
+      long waited = shard.now() - Math.max(readAt, list.getWaitedUntil());
+      list.setWaitedMs(list.getWaitedMs() + waited).setWaitedUntil(shard.now());
+    }
   }
 
   /** Call for a bid that waits. It may have come in time, so no lot closes before it is judged. */

@@ -422,15 +422,18 @@ public final class Staging {
   /** Whether the time of a lot that the list creates or changes may be up. */
   private boolean isOverdue(Sale sale) {
     Import open = sale.state.getImport();
-    long now = workingSet.shard.now();
-    if (!open.hasFirstDue() || open.getFirstDue().getAt() > now || sale.isDraft()) {
+    if (!open.hasFirstDue() || sale.isDraft()) {
       return false;
     }
+    if (open.hasFirstNewEnd() && open.getFirstNewEnd() <= workingSet.shard.now()) {
+      return true;
+    }
+    long asked = workingSet.shard.askedAt();
     // A bid may have extended that lot. Any that has closed instead was checked again as it did.
-    return !workingSet.shard.rules().runsDuringImports()
-        || sale.state.hasOverdueThrough()
-        || Ends.earliest(sale) <= now
-        || (open.hasFirstNewEnd() && open.getFirstNewEnd() <= now);
+    return open.getFirstDue().getAt() <= asked
+        && (!workingSet.shard.rules().runsDuringImports()
+            || sale.state.hasOverdueThrough()
+            || Ends.earliest(sale) <= asked);
   }
 
   private static void keep(Sale sale, Problems problems) {

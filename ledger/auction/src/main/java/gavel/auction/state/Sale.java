@@ -152,6 +152,11 @@ public final class Sale extends Cached {
     return state.hasImport() && state.getImportOrBuilder().getPhase() == Import.Phase.STAGING;
   }
 
+  /** How far the sale's ends are held back, to give a list the time that strikes took from it. */
+  public long importWaitedMs() {
+    return isStaging() ? state.getImportOrBuilder().getWaitedMs() : 0;
+  }
+
   public boolean isInstalling() {
     return state.hasImport() && state.getImportOrBuilder().getPhase() == Import.Phase.INSTALLING;
   }

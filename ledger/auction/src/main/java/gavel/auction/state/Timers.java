@@ -121,7 +121,10 @@ public final class Timers {
               || isStopped(sale)
               || sale.isInstalling()
               || sale.isStriking();
-      long through = sale.isPaused() ? Math.min(cutoff, sale.state.getPausedAt()) : cutoff;
+      long through =
+          sale.isPaused()
+              ? Math.min(cutoff, sale.state.getPausedAt())
+              : cutoff - sale.importWaitedMs();
       left -= held ? 1 : Math.max(1, sweep(sale, through, left, close));
       if (installer.advance(sale) || longCommand.test(sale)) {
         left = 0;

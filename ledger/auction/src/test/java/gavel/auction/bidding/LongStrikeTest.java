@@ -14,16 +14,22 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.CountingStore;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.house.HouseDesk;
+import gavel.auction.state.Records;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.CatalogueFile;
+import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.FeedPage;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.Withdraw;
@@ -319,6 +325,83 @@ class LongStrikeTest {
       accepted(room.sendReadAt(end - 1, later));
       accepted(room.send(bid));
     }
+  }
+
+  private List<Command.Builder> fileThatEndsLot2At(long end) {
+    var file =
+        Saleroom.list(lot("2").setEndsAt(end))
+            .setFile(CatalogueFile.newBuilder().setOnEdits(OnEdits.REPLACE_EDITS));
+    return ImportSteps.of(room.staff().setPutLots(file).build()).stream()
+        .map(step -> Records.parse(step.toByteArray(), Command.parser()).toBuilder())
+        .toList();
+  }
+
+  /** That step comes half a second before this end of lot 2, and waits until a second after it. */
+  private void holdUp(List<Command.Builder> steps, int held, long end) {
+    room.open(
+        terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)),
+        lot("1"),
+        lot("2").setEndsAt(end));
+    bid(0, 3000);
+    room.runUntil(end - 500);
+    steps.subList(0, held).forEach(room::send);
+    room.send(strike());
+    assertThat(room.send(steps.get(held)).toByteString()).isEqualTo(Strikes.WAIT);
+    room.tickUntil(end + 1000);
+    finishStrike();
+    accepted(room.sendReadAt(end - 500, steps.get(held)));
+  }
+
+  private void closeAfter(long millis) {
+    room.tickUntil(room.now + millis);
+    room.entry(OwnerCommands.closeDue(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aFileGetsBackTheTimeThatItWaited(int held) {
+    long end = room.now + 10 * Saleroom.MINUTE;
+    List<Command.Builder> steps = fileThatEndsLot2At(end + Saleroom.MINUTE);
+    holdUp(steps, held, end);
+    var bid = room.bid("ada", "2", pounds(100), BidKind.EXACT);
+    for (Command.Builder step : steps.subList(held + 1, steps.size())) {
+      closeAfter(200);
+      assertThat(room.send(bid).toByteString()).isEqualTo(Strikes.WAIT);
+      accepted(room.send(step));
+    }
+    room.closeDue();
+    assertThat(room.end("2")).isEqualTo(end + Saleroom.MINUTE);
+    accepted(room.send(bid));
+  }
+
+  @Test
+  void andNoMoreThanThat() {
+    long end = room.now + 10 * Saleroom.MINUTE;
+    List<Command.Builder> steps = fileThatEndsLot2At(end + Saleroom.MINUTE);
+    holdUp(steps, 1, end);
+    closeAfter(499);
+    assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.OPEN);
+    closeAfter(1);
+    assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.PASSED);
+    assertThat(code(room.send(steps.getLast()))).isEqualTo("lot_conflict");
+  }
+
+  /** An open bug: the save came in time, so the bid should wait for it. */
+  @ParameterizedTest
+  @Tag("known-limit")
+  @ValueSource(booleans = {false, true})
+  void aLateBidThatIsRefusedJustAfterAStrikeStillDefeatsASaveThatWaited(boolean byAClerk) {
+    long end = strikeAtAnothersEnd();
+    var later = room.staff().setPutLot(lot("2").setEndsAt(end + Saleroom.MINUTE));
+    room.send(later);
+    room.tickUntil(end + 1);
+    finishStrike();
+    room.tickUntil(room.now + (byAClerk ? 0 : 250));
+    var forClient = ClientBid.newBuilder().setLot("2").setBidder("b7").setAmount(pounds(100));
+    Result late =
+        byAClerk ? room.send(room.staff().setClientBid(forClient)) : room.exact("ada", "2", 100);
+    assertThat(code(late)).isEqualTo("closed");
+    assertThat(code(room.sendReadAt(end - 1, later))).isEqualTo("lot_conflict");
   }
 
   @Test

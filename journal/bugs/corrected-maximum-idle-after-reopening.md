@@ -1,0 +1,15 @@
+# A maximum that was corrected under the hammer stayed idle
+
+**Found by** a separately run test of the rules, [as a lead](strike-dropped-a-sound-ask.md).
+
+**How it showed.** Ben's maximum of 500 was entered as Ada's, who had her own of 800. The lot was knocked down to her at 100, the paddle was corrected, and the clerk reopened the lot. It stood at 100, and not at 550.
+
+**Cause.** Under a hammer, a correction holds the price down and leaves the wrong bidder's cut in place. A reopening changed only the status.
+
+**Fix.** The correction notes on the lot whether the hammer held anything back, and on the bid whether it kept a cut. Only then does a reopening place the bids again, on a new lot.
+The leader's maximum is checked first, and a cut bid is freed as far as its right bidder may bid by then. A strike frees it likewise.
+Placing just that maximum again would keep the lot's id, but put the bid in the history twice, so that a strike of one copy left the other.
+
+**Cost.** Such a reopening answers with another lot's id. A rostrum action on the old one gets `closed`, with the new id. The history shows a void and carried bids, as for a strike, and no `reopened`.
+
+**Tests.** Three in `RoomReplayTest`, from `aMaximumThatWasCorrectedUnderTheHammerActsAtAReopening` on, and `CorrectionsPropertyTest`.
