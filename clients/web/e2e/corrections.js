@@ -72,6 +72,28 @@ export const CORRECTIONS = {
     assert.equal((await staff.get(`${sale.api}/lots/1-R/entry`)).leader, "ada");
   },
 
+  async "the console goes on after a reopening that lets a corrected maximum act"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "held-back");
+    const lot = `${sale.api}/lots/1`;
+    await staff.write("PUT", `${sale.api}/bidders/ada`, { paddle: 101 });
+    await staff.write("PUT", `${sale.api}/bidders/ben`, { paddle: 102 });
+    const slip = { source: "commission", paddle: 101, amount: 50_000, kind: "max" };
+    await staff.write("POST", `${lot}/bids`, slip);
+    const { sequence } = (await staff.get(`${lot}/history`)).events.at(-1);
+    await sale.bidUpTo("ada", 1, 800);
+    for (const action of ["open", "hammer"]) await sale.rostrum(1, action);
+    const paddles = [{ sequence, paddle: 102 }];
+    await staff.write("POST", `${lot}/reoffer`, { carry_bids: true, paddles });
+    const clerk = await sale.console();
+    await type(clerk, "r");
+    await sees(clerk, ".price", "£550");
+    await sees(clerk, ".log", "Reopened");
+    await sees(clerk, ".block h2", "Jug 1");
+    await type(clerk, "b");
+    await sees(clerk, ".price", "£650");
+  },
+
   async "a lot's number reaches it after a strike and a void"(world) {
     const { staff } = world.cluster;
     const sale = await liveSale(world, "same-number");
