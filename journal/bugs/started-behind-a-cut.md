@@ -17,3 +17,6 @@ On real processes, with packets dropped for 10 s after the start, the shards sto
 
 **What remains.** With more than three ledgers, a node that reaches some other ledger but not the fellow still gives up after 3 s, since waiting keeps it out of all its shards. `aNodeThatComesBackInReachOfTooFewFellowsWaitsForTheDead` shows that. Waiting shard by shard was not tried.
 [A cut before the stop](cut-before-a-stop.md) has no fix.
+
+**An attempt at the larger cluster, which was not kept.** The replica still became unproven after 3 s, so that no other shard waited, but a fellow's late word gave its proof back if it had taken no message or vouch since. The pinned case then passed on three seeds.
+It did not help a node that restarted again, or that was excused in no shard. It also gave Raft a second way to become proven, which the model lacks and whose three guards had no test. A mistake there would lose receipts, where today a rare double fault only waits for an operator.
