@@ -15,7 +15,7 @@ column out of place are refused.
 **Test.** `TwoReadingsTest.everyColumnThatIsLeftOutIsNamed`, `halfOfARangeOrOfTheImagesIsRefused`;
 `WrittenWorkbookTest.aHeadingMergedOverTwoColumnsOfDataIsRefused`.
 
-**Still open.** An empty First Name beside a Last Name shortens a stored name. A mark in the command would tell the sale, but would
+**Left at first.** An empty First Name beside a Last Name shortens a stored name. A mark in the command would tell the sale, but would
 change the digest of ordinary files, so that a retry across an upgrade was not recognised. Without one the sale cannot tell it from a
 correction.
-`ReimportApiTest.anEmptyFirstNameStillShortensAName` expects the failure.
+It was [fixed later](half-a-name-and-old-names.md).

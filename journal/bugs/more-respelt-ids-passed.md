@@ -12,6 +12,6 @@ Bidders are not filed by consignor code, so no import could compare those. From 
 (`FilesAndEditsApiTest.aSellersCodeIsTheSameWithoutItsZeros`). Only a bidder who has a code pays for that check.
 
 **Left.** Ids are not matched so, since bidders `7` and `007` are two people. A lot's `42` is therefore not compared with a bidder `042` who comes later.
-`FilesAndEditsApiTest.aLaterBidderWhoseIdALotHasRespeltIsStillImported` shows it.
+That was [fixed later](respelt-seller-bids.md).
 
 **Tests.** `NothingDroppedTest.anIdThatMayHaveBeenRespeltIsRefused`, `FilesAndEditsApiTest.aBidderOrSellerIsKnownWithoutTheirPlusOrZeros`.

@@ -14,4 +14,4 @@ C's disk and the books are the same in both. Dropping the bid loses a receipt in
 **Not built.** Marking every entry past the survivor's last known commit as unconfirmed. That marks the first run's bid too, though it has a receipt. A replica does not save its commit index, so after a restart it would mark all that its database lacked.
 The close already says that it was recovered after a vouch.
 
-**Test.** `OverruledTailTest.aBidThatOnlyTheTailHeldStaysInTheHistory`.
+**In 0.6.0** such bids [are marked](uncommitted-bids-looked-confirmed.md), and that entry names the tests.

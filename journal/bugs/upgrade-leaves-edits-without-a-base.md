@@ -8,6 +8,6 @@
 
 **Fix.** A save by hand first keeps the entry that it replaces, if no file has left a base. Removed lots are known by their own record.
 
-**Still open.** A field cleared or a name erased before the upgrade left no mark that a row's check can read. Two tests pin that.
+**Left at first.** A field cleared or a name erased before the upgrade left no mark that a row's check can read. That was [fixed later](old-file-fills-older-blanks.md).
 
 **Tests.** `FilesAfterUpgradeTest`.

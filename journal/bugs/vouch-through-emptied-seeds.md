@@ -17,4 +17,4 @@ guards held for want of anything to compare.
 
 **Cost.** Such a vouch now needs an account of every node. Only an empty node copies from a caller: one with data could be led into a rehearsal's later epoch.
 
-**Tests.** `VouchTest.emptiedSeedsCopyTheDirectoryFromWhoeverCallsThem` and two cases in `VouchingTest`, which failed before. The command's second round has no test of its own.
+**Tests.** `VouchTest.emptiedSeedsCopyTheDirectoryFromCallersOnceAnOperatorInvitesThem` and two cases in `VouchingTest`, which failed before. The command's second round has no test of its own.

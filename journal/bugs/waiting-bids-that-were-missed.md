@@ -11,7 +11,7 @@
 
 **Cost.** A forged token of a provider can hold closes with a small file, as it could with a bid.
 
-**Still open.** A file too long to be read before its token is checked gets 503 while the clock is in doubt, with no time back.
+**Left at first.** A file too long to be read before its token is checked got 503 while the clock was in doubt. That was [fixed later](long-file-after-a-clock-jump.md).
 A bid behind another house's write is dated at its turn, since that house must not keep the sale open. And a clerk's held bid delays its whole shard for up to 2.3 s; moving only its own sale's ends from the start was not tried.
 
 **Tests.** `TokenClockTest.aFileAndAPipelinedBidHoldTheirSalesEndsMeanwhile`, and in `BidDatesTest`, `aBidBehindThoseThatAClerksWriteHeldUpIsHeldToo` and `aBiddersJoinIsAUseOfItsSale`.

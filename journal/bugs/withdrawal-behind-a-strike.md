@@ -13,7 +13,7 @@ That alone would have let a later end reopen a lot on which a bid had just been 
 It waits on for up to 250 ms after the strike, while the owner logs the command again. If that takes longer, or a clerk's late bid for a client slips in, the end stands and the save is refused.
 At first any event after the end was taken for such a refusal, so one save that had waited made the next one late. The sale now [keeps the latest end that was told](pause-behind-a-strike.md).
 
-That passed the first script, but a second tester's failed nine times in nine, for two more causes. The unit test had logged the command again by hand, and so skipped both.
+That passed the first script, but a separately written one failed nine times in nine, for two more causes. The unit test had logged the command again by hand, and so skipped both.
 
 | Cause | Fix |
 |---|---|
