@@ -64,8 +64,12 @@ final class Reconciling {
   /**
    * Returns the books once no shard is held, or they have released all the houses that they can.
    * They are read and given again if the receiver books more before it has been fenced.
+   *
+   * @param recovering shards whose owners must answer, since a silent one shows no hold
    */
-  ExportedBooks finish(Path source) throws IOException, InterruptedException {
+  ExportedBooks finish(Path source, Set<Integer> recovering)
+      throws IOException, InterruptedException {
+    Set<Integer> due = new TreeSet<>(recovering);
     ExportedBooks books = houses.readWith(source);
     Map<Integer, List<String>> told = give(books);
     long deadline = System.nanoTime() + Ledgers.OWNER_WAIT.toNanos();
@@ -76,19 +80,20 @@ final class Reconciling {
     while (true) {
       Survey survey = ledgers.survey();
       Set<Integer> held = survey.holds().keySet();
+      due.addAll(told.keySet());
       // A hold that has narrowed meanwhile may be of houses whose marks these books have.
       boolean allTold = told.entrySet().containsAll(survey.holds().entrySet());
-      if (held.isEmpty() && told.keySet().stream().allMatch(survey::hasOwner)) {
+      if (held.isEmpty() && due.stream().allMatch(survey::hasOwner)) {
         return books;
       }
       if (System.nanoTime() - deadline > 0) {
-        throw new CommandFailure(obstacle(survey, held.isEmpty() ? told.keySet() : held));
+        throw new CommandFailure(obstacle(survey, held.isEmpty() ? due : held));
       }
       boolean isLastWord = allTold && !(books.bundled() && houses.areFolders());
       Set<String> left = housesIn(survey.holds());
       if (allTold
           && !survey.holds().containsValue(List.of())
-          && told.keySet().stream().allMatch(survey::hasOwner)
+          && due.stream().allMatch(survey::hasOwner)
           && !left.containsAll(wereHeld)
           && held.stream()
               .map(survey::settlementTrouble)

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -106,8 +107,9 @@ public final class VouchCommand implements Callable<Integer> {
       long lastEpoch = needsBooks ? houses.readWith(source()).lastEpoch() : 0;
       var vouching =
           new Vouching(lost, statuses, survey.shards(), lastEpoch, fromArchive, Instant.now());
-      boolean waiting = !vouching.shards().isEmpty() || !Vouching.awaitingBooks(statuses).isEmpty();
-      if (!waiting && (!lost.isEmpty() || !survey.serving())) {
+      Set<Integer> recovering = new TreeSet<>(vouching.shards());
+      recovering.addAll(Vouching.awaitingBooks(statuses));
+      if (recovering.isEmpty() && (!lost.isEmpty() || !survey.serving())) {
         throw new CommandFailure(
             "no shard on the nodes that answer is waiting to be vouched for"
                 + (survey.serving()
@@ -124,29 +126,36 @@ public final class VouchCommand implements Callable<Integer> {
       }
       if ((!vouching.shards().isEmpty() || wholeArchive)
           && !needsBooks
-          && releaseOnTheArchive(ledgers, out)) {
+          && releaseOnTheArchive(recovering, ledgers, out)) {
         out.println(
             "They have all that the archive has, so no bookings are needed. Now resume each paused sale.");
       } else {
         if (!needsBooks) {
           printArchivesTroubles(ledgers, out);
         }
-        reconcile(source(), ledgers, out);
+        reconcile(source(), recovering, ledgers, out);
       }
       return 0;
     }
   }
 
   /** Returns whether no shard is held any longer. */
-  private boolean releaseOnTheArchive(Ledgers ledgers, PrintWriter out)
+  private boolean releaseOnTheArchive(Set<Integer> recovering, Ledgers ledgers, PrintWriter out)
       throws InterruptedException {
     Poll.until(
         RELEASE_WAIT,
         () -> {
-          Map<String, NodeStatus> now = ledgers.survey().statuses();
-          return uncompared(now).containsAll(Vouching.awaitingBooks(now));
+          Survey now = ledgers.survey();
+          return recovering.stream().allMatch(now::hasOwner)
+              && uncompared(now.statuses()).containsAll(now.holds().keySet());
         });
-    Map<String, NodeStatus> statuses = ledgers.survey().statuses();
+    Survey survey = ledgers.survey();
+    List<Integer> silent = recovering.stream().filter(it -> !survey.hasOwner(it)).toList();
+    if (!silent.isEmpty()) {
+      throw unfinished(
+          new CommandFailure("shards %s have no owner that answers".formatted(silent)));
+    }
+    Map<String, NodeStatus> statuses = survey.statuses();
     Set<Integer> released = wholeArchive ? uncompared(statuses) : Set.of();
     if (!released.isEmpty()) {
       new Reconciling(ledgers, out, shortfall, houses, receiverDrained)
@@ -271,16 +280,15 @@ public final class VouchCommand implements Callable<Integer> {
     }
   }
 
-  private void reconcile(Path source, Ledgers ledgers, PrintWriter out)
+  private void reconcile(Path source, Set<Integer> recovering, Ledgers ledgers, PrintWriter out)
       throws IOException, InterruptedException {
     ExportedBooks books;
     try {
-      books = new Reconciling(ledgers, out, shortfall, houses, receiverDrained).finish(source);
+      books =
+          new Reconciling(ledgers, out, shortfall, houses, receiverDrained)
+              .finish(source, recovering);
     } catch (CommandFailure failure) {
-      throw new CommandFailure(
-          "the vouch is not finished: %s. Then run it again, with no --lost"
-              .formatted(failure.getMessage()),
-          failure);
+      throw unfinished(failure);
     }
     HeldCharges.print(
         ledgers.survey().cluster().getShardsList().stream()
@@ -288,6 +296,13 @@ public final class VouchCommand implements Callable<Integer> {
             .toList(),
         out);
     out.printf("Bookings read: %d. Now resume each paused sale.%n", books.bookings().size());
+  }
+
+  private static CommandFailure unfinished(CommandFailure why) {
+    return new CommandFailure(
+        "the vouch is not finished: %s. Then run it again, with no --lost"
+            .formatted(why.getMessage()),
+        why);
   }
 
   /** Tells the nodes again, unless it is done. One that fails to answer may yet come back. */

@@ -105,7 +105,7 @@ class DrainAndVouchTest {
     var slow = new Ledger("b", 0, Integer.MAX_VALUE);
     quick.awaited = List.of("b");
     slow.awaited = List.of("a");
-    slow.unansweredLooks = 2;
+    slow.unansweredLooks = 4;
     var printed = new StringWriter();
     var vouch = new CommandLine(new VouchCommand());
     vouch.setOut(new PrintWriter(printed)).setErr(new PrintWriter(printed, true));
@@ -115,6 +115,39 @@ class DrainAndVouchTest {
 
     assertThat(printed.toString()).contains("They have owners again");
     assertThat(status).isZero();
+  }
+
+  @Test
+  void aVouchIsNotFinishedWhileAHeldShardSaysNothingOfItself() throws Exception {
+    var ledger = new Ledger("a", 0, 0);
+    ledger.held = true;
+    // Two each for the first survey, and for the one that finds the owners.
+    ledger.answeredLooks = 4;
+    var printed = new StringWriter();
+    var vouch = new CommandLine(new VouchCommand());
+    vouch.setOut(new PrintWriter(printed)).setErr(new PrintWriter(printed, true));
+    String books = "--bookings=" + Files.createFile(temp.resolve("books"));
+
+    int status = vouch.execute(books, "--ledger=" + ledger.address, secrets());
+
+    assertThat(printed.toString()).contains("the vouch is not finished: shards [1]");
+    assertThat(status).isOne();
+  }
+
+  @Test
+  void silenceDoesNotShowThatTheArchiveWasEnough() throws Exception {
+    var ledger = new Ledger("a", 0, 0);
+    ledger.held = true;
+    ledger.archives = true;
+    ledger.answeredLooks = 2;
+    var printed = new StringWriter();
+    var vouch = new CommandLine(new VouchCommand());
+    vouch.setOut(new PrintWriter(printed)).setErr(new PrintWriter(printed, true));
+
+    int status = vouch.execute("--whole-archive", "--ledger=" + ledger.address, secrets());
+
+    assertThat(printed.toString()).contains("the vouch is not finished: shards [1]");
+    assertThat(status).isOne();
   }
 
   private static String clusterOf(long epoch) {
@@ -133,6 +166,9 @@ class DrainAndVouchTest {
     private int looks;
     private int looksBeforeTheElection;
     volatile int unansweredLooks;
+    volatile int answeredLooks = Integer.MAX_VALUE;
+    volatile boolean held;
+    volatile boolean archives;
 
     /** Other voters, for which it waits until it is vouched for. */
     volatile List<String> awaited = List.of();
@@ -161,7 +197,7 @@ class DrainAndVouchTest {
       }
       var answer = Answer.newBuilder();
       if (message.getControl().getAsk().hasInspect()) {
-        if (looks++ >= unansweredLooks) {
+        if (looks++ >= unansweredLooks && answeredLooks-- > 0) {
           answer.setInspection(inspection());
         }
       } else if (message.getControl().getAsk().hasVouch()) {
@@ -187,11 +223,15 @@ class DrainAndVouchTest {
         var replica = status.addReplicasBuilder().setShard(shard).setFencingToken(first);
         replica
             .setOwner(owner)
+            .setAwaitsBooks(held)
             .setLeader(name)
             .setProven(awaited.isEmpty())
             .addAllVoters(awaited)
             .addVoters(name)
             .addAllDisputes(disputes);
+        if (archives) {
+          replica.getArchiveBuilder();
+        }
         var record = inspection.addShardsBuilder().setShard(shard).setIndex(1);
         record.setState(ShardRecord.State.FORMED).addVoters(name);
       }
