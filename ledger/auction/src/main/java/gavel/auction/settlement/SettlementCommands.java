@@ -50,7 +50,9 @@ public final class SettlementCommands {
   /** {@code changes} gave the house its addresses before format 5. */
   public static ByteString earlierMoves(String house, List<HouseChange> changes) {
     var moves =
-        EarlierMoves.newBuilder().setHouse(house).setAddresses(AccountsAddresses.after(changes));
+        EarlierMoves.newBuilder()
+            .setHouse(house)
+            .setAddresses(AccountsAddresses.afterUnchecked(changes));
     return command(OwnerCommand.newBuilder().setEarlierMoves(moves));
   }
 

@@ -83,17 +83,29 @@ public final class AccountsAddresses {
 
   /** The addresses that these changes leave, in a shard that has no lots. */
   public static HouseState after(List<HouseChange> changes) {
+    return after(changes, true);
+  }
+
+  private static HouseState after(List<HouseChange> changes, boolean takesUrlForLost) {
     var house = HouseState.newBuilder();
     for (HouseChange change : changes) {
       if (change.hasSetAside()) {
         setAside(house, change.getSetAside());
-      } else if (isMove(house, change)) {
+      } else if (isMove(house, change) && !(takesUrlForLost && givesLostAgain(house, change))) {
         leave(house, change, 0);
       }
       replace(house, change);
       house.setAccounts(change.getAccounts());
     }
     return house.build();
+  }
+
+  /**
+   * The same for those that were copied before format 5. No marks checked that the URL after a lost
+   * address led to the same system, so it counts as a move.
+   */
+  public static HouseState afterUnchecked(List<HouseChange> changes) {
+    return after(changes, false);
   }
 
   /** Takes a change, before its address becomes the present one. */
@@ -154,7 +166,9 @@ public final class AccountsAddresses {
     // A recovery may have lost an earlier copy, so later closes are the new address's.
     long given = Math.min(change.getAt(), shard.now());
     long until = Math.max(given, shard.state.getLastClosedAt() + 1);
-    leave(house, change, mayHaveCharges(house, shard) ? until : 0);
+    if (!givesLostAgain(house, change)) {
+      leave(house, change, mayHaveCharges(house, shard) ? until : 0);
+    }
     if (LostAddress.is(house.getAccounts()) || change.getAt() <= shard.state.getLastRecoveredAt()) {
       house.clearAccountsUnusedIn();
     } else {
@@ -162,12 +176,12 @@ public final class AccountsAddresses {
     }
   }
 
-  /** A change that gives a lost address again leaves none. */
+  private static boolean givesLostAgain(HouseState.Builder house, HouseChange change) {
+    return LostAddress.is(house.getAccounts()) && !LostAddress.is(change.getAccounts());
+  }
+
   private static void leave(HouseState.Builder house, HouseChange change, long until) {
     Endpoint left = house.getAccounts();
-    if (LostAddress.is(left) && !LostAddress.is(change.getAccounts())) {
-      return;
-    }
     if (house.hasAccounts()) {
       house
           .addFormerAccountsBuilder()

@@ -236,23 +236,45 @@ class ReceiverSwitchTest {
     assertThat(addressOf(room, "1")).isEmpty();
   }
 
-  /** Pins a limit: format 4 kept nothing that shows which system a lost address led to. */
+  @Test
+  void aUrlThatWasTakenForALostOneBeforeFormat5GetsItsLotsOnlyOnAnAdminsWord() {
+    Saleroom room = restoredInFormat4();
+    move(room, "another", "19:30:00");
+    room.entry(OwnerCommands.upgrade());
+    var moves = List.of(change("", "19:02:00").build(), change("another", "19:30:00").build());
+    room.entry(SettlementCommands.earlierMoves(HOUSE, moves));
+
+    assertThat(addressOf(room, "1")).isEmpty();
+    Settlement later = close(room, "1").toBuilder().setClosedAt(at("19:30:00")).build();
+    assertThat(room.machine.houses().addressOf(later).getUrl()).isEqualTo("another");
+
+    var lost = Replaced.newBuilder().setUrl(LostAddress.name(at("19:02:00")));
+    move(room, "found", "19:40:00", lost);
+    assertThat(addressOf(room, "1")).isEqualTo("found");
+    assertThat(room.machine.houses().addressOf(later).getUrl()).isEqualTo("another");
+  }
+
+  /** Pins a limit: if format 4 waived the house's marks, none will check this URL. */
   @Test
   @Tag("known-limit")
-  void aUrlThatWasTakenForALostOneBeforeFormat5IsStillBelieved() {
+  void aUrlIsStillTakenForAnAddressThatStayedLostUntilFormat5() {
+    Saleroom room = restoredInFormat4();
+    room.entry(OwnerCommands.upgrade());
+    room.entry(SettlementCommands.earlierMoves(HOUSE, List.of(change("", "19:02:00").build())));
+
+    move(room, "another", "19:30:00");
+
+    assertThat(addressOf(room, "1")).isEqualTo("another");
+  }
+
+  private static Saleroom restoredInFormat4() {
     Saleroom room = Saleroom.inFormat(4).open(terms(), lot("1").setEndsAt(at("19:05:00")));
     room.entry(OwnerCommands.restored(1));
     room.entry(
         OwnerCommands.booked(bookedUnder("19:02:00").toBuilder().clearAddressGivenAt().build()));
     room.now = at("19:30:00");
     move(room, "", "19:02:00");
-    move(room, "another", "19:30:00");
-
-    room.entry(OwnerCommands.upgrade());
-    var moves = List.of(change("", "19:02:00").build(), change("another", "19:30:00").build());
-    room.entry(SettlementCommands.earlierMoves(HOUSE, moves));
-
-    assertThat(addressOf(room, "1")).isEqualTo("another");
+    return room;
   }
 
   /** Pins a limit: format 4 logged that a charge was booked, but not where or when. */
