@@ -26,6 +26,7 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleSummary;
 import gavel.protocol.auction.Settlement;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Cancellations and after-sales, and that the goods never carry two charges. */
@@ -46,6 +47,39 @@ class AfterSaleTest {
     assertThat(books(room))
         .extracting(it -> it.getLot() + " " + Outcomes.word(it))
         .containsExactly("1 sold", "1 cancelled", "1-R sold");
+  }
+
+  /** Pins a limit: charges can wait for a void, so it waits for none. */
+  @Test
+  @Tag("known-limit")
+  void aVoidedReofferIsStillSentAheadOfTheOldLotsCancellation() {
+    Saleroom room = sell(history(), "1", "ann");
+    accepted(cancel(room));
+    accepted(offerAgain(room));
+
+    Histories.reoffer(room, "1-R", "third");
+
+    assertThat(sendable(room))
+        .extracting(it -> it.getLot() + " " + Outcomes.word(it))
+        .containsExactly("1 sold", "1-R void");
+  }
+
+  @Test
+  void aRecoveredVoidOfAReofferAndTheOldLotDoNotWaitForEachOther() {
+    Saleroom lost = history();
+    Saleroom room = history();
+    for (Saleroom each : List.of(lost, room)) {
+      accepted(cancel(sell(each, "1", "ann")));
+      accepted(offerAgain(each));
+      books(each);
+    }
+    room.entry(OwnerCommands.booked(books(Histories.reoffer(lost, "1-R", "third")).getFirst()));
+
+    room.entry(OwnerCommands.resend(SALE, ""));
+
+    assertThat(books(room))
+        .extracting(it -> it.getLot() + " " + Outcomes.word(it))
+        .containsExactlyInAnyOrder("1 sold", "1 cancelled", "1-R void");
   }
 
   @Test

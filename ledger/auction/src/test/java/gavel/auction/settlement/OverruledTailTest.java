@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -186,6 +187,19 @@ class OverruledTailTest {
     settle(real).forEach(this::book);
 
     assertThat(settle(survivor)).extracting(Settlement::getHammer).containsExactly(pounds(80));
+  }
+
+  /** Pins a limit: each history has announced a close, and only one can stand. */
+  @Test
+  @Tag("known-limit")
+  void aCloseThatWasShownIsStillReplacedByTheBookedOne() {
+    Branch.PASSED.play.accept(real);
+    Branch.TO_ANN.play.accept(survivor);
+    assertThat(survivor.view("1").getStatus()).isEqualTo(LotStatus.SOLD);
+
+    accepted(book(settle(real).getFirst()));
+
+    assertThat(survivor.view("1").getStatus()).isEqualTo(LotStatus.PASSED);
   }
 
   @Test
