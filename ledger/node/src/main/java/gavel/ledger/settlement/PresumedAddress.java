@@ -49,10 +49,11 @@ public record PresumedAddress(String name, String handOver, String url) {
       return Optional.empty();
     }
     List<HouseChange> since = changes.stream().skip(at).map(HandOver::asCopied).toList();
-    if (since.size() > 1 && after(since).isEmpty()) {
+    HouseChange lost = since.getFirst();
+    String name = LostAddress.name(lost.getAt());
+    if (since.stream().anyMatch(it -> it.getReplaced().getUrl().equals(name))) {
       return Optional.empty();
     }
-    HouseChange lost = since.getFirst();
     // It has no lot that closed after its loss was recorded. A restore dates that by the backup.
     long recorded = changes.get(at).getAt();
     long next = since.size() > 1 ? since.get(1).getAt() : now;
@@ -73,7 +74,7 @@ public record PresumedAddress(String name, String handOver, String url) {
     change
         .getSetAsideBuilder()
         .setAccounts(lost.getAccounts())
-        .setUrl(LostAddress.name(lost.getAt()))
+        .setUrl(name)
         .setGivenAt(lost.getAt())
         .setLeftAt(left)
         .setUntil(left);

@@ -51,6 +51,15 @@ class PresumedAddressTest {
   }
 
   @Test
+  void replacingAPresumedUrlIsNoWordOnTheLostSystem() {
+    lose(200);
+    put(300, "x", "");
+    put(400, "b", "x");
+    waive(500);
+    assertThat(List.of(100, 200, 400)).map(this::urlAt).containsExactly("", "b", "b");
+  }
+
+  @Test
   void aHouseThatLostNoAddressIsLeftAlone() {
     assertThat(PresumedAddress.setAside(changes, 400)).isEmpty();
     put(300, "a", "");
