@@ -2,6 +2,7 @@ package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import gavel.ledger.disk.Database.Space;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -9,9 +10,12 @@ import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.Revocation;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
+import gavel.routing.Failure;
+import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +86,34 @@ class DirectorySharesTest {
     var revocation = Revocation.newBuilder().setHouse("robbed").setBy(by).setKey(staff);
     revocation.setStaff(true).setName(staff);
     return ask(Ask.newBuilder().setRevoke(revocation).addAllIssuers(List.of(issuers)));
+  }
+
+  /** An open bug: the directory's reason does not reach the gateway. */
+  @Test
+  @Tag("known-limit")
+  void aNewSaleBeyondTheShareIsStillToldThatThereIsNoQuorum() {
+    report(0, FILLING);
+    List<Outcome<ByteString>> heard = new ArrayList<>();
+
+    calm.cluster
+        .gateways
+        .getFirst()
+        .<ByteString>request(
+            (router, done) -> router.create("new", "big", ByteString.EMPTY, done), heard::add);
+    calm.world.run(5_000);
+
+    assertThat(heard).containsExactly(new Outcome.Failed<>(Failure.NO_QUORUM));
+  }
+
+  /** An open bug: it adds to the house's history like any other change. */
+  @Test
+  @Tag("known-limit")
+  void aHouseBeyondItsShareStillCannotLiftABar() {
+    report(0, FILLING);
+    var lift = HouseChange.newBuilder().setHouse("big").setBy("sam").setKey("lift");
+    lift.getBidderBuilder().setBidder("b0").setStatus(HouseBidder.Status.NONE);
+
+    assertThat(ask(Ask.newBuilder().setChangeHouse(lift)).getDetail()).isEqualTo("too_large");
   }
 
   private void report(int machine, Space space) {
