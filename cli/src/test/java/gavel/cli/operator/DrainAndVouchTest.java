@@ -197,7 +197,7 @@ class DrainAndVouchTest {
       }
       var answer = Answer.newBuilder();
       if (message.getControl().getAsk().hasInspect()) {
-        if (looks++ >= unansweredLooks && answeredLooks-- > 0) {
+        if (looks++ >= unansweredLooks && looks <= answeredLooks) {
           answer.setInspection(inspection());
         }
       } else if (message.getControl().getAsk().hasVouch()) {
