@@ -46,6 +46,14 @@ function hasEnded(pid) {
   }
 }
 
+/** @param {string} gateway */
+function isReady(gateway) {
+  return fetch(`${gateway}/readyz`).then(
+    (answer) => answer.text().then(() => answer.ok),
+    () => false,
+  );
+}
+
 /** @param {number} port */
 async function occupy(port) {
   const server = createServer().listen(port, "127.0.0.1").unref();
@@ -116,8 +124,9 @@ export async function startCluster() {
       await until(() => hasEnded(pid));
     },
     /** @param {string} name */
-    start(name) {
+    async start(name) {
       gavel("start", name);
+      for (const gateway of gateways) await until(() => isReady(gateway));
     },
     stop() {
       gavel("down");

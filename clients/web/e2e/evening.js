@@ -179,7 +179,7 @@ async function sellFirstLot(world, { alice, bob, clerk, room }) {
   await tap(alice, "Bid £260");
   await sees(alice, ".answer", "Your bid of £260 is saved");
   assert.ok((await cluster.staff.get(`${API}/owner`)).fencing_token > owner.fencing_token);
-  cluster.start(owner.node);
+  await cluster.start(owner.node);
 
   await sees(clerk, ".leader", "Alice Arden");
   await clerk.keyboard.type("f");
@@ -285,7 +285,7 @@ async function mendSlips({ cluster }, { staff, clerk, room }) {
   const owner = await cluster.staff.get(`${API}/owner`);
   await cluster.kill(owner.node);
   await cluster.staff.get(`${API}/owner`);
-  cluster.start(owner.node);
+  await cluster.start(owner.node);
   await openTab(staff, "Results");
   await staff.locator("tr", { hasText: "11-R" }).getByRole("link", { name: "Extra" }).click();
   await press(staff, "Cancel the sale");

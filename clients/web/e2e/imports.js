@@ -266,7 +266,7 @@ export async function importThroughFaults(world) {
   await cluster.kill("gateway-2");
   await cutOff;
   assert.equal(await lotCount(), 0);
-  cluster.start("gateway-2");
+  await cluster.start("gateway-2");
 
   const file = { name: "long.csv", mimeType: "text/csv", buffer: Buffer.from(LONG) };
   await page.getByLabel("Catalogue file").setInputFiles(file);
@@ -305,5 +305,5 @@ export async function importThroughFaults(world) {
     "the gateway outlasts the failover, with no help from the page",
   );
   assert.equal(await lotCount(), LOTS);
-  cluster.start(owner);
+  await cluster.start(owner);
 }

@@ -462,7 +462,7 @@ test("a page whose gateway dies carries on through another", async () => {
   await sees(page, ".price", "£110");
   await sees(page, ".standing", "You have been outbid");
   await page.locator(".banner:empty").waitFor({ state: "attached" });
-  cluster.start("gateway-2");
+  await cluster.start("gateway-2");
 });
 
 test("bidders and staff find their way in a sale too large to read whole", () =>
