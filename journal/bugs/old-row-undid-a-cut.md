@@ -20,7 +20,13 @@ Cuts from before format 5 left no such record. They are found in the lot's histo
 
 **Cost.** One read when a bidder with that bit comes back to the lot from another. In a sale from before the upgrade, a row that raises a bid has its lot's moves read, once.
 
-**Not covered.** Only the amount that was cut counts as old, and not a lower one that had been entered by hand before it.
+A separately run test of that raised a file's 1,500 to 2,000 online, had it cut, and bid 900 online. Every new amount was then refused, since the 1,500 looked as if staff had lowered it.
+The cells now record every cut that they meet. One that they lack came after all their amounts, so the lower ones count as cut with it.
+Counting all amounts under any cut would have hidden a later lowering. `aCutOfARaisedRowPutsNoNewAmountInDoubtThoughALaterLoweringDoes` checks both.
+
+**Open.** If 1,500 is entered by hand, raised to 2,000 and cut to 700, a row of 1,500 is placed. Only the lot's history has that amount.
+No fix was built. Recording each bid by hand in the cells would add a read and a write to it, and change which rows are doubted after a strike. Extending the walk through the history to format 5's cuts looks safer.
+`FilesAndEditsApiTest.anAmountEnteredByHandBeforeTheOneThatWasCutStillComesBack` pins it.
 
 The simulator's check had the old rule, that a cut outdates no row. It now allows that only for an amount which the client bid before a cut to less.
 

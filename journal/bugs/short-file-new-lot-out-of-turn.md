@@ -16,3 +16,21 @@ Placing the new lot after the one that was found would guess at the gap, and at 
 
 **Tests.** `TimetableApiTest.aShortFilesNewLotDoesNotFollowOneThatIsAheadOfItsTurn`, `TimetableTest.theLotsBeforeAShortFileAreSearchedInSteps`, and `TimetableAndEditsPropertyTest.evenIfNewLotsComeInShortFiles`, of whose 40 seeds 15 showed the bug.
 One more met a documented refusal that the model lacked: a first close for a row whose re-offer has a time of its own. Only the new runs allow that.
+
+## What a second test found
+
+A separately run test of that fix found three faults. Each has a test in `TimetableApiTest`.
+
+| Fault | Fix | Test |
+|---|---|---|
+| Lots 101 and 102 had their own times, a day before lots 1 to 3. A file of 102 and a new 103 was refused, though 0.5.0 takes it. | The search does not count if the new lot follows one whose time a row gave, and closes before the sale's first lot. | `aShortFileMayAddToAPartThatClosesBeforeTheSalesFirstLot` |
+| Lots with their own times count as out of turn, so a new lot could follow a group past them. | Lots that the last row's group spans now count, unless staff moved them. | `aShortFilesNewLotDoesNotFollowAGroupPastLotsWithTheirOwnTimes` |
+| So do the lots that an earlier short file added after a group's lot. | The same. | `norPastThoseOfAnEarlierShortFile` |
+
+So that adding the named lot helps, a group whose first lot has no row no longer takes the timetable back behind the rows that it spans.
+The first attempt excused every new lot that closed before the sale's first. The property test then had one follow a lot that staff had moved early, so a lot's cells now say where its time came from.
+That costs one more look at the previous row for each new lot.
+
+**Open.** A short file is still refused if it adds to a part with its own times that closes between two others. Giving the new lot a time works.
+Excusing every lot that follows a time of its own was rejected on paper: `theLotsBeforeAShortFileAreSearchedInSteps` has one that would close in the midst of 5,000 earlier lots.
+`aShortFileIsStillRefusedForAPartThatClosesBetweenTwoOthers` pins it.

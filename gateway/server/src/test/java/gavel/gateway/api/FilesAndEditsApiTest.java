@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -330,6 +331,36 @@ class FilesAndEditsApiTest extends ApiFixture {
       bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
     }
     bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
+  }
+
+  @Test
+  void aCutOfARaisedRowPutsNoNewAmountInDoubtThoughALaterLoweringDoes() {
+    publish();
+    bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
+    bid("ada", "k1", "{'amount':200000,'kind':'max'}").is(201);
+    cutAda();
+    bid("ada", "k2", "{'amount':90000,'kind':'max'}").is(201);
+    bids("", BIDS + "1,ada,1200\n1,ada,1400").is(200, "accepted=2");
+    bids("", BIDS + "1,ada,1500\n1,ada,2000").is(200, "accepted=0");
+    post(LOT + "/maximum", admin, "{'bidder':'ada','amount':120000}").is(200);
+    bids("", BIDS + "1,ada,1300").is(200, "refused/0/code=edited_meanwhile");
+  }
+
+  /** An open bug: the old row should get edited_meanwhile. */
+  @Test
+  @Tag("known-limit")
+  void anAmountEnteredByHandBeforeTheOneThatWasCutStillComesBack() {
+    publish();
+    post(LOT + "/bids", admin, "{'bidder':'ada','amount':150000,'source':'commission'}").is(201);
+    post(LOT + "/bids", admin, "{'bidder':'ada','amount':200000,'source':'commission'}").is(201);
+    cutAda();
+    bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
+  }
+
+  private void cutAda() {
+    put(SALE + "/bidders/ada", admin, "{'limit':70000}").is(200);
+    bids("", BIDS + "1,ben,1000").is(200, "accepted=1");
+    put(SALE + "/bidders/ada", admin, "{'clear_limit':true}").is(200);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,6 +126,59 @@ class TimetableApiTest extends ApiFixture {
     lots("", TIMED.replace("19:01", "23:00")).is(200);
     lots("", HEADER + "3,c,5,\n4,d,5,").is(200);
     assertThat(ends()).contains("4 8T19:02");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "101,d,5,\n"})
+  void aShortFileMayAddToAPartThatClosesBeforeTheSalesFirstLot(String otherRow) {
+    lots(PUT_OFF, THREE).is(200);
+    lots("", "Lot,Title,Opening,Ends At\n101,d,5,2030-07-01T10:00Z\n102,e,5,2030-07-01T10:01Z")
+        .is(200);
+    lots("", HEADER + otherRow + "102,e,5,\n103,f,5,").is(200);
+    assertThat(ends().getLast()).startsWith("103 1T10:0");
+    lots("", HEADER + "103,f,5,\n104,g,5,\n105,h,5,").is(200);
+    assertThat(ends().getLast()).startsWith("105 1T10:0");
+  }
+
+  /** An open bug: lot 103 should follow lot 102. */
+  @Test
+  @Tag("known-limit")
+  void aShortFileIsStillRefusedForAPartThatClosesBetweenTwoOthers() {
+    lots(FIRST, THREE).is(200);
+    lots(PUT_OFF, HEADER + "4,g,5,").is(200);
+    lots("", "Lot,Title,Opening,Ends At\n101,d,5,2030-07-04T10:00Z\n102,e,5,2030-07-04T10:01Z")
+        .is(200);
+    lots("", HEADER + "102,e,5,\n103,f,5,").is(422, "errors/0/row=3");
+  }
+
+  @Test
+  void aShortFilesNewLotDoesNotFollowAGroupPastLotsWithTheirOwnTimes() {
+    String file =
+        """
+        Lot,Title,Opening,Closing Group,Ends At
+        1,a,5,Pair,2030-07-01T19:00Z
+        2,b,5,,2030-07-01T19:01Z
+        3,c,5,,2030-07-01T19:02Z
+        4,d,5,Pair,2030-07-01T19:00Z
+        """;
+    lots("", file).is(200);
+    needsRowOf("3", "4,d,5,Pair\n", "5");
+  }
+
+  @Test
+  void norPastThoseOfAnEarlierShortFile() {
+    lots(FIRST, HEADER + "1,a,5,Set\n2,b,5,Set\n3,c,5,Set\n4,d,5,").is(200);
+    lots("", HEADER + "2,b,5,Set\n2A,c,5,\n2B,c,5,").is(200);
+    needsRowOf("2B", "3,c,5,Set\n", "3A");
+  }
+
+  private void needsRowOf(String skipped, String row, String added) {
+    String rows = row + added + ",e,5,";
+    Reply refused = lots("", HEADER + rows).is(422);
+    assertThat(refused.json().at("/errors/0").toString()).contains("of lot \\\"" + skipped);
+    lots("", HEADER + skipped + ",c,5,\n" + rows).is(200);
+    assertThat(get(SALE + "/lots/" + added, admin).json().get("ends_at").asString())
+        .isGreaterThan(get(SALE + "/lots/" + skipped, admin).json().get("ends_at").asString());
   }
 
   @Test

@@ -141,8 +141,16 @@ final class BidCells {
   /** A cut is final, but says nothing of the client's wishes, so it puts no new amount in doubt. */
   private List<Long> cutAmounts() {
     List<Long> cut = new ArrayList<>(cells.all(CUT));
-    offers.stream().map(this::own).flatMap(OwnBids::cutAmounts).forEach(cut::add);
-    cells.all(AMOUNT).stream().filter(it -> it > standing && it <= latest).forEach(cut::add);
+    List<Long> since =
+        offers.stream()
+            .map(this::own)
+            .flatMap(OwnBids::cutAmounts)
+            .filter(it -> !cut.contains(it))
+            .toList();
+    // A cut that the cells lack came after all their amounts, and took the lower ones with it.
+    long highest = cut.size() < MAX_AMOUNTS ? since.stream().reduce(latest, Math::max) : latest;
+    cut.addAll(since);
+    cells.all(AMOUNT).stream().filter(it -> it > standing && it <= highest).forEach(cut::add);
     return cut;
   }
 
@@ -187,10 +195,7 @@ final class BidCells {
     if (wasLoweredUnrecorded()) {
       cells.add(AMOUNT, UNKNOWN, MAX_AMOUNTS);
     }
-    if (standing < latest) {
-      // The client's next bid keeps only the highest of the amounts that a cut took away.
-      cut.forEach(each -> cells.add(CUT, each, MAX_AMOUNTS));
-    }
+    cut.forEach(each -> cells.add(CUT, each, MAX_AMOUNTS));
     cells.add(AMOUNT, amount, MAX_AMOUNTS);
     workingSet.records.put(key, cells.toKeep());
   }

@@ -114,6 +114,11 @@ final class CatalogueFiles {
       Problems problems) {
     long layout = layout(sale, file, row.getIndex(), before, spec);
     FileCells.Builder record = cells.record();
+    if (spec.getEndsAt() == 0
+        ? before == null && turns.followsOwnTime(sale)
+        : before == null || spec.getEndsAt() != before.getEndsAt()) {
+      record.setOwnTime(true);
+    }
     if (before == null) {
       record.setOutOfTurn(schedule(sale, file, row, null, spec, problems)).setLayout(layout);
       return;
@@ -313,7 +318,15 @@ final class CatalogueFiles {
       if (afterNewLotsOnly && file.hasFirstClose() && !file.hasGapMs()) {
         checkAfterNewFirstLot(sale, file, before, problems);
       }
+      long reached = table.getNext() - gap(file, table);
       spec.setEndsAt(reschedule(sale, file, before, table));
+      // A group whose first lot has no row takes the timetable no further back than if it had one.
+      if (outOfTurn
+          && table.getLastTurn() == 0
+          && table.getNext() < reached
+          && turns.beginsBefore(sale, spec.getClosingGroup(), table.getLastRow())) {
+        table.setNext(reached);
+      }
     } else if (table.hasNext()) {
       if (!file.hasGapMs() && !table.getLastLot().isEmpty()) {
         // A pause or a gap may have moved that lot on from the end that staff gave it.

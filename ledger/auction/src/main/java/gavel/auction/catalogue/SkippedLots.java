@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a new lot from closing before an earlier one that its file leaves out. */
 final class SkippedLots {
@@ -47,7 +48,9 @@ final class SkippedLots {
         || workingSet.findLot(sale, id) != null) {
       return true;
     }
-    walk(table().getSearched(), id, this::visit);
+    LotSpec last = entry(table().getLastRow());
+    String group = last == null ? "" : last.getClosingGroup();
+    walk(table().getSearched(), id, lot -> visit(lot, group));
     return bytes < Work.STEP_BYTES;
   }
 
@@ -60,11 +63,11 @@ final class SkippedLots {
           spec.getLot(),
           lot -> earlier.add(lot.getLot()) && earlier.size() < MAX_NEAR);
     }
-    if (!table().getSkipped().isEmpty()) {
+    if (!table().getSkipped().isEmpty() && !isInEarlierPart(spec)) {
       earlier.addFirst(table().getSkipped());
     }
     for (String id : earlier) {
-      LotSpec given = CatalogueEdits.lastGiven(workingSet, sale, id);
+      LotSpec given = entry(id);
       if (given != null && isLeftOut(id) && turns.planned(sale, given) >= spec.getEndsAt()) {
         problems.require(
             false,
@@ -76,16 +79,43 @@ final class SkippedLots {
     }
   }
 
-  private boolean visit(LotRecord lot) {
+  private boolean visit(LotRecord lot, String group) {
     String id = lot.getLot();
     table().setSearched(id);
-    LotSpec given = isLeftOut(id) ? CatalogueEdits.lastGiven(workingSet, sale, id) : null;
-    if (given != null && !turns.isOutOfTurn(sale, turns.withTurn(sale, given))) {
+    LotSpec given = isLeftOut(id) ? entry(id) : null;
+    if (given != null
+        && (!turns.isOutOfTurn(sale, turns.withTurn(sale, given)) || isPassedBy(group, given))) {
       table().setSkipped(id);
     }
     bytes += LeftBehind.BYTES_A_LOT + lot.getSerializedSize();
     bytes += given == null ? 0 : given.getSerializedSize();
     return bytes < Work.STEP_BYTES;
+  }
+
+  /** Whether a new lot joins some that files have given times before the sale's first lot. */
+  private boolean isInEarlierPart(LotSpec.Builder spec) {
+    if (!turns.followsOwnTime(sale)) {
+      return false;
+    }
+    List<String> first = new ArrayList<>();
+    walk("", spec.getLot(), lot -> !first.add(lot.getLot()));
+    LotSpec given = first.isEmpty() ? null : entry(first.getFirst());
+    return given != null
+        && !turns.isMovedByHand(sale, turns.withTurn(sale, given))
+        && spec.getEndsAt() < turns.planned(sale, given);
+  }
+
+  /** Whether this is the last to close, so far, of the lots that the last row's group spans. */
+  private boolean isPassedBy(String group, LotSpec given) {
+    if (!turns.beginsBefore(sale, group, given.getLot()) || turns.isMovedByHand(sale, given)) {
+      return false;
+    }
+    LotSpec found = entry(table().getSkipped());
+    return found == null || turns.planned(sale, given) > turns.planned(sale, found);
+  }
+
+  private @Nullable LotSpec entry(String id) {
+    return id.isEmpty() ? null : CatalogueEdits.lastGiven(workingSet, sale, id);
   }
 
   /** Whether goods that are still on offer have no row. They count in their first offer's place. */

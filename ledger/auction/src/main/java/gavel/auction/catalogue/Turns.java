@@ -13,6 +13,7 @@ import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.Timetable;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,26 @@ public final class Turns {
                     other != null && planned(sale, other) == end && isMovedByHand(sale, other));
   }
 
-  private boolean isMovedByHand(Sale sale, LotSpec given) {
+  /** Whether the file's last row is for a lot whose time some row gave, and no timetable. */
+  boolean followsOwnTime(Sale sale) {
+    String last = sale.state.getImportOrBuilder().getTimetable().getLastRow();
+    if (last.isEmpty() || sale.state.getLots() == 0) {
+      return false;
+    }
+    ImportRow staged = workingSet.findRow(sale, last);
+    return (staged != null && staged.hasCells())
+        ? staged.getCells().getOwnTime()
+        : cells(sale, last).record().getOwnTime();
+  }
+
+  /** Whether a group has a lot whose number comes before this one. */
+  boolean beginsBefore(Sale sale, String group, String id) {
+    byte[] key = Keys.lots(sale.id).lot(id).bytes();
+    return workingSet.groups.places(sale, group).stream()
+        .anyMatch(other -> Arrays.compareUnsigned(Keys.lots(sale.id).lot(other).bytes(), key) < 0);
+  }
+
+  boolean isMovedByHand(Sale sale, LotSpec given) {
     Long end = cells(sale, given.getLot()).last(LotSpec.ENDS_AT_FIELD_NUMBER);
     return end != null && end != given.getEndsAt();
   }
