@@ -9,6 +9,7 @@
 **Fix.** From format 5, a pause stops the clocks at its arrival, also if it waited for an earlier end to become final. Bids that were accepted meanwhile stand.
 It must not revive a lot whose end someone has been told of. So each sale keeps the latest end that a close or a refused bid has shown to have passed, and `Shard.movableAfter` gives the later of that and the arrival.
 [A re-offer's group](reoffer-behind-a-strike-parts-a-group.md) and [a save that moves an end](withdrawal-behind-a-strike.md) are judged by the same time.
+At first [a gap during the wait](gap-during-a-waiting-pause.md) changed the spacing of lots.
 
 **Not built:** letting a pause go ahead of the strike, as it does of an import. Bids that wait for the strike keep earlier ends from becoming final, so a pause in a busy sale would still wait.
 

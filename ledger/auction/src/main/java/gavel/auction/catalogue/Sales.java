@@ -101,6 +101,7 @@ public final class Sales {
   public Result pause(Sale sale, Command command) {
     if (!sale.isPaused()) {
       long at = Math.min(workingSet.shard.heard(sale), workingSet.shard.movableAfter(sale));
+      workingSet.clocks.catchUp(sale, at);
       workingSet.clocks.pause(sale, at);
       sale.state.setPausedByStaff(workingSet.shard.rules().closesDuringPauses());
       workingSet.history.add(sale, History.byStaff(Event.Type.PAUSED, command));

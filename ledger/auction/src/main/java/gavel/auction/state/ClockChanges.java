@@ -122,6 +122,21 @@ final class ClockChanges {
     return latest > time || last > most;
   }
 
+  /** The newest run of shifts, latest first, back to where none can have begun after this time. */
+  List<ClockChange> lastShifts(long after) {
+    List<ClockChange> shifts = new ArrayList<>();
+    for (long number = state.getClockChanges(); number > 0; number--) {
+      ClockChange change = get(number);
+      ClockChange.Totals totals = totalsThrough(change);
+      if (change.getKind() != ClockChange.Kind.SHIFT
+          || totals.getReach() + change.getBefore().getShift() <= after) {
+        break;
+      }
+      shifts.add(change);
+    }
+    return shifts;
+  }
+
   private long lastSaved() {
     return state.getClockChanges() - unsaved.size();
   }

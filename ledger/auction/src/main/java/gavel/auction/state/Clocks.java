@@ -59,6 +59,25 @@ public final class Clocks {
     }
   }
 
+  /**
+   * Call before staff's pause at this time. Gaps that began later passed over lots whose time
+   * seemed up. The pause keeps those open, so they move as the others did.
+   */
+  public void catchUp(Sale sale, long at) {
+    if (!shard.rules().datesCorrections()) {
+      return;
+    }
+    long moved = 0;
+    for (ClockChange shift : sale.clockChanges.lastShifts(at)) {
+      if (shift.getFrom() > at) {
+        long until = shift.getFrom() + moved;
+        Ends.extend(sale, until + shift.getAmount());
+        sale.clockChanges.add(ClockChange.Kind.SHIFT_DUE, at, shift.getAmount(), until);
+      }
+      moved += shift.getAmount();
+    }
+  }
+
   /** Whether one of the sale's running lots ends after the first time, and by the second. */
   public boolean hasEndBetween(Sale sale, long after, long by) {
     return after < by && ends.first(sale, after, by + 1, false).end() <= by;
