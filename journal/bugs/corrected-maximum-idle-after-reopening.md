@@ -13,3 +13,18 @@ Placing just that maximum again would keep the lot's id, but put the bid in the 
 **Cost.** Such a reopening answers with another lot's id. A rostrum action on the old one gets `closed`, with the new id. The history shows a void and carried bids, as for a strike, and no `reopened`.
 
 **Tests.** Three in `RoomReplayTest`, from `aMaximumThatWasCorrectedUnderTheHammerActsAtAReopening` on, and `CorrectionsPropertyTest`.
+
+## A regression: a barred maximum acted
+
+**Found by** a separately run test of that fix. Ben was declined, or limited to 250, before the reopening, and Ada still paid 550.
+
+**Cause.** The reopening checked only the leader, and bids that had kept a cut.
+
+**Fix.** It also cuts an underbidder's maximum to what they may bid by then, but like any cut not below the price. Ada pays 110, or 260.
+
+**Tests.** `RoomReplayTest.aReopeningChecksTheUnderbiddersMaximumToo`. The model in `CorrectionsPropertyTest` had the same gap.
+
+## Open: the new id may be taken
+
+The same test found that such a reopening gets `lot_exists` if the sale already has a lot with the next id. Nothing changes, and the hammer stays down. No fix was tried.
+`RoomReplayTest.aReopeningIsRefusedIfItsNewIdIsTaken` pins it.

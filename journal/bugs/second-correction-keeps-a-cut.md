@@ -21,3 +21,15 @@ A maximum that is entered again loses its place in a tie. Correcting a maximum r
 **Tests.** Those in `RoomReplayTest`, from `aLaterCorrectionStillFreesABidOfTheWrongBiddersCut` to `aMaximumAndItsLoweredRaiseMayBeCorrectedTogether`.
 `CorrectionsPropertyTest` missed it because its model had no limits, and no maximum that staff could correct. It has both now, fails without the fix, and compares every carried amount.
 Long runs showed two faults in the model itself, each once in over 2,000 sales: it could raise a hand above what it had bid, and under a hammer gave a tie to the earlier bid.
+
+## Again, when the raise was the slip
+
+**Found by** a separately run test of that refusal. Ben's 1,000 was entered as a raise of Ada's own 900, lowered to 300, and corrected. Her 900 stayed at 300, and lost to 400.
+
+**Cause.** The check read no further back than the corrected bid, and refused only if the earlier of the two moved.
+
+**Fix.** It reads on to the bid that led before, and refuses whichever of the two moves alone. Staff are told to strike both and enter each bidder's maximum, since a strike of the raise alone leaves the lowering.
+
+**Cost.** If that raise has been struck, a correction of the bidder's next raise can be refused too.
+
+**Tests.** `RoomReplayTest.norIsTheRaisePartedFromThatMaximum` and `aRaiseThatWasLoweredAloneMayBeCorrected`.

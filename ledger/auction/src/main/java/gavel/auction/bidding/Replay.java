@@ -214,7 +214,8 @@ final class Replay {
             workingSet.history.of(sale, old),
             Moves.newest(old),
             Moves.MAX_READ,
-            move -> reader.gather(move) && move.getSequence() > oldest);
+            // The oldest may itself be a raise, of the bid that led before it.
+            move -> reader.gather(move) && (move.getSequence() >= oldest || !tookTheLead(move)));
     String remedy = "; strike it, and enter the right bidder's maximum";
     if (unread != 0) {
       return Code.TOO_LARGE.refusal(
@@ -225,16 +226,22 @@ final class Replay {
     for (Event bid : reader.moves) {
       String right = rightBidder(bid);
       Set<String> heirs = later.computeIfAbsent(bid.getBidder(), _ -> new HashSet<>());
-      if (bid.getLoweredWithRaise()
-          && !right.equals(bid.getBidder())
-          && !heirs.equals(Set.of(right))) {
+      boolean stays = right.equals(bid.getBidder());
+      boolean parted = heirs.isEmpty() ? !stays : !heirs.equals(Set.of(right));
+      if (bid.getLoweredWithRaise() && parted) {
         return Code.LOT_CONFLICT.refusal(
             "bid %s was lowered along with a later raise, which either bidder may have asked for%s"
-                .formatted(Long.toUnsignedString(bid.getSequence()), remedy));
+                .formatted(
+                    Long.toUnsignedString(bid.getSequence()),
+                    stays ? "; strike both, and enter each bidder's maximum" : remedy));
       }
       heirs.add(right);
     }
     return null;
+  }
+
+  private static boolean tookTheLead(Event move) {
+    return move.getType() == Event.Type.BID_ACCEPTED && move.getLeading();
   }
 
   /** The leader has yet to answer a bid that is taken from them, or that is freed of a cut. */
@@ -389,6 +396,9 @@ final class Replay {
     long amount = cut;
     if (!keepsHammer() && corrected) {
       amount = uncut;
+    } else if (command.hasRostrum() && wasHeldBack(bid, cut)) {
+      long wanted = bid.getAwaitsReopening() ? uncut : cut;
+      amount = Math.max(old.state.getPrice(), affordable(bid.getBidder(), wanted));
     } else if (!keepsHammer() && bid.getAwaitsReopening()) {
       amount = Math.max(cut, affordable(bid.getBidder(), uncut));
     }
@@ -404,6 +414,13 @@ final class Replay {
             .setAwaitsReopening(awaits)
             .setLoweredWithRaise(withRaise)
             .build();
+  }
+
+  /** An underbidder's maximum that is over the hammer price has yet to act. */
+  private boolean wasHeldBack(Event bid, long amount) {
+    return amount > old.state.getPrice()
+        && !bid.getBidder().isEmpty()
+        && !bid.getBidder().equals(old.state.getLeader());
   }
 
   /** As much of this amount as the bidder may bid now. */

@@ -103,8 +103,7 @@ class CorrectionsPropertyTest {
       } else if (choice < 7 && !model.bids.isEmpty()) {
         correctPaddle();
       } else if (hammered && choice < 11) {
-        id = clerk(REOPEN, "").getLot().getView().getLot();
-        model = model.reopened();
+        reopen();
       } else if (hammered) {
         confirm();
       } else if (choice < 18) {
@@ -145,6 +144,14 @@ class CorrectionsPropertyTest {
               .addIncrements(SaleTerms.Increment.newBuilder().setStep(pounds(10)))
               .addPremium(SaleTerms.PremiumTier.newBuilder().setBps(100 * percent));
       accepted(room.send(room.staff().setPutSale(terms)));
+    }
+
+    private void reopen() {
+      String answered = clerk(REOPEN, "").getLot().getView().getLot();
+      ManualLot next = model.reopened();
+      assertThat(answered.equals(id)).as("keeps its id: %s", story).isEqualTo(next.equals(model));
+      id = answered;
+      model = next;
     }
 
     private void changeLimit() {

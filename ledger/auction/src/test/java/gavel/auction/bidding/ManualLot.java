@@ -143,19 +143,23 @@ final class ManualLot {
 
   /** Whatever the hammer held back now acts. */
   ManualLot reopened() {
-    if (!stillCut.isEmpty() || unhammered().price > price) {
+    if (!stillCut.isEmpty() || unhammered(false).price > price) {
       checkMaximum();
-      return unhammered();
+      return unhammered(true);
     }
     status = LotStatus.OPEN;
     leader = leadingBid().bidder();
     return this;
   }
 
-  private ManualLot unhammered() {
+  private ManualLot unhammered(boolean checked) {
     var next = new ManualLot(reserve, limits);
     for (int i = 0; i < bids.size(); i++) {
-      next.place(freed(i), bids.get(i).price(), Long.MAX_VALUE);
+      Bid bid = freed(i);
+      if (checked && bid.amount() > price) {
+        bid = bid.of(bid.bidder(), Math.clamp(limit(bid.bidder()), price, bid.amount()));
+      }
+      next.place(bid, bids.get(i).price(), Long.MAX_VALUE);
     }
     return next;
   }

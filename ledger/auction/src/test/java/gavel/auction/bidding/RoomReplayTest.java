@@ -27,6 +27,7 @@ import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -200,6 +201,41 @@ class RoomReplayTest {
     assertThat(standing(lot + "-R")).isEqualTo("OPEN p12 420");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsTheRaisePartedFromThatMaximum(boolean carriedFirst) {
+    long other = hand(14, 100);
+    accepted(room.max("p11", "1", 900));
+    commission(11, 1000);
+    lowerTo(300);
+    if (carriedFirst) {
+      strike(other);
+    }
+    String lot = carriedFirst ? "1-R" : "1";
+    var both =
+        room.history(lot).stream()
+            .filter(it -> it.getType() == Event.Type.BID_ACCEPTED && it.getBidder().equals("p11"))
+            .map(Event::getSequence)
+            .toList();
+    var reoffer = Reoffer.newBuilder().setLot(lot).setCarryBids(true).setBidsAStep(bidsAStep);
+    reoffer.addPaddlesBuilder().setSequence(both.get(1)).setPaddle(12);
+    assertThat(room.send(room.staff().setReoffer(reoffer)).getRefusal().getDetail())
+        .contains("lowered along with a later raise", "strike both");
+
+    replay(lot, Reoffer.newBuilder().addAllStrike(both));
+    accepted(room.max("p11", lot + "-R", 900));
+    accepted(room.max("p12", lot + "-R", 300));
+    assertThat(standing(lot + "-R")).isEqualTo("OPEN p11 320");
+  }
+
+  @Test
+  void aRaiseThatWasLoweredAloneMayBeCorrected() {
+    accepted(room.max("p11", "1", 200));
+    long slip = commission(11, 1000);
+    lowerTo(300);
+    assertThat(correct(slip, 12)).isEqualTo("OPEN p12 220");
+  }
+
   @Test
   void aMaximumAndItsLoweredRaiseMayBeCorrectedTogether() {
     var both = Reoffer.newBuilder();
@@ -307,6 +343,35 @@ class RoomReplayTest {
     accepted(room.put(BidderSpec.newBuilder().setBidder("p12").setLimit(pounds(limit))));
     assertThat(correctAgain("p14", 13)).isEqualTo("HAMMERED p13 220");
     assertThat(reopen("1-R-R")).isEqualTo(standing);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"APPROVED,500,550", "APPROVED,250,260", "APPROVED,50,110", "DECLINED,500,110"})
+  void aReopeningChecksTheUnderbiddersMaximumToo(
+      RegistrationStatus status, long limit, long price) {
+    long slip = commission(11, 500);
+    accepted(room.max("p11", "1", 800));
+    clerk("1", act(HAMMER, 0));
+    correct(slip, 12);
+    var change = BidderSpec.newBuilder().setBidder("p12").setStatus(status);
+    accepted(room.put(change.setLimit(pounds(limit))));
+    assertThat(reopen("1-R")).isEqualTo("1-R-R OPEN p11 " + price);
+  }
+
+  /** An open bug: the lot should reopen. */
+  @Test
+  @Tag("known-limit")
+  void aReopeningIsRefusedIfItsNewIdIsTaken() {
+    long slip = commission(11, 500);
+    accepted(room.max("p11", "1", 800));
+    clerk("1", act(HAMMER, 0));
+    correct(slip, 12);
+    accepted(
+        room.send(room.staff().setReoffer(Reoffer.newBuilder().setLot("2").setNewLot("1-R-R"))));
+    var reopen = act(REOPEN, 0).setLot("1-R").setVersion(room.view("1-R").getVersion());
+    assertThat(room.send(room.staff().setRostrum(reopen)).getRefusal().getCode())
+        .isEqualTo("lot_exists");
+    assertThat(standing()).isEqualTo("HAMMERED p11 100");
   }
 
   @Test
