@@ -17,6 +17,8 @@ Revoking a name on one's own token counts apart, so the robbed admin can end it 
 
 **A slip.** The new field at first made such a revocation wait for format 5. `ReleaseTest` guards that.
 
+**Another,** which a separately run test found on real processes. Requests under one key each took room until the first was recorded, and the rest then got 422. So a thief could spend the room for ending his token without ending it. A key now takes room once.
+
 **Cost.** Past the share, a token with more than six names revokes nothing, and four stolen tokens can together use up a colleague's room. Freeing space ends both.
 The reserve is in memory, so each new owner of the directory grants it again: about 10 MB of a disk, as shares are counted.
 

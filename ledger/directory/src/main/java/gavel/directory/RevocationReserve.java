@@ -3,8 +3,10 @@ package gavel.directory;
 import gavel.protocol.directory.Revocation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -21,12 +23,19 @@ final class RevocationReserve {
   /** By each sorted choice of names, the revocations by tokens that had them all. */
   private final Map<List<Name>, Integer> taken = new HashMap<>();
 
+  /** The authors and keys that have taken room. Only a key's first request is recorded. */
+  private final Set<List<String>> counted = new HashSet<>();
+
   /**
    * Counts a revocation, if there is room for it.
    *
    * @param issuers the staff through whom its author's token came
    */
   boolean take(Revocation asked, List<String> issuers) {
+    List<String> key = List.of(asked.getBy(), asked.getKey());
+    if (counted.contains(key)) {
+      return true;
+    }
     List<Name> names =
         Stream.concat(Stream.of(asked.getBy()), issuers.stream())
             .distinct()
@@ -41,6 +50,7 @@ final class RevocationReserve {
       return false;
     }
     parts.forEach(part -> taken.merge(part, 1, Integer::sum));
+    counted.add(key);
     return true;
   }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 /** Sam has issued Ann's token and Bob's, and a thief has Bob's. */
 class RevocationReserveTest {
   private final RevocationReserve reserve = new RevocationReserve();
+  private int keys;
 
   @Test
   void aThiefGainsNoRoomByNewNamesAndTakesNobodysByUsingTheirs() {
@@ -34,6 +35,12 @@ class RevocationReserveTest {
   }
 
   @Test
+  void aKeyThatIsReusedBeforeItsAnswerTakesRoomOnce() {
+    flood(n -> revokesUnder(-n, "x", "bob", "sam") && revokesUnder(-n, "bob", "bob", "sam"));
+    assertThat(revokes("bob", "bob", "sam")).isTrue();
+  }
+
+  @Test
   void anIdentityProvidersEndlessAdminsShareOneReserve() {
     assertThat(flood(n -> revokes("x", "admin" + n))).isEqualTo(4096);
   }
@@ -49,7 +56,11 @@ class RevocationReserveTest {
   }
 
   private boolean revokes(String staff, String by, String... issuers) {
-    var asked = Revocation.newBuilder().setStaff(true).setName(staff).setBy(by);
+    return revokesUnder(++keys, staff, by, issuers);
+  }
+
+  private boolean revokesUnder(int key, String staff, String by, String... issuers) {
+    var asked = Revocation.newBuilder().setStaff(true).setName(staff).setBy(by).setKey("k" + key);
     return reserve.take(asked.build(), List.of(issuers));
   }
 }
