@@ -51,7 +51,7 @@ public final class Release {
   /** The oldest format whose directory would skip no part of a gateway's change. */
   public static int neededBy(Ask ask) {
     return ask.hasRevoke() || ask.hasChangeHouse() || ask.hasClaimIds()
-        ? formatOf(ask.toBuilder().clearIssuers().build().toByteString(), Ask.getDescriptor())
+        ? formatOf(ask.toByteString(), Ask.getDescriptor())
         : OLDEST_SERVED_FORMAT;
   }
 

@@ -153,7 +153,7 @@ final class Director {
       case RELIST -> sales.relist(ask.getRelist(), reply);
       case CLAIM_IDS -> houses.claim(ask.getClaimIds(), reply);
       case RELEASE_PREFIX -> houses.release(ask.getReleasePrefix(), reply);
-      case REVOKE -> houses.revoke(ask.getRevoke(), ask.getIssuersList(), reply);
+      case REVOKE -> houses.revoke(ask.getRevoke(), reply);
       case LIST_REVOCATIONS -> houses.listRevocations(ask.getListRevocations().getSince(), reply);
       case CHANGE_HOUSE -> houses.edit(ask.getChangeHouse(), reply);
       case READ_HOUSE -> houses.read(ask.getReadHouse(), reply);

@@ -42,14 +42,9 @@ final class DirectoryShares {
     Facts page = copy.since(countedThrough);
     countedThrough = page.getThrough();
     for (Fact fact : page.getFactsList()) {
-      String house =
-          switch (fact.getBodyCase()) {
-            case SALE -> fact.getSale().getHouse();
-            case HOUSE_CHANGE -> fact.getHouseChange().getHouse();
-            case REVOCATION -> fact.getRevocation().getHouse();
-            default -> null;
-          };
-      if (house != null) {
+      if (fact.hasHouseChange() || fact.hasSale()) {
+        String house =
+            fact.hasSale() ? fact.getSale().getHouse() : fact.getHouseChange().getHouse();
         bytes.merge(house, COPIES * (KEY_BYTES + fact.getSerializedSize()), Long::sum);
       }
     }
@@ -66,8 +61,7 @@ final class DirectoryShares {
     if (!overShare.containsAll(houses)) {
       LOG.atWarn()
           .addKeyValue("houses", houses)
-          .log(
-              "these houses' bars, revocations, settings or sales have had their share of the disk");
+          .log("these houses' bars, settings or sales are filling the disk, so they may add none");
     }
     overShare = houses;
   }

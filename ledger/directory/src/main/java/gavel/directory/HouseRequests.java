@@ -8,10 +8,6 @@ import gavel.protocol.directory.HousePrefix;
 import gavel.protocol.directory.Revocation;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.ReadHouse;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -23,9 +19,6 @@ final class HouseRequests {
   private final NodeReports nodeReports;
   private final RevocationSpread spread;
   private final ArchivedRevisions archived;
-
-  /** By house. Nothing is saved, so each owner of the directory begins them anew. */
-  private final Map<String, RevocationReserve> reserves = new HashMap<>();
 
   HouseRequests(
       DirectoryLog log,
@@ -65,21 +58,7 @@ final class HouseRequests {
     }
   }
 
-  void revoke(Revocation asked, List<String> issuers, Consumer<Answer> reply) {
-    ifRoom(() -> takeRoomFor(asked, issuers), () -> recordRevocation(asked, reply), reply);
-  }
-
-  /** There is always room for a retry, and for a gateway's repeat, which has no author. */
-  private boolean takeRoomFor(Revocation asked, List<String> issuers) {
-    return !nodeReports.lacksRoomFor(asked.getHouse())
-        || records.underKeyOf(asked) != null
-        || asked.getBy().isEmpty()
-        || reserves
-            .computeIfAbsent(asked.getHouse(), _ -> new RevocationReserve())
-            .take(asked, issuers);
-  }
-
-  private void recordRevocation(Revocation asked, Consumer<Answer> reply) {
+  void revoke(Revocation asked, Consumer<Answer> reply) {
     log.change(
         Change.newBuilder().setRevoke(asked).build(),
         answer -> spread.await(answer, archived, reply),
@@ -97,12 +76,8 @@ final class HouseRequests {
   }
 
   void edit(HouseChange asked, Consumer<Answer> reply) {
-    ifRoom(() -> hasRoomFor(asked), () -> record(asked, reply), reply);
-  }
-
-  private void ifRoom(BooleanSupplier hasRoom, Runnable record, Consumer<Answer> reply) {
-    if (hasRoom.getAsBoolean()) {
-      record.run();
+    if (hasRoomFor(asked)) {
+      record(asked, reply);
       return;
     }
     // Only a current copy can say that the key has no answer.
@@ -110,8 +85,8 @@ final class HouseRequests {
         stillOwner -> {
           if (!stillOwner) {
             reply.accept(ControlAnswers.NOT_OWNER);
-          } else if (hasRoom.getAsBoolean()) {
-            record.run();
+          } else if (hasRoomFor(asked)) {
+            record(asked, reply);
           } else {
             reply.accept(ControlAnswers.refused("too_large"));
           }

@@ -65,27 +65,16 @@ class DirectorySharesTest {
     assertThat(bar("big", BARS)).matches(Answer::hasHouse);
   }
 
+  /** An open bug. Whoever had stolen a token could otherwise use up the room for its revocation. */
   @Test
-  void aThiefWhoseRevocationsAreFillingADiskIsStoppedAndCanBeRevoked() {
-    for (int n = 0; n < 20; n++) {
-      assertThat(revoke("early" + n, "bob", "sam")).matches(Answer::hasRevocation);
-    }
+  @Tag("known-limit")
+  void revocationsAreStillTakenHoweverMuchOfADiskTheyFill() {
     report(0, new Space(1, 10_000));
-    for (int n = 0; n < 256; n++) {
-      assertThat(revoke("x" + n, "new" + n, "sam", "bob")).matches(Answer::hasRevocation);
+    for (int n = 0; n < 200; n++) {
+      var revocation = Revocation.newBuilder().setHouse("big").setBy("sam").setKey("k" + n);
+      revocation.setName("x".repeat(60) + n);
+      assertThat(ask(Ask.newBuilder().setRevoke(revocation))).matches(Answer::hasRevocation);
     }
-
-    assertThat(revoke("more", "newest", "sam", "bob").getDetail()).isEqualTo("too_large");
-    assertThat(revoke("early0", "bob", "sam")).matches(Answer::hasRevocation);
-    assertThat(revoke("bob", "ann", "sam")).matches(Answer::hasRevocation);
-    report(0, new Space(900_000, 1_000_000));
-    assertThat(revoke("more", "bob", "sam")).matches(Answer::hasRevocation);
-  }
-
-  private Answer revoke(String staff, String by, String... issuers) {
-    var revocation = Revocation.newBuilder().setHouse("robbed").setBy(by).setKey(staff);
-    revocation.setStaff(true).setName(staff);
-    return ask(Ask.newBuilder().setRevoke(revocation).addAllIssuers(List.of(issuers)));
   }
 
   /** An open bug: the directory's reason does not reach the gateway. */

@@ -107,14 +107,13 @@ final class HouseChanges {
       case "too_many_webhooks" ->
           new Problem(
               409, "too_many_webhooks", "a house may have " + HouseEdit.MAX_WEBHOOKS + " webhooks");
-      case "too_large" -> outOfRoom();
+      case "too_large" ->
+          new Problem(
+              413,
+              "too_large",
+              "a disk is filling, and this house has had its share; tell the operator");
       case String detail when detail.startsWith("url") -> Problem.invalid(detail);
       default -> new Problem(503, "upgrading", "this must wait until the upgrade is complete");
     };
-  }
-
-  static Problem outOfRoom() {
-    return new Problem(
-        413, "too_large", "a disk is filling, and this house has had its share; tell the operator");
   }
 }

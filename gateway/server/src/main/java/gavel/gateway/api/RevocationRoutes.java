@@ -43,20 +43,16 @@ final class RevocationRoutes {
   }
 
   private static void ask(ApiCall call, Revocation asked) {
-    var issuers = call.request().caller().lineage().issuers().keySet();
     call.route(
         router ->
             router.ask(
-                Ask.newBuilder().setRevoke(asked).addAllIssuers(issuers).build(),
+                Ask.newBuilder().setRevoke(asked).build(),
                 outcome -> call.step(() -> revoked(call, asked, outcome))));
   }
 
   private static void revoked(ApiCall call, Revocation asked, Outcome<Answer> outcome) {
     if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
       throw Problem.of(Failure.OUTCOME_UNKNOWN);
-    }
-    if (answer.getDetail().equals("too_large")) {
-      throw HouseChanges.outOfRoom();
     }
     if (!answer.hasRevocation()) {
       throw new Problem(503, "upgrading", "tokens can be revoked once the upgrade is complete");

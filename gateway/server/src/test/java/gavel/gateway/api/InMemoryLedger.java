@@ -95,7 +95,6 @@ final class InMemoryLedger implements Loop, Network {
   private long order;
 
   boolean directoryIsFull;
-  List<String> refusedIssuers = List.of();
 
   InMemoryLedger() {
     machine.apply(1, 0, List.of(OwnerCommands.upgrade()));
@@ -253,9 +252,7 @@ final class InMemoryLedger implements Loop, Network {
       answer.setFacts(revocationsSince(control.getAsk().getListRevocations().getSince()));
     } else if (control.getAsk().getSteer().getSale().equals("steered")) {
       answer.getTargetsBuilder().addTargetsBuilder().setUrl("https://home.example").setWeight(7);
-    } else if (directoryIsFull
-        && (control.getAsk().hasChangeHouse() || control.getAsk().hasRevoke())) {
-      refusedIssuers = control.getAsk().getIssuersList();
+    } else if (control.getAsk().hasChangeHouse() && directoryIsFull) {
       answer.setStatus(Answer.Status.REFUSED).setDetail("too_large");
     } else if (control.getAsk().hasChangeHouse()) {
       HouseChange asked = control.getAsk().getChangeHouse();

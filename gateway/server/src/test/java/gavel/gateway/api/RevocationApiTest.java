@@ -49,15 +49,6 @@ class RevocationApiTest extends ApiFixture {
   }
 
   @Test
-  void theDirectoryLearnsWhoseRoomARevocationTakesAndMayHaveNone() {
-    String bob = issue(admin, "{'staff':'bob','role':'admin'}");
-    ledger.directoryIsFull = true;
-
-    post("/v1/revocations", bob, ALICE).refuses(413, "too_large", "tell the operator");
-    assertThat(ledger.refusedIssuers).containsExactly("ann");
-  }
-
-  @Test
   void aTokenFromAFastClockEndsEverywhereIfAnyGatewayHasSeenIt() {
     String bob = madeOnAFastClock("bob", Role.ADMIN);
     gateway = behind;
