@@ -151,7 +151,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Ten evenings on 500 machines](ten-evenings.md)
 - [Measuring 0.5.0 as finished](measuring-0.5.0.md)
 - [Earlier runs](earlier-runs.md)
-- [What the fixes of 0.6.0 cost the storm](cost-of-0.6.0.md)
+- [What the fixes of 0.6.0 cost the storm and a failover](cost-of-0.6.0.md)
 
 ## Checking it
 

@@ -1,4 +1,4 @@
-# What the fixes of 0.6.0 cost the storm
+# What the fixes of 0.6.0 cost the storm and a failover
 
 Several fixes touch a bid's path. The owner weighs each bid before it logs it, and looks at the time after each entry. A ledger reads both clocks at each peer's message, and a gateway reads the wall clock twice for each bid.
 A gateway also charges each stream's buffers to its budget.
@@ -45,4 +45,34 @@ Then every lane began to walk its streams each 5 s (`8bf32129`), and the owner t
 | Bid-to-screen p99 | 183, 163, 156 | 131, 151, 157 | 151, 161, 150 | 151, 157, 163 |
 | Receipt p99 | 25, 18, 20 | 15, 17, 25 | 14, 20, 17 | 17, 20, 19 |
 
-A failover, the peak rate of bids and the times of imports were not measured.
+The last fixes add two comparisons to each bid, and one read for about one bidder in 64. From `e2e408d4` to `63713f49`, bid-to-screen p99 went from 161, 152 and 145 ms to 156, 208 and 155, and receipt p99 from 30, 28 and 20 to 16, 19 and 20.
+
+## The whole release
+
+The storm ran as above, and beside it, on twelve other cores:
+
+    GAVEL_CORES=2 GATEWAYS=2 bench/storm hot-lot --bids 6000 --fault kill-owner
+
+| ms | 0.5.0 | 0.6.0 (`fc2caec1`) |
+|---|---|---|
+| Bid-to-screen p50 | 63, 56, 75 | 60, 68, 62 |
+| Bid-to-screen p99 | 143, 126, 178 | 137, 156, 138 |
+| Receipt p99 | 19, 14, 18 | 16, 16, 18 |
+| Longest gap in receipts when the owner is killed | 93, 91, 92 | 112, 97, 112 |
+
+No run had a violation or an unanswered bid. The storm shows no cost, and the failover about 20 ms.
+
+An earlier comparison also froze the owner, and played the full storm of 20,000 bids with a killed owner and `TLS=0` on too few cores. The four clusters ran side by side.
+
+| | 0.5.0 | `e2e408d4` |
+|---|---|---|
+| Longest gap when the owner is killed, ms | 97, 82, 84 | 92, 105, 81 |
+| When it is frozen, ms | 403, 416, 397 | 406, 423, 402 |
+| Everything on three cores: answers a second | 2,491, 3,447, 2,942 | 2,261, 2,437, 2,466 |
+| Failed attempts | 4,584, 379, 1,720 | 6,412, 3,799, 6,282 |
+| On two cores: answers a second | 1,588, 1,897, 1,091 | 1,271, 873, 1,365 |
+| Failed attempts | 8,750, 6,523, 25,188 | 18,326, 24,363, 21,328 |
+
+So a starved machine answers 17 to 20% fewer bids a second, by the medians, and refuses more meanwhile. Every bid was answered in the end, and the failed attempts were the only violations. Each release ran its own load tool on the same cores, so the tool may bear part of that.
+
+The peak rate of bids and the times of imports were not measured.

@@ -28,7 +28,7 @@ Later runs had ten times the errors, so we ran 0.5.0 beside 0.6.0, each with its
 | The same two | The tool gave up, after one request stalled for 10 s | Once the same, and once 49,142 errors |
 | Three each, side by side | 15,210 errors, and 1,271 answers a second | 21,806 errors, and 718 answers a second |
 
-So that machine gives 0.5.0 as many errors, roughly. The rest of the gap is attempts that ended unanswered and were sent again. So few runs cannot say whether that is a regression.
+So that machine gives 0.5.0 as many errors, roughly. The rest of the gap is attempts that ended unanswered and were sent again. [Runs on a quiet machine](cost-of-0.6.0.md#the-whole-release) later showed that 0.6.0 is slower when starved.
 On six cores and with no fault, 0.6.0 took the storm without an error, beside an open clerk's console and a script that called all 77 routes.
 
 ## From the deployment guide

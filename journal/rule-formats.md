@@ -110,6 +110,6 @@ The three that it misses are the search for a free paddle, the refusal of a resp
 Raising `Release.FORMAT` was not enough. Several features asked for "the newest format" where they meant the one that they came with. With the number raised, a cluster in mid-upgrade would have stopped archiving, and so settling, and said nothing.
 Each now names its own format. The fields of format 5 are numbered from 1500, and the directory has named rules as the shards do.
 
-There are no levels. No build between 0.5.0 and 0.6.0 is a release, so format 5 may grow until 0.6.0 is final, and such builds' folders need not open in each other.
+There are no levels. No build between 0.5.0 and 0.6.0 is a release, so format 5 could grow until 0.6.0 was final, and such builds' folders need not open in each other.
 
 [An early gateway](bugs/early-gateway-half-does-commands.md) showed that the owner's guard against new fields cannot work when the owner is the older of the two.

@@ -18,6 +18,6 @@ The same flood was refused after 17,862 bars, with the volume 43% full a few sec
 **Cost.** Each node reads each fact once more, a page every 125 ms, and all of them again after a restart. Until it has, it counts too little.
 
 **What remains.** Revocations are never refused, so they can still fill a disk. With any bound, whoever had stolen an admin's token could use up the room for its own revocation.
-Always letting the authors of revocations be revoked is no help, since an admin can issue tokens in new names without end. That was not built.
+Always letting the authors of revocations be revoked is no help, since an admin can issue tokens in new names without end. That was not built. [A reserve](revocations-filled-a-disk.md) was, and failed.
 
 **Tests.** `DirectorySharesTest`, which also pins what remains, and `HouseApiTest.aHouseWhoseBarsAreFillingADiskIsToldSo`.

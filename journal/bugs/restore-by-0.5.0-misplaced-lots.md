@@ -14,4 +14,4 @@ Such a lot's adjustments also went to A. A restore of the same backup by 0.6.0 i
 **What remains.** Both cases need a recovery by 0.5.0 that waived the house's marks, and no fix has been tried for them.
 If the admin gives no URL until after the upgrade, it is still taken for the lost one. And a lot that closed between that recovery and the `PUT` counts among the lost system's, though the new URL booked it.
 
-**Tests.** `ReceiverSwitchTest.aUrlThatWasTakenForALostOneBeforeFormat5GetsItsLotsOnlyOnAnAdminsWord` failed before the fix. `aUrlIsStillTakenForAnAddressThatStayedLostUntilFormat5` pins the first case that remains.
+**Tests.** `ReceiverSwitchTest.aUrlThatWasTakenForALostOneBeforeFormat5GetsItsLotsOnlyOnAnAdminsWord` failed before the fix. `aUrlIsStillTakenForAnAddressThatStayedLostUntilFormat5` and the test after it pin what remains.

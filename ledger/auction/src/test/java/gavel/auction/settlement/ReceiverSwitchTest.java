@@ -267,6 +267,23 @@ class ReceiverSwitchTest {
     assertThat(addressOf(room, "1")).isEqualTo("another");
   }
 
+  /** Pins a limit: format 4 sent this lot's charge to the URL that came after its close. */
+  @Test
+  @Tag("known-limit")
+  void aLotThatClosedAfterARecoveryInFormat4StillCountsAsTheLostSystems() {
+    Saleroom room = restoredInFormat4();
+    room.now = at("19:50:00");
+    move(room, "another", "19:50:00");
+    Settlement between = close(room, "1").toBuilder().setClosedAt(at("19:40:00")).build();
+    assertThat(room.machine.houses().addressOf(between).getUrl()).isEqualTo("another");
+
+    room.entry(OwnerCommands.upgrade());
+    var moves = List.of(change("", "19:02:00").build(), change("another", "19:50:00").build());
+    room.entry(SettlementCommands.earlierMoves(HOUSE, moves));
+
+    assertThat(room.machine.houses().addressOf(between).getUrl()).isEmpty();
+  }
+
   private static Saleroom restoredInFormat4() {
     Saleroom room = Saleroom.inFormat(4).open(terms(), lot("1").setEndsAt(at("19:05:00")));
     room.entry(OwnerCommands.restored(1));
