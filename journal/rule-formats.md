@@ -113,3 +113,11 @@ Each now names its own format. The fields of format 5 are numbered from 1500, an
 There are no levels. No build between 0.5.0 and 0.6.0 is a release, so format 5 could grow until 0.6.0 was final, and such builds' folders need not open in each other.
 
 [An early gateway](bugs/early-gateway-half-does-commands.md) showed that the owner's guard against new fields cannot work when the owner is the older of the two.
+
+### Format 5 is frozen too
+
+`cli/src/test/stored/freeze` runs the tests in a copy whose state machines record their entries. It keeps each test's shortest logs, up to about 8 KB, and the shortest log with each field and refusal.
+That gave 5,800 logs with 206,000 commands, in 1.5 MB. Folders, a backup and an archive of 0.6.0 lie beside those of 0.5.0.
+
+At first only logs that reached format 5 were kept, and none over 100 KB. The record then lacked four kinds of the directory's commands, since most of its tests agree on no format, and a staged recall is long. So the directory's logs are exempt from both rules.
+The features were not inverted one by one, as they were for format 4.
