@@ -28,6 +28,10 @@ Counting all amounts under any cut would have hidden a later lowering. `aCutOfAR
 No fix was built. Recording each bid by hand in the cells would add a read and a write to it, and change which rows are doubted after a strike. Extending the walk through the history to format 5's cuts looks safer.
 `FilesAndEditsApiTest.anAmountEnteredByHandBeforeTheOneThatWasCutStillComesBack` pins it.
 
+**Also open,** from a separately run test of the last fix. A bid of 2,000 is cut, a row gives 1,500, 2,000 is bid and cut again, and the client bids 1,200. A new row of 3,000 is then refused.
+`BidCells.cutAmounts` knows a cut by its amount, so it misses the second, and the 1,500 looks as if staff had lowered it. No fix was tried.
+`FilesAndEditsApiTest.aSecondCutOfTheSameAmountStillPutsANewOneInDoubt` pins it.
+
 The simulator's check had the old rule, that a cut outdates no row. It now allows that only for an amount which the client bid before a cut to less.
 
 **Tests.** `OldBookPropertyTest`, `FilesAndEditsApiTest.aCutIsFinalButANewAmountIsANewBid` and `aCutOutlastsTheClientsLaterBidsOnline`, and `FilesAfterUpgradeTest.aCutFromFormat4OutlastsTheClientsNextBidOnline`.

@@ -34,3 +34,16 @@ That costs one more look at the previous row for each new lot.
 **Open.** A short file is still refused if it adds to a part with its own times that closes between two others. Giving the new lot a time works.
 Excusing every lot that follows a time of its own was rejected on paper: `theLotsBeforeAShortFileAreSearchedInSteps` has one that would close in the midst of 5,000 earlier lots.
 `aShortFileIsStillRefusedForAPartThatClosesBetweenTwoOthers` pins it.
+
+## What a third test found
+
+A separately run test of the last fix found two faults. Both are open, and no fix was tried. Their pins are in `TimetableApiTest`.
+
+**A new lot follows one that staff moved early.** Lots 1 to 3 close from 19:00. A row gave lot 4 its time, and staff move it to 18:00 in the draft. A file of 4 and a new 5 is taken, and 5 closes before lots 1 to 3.
+This came with the last fix: the build before it refuses the file. `Turns.followsOwnTime` does not ask whether staff have moved the lot.
+And `own_time` is never cleared, so the same happens if a first close and a gap have since replaced the row's time.
+`aNewLotStillFollowsAMovedOneThatHadItsOwnTime` and `aNewLotStillFollowsAMovedOneWhoseOwnTimeWasReplaced` pin it.
+
+**Moving the first lot brings back a wrong refusal.** Lots 101 and 102 close a day before lots 1 to 3, and staff move lot 1 by ten seconds. A file of 102 and a new 103 is refused.
+`SkippedLots.isInEarlierPart` compares only with the sale's first lot, and excuses nothing if staff have moved that one.
+`aShortFileIsStillRefusedForAnEarlierPartOnceTheFirstLotIsMoved` pins it.

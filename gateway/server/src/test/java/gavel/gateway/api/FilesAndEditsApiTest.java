@@ -357,6 +357,22 @@ class FilesAndEditsApiTest extends ApiFixture {
     bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
   }
 
+  /** An open bug: the new amount should be placed. */
+  @Test
+  @Tag("known-limit")
+  void aSecondCutOfTheSameAmountStillPutsANewOneInDoubt() {
+    publish();
+    bid("ada", "k1", "{'amount':200000,'kind':'max'}").is(201);
+    put(SALE + "/bidders/ada", admin, "{'limit':55000}").is(200);
+    bids("", BIDS + "1,ben,600").is(200, "accepted=1");
+    put(SALE + "/bidders/ada", admin, "{'clear_limit':true}").is(200);
+    bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
+    bid("ada", "k2", "{'amount':200000,'kind':'max'}").is(201);
+    cutAda();
+    bid("ada", "k3", "{'amount':120000,'kind':'max'}").is(201);
+    bids("", BIDS + "1,ada,3000").is(200, "accepted=0", "refused/0/code=edited_meanwhile");
+  }
+
   private void cutAda() {
     put(SALE + "/bidders/ada", admin, "{'limit':70000}").is(200);
     bids("", BIDS + "1,ben,1000").is(200, "accepted=1");

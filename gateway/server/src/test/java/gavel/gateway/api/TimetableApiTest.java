@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ends that files give a sale with groups, withdrawn lots and re-offers. */
 class TimetableApiTest extends ApiFixture {
+  private static final String DRAFT_SALE = SALE + "-draft";
   private static final String HEADER = "Lot,Title,Opening,Closing Group\n";
   private static final String THREE = HEADER + "1,a,5,\n2,b,5,\n3,c,5,\n";
   private static final String FIRST = "?first_close=2030-07-01T19:00Z&gap=1m";
@@ -34,9 +35,13 @@ class TimetableApiTest extends ApiFixture {
     return post(SALE + "/catalogue" + query, admin, file);
   }
 
-  /** Each open lot with the day and time at which it ends. */
   private List<String> ends() {
-    return get(SALE + "/lots", admin)
+    return ends(SALE);
+  }
+
+  /** Each open lot with the day and time at which it ends. */
+  private List<String> ends(String sale) {
+    return get(sale + "/lots", admin)
         .json()
         .get("lots")
         .valueStream()
@@ -149,6 +154,64 @@ class TimetableApiTest extends ApiFixture {
     lots("", "Lot,Title,Opening,Ends At\n101,d,5,2030-07-04T10:00Z\n102,e,5,2030-07-04T10:01Z")
         .is(200);
     lots("", HEADER + "102,e,5,\n103,f,5,").is(422, "errors/0/row=3");
+  }
+
+  /** An open bug: the file should be refused, since lot 5 closes before lots 1 to 3. */
+  @Test
+  @Tag("known-limit")
+  void aNewLotStillFollowsAMovedOneThatHadItsOwnTime() {
+    createDraft();
+    draftLots(FIRST, "Lot,Title,Opening,Ends At\n1,a,5,\n2,b,5,\n3,c,5,\n4,d,5,2030-07-01T19:30Z")
+        .is(200);
+    addAfterMovingLotFourEarly().is(200);
+    assertThat(ends(DRAFT_SALE)).contains("3 1T19:02", "5 1T18:00");
+  }
+
+  /** An open bug: the file should be refused, as if no row had ever given a time. */
+  @Test
+  @Tag("known-limit")
+  void aNewLotStillFollowsAMovedOneWhoseOwnTimeWasReplaced() {
+    createDraft();
+    draftLots("", TIMED + "4,d,5,2030-07-08T19:03Z").is(200);
+    draftLots(FIRST, THREE + "4,d,5,").is(200);
+    addAfterMovingLotFourEarly().is(200);
+    assertThat(ends(DRAFT_SALE)).contains("3 1T19:02", "5 1T18:00");
+  }
+
+  @Test
+  void aNewLotDoesNotFollowAMovedOneThatNeverHadItsOwnTime() {
+    createDraft();
+    draftLots(FIRST, THREE + "4,d,5,").is(200);
+    addAfterMovingLotFourEarly().is(422, "errors/0/row=3");
+  }
+
+  private Reply addAfterMovingLotFourEarly() {
+    put(
+            DRAFT_SALE + "/lots/4",
+            admin,
+            "{'title':'d','opening':500,'ends_at':'2030-07-01T18:00:00Z'}")
+        .is(200);
+    return draftLots("", HEADER + "4,d,5,\n5,e,5,");
+  }
+
+  private void createDraft() {
+    put(DRAFT_SALE, admin, "{'title':'T','currency':'GBP','visibility':'draft'}").is(201);
+  }
+
+  private Reply draftLots(String query, String file) {
+    return post(DRAFT_SALE + "/catalogue" + query, admin, file);
+  }
+
+  /** An open bug: lot 103 should follow lot 102. */
+  @Test
+  @Tag("known-limit")
+  void aShortFileIsStillRefusedForAnEarlierPartOnceTheFirstLotIsMoved() {
+    lots(PUT_OFF, THREE).is(200);
+    lots("", "Lot,Title,Opening,Ends At\n101,d,5,2030-07-01T10:00Z\n102,e,5,2030-07-01T10:01Z")
+        .is(200);
+    put(LOT, admin, "{'title':'a','opening':500,'ends_at':'2030-07-08T19:00:10Z'}").is(200);
+    Reply refused = lots("", HEADER + "102,e,5,\n103,f,5,").is(422, "errors/0/row=3");
+    assertThat(refused.json().at("/errors/0").toString()).contains("after that of lot \\\"3");
   }
 
   @Test
