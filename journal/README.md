@@ -163,6 +163,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A check from outside](independent-check.md)
 - [Checking 0.5.0 from outside](checking-0.5.0.md)
 - [Old bugs, tried on 0.5.0](old-bugs-on-0.5.0.md)
+- [Checking 0.6.0 from outside](checking-0.6.0.md)
 - [Faults that are common in auction software](common-faults.md)
 - [Sick gateways, checked from outside](sick-gateway-drills.md)
 - [Two rare alarms from separate checkers](two-false-alarms.md)

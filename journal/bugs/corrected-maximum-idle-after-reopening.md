@@ -28,3 +28,7 @@ Placing just that maximum again would keep the lot's id, but put the bid in the 
 
 The same test found that such a reopening gets `lot_exists` if the sale already has a lot with the next id. Nothing changes, and the hammer stays down. No fix was tried.
 `RoomReplayTest.aReopeningIsRefusedIfItsNewIdIsTaken` pins it.
+
+**Two more remain,** which a separately run test of that check found. No fix was tried, and `RoomReplayTest` pins both.
+If the underbidder is declined and the leader's limit falls to the hammer price, both are cut to it, and the declined bidder's earlier bid wins the tie.
+And the underbidder's cut makes no event, so once his limit is lifted, a file's old row places the full amount again.

@@ -33,3 +33,6 @@ Long runs showed two faults in the model itself, each once in over 2,000 sales: 
 **Cost.** If that raise has been struck, a correction of the bidder's next raise can be refused too.
 
 **Tests.** `RoomReplayTest.norIsTheRaisePartedFromThatMaximum` and `aRaiseThatWasLoweredAloneMayBeCorrected`.
+
+**What remains.** No fix was tried for these, and `RoomReplayTest` pins both. A strike of the raise alone leaves the earlier maximum lowered.
+A separately run test also found that one correction of two bids, on either side of a lowering, is refused, because the check counts bids that came after the lowering. That came with this fix. One at a time works.

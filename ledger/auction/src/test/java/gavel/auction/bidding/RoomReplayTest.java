@@ -358,6 +358,63 @@ class RoomReplayTest {
     assertThat(reopen("1-R")).isEqualTo("1-R-R OPEN p11 " + price);
   }
 
+  /** An open bug: both are cut to the hammer price, and the earlier bid wins the tie. */
+  @Test
+  @Tag("known-limit")
+  void aDeclinedUnderbidderStillWinsATieAtAReopening() {
+    correctTheUnderbidderUnderTheHammer();
+    accepted(
+        room.put(BidderSpec.newBuilder().setBidder("p12").setStatus(RegistrationStatus.DECLINED)));
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(100))));
+    assertThat(reopen("1-R")).isEqualTo("1-R-R OPEN p12 100");
+  }
+
+  /** An open bug: a file of bids cannot know of this cut, and so undoes it. */
+  @Test
+  @Tag("known-limit")
+  void aReopeningStillLeavesAnUnderbiddersCutUnrecorded() {
+    correctTheUnderbidderUnderTheHammer();
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p12").setLimit(pounds(250))));
+    assertThat(reopen("1-R")).isEqualTo("1-R-R OPEN p11 260");
+    assertThat(room.history("1-R")).noneMatch(it -> it.getType() == Event.Type.MAXIMUM_CUT);
+    assertThat(room.history("1-R-R")).noneMatch(it -> it.getType() == Event.Type.MAXIMUM_CUT);
+  }
+
+  private void correctTheUnderbidderUnderTheHammer() {
+    long slip = commission(11, 500);
+    accepted(room.max("p11", "1", 800));
+    clerk("1", act(HAMMER, 0));
+    correct(slip, 12);
+  }
+
+  /** An open bug: the lowering may have been meant for the struck raise alone. */
+  @Test
+  @Tag("known-limit")
+  void aStrikeOfALoweredRaiseStillLeavesTheEarlierMaximumLowered() {
+    accepted(room.max("p11", "1", 900));
+    long slip = commission(11, 1000);
+    lowerTo(300);
+    strike(slip);
+    accepted(room.max("p12", "1-R", 400));
+    assertThat(standing("1-R")).isEqualTo("OPEN p12 320");
+  }
+
+  /** An open bug: neither of these bids was lowered. */
+  @Test
+  @Tag("known-limit")
+  void twoPaddlesOnEitherSideOfALoweringAreStillRefusedTogether() {
+    long before = commission(14, 120);
+    accepted(room.max("p11", "1", 900));
+    accepted(room.max("p11", "1", 1000));
+    lowerTo(300);
+    long after = commission(11, 2000);
+    var reoffer = Reoffer.newBuilder().setLot("1").setCarryBids(true);
+    reoffer.addPaddlesBuilder().setSequence(before).setPaddle(13);
+    reoffer.addPaddlesBuilder().setSequence(after).setPaddle(12);
+    assertThat(room.send(room.staff().setReoffer(reoffer)).getRefusal().getCode())
+        .isEqualTo("lot_conflict");
+  }
+
   /** An open bug: the lot should reopen. */
   @Test
   @Tag("known-limit")
