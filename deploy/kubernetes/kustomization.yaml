@@ -8,4 +8,4 @@ resources:
 images:
   - name: gavel
     newName: registry.example.com/gavel
-    newTag: 0.6.0
+    newTag: 0.7.0

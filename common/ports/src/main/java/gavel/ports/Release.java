@@ -17,10 +17,10 @@ public final class Release {
    * command or field, or another result of an old one, needs the next. A feature names the format
    * that it came with, and never this. See journal/rule-formats.md.
    */
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
 
-  public static final String PREVIOUS = "0.5.0";
-  public static final int PREVIOUS_FORMAT = 4;
+  public static final String PREVIOUS = "0.6.0";
+  public static final int PREVIOUS_FORMAT = 5;
 
   /** An owner takes an older shard to this format ahead of any client's command. */
   public static final int OLDEST_SERVED_FORMAT = 3;
@@ -35,6 +35,7 @@ public final class Release {
     return switch (format) {
       case 0, 1, 2, 3 -> 500;
       case 4 -> 1500;
+      case 5 -> 2000;
       default -> Integer.MAX_VALUE;
     };
   }

@@ -442,6 +442,28 @@ public record Rules(
     return format >= 5;
   }
 
+  /** Staff's commands for one lot, and pauses, count from when a gateway read them, as bids do. */
+  public boolean datesStaffCommands() {
+    return format >= 6;
+  }
+
+  /** A replay checks every bidder as a strike does, and guesses nothing about a lowered maximum. */
+  public boolean replaysAsStrikes() {
+    return format >= 6;
+  }
+
+  /**
+   * A file is refused where its meaning is in doubt: after a cut, out of turn, or on moved goods.
+   */
+  public boolean refusesDoubtfulRows() {
+    return format >= 6;
+  }
+
+  /** A charge whose accounts system is not known waits until an admin names it. */
+  public boolean asksWhereCharged() {
+    return format >= 6;
+  }
+
   /** A passed lot can be sold by an adjustment. */
   public boolean hasAfterSales() {
     return level >= 1;
