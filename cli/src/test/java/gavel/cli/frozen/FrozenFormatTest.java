@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import gavel.auction.state.Rules;
+import gavel.auction.state.FormatFeatures;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Result;
@@ -33,7 +33,7 @@ class FrozenFormatTest {
   @ParameterizedTest
   @MethodSource("formats")
   void theFormatHasNotGrown(int format) throws IOException {
-    assertThat(Rules.LEVEL).isEqualTo(8);
+    assertThat(FormatFeatures.LEVEL).isEqualTo(8);
     assertThat(new Schema(format).lines())
         .containsExactlyInAnyOrderElementsOf(
             Files.readAllLines(folder(format).resolve("schema.txt")));

@@ -1,6 +1,6 @@
 package gavel.catalogue;
 
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.SizeLimits;
 import gavel.protocol.auction.AmountBasis;
 import gavel.protocol.auction.SaleView;
 import java.math.BigDecimal;

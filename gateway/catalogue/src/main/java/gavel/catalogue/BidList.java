@@ -3,7 +3,7 @@ package gavel.catalogue;
 import static gavel.catalogue.Field.Use.OPTIONAL;
 import static gavel.catalogue.Field.Use.REQUIRED;
 
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.SizeLimits;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;

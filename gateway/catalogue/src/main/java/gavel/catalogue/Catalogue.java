@@ -7,8 +7,8 @@ import static gavel.catalogue.Field.Use.REPEATED;
 import static gavel.catalogue.Field.Use.REQUIRED;
 
 import gavel.auction.catalogue.Respellings;
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.LotOrder;
+import gavel.auction.state.SizeLimits;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;

@@ -1,7 +1,7 @@
 package gavel.catalogue;
 
 import gavel.auction.catalogue.Respellings;
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.SizeLimits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;

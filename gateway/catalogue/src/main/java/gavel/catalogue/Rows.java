@@ -1,6 +1,6 @@
 package gavel.catalogue;
 
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.SizeLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

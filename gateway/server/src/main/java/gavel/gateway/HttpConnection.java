@@ -2,7 +2,7 @@ package gavel.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.state.BidRequest;
 import gavel.gateway.api.Api;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.input.Inlet;

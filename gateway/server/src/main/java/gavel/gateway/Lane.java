@@ -1,7 +1,7 @@
 package gavel.gateway;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.state.BidRequest;
 import gavel.gateway.api.Api;
 import gavel.gateway.api.PlainPosts;
 import gavel.gateway.auth.Caller;

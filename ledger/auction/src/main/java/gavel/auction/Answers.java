@@ -85,7 +85,7 @@ public final class Answers {
     var record = CommandRecord.newBuilder().setDigest(digest(command));
     var rest = result.toBuilder();
     var bulk = Result.newBuilder();
-    if (workingSet.shard.rules().knowsRequestsAsSent()) {
+    if (workingSet.shard.features().knowsRequestsAsSent()) {
       record.setAsSent(command.getAsSent()).setReason(command.getActor().getReason());
       if (result.getSale().getTerms().getSerializedSize() > LONG_BYTES) {
         bulk.getSaleBuilder().setTerms(result.getSale().getTerms());
@@ -111,11 +111,11 @@ public final class Answers {
 
   /** Answers are kept for good, so a program that loops could otherwise fill the disk. */
   boolean isOverAllowance(Command command) {
-    return workingSet.shard.rules().capsStoredAnswers() && used(command) >= ALLOWANCE_BYTES;
+    return workingSet.shard.features().capsStoredAnswers() && used(command) >= ALLOWANCE_BYTES;
   }
 
   void countAgainstAllowance(Command command, int bytes) {
-    if (workingSet.shard.rules().capsStoredAnswers()) {
+    if (workingSet.shard.features().capsStoredAnswers()) {
       long used = used(command) + OVERHEAD_BYTES + bytes;
       workingSet.records.put(sender(command), StaffRecord.newBuilder().setBytes(used).build());
     }

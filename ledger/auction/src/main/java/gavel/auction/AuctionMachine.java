@@ -2,32 +2,32 @@ package gavel.auction;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.bidders.Registry;
 import gavel.auction.bidding.FlatBids;
 import gavel.auction.bidding.OnlineBids;
 import gavel.auction.bidding.Outcome;
-import gavel.auction.bidding.Strikes;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Installer;
-import gavel.auction.catalogue.Registry;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.query.Queries;
-import gavel.auction.query.Views;
-import gavel.auction.settlement.Clearance;
+import gavel.auction.settlement.DeliveryHolds;
 import gavel.auction.settlement.PendingSettlements;
 import gavel.auction.settlement.Reconciliation;
 import gavel.auction.settlement.Settlements;
+import gavel.auction.state.BidRequest;
 import gavel.auction.state.Cache;
 import gavel.auction.state.Code;
+import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.Listings;
 import gavel.auction.state.Records;
-import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SaleTimes;
 import gavel.auction.state.Shard;
+import gavel.auction.state.Strikes;
 import gavel.auction.state.Timers;
 import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.Views;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
 import gavel.protocol.auction.BooksGiven;
@@ -55,7 +55,7 @@ public final class AuctionMachine implements StateMachine {
   public static final long GAP_MILLIS = Shard.LONG_GAP_MS;
 
   /** The newest format of a shard's records and rules. */
-  public static final int FORMAT = Rules.NEWEST;
+  public static final int FORMAT = FormatFeatures.NEWEST;
 
   /** The answer to staff while {@link #awaitsBooks}. */
   public static final ByteString AWAITING_BOOKS = Reconciliation.AWAITING_BOOKS.toByteString();
@@ -356,8 +356,8 @@ public final class AuctionMachine implements StateMachine {
   }
 
   /** What decides whether a pending settlement may be delivered. */
-  public Clearance clearance() {
-    return new Clearance(workingSet, pendingSettlements);
+  public DeliveryHolds deliveryHolds() {
+    return new DeliveryHolds(workingSet, pendingSettlements);
   }
 
   public int format() {
@@ -366,7 +366,7 @@ public final class AuctionMachine implements StateMachine {
 
   /** False in format 1, whose ends are final as soon as they pass. */
   public boolean waitsForWatermarks() {
-    return shard.rules().waitsForWatermarks();
+    return shard.features().waitsForWatermarks();
   }
 
   public long epoch() {
@@ -449,12 +449,12 @@ public final class AuctionMachine implements StateMachine {
 
   /** For a batch with this stamp that follows others which have yet to be applied. */
   public long uncommittedMillis(long stamp) {
-    return shard.rules().marksUnconfirmed() ? stamp - shard.heard().earliest() : 0;
+    return shard.features().marksUnconfirmed() ? stamp - shard.heard().earliest() : 0;
   }
 
   /** False before format 4, whose leases are only in their owner's memory. */
   public boolean keepsLeases() {
-    return shard.rules().keepsLeases();
+    return shard.features().keepsLeases();
   }
 
   /** Null until an owner has logged one. */
@@ -487,7 +487,9 @@ public final class AuctionMachine implements StateMachine {
   public boolean hasStepsLeft(String id) {
     Sale sale = workingSet.findSale(id);
     workingSet.trim();
-    return sale != null && (sale.isInstalling() || sale.isStriking()) && shard.rules().boundsWork();
+    return sale != null
+        && (sale.isInstalling() || sale.isStriking())
+        && shard.features().boundsWork();
   }
 
   /** How many gaps there have been. */
@@ -506,7 +508,7 @@ public final class AuctionMachine implements StateMachine {
   }
 
   private ByteString apply(ByteString bytes, long readAt, boolean entryFull) {
-    if (FlatBid.is(bytes) && shard.rules().logsFlatBids()) {
+    if (FlatBid.is(bytes) && shard.features().logsFlatBids()) {
       BidRequest bid = flat.read(bytes, readAt);
       return bid == null ? UNDECODABLE : flat.encode(commands.bid(bid));
     }

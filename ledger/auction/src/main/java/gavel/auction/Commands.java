@@ -1,7 +1,7 @@
 package gavel.auction;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.bidders.Registry;
 import gavel.auction.bidding.Bidding;
 import gavel.auction.bidding.Clerk;
 import gavel.auction.bidding.Corrections;
@@ -9,30 +9,31 @@ import gavel.auction.bidding.EndOfSale;
 import gavel.auction.bidding.OnCommission;
 import gavel.auction.bidding.OnlineBids;
 import gavel.auction.bidding.Outcome;
-import gavel.auction.bidding.Strikes;
 import gavel.auction.bidding.WatchLists;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Drafts;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.catalogue.Installer;
-import gavel.auction.catalogue.Registry;
 import gavel.auction.catalogue.Revisions;
 import gavel.auction.catalogue.Sales;
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.catalogue.Staging;
-import gavel.auction.query.Views;
 import gavel.auction.settlement.Adjustments;
 import gavel.auction.settlement.Releases;
 import gavel.auction.settlement.Settlements;
+import gavel.auction.state.Access;
+import gavel.auction.state.BidRequest;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
+import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.KeyIndex;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
-import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
+import gavel.auction.state.Strikes;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.Views;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Command;
@@ -112,7 +113,7 @@ public final class Commands {
   }
 
   ByteString apply(Command logged, long readAt) {
-    Command command = Formats.beforeThird(logged, workingSet.shard.rules().format());
+    Command command = Formats.beforeThird(logged, workingSet.shard.features().format());
     Result refusal = check(command);
     if (refusal != null) {
       return refusal.toByteString();
@@ -155,7 +156,7 @@ public final class Commands {
       return new Outcome().whole(Strikes.WAIT);
     }
     installer.prepareForBid(sale, bid.lot, bid.bidder);
-    if (sale.isInstalling() && workingSet.shard.rules().cutsMaximums()) {
+    if (sale.isInstalling() && workingSet.shard.features().cutsMaximums()) {
       prepareOthers(sale, bid.lot);
     }
     return onlineBids.bid(sale, bid);
@@ -271,7 +272,8 @@ public final class Commands {
       return settlements.wasOverruled(sale, command, first) ? OVERRULED : first;
     }
     boolean sharesBidsKeys =
-        command.hasRegister() || (command.hasWatch() && workingSet.shard.rules().sharesWatchKeys());
+        command.hasRegister()
+            || (command.hasWatch() && workingSet.shard.features().sharesWatchKeys());
     if (sharesBidsKeys && onlineBids.isBidKey(sale, command)) {
       return KEY_REUSED;
     }
@@ -331,29 +333,29 @@ public final class Commands {
    * Whether a command need not wait for a committed list. If so, the rows that it needs move now.
    */
   private boolean goesAheadOfImport(Sale sale, Command command) {
-    Rules rules = workingSet.shard.rules();
+    FormatFeatures features = workingSet.shard.features();
     return switch (command.getBodyCase()) {
-      case PAUSE -> rules.runsDuringImports();
-      case RESUME -> rules.resumesDuringImports();
+      case PAUSE -> features.runsDuringImports();
+      case RESUME -> features.resumesDuringImports();
       case CLIENT_BID -> {
-        if (rules.datesClientBids()) {
+        if (features.datesClientBids()) {
           installer.prepareForClient(sale, command.getClientBid());
           prepareOthers(sale, command.getClientBid().getLot());
         }
-        yield rules.datesClientBids();
+        yield features.datesClientBids();
       }
       // A live sale may have to move on to a lot that is not yet in place.
       case WITHDRAW -> sale.isTimed() && prepareToCorrect(sale, command.getWithdraw().getLot());
       case LOWER_RESERVE -> prepareToCorrect(sale, command.getLowerReserve().getLot());
       case LOWER_MAXIMUM -> prepareToCorrect(sale, command.getLowerMaximum().getLot());
       case PUT_BIDDER, REGISTER ->
-          rules.correctsDuringImports() && sale.state.getImport().getOfLots();
+          features.correctsDuringImports() && sale.state.getImport().getOfLots();
       default -> false;
     };
   }
 
   private boolean prepareToCorrect(Sale sale, String lot) {
-    if (!workingSet.shard.rules().correctsDuringImports()) {
+    if (!workingSet.shard.features().correctsDuringImports()) {
       return false;
     }
     prepareOthers(sale, lot);

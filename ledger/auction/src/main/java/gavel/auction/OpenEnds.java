@@ -28,7 +28,7 @@ final class OpenEnds {
    */
   boolean holdUp(Sale sale, Command command, long readAt) {
     Shard shard = workingSet.shard;
-    if (!shard.rules().holdsStaffAtOpenEnds()
+    if (!shard.features().holdsStaffAtOpenEnds()
         || shard.heard(sale) >= shard.now()
         || !sale.isTimed()) {
       return false;
@@ -38,12 +38,12 @@ final class OpenEnds {
       // Ends after its arrival do not count, or a run of them could put it off for ever.
       return !sale.isPaused() && workingSet.clocks.hasEndBetween(sale, shard.heard(sale), readAt);
     }
-    if (shard.rules().datesClientBids() && command.hasClientBid()) {
+    if (shard.features().datesClientBids() && command.hasClientBid()) {
       ClientBid bid = command.getClientBid();
       Lot lot = workingSet.findLot(sale, bid.getLot());
       return lot != null && mayBeLate(sale, lot, bid, readAt);
     }
-    if (shard.rules().datesClientBids()
+    if (shard.features().datesClientBids()
         && command.hasClientBids()
         && !command.getClientBids().getDryRun()) {
       return new Respellings(workingSet)

@@ -1,7 +1,7 @@
 package gavel.auction;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.state.Rules;
+import gavel.auction.state.FormatFeatures;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Command;
@@ -27,12 +27,12 @@ public final class OwnerCommands {
   private static OwnerCommand.Builder withLaterRules(int format) {
     return OwnerCommand.newBuilder()
         .setListReserves(format >= 3)
-        .setLevel(format >= 4 ? Rules.LEVEL : 0);
+        .setLevel(format >= 4 ? FormatFeatures.LEVEL : 0);
   }
 
   /** Applies later entries by the rules of the newest format. Every replica must know them. */
   public static ByteString upgrade() {
-    return upgrade(Rules.NEWEST);
+    return upgrade(FormatFeatures.NEWEST);
   }
 
   public static ByteString upgrade(int format) {

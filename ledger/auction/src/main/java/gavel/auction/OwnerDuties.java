@@ -84,7 +84,7 @@ final class OwnerDuties {
         long epoch = command.getRestored();
         if (epoch > shard.state.getEpoch() && epoch <= Epoch.MAX) {
           shard.recordRestore(epoch);
-          if (!shard.rules().watchesBooksAcrossRestores()) {
+          if (!shard.features().watchesBooksAcrossRestores()) {
             positions.forget();
           }
           workingSet.houses.forgetHandOvers();
@@ -93,7 +93,7 @@ final class OwnerDuties {
       case BOOKED -> {
         commands.finishStrike(command.getBooked().getSale());
         workingSet.houses.recovered(command.getBooked());
-        if (shard.rules().holdsDisputedCharges()) {
+        if (shard.features().holdsDisputedCharges()) {
           return new Comparison(workingSet, reconciliation).booked(command.getBooked(), installer);
         }
         return command.hasLostReoffer()
@@ -121,9 +121,9 @@ final class OwnerDuties {
       case RELEASE_HOUSES -> shard.releaseHouses(command.getReleaseHouses());
       case OVERRULE_FULLY -> shard.overruleFully(command.getFollowLostLots());
       case UPGRADE -> {
-        boolean guessed = shard.rules().guessesReoffers();
+        boolean guessed = shard.features().guessesReoffers();
         shard.upgrade(command.getUpgrade());
-        if (guessed && !shard.rules().guessesReoffers()) {
+        if (guessed && !shard.features().guessesReoffers()) {
           new LostVoids(workingSet, pendingSettlements).notePending();
         }
       }

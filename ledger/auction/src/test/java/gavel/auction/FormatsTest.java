@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import gavel.auction.state.Rules;
+import gavel.auction.state.FormatFeatures;
 import gavel.ports.Release;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Bid;
@@ -72,8 +72,10 @@ class FormatsTest {
   @Test
   void theFourthFormatHasWhatCommandsSwitchOnInTheThird() {
     for (int format : List.of(3, 4)) {
-      Rules rules = Rules.of(ShardRecord.newBuilder().setFormat(format));
-      assertThat(List.of(rules.overrulesFully(), rules.followsLostLots(), rules.listsReserves()))
+      FormatFeatures features = FormatFeatures.of(ShardRecord.newBuilder().setFormat(format));
+      assertThat(
+              List.of(
+                  features.overrulesFully(), features.followsLostLots(), features.listsReserves()))
           .containsOnly(format == 4);
     }
   }

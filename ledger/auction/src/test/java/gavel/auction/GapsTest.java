@@ -8,8 +8,8 @@ import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Cache;
+import gavel.auction.state.SizeLimits;
 import gavel.ports.MemoryStore;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.LotStatus;

@@ -15,7 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.SizeLimits;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;

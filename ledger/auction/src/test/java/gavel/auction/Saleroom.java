@@ -221,7 +221,7 @@ public final class Saleroom {
   }
 
   public boolean mustWait(Settlement pending) {
-    return machine.clearance().mustWait(pending);
+    return machine.deliveryHolds().mustWait(pending);
   }
 
   public long end(String lot) {

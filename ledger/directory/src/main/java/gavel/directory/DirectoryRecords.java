@@ -101,7 +101,7 @@ final class DirectoryRecords {
     return policy == null ? 0 : policy.getFormat();
   }
 
-  DirectoryRules rules() {
+  DirectoryRules features() {
     return new DirectoryRules(agreedFormat());
   }
 

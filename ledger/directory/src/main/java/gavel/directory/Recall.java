@@ -26,7 +26,9 @@ final class Recall {
     if (replica.getPartial()) {
       return change.setUnstage(true).build();
     }
-    if (copy.rules().stagesRecalls() && copy.replaces(replica.getThrough()) && !copy.isPartial()) {
+    if (copy.features().stagesRecalls()
+        && copy.replaces(replica.getThrough())
+        && !copy.isPartial()) {
       long after = Epoch.of(staged) == Epoch.of(copy.revision()) ? staged : 0;
       Facts page = copy.pages(after, STAGE_BYTES);
       staged = page.getMore() ? page.getThrough() : 0;
@@ -36,6 +38,6 @@ final class Recall {
     if (lost.getFactsCount() > 0) {
       return change.setRecall(lost).build();
     }
-    return (copy.rules().liftsEpochs() ? change.setLift(epoch) : change.setRenew(epoch)).build();
+    return (copy.features().liftsEpochs() ? change.setLift(epoch) : change.setRenew(epoch)).build();
   }
 }

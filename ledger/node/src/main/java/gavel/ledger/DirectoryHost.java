@@ -132,7 +132,7 @@ final class DirectoryHost implements Host {
         status.setClockTrouble(replica.clock().trouble());
         status.setGuestLeases(Objects.requireNonNull(replica.owner()).guestLeases());
         status.addAllSickGateways(Objects.requireNonNull(replica.owner()).sickGateways());
-        status.addAllDisputes(auction.clearance().disputes());
+        status.addAllDisputes(auction.deliveryHolds().disputes());
         status.setStarting(auction.isNewVouch(raft.term()));
       }
     }

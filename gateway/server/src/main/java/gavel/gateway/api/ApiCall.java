@@ -1,7 +1,7 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.state.BidRequest;
 import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.Role;
 import gavel.gateway.json.Bids;

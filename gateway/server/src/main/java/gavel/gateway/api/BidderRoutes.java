@@ -1,6 +1,6 @@
 package gavel.gateway.api;
 
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.SizeLimits;
 import gavel.gateway.auth.Role;
 import gavel.gateway.json.BidderJson;
 import gavel.gateway.json.Fields;

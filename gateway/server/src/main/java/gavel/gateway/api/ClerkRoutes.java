@@ -1,6 +1,6 @@
 package gavel.gateway.api;
 
-import gavel.auction.bidding.Moves;
+import gavel.auction.state.Moves;
 import gavel.gateway.json.BidderJson;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.SaleJson;

@@ -1,8 +1,8 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.BidRequest;
 import gavel.auction.catalogue.ImportSteps;
+import gavel.auction.state.BidRequest;
 import gavel.catalogue.BadFile;
 import gavel.catalogue.BidList;
 import gavel.catalogue.Hints;

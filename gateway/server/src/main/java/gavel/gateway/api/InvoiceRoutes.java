@@ -1,6 +1,6 @@
 package gavel.gateway.api;
 
-import gavel.auction.settlement.Money;
+import gavel.auction.state.Money;
 import gavel.gateway.json.MoneyJson;
 import gavel.gateway.json.Problem;
 import gavel.protocol.auction.Invoice;

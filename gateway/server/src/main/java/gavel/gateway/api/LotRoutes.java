@@ -1,7 +1,7 @@
 package gavel.gateway.api;
 
-import gavel.auction.bidding.BidRequest;
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.BidRequest;
+import gavel.auction.state.SizeLimits;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.LotJson;

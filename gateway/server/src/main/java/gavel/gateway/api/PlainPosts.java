@@ -2,7 +2,7 @@ package gavel.gateway.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.state.BidRequest;
 import gavel.gateway.json.PlainBids;
 import gavel.transport.HttpHeads;
 import io.netty.handler.codec.http.FullHttpResponse;

@@ -3,9 +3,9 @@ package gavel.gateway.json;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.BidRequest;
 import gavel.auction.bidding.FlatBids;
 import gavel.auction.bidding.Outcome;
+import gavel.auction.state.BidRequest;
 import gavel.auction.state.Code;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Result;

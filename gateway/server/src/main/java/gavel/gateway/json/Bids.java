@@ -2,9 +2,9 @@ package gavel.gateway.json;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import gavel.auction.bidding.BidRequest;
 import gavel.auction.bidding.FlatBids;
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.BidRequest;
+import gavel.auction.state.SizeLimits;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Role;
 import gavel.protocol.auction.BidKind;

@@ -1,6 +1,6 @@
 package gavel.gateway.json;
 
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.SizeLimits;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;

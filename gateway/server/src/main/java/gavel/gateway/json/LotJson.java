@@ -2,7 +2,7 @@ package gavel.gateway.json;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.SizeLimits;
 import gavel.protocol.auction.DroppedBid;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotEntry;

@@ -2,8 +2,8 @@ package gavel.gateway.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import gavel.auction.bidding.BidRequest;
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.BidRequest;
+import gavel.auction.state.SizeLimits;
 import gavel.protocol.auction.BidKind;
 import org.jspecify.annotations.Nullable;
 

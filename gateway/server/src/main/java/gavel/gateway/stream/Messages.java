@@ -1,7 +1,7 @@
 package gavel.gateway.stream;
 
 import com.google.protobuf.CodedOutputStream;
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.state.BidRequest;
 import gavel.auction.state.Editions;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;

@@ -3,7 +3,7 @@ package gavel.gateway.stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.state.BidRequest;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.Role;

@@ -1,6 +1,6 @@
 package gavel.gateway.stream;
 
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.state.BidRequest;
 import gavel.gateway.ClientMemory;
 import gavel.gateway.Places;
 import gavel.gateway.input.Inlet;

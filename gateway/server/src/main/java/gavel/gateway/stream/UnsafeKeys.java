@@ -1,7 +1,7 @@
 package gavel.gateway.stream;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.state.BidRequest;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
 import gavel.protocol.auction.Command;

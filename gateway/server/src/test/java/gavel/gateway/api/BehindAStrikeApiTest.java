@@ -1,6 +1,6 @@
 package gavel.gateway.api;
 
-import gavel.auction.bidding.Moves;
+import gavel.auction.state.Moves;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -3,7 +3,7 @@ package gavel.gateway.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.state.BidRequest;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Mutations;

@@ -3,7 +3,7 @@ package gavel.gateway.api;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.SizeLimits;
 import gavel.gateway.auth.Role;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

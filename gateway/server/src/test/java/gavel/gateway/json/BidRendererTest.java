@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.BidRequest;
 import gavel.auction.bidding.FlatBids;
 import gavel.auction.bidding.Outcome;
+import gavel.auction.state.BidRequest;
 import gavel.protocol.auction.BidKind;
 import java.util.List;
 import java.util.Random;

@@ -2,7 +2,7 @@ package gavel.gateway.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.state.BidRequest;
 import java.util.List;
 import java.util.Random;
 

@@ -1,13 +1,17 @@
 package gavel.auction.bidding;
 
+import gavel.auction.bidders.Consent;
+import gavel.auction.bidders.Eligibility;
 import gavel.auction.catalogue.Revisions;
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.settlement.Charges;
 import gavel.auction.settlement.PendingSettlements;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
+import gavel.auction.state.OwnBids;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
@@ -136,7 +140,7 @@ public final class Bidding {
           eligibility.checkNew(sale, lot, bidder, amount - (leading ? lot.state.getMaximum() : 0));
     }
     // Or bids that cannot be placed would find the reserve by how they are refused.
-    if (refusal == null && leading && workingSet.shard.rules().hidesReserves()) {
+    if (refusal == null && leading && workingSet.shard.features().hidesReserves()) {
       refusal = charges.check(sale, lot, lot.whole(amount), consent);
     }
     if (refusal == null && event.getOverride()) {
@@ -163,7 +167,7 @@ public final class Bidding {
       long affordable = sale.increments().floor(room);
       if (room < left && affordable >= lot.ask(sale) && affordable > held) {
         event.setAmount(affordable).setCode(Code.OVER_LIMIT.word());
-        if (workingSet.shard.rules().replaysTheRoom()) {
+        if (workingSet.shard.features().replaysTheRoom()) {
           event.setUncutAmount(Math.max(left, event.getUncutAmount()));
         }
       }
@@ -301,14 +305,14 @@ public final class Bidding {
     if (edition == 0 || !consent.missed(lot.state.getTitleChangedAt(), edition)) {
       return null;
     }
-    String what = workingSet.shard.rules().guardsGoods() ? "title or description" : "title";
+    String what = workingSet.shard.features().guardsGoods() ? "title or description" : "title";
     return Code.LOT_CHANGED.refusal("the lot's " + what + " has changed since the bidder saw it");
   }
 
   /** Nobody is told of a close while the books may yet undo it. */
   private boolean mayBeOverruled(Lot lot) {
     return workingSet.shard.state.getAwaitsBooks()
-        && workingSet.shard.rules().overrulesFully()
+        && workingSet.shard.features().overrulesFully()
         && lot.isClosed()
         && !new PendingSettlements(workingSet).isDelivered(lot.state.getSettlement().getSequence());
   }
@@ -420,7 +424,7 @@ public final class Bidding {
   /** Gives the lead back to the room, if only the provisional hammer had named its bidder. */
   void takeBackPaddle(Sale sale, Lot lot) {
     if (lot.state.getNamedAtHammer()) {
-      if (workingSet.shard.rules().explainsReopenings()) {
+      if (workingSet.shard.features().explainsReopenings()) {
         List<String> latest =
             Stream.concat(
                     Stream.of(lot.state.getLeader()), lot.state.getTakenBackFromList().stream())

@@ -1,15 +1,17 @@
 package gavel.auction.bidding;
 
-import gavel.auction.catalogue.Registry;
-import gavel.auction.catalogue.SizeLimits;
-import gavel.auction.query.Views;
+import gavel.auction.bidders.Consent;
+import gavel.auction.bidders.Eligibility;
+import gavel.auction.bidders.Registry;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.Views;
 import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
@@ -47,7 +49,7 @@ public final class Clerk {
 
   public Result act(Sale sale, Lot lot, Command command) {
     Rostrum rostrum = command.getRostrum();
-    boolean admits = workingSet.shard.rules().admitsOnEveryPath();
+    boolean admits = workingSet.shard.features().admitsOnEveryPath();
     Bidder bidder = null;
     if (!rostrum.getBidder().isEmpty() || rostrum.getPaddle() != 0) {
       bidder =
@@ -140,7 +142,7 @@ public final class Clerk {
     if (last.is(LotStatus.OPEN)) {
       return Code.BLOCK_OCCUPIED.refusal("lot " + SizeLimits.quote(last.id()) + " is on the block");
     }
-    if (workingSet.shard.rules().checksLastLot() && isUnseen(last, command.getRostrum())) {
+    if (workingSet.shard.features().checksLastLot() && isUnseen(last, command.getRostrum())) {
       return Code.STALE_VERSION
           .refusal("the last lot, " + SizeLimits.quote(last.id()) + ", is not as it was seen")
           .setVersion(workingSet.shard.version(lot));
@@ -178,7 +180,7 @@ public final class Clerk {
   private void noteRefusedBid(
       Sale sale, Lot lot, @Nullable Bidder bidder, Command command, Refusal.Builder refusal) {
     boolean wellFormed = !sale.isTimed() && SizeLimits.isAmount(command.getRostrum().getAmount());
-    if (wellFormed && workingSet.shard.rules().recordsRostrumRefusals()) {
+    if (wellFormed && workingSet.shard.features().recordsRostrumRefusals()) {
       var event = bidEvent(Event.Type.BID_REFUSED, command).setCode(refusal.getCode());
       workingSet.history.add(sale, lot, event.setBidder(bidder == null ? "" : bidder.id));
     }
@@ -231,7 +233,7 @@ public final class Clerk {
         return refusal;
       }
       bidding.lead(sale, lot, buyer, price);
-      if (workingSet.shard.rules().marksNamedBuyers()) {
+      if (workingSet.shard.features().marksNamedBuyers()) {
         lot.state.setNamedAtHammer(true);
       } else {
         bidding.rememberRoomsBid(sale, lot, buyer);

@@ -1,24 +1,28 @@
 package gavel.auction.bidding;
 
+import gavel.auction.bidders.Eligibility;
+import gavel.auction.bidders.Registry;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.MovedGoods;
-import gavel.auction.catalogue.Problems;
-import gavel.auction.catalogue.Registry;
 import gavel.auction.catalogue.Revisions;
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.catalogue.Turns;
-import gavel.auction.query.Views;
 import gavel.auction.settlement.Reoffers;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
+import gavel.auction.state.FirstLot;
+import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.History;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.OwnBids;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
-import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
+import gavel.auction.state.Strikes;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.Views;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotEntry;
@@ -77,11 +81,12 @@ public final class Corrections {
    * If this leaves the sale striking, the result is empty, and {@link #carryOn} gives the real one.
    */
   public Result reoffer(Sale sale, Lot lot, Command command) {
-    Reoffer reoffer = Replay.askedBy(command);
-    Rules rules = workingSet.shard.rules();
+    Reoffer reoffer = CarryOver.askedBy(command);
+    FormatFeatures features = workingSet.shard.features();
     Refusal.Builder refusal;
     if (lot.isCancelled()
-        || (lot.isLeftUnsold() && (reoffer.getCarryBids() || rules.reoffersUnsoldLotsAfresh()))) {
+        || (lot.isLeftUnsold()
+            && (reoffer.getCarryBids() || features.reoffersUnsoldLotsAfresh()))) {
       refusal = checkSecondOffer(lot, reoffer);
     } else if (reoffer.getCarryBids()) {
       refusal = check(sale, lot, reoffer.getVersion());
@@ -98,7 +103,7 @@ public final class Corrections {
     if (workingSet.findLot(sale, spec.getLot()) != null) {
       problems.conflict(Code.LOT_EXISTS, "new_lot", "is already in the sale");
     }
-    if (rules.boundsWork() && hasMostOfferings(sale, lot)) {
+    if (features.boundsWork() && hasMostOfferings(sale, lot)) {
       problems.conflict(Code.LOT_CONFLICT, "lot", "has been offered " + MAX_OFFERINGS + " times");
     }
     if (lot.isClosed()) {
@@ -107,13 +112,13 @@ public final class Corrections {
     if (problems.any()) {
       return problems.refusal();
     }
-    var progress = StrikeRecord.newBuilder().setReplaysTheRoom(rules.replaysTheRoom());
-    var replay = new Replay(workingSet, bidding, sale, lot, command, progress);
+    var progress = StrikeRecord.newBuilder().setReplaysTheRoom(features.replaysTheRoom());
+    var replay = new CarryOver(workingSet, bidding, sale, lot, command, progress);
     refusal = replay.prepare(registry);
     if (refusal != null) {
       return Code.result(refusal);
     }
-    if (rules.admitsOnEveryPath()) {
+    if (features.admitsOnEveryPath()) {
       progress
           .getRightBiddersList()
           .forEach(id -> registry.admitIfOpen(sale, workingSet.bidder(sale, id)));
@@ -154,7 +159,7 @@ public final class Corrections {
     Command command = Records.parse(progress.getCommand().toByteArray(), Command.parser());
     Lot lot = workingSet.lot(sale, sale.state.getStriking(0));
     Lot next = workingSet.lot(sale, sale.state.getStriking(1));
-    var replay = new Replay(workingSet, bidding, sale, lot, command, progress);
+    var replay = new CarryOver(workingSet, bidding, sale, lot, command, progress);
     Result result = advance(sale, lot, next, replay, progress);
     if (!sale.isStriking()) {
       workingSet.records.delete(Keys.strike(sale.id));
@@ -166,7 +171,7 @@ public final class Corrections {
   }
 
   private Result advance(
-      Sale sale, Lot lot, Lot next, Replay replay, StrikeRecord.Builder progress) {
+      Sale sale, Lot lot, Lot next, CarryOver replay, StrikeRecord.Builder progress) {
     // Watchers must hear of the old lot first, and a step may change the new one with no event.
     sale.changed(lot);
     sale.changed(next);
@@ -202,7 +207,7 @@ public final class Corrections {
 
   /** Voids a lot unless it has closed, and returns the one that takes its place. */
   private Lot replace(Sale sale, Lot lot, LotSpec spec, Command command) {
-    Reoffer reoffer = Replay.askedBy(command);
+    Reoffer reoffer = CarryOver.askedBy(command);
     var record = Lot.blank(sale).setReofferOf(lot.id());
     if (reoffer.getNewLot().isEmpty()) {
       String number = lot.state.getNumber();
@@ -210,7 +215,7 @@ public final class Corrections {
           number.isEmpty() && (reoffer.getCarryBids() || lot.isClosed()) ? lot.id() : number);
     }
     // A bid that was made for the old lot may follow it here.
-    boolean guardsGoods = workingSet.shard.rules().guardsGoods();
+    boolean guardsGoods = workingSet.shard.features().guardsGoods();
     if ((reoffer.getCarryBids() || guardsGoods) && lot.state.hasTaxCodeChange()) {
       record.setTaxCodeChange(lot.state.getTaxCodeChange());
     }
@@ -260,7 +265,7 @@ public final class Corrections {
     if (amount < lot.state.getMaximum()) {
       String id = lot.state.getLeader();
       Bidder leader = id.isEmpty() ? null : workingSet.bidder(sale, id);
-      if (leader != null && workingSet.shard.rules().weighsCells()) {
+      if (leader != null && workingSet.shard.features().weighsCells()) {
         var lowerings = new OlderLowerings(workingSet, sale);
         new BidCells(workingSet, sale, lot, leader, lowerings, OnEdits.REFUSE_FILE)
             .rememberStanding();
@@ -348,7 +353,7 @@ public final class Corrections {
 
   /** The time on the lots' clocks, which a pause stops until the resume gives it all back. */
   private long clock(Sale sale) {
-    return sale.isPaused() && workingSet.shard.rules().correctsByPausedClock()
+    return sale.isPaused() && workingSet.shard.features().correctsByPausedClock()
         ? sale.state.getPausedAt()
         : workingSet.shard.now();
   }

@@ -1,6 +1,5 @@
 package gavel.auction.bidding;
 
-import gavel.auction.query.Views;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
@@ -9,6 +8,7 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.Views;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;

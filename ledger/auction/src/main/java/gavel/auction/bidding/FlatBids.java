@@ -1,6 +1,7 @@
 package gavel.auction.bidding;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.state.BidRequest;
 import gavel.auction.state.Records;
 import gavel.protocol.auction.Result;
 import gavel.protocol.bids.FlatBid;

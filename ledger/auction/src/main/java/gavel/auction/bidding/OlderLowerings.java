@@ -2,6 +2,7 @@ package gavel.auction.bidding;
 
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Moves;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timeline;
 import gavel.auction.state.WorkingSet;

@@ -1,15 +1,17 @@
 package gavel.auction.bidding;
 
+import gavel.auction.bidders.Consent;
+import gavel.auction.bidders.Eligibility;
+import gavel.auction.bidders.Registry;
 import gavel.auction.catalogue.ImportSteps;
-import gavel.auction.catalogue.Problems;
-import gavel.auction.catalogue.Registry;
 import gavel.auction.catalogue.Respellings;
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.AmountBasis;
 import gavel.protocol.auction.BidKind;
@@ -100,7 +102,7 @@ public final class OnCommission {
     if (problems.any()) {
       return problems.refusal();
     }
-    if (workingSet.shard.rules().boundsWork()
+    if (workingSet.shard.features().boundsWork()
         && workingSet.groups.extendTooMuch(
             sale, list.getBidsList().stream().map(ClientBid::getLot).toList())) {
       return Code.TOO_LARGE.result(
@@ -108,7 +110,7 @@ public final class OnCommission {
     }
     var placed = PlacedBids.newBuilder().setDryRun(list.getDryRun()).setReading(list.getReading());
     var lowerings = new OlderLowerings(workingSet, sale);
-    if (workingSet.shard.rules().weighsCells() && !readHistories(sale, list, lowerings)) {
+    if (workingSet.shard.features().weighsCells() && !readHistories(sale, list, lowerings)) {
       return ImportSteps.WAITING;
     }
     for (ClientBid bid : list.getBidsList()) {
@@ -146,7 +148,7 @@ public final class OnCommission {
 
   /** The lot that a list's row bids on. */
   public Lot lotOfRow(Sale sale, Lot named) {
-    return workingSet.shard.rules().weighsCells()
+    return workingSet.shard.features().weighsCells()
         ? BidCells.current(workingSet, sale, named)
         : named;
   }
@@ -161,7 +163,7 @@ public final class OnCommission {
       OlderLowerings lowerings,
       long readAt) {
     BidCells cells =
-        workingSet.shard.rules().weighsCells()
+        workingSet.shard.features().weighsCells()
             ? new BidCells(workingSet, sale, lot, client, lowerings, list.getOnEdits())
             : null;
     long amount = bid.getAmount();
@@ -239,14 +241,14 @@ public final class OnCommission {
   private Refusal.@Nullable Builder place(
       Sale sale, Lot lot, Bidder client, Event.Builder bid, Consent consent, long readAt) {
     registry.admitIfOpen(sale, client);
-    long dated = workingSet.shard.rules().datesClientBids() ? readAt : Long.MAX_VALUE;
+    long dated = workingSet.shard.features().datesClientBids() ? readAt : Long.MAX_VALUE;
     return bidding.place(sale, lot, client, bid, consent, dated);
   }
 
   /** Before format 5, a client who has yet to be admitted is checked as an unknown hand is. */
   private Refusal.@Nullable Builder foresee(Sale sale, Lot lot, Bidder client, Event.Builder bid) {
     boolean asAHand =
-        !workingSet.shard.rules().admitsOnEveryPath()
+        !workingSet.shard.features().admitsOnEveryPath()
             && eligibility.isAdmittedByBidding(sale, client);
     Bidder checked = asAHand ? null : client;
     return Bidding.worded(sale, lot, bidding.check(sale, lot, checked, bid, Consent.PRESENT));

@@ -4,16 +4,18 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import gavel.auction.AuctionMachine;
 import gavel.auction.Commands;
-import gavel.auction.catalogue.Registry;
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.bidders.Consent;
+import gavel.auction.bidders.Registry;
+import gavel.auction.state.BidRequest;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
+import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.KeyIndex;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
-import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
@@ -122,14 +124,14 @@ public final class OnlineBids {
   /** Whether the sender has used the command's key for a bid, and that bars its other uses. */
   public boolean isBidKey(Sale sale, Command command) {
     var bid = new BidRequest().read(command, 0);
-    return workingSet.shard.rules().sharesBiddersKeys() && answered(sale, bid) != null;
+    return workingSet.shard.features().sharesBiddersKeys() && answered(sale, bid) != null;
   }
 
   /** The index has no watch's key. A sign-in link's is in the same table, and is passed over. */
   private boolean isAnotherCommandsKey(Sale sale, Bidder bidder, String key, long place) {
-    Rules rules = workingSet.shard.rules();
-    boolean mayRegister = place != KeyIndex.UNUSED && rules.sharesBiddersKeys();
-    boolean mayWatch = bidder.state.getWatchKeys() > 0 && rules.sharesWatchKeys();
+    FormatFeatures features = workingSet.shard.features();
+    boolean mayRegister = place != KeyIndex.UNUSED && features.sharesBiddersKeys();
+    boolean mayWatch = bidder.state.getWatchKeys() > 0 && features.sharesWatchKeys();
     if (!mayRegister && !mayWatch) {
       return false;
     }
@@ -171,7 +173,7 @@ public final class OnlineBids {
       return;
     }
     boolean late =
-        workingSet.shard.rules().datesLateBids()
+        workingSet.shard.features().datesLateBids()
             && lot.isOver(sale, workingSet.history.timeOf(sale, lot));
     answer
         .setAsk(lot.ask(sale))
@@ -194,6 +196,6 @@ public final class OnlineBids {
   /** With the epoch, it cannot repeat that of a receipt which a restore or a vouch has lost. */
   private long serial(Bidder bidder) {
     long keys = bidder.state.getKeys();
-    return !workingSet.shard.rules().followsEpochs() ? keys : workingSet.shard.version(keys);
+    return !workingSet.shard.features().followsEpochs() ? keys : workingSet.shard.version(keys);
   }
 }

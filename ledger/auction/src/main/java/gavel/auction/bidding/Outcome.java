@@ -1,8 +1,9 @@
 package gavel.auction.bidding;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.settlement.Money;
+import gavel.auction.state.BidRequest;
 import gavel.auction.state.Code;
+import gavel.auction.state.Money;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Refusal;

@@ -1,12 +1,12 @@
 package gavel.auction.bidding;
 
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.LotOrder;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
@@ -80,7 +80,7 @@ public final class WatchLists {
       return Code.INVALID.result("made_at is over a minute ahead of the server's time");
     }
     Bidder bidder = workingSet.bidder(sale, command.getActor().getSubject());
-    boolean ofGoods = workingSet.shard.rules().watchesGoods();
+    boolean ofGoods = workingSet.shard.features().watchesGoods();
     List<Lot> offerings = ofGoods ? offerings(sale, named) : List.of(named);
     List<String> numbers = offerings.stream().map(WatchLists::number).toList();
     List<String> lots = new ArrayList<>(stored(sale, bidder));

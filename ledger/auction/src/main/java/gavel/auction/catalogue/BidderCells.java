@@ -4,6 +4,7 @@ import gavel.auction.catalogue.Cells.Verdict;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.protocol.auction.BidderSpec;

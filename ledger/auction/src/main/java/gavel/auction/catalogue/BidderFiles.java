@@ -2,6 +2,7 @@ package gavel.auction.catalogue;
 
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
@@ -33,7 +34,7 @@ final class BidderFiles {
       Problems problems) {
     Import.Builder open = sale.state.getImportBuilder();
     BidderCells cells =
-        workingSet.shard.rules().weighsCells()
+        workingSet.shard.features().weighsCells()
             ? new BidderCells(workingSet.records, sale, workingSet.bidder(sale, id), told)
             : null;
     if (cells != null && workingSet.houses.of(sale.record().getHouse()).getRevision() > 0) {
@@ -69,7 +70,7 @@ final class BidderFiles {
     }
     BidderSpec news =
         cells == null ? news(sale, written, last) : cells.weigh(written, last, row, problems);
-    if (workingSet.shard.rules().catchesRespellings()) {
+    if (workingSet.shard.features().catchesRespellings()) {
       Respellings.consignor(news.getConsignor(), present.getConsignor(), problems);
     }
     if (isDeclined(sale, id) && liftsDecline(written) && !liftsDecline(news)) {
@@ -110,7 +111,7 @@ final class BidderFiles {
       news.clearStatus();
     }
     news.setDeclinedByFile(
-        workingSet.shard.rules().guardsEditsFromFiles()
+        workingSet.shard.features().guardsEditsFromFiles()
             && news.getStatus() == RegistrationStatus.DECLINED);
     return news.setBidder(row.getBidder()).build();
   }
@@ -140,7 +141,7 @@ final class BidderFiles {
    * Whether format 1 may have saved the bidder from a file, and staff have not edited them since.
    */
   private boolean mayHaveUnrecordedFile(Sale sale, String id) {
-    return workingSet.shard.rules().guardsEditsFromFiles()
+    return workingSet.shard.features().guardsEditsFromFiles()
         && sale.isFromFirstRules()
         && workingSet.bidder(sale, id).state.getEdited() == 0;
   }
@@ -165,7 +166,7 @@ final class BidderFiles {
   /** Before format 2 nothing kept what files said, so an echo cannot be told from a change. */
   private boolean mayBeOldLimit(Sale sale, BidderSpec row, BidderSpec last) {
     var present = workingSet.bidder(sale, row.getBidder()).state;
-    return workingSet.shard.rules().guardsEditsFromFiles()
+    return workingSet.shard.features().guardsEditsFromFiles()
         && present.getEdited() == 0
         && present.hasLimit()
         && !last.hasLimit()
@@ -174,7 +175,7 @@ final class BidderFiles {
   }
 
   private boolean isFilesDecline(Sale sale, BidderSpec last) {
-    return workingSet.shard.rules().guardsEditsFromFiles()
+    return workingSet.shard.features().guardsEditsFromFiles()
         ? workingSet.bidder(sale, last.getBidder()).state.getDeclinedByFile()
         : last.getStatus() == RegistrationStatus.DECLINED;
   }

@@ -1,19 +1,21 @@
 package gavel.auction.catalogue;
 
 import gavel.auction.bidding.Bidding;
-import gavel.auction.bidding.Charges;
-import gavel.auction.bidding.FirstLot;
-import gavel.auction.query.Views;
+import gavel.auction.settlement.Charges;
 import gavel.auction.settlement.Reconciliation;
 import gavel.auction.settlement.Reoffers;
 import gavel.auction.state.Code;
 import gavel.auction.state.Editions;
+import gavel.auction.state.FirstLot;
 import gavel.auction.state.History;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.Views;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Imported;
@@ -111,7 +113,7 @@ public final class CatalogueEdits {
 
   /** Whether a lot that is not from a file names the reserve from which its own was lowered. */
   boolean restoresReserve(Sale sale, LotSpec spec) {
-    if (spec.getReserve() == 0 || !workingSet.shard.rules().obeysSavedReserves()) {
+    if (spec.getReserve() == 0 || !workingSet.shard.features().obeysSavedReserves()) {
       return false;
     }
     LotSpec given = lastGiven(workingSet, sale, spec.getLot());
@@ -150,7 +152,7 @@ public final class CatalogueEdits {
   /** The catalogue has the reserve that was given, and an export has it as it was lowered. */
   private boolean restatesClosedLot(Sale sale, LotSpec given, LotSpec spec) {
     long reserve = spec.getReserve();
-    if (!workingSet.shard.rules().recognisesClosedLots()
+    if (!workingSet.shard.features().recognisesClosedLots()
         || !given.toBuilder().setReserve(reserve).build().equals(spec)) {
       return false;
     }
@@ -160,7 +162,8 @@ public final class CatalogueEdits {
 
   private String whyFixed(Sale sale, Lot lot) {
     String why = "has closed, and cannot change";
-    if (lot.state.getReofferedAs().isEmpty() || !workingSet.shard.rules().recognisesClosedLots()) {
+    if (lot.state.getReofferedAs().isEmpty()
+        || !workingSet.shard.features().recognisesClosedLots()) {
       return why;
     }
     String latest = new Reoffers(workingSet).chain(sale.id, lot.id()).getLast();
@@ -174,7 +177,7 @@ public final class CatalogueEdits {
         : null;
   }
 
-  static void count(Effect effect, Imported.Builder counts) {
+  public static void count(Effect effect, Imported.Builder counts) {
     switch (effect) {
       case CREATE -> counts.setCreated(counts.getCreated() + 1);
       case UPDATE -> counts.setUpdated(counts.getUpdated() + 1);
@@ -229,7 +232,7 @@ public final class CatalogueEdits {
     } else {
       update(sale, row.getLot(), command, row);
     }
-    if (workingSet.shard.rules().weighsCells()
+    if (workingSet.shard.features().weighsCells()
         && !row.hasCells()
         && row.getMergedWith().isEmpty()) {
       // A program's list is staff's own write, however long it is.
@@ -242,7 +245,7 @@ public final class CatalogueEdits {
   private void file(Sale sale, Lot lot, LotSpec spec, Command command) {
     workingSet.succeedDeletedLot(sale, lot);
     store(sale, lot, spec);
-    if (workingSet.shard.rules().barsSellers()) {
+    if (workingSet.shard.features().barsSellers()) {
       lot.state.setConsignor(spec.getConsignor());
     }
     sale.state.setLots(sale.state.getLots() + 1);
@@ -263,11 +266,11 @@ public final class CatalogueEdits {
     LotSpec given = workingSet.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
     LotSpec before = ReserveCells.basis(given, row);
     Lot lot = workingSet.lot(sale, spec.getLot());
-    if (workingSet.shard.rules().weighsCells() && row.getMergedWith().isEmpty()) {
+    if (workingSet.shard.features().weighsCells() && row.getMergedWith().isEmpty()) {
       LotCells.beforeEdit(workingSet, sale, given, spec);
     }
     LotSpec shown =
-        row.getRestoresReserve() && workingSet.shard.rules().obeysSavedReserves()
+        row.getRestoresReserve() && workingSet.shard.features().obeysSavedReserves()
             ? before.toBuilder().setReserve(lot.state.getReserve()).build()
             : before;
     new ReserveCells(workingSet).edited(lot, before, spec, !row.getMergedWith().isEmpty());
@@ -294,7 +297,7 @@ public final class CatalogueEdits {
     }
     store(sale, lot, spec);
     var changed = History.byStaff(Event.Type.LOT_CHANGED, command);
-    if (workingSet.shard.rules().recordsDifferences()) {
+    if (workingSet.shard.features().recordsDifferences()) {
       changed.setDifference(Differences.of(shown, spec));
     }
     workingSet.history.add(sale, lot, changed);
@@ -306,11 +309,11 @@ public final class CatalogueEdits {
   }
 
   private boolean retitles(LotSpec before, LotSpec spec) {
-    return workingSet.shard.rules().bindsBids() && !spec.getTitle().equals(before.getTitle());
+    return workingSet.shard.features().bindsBids() && !spec.getTitle().equals(before.getTitle());
   }
 
   private @Nullable String replaced(LotSpec before, LotSpec spec) {
-    return workingSet.shard.rules().guardsGoods() ? Goods.replaced(before, spec) : null;
+    return workingSet.shard.features().guardsGoods() ? Goods.replaced(before, spec) : null;
   }
 
   private static String excerpt(String title) {
@@ -320,7 +323,7 @@ public final class CatalogueEdits {
   }
 
   private void noteEndGiven(Sale sale, Lot lot) {
-    if (workingSet.shard.rules().shiftsTimetables()) {
+    if (workingSet.shard.features().shiftsTimetables()) {
       lot.state.setShiftWhenGiven(
           sale.isInstalling() ? sale.state.getImport().getShift() : sale.state.getShift());
     }

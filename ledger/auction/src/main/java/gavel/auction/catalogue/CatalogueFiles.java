@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.AmountBasis;
 import gavel.protocol.auction.CatalogueFile;
@@ -45,7 +47,7 @@ final class CatalogueFiles {
     LotSpec entry = CatalogueEdits.lastGiven(workingSet, sale, id);
     LotSpec before = entry == null ? null : turns.withTurn(sale, entry);
     LotCells cells =
-        workingSet.shard.rules().weighsCells() && SizeLimits.isId(id)
+        workingSet.shard.features().weighsCells() && SizeLimits.isId(id)
             ? new LotCells(workingSet, sale, part, id, row, problems)
             : null;
     if (cells == null && !file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)) {
@@ -64,7 +66,7 @@ final class CatalogueFiles {
       new Respellings(workingSet).seller(sale, spec.getConsignor(), before, problems);
     }
     if (entry != null) {
-      if (workingSet.shard.rules().catchesRespellings()) {
+      if (workingSet.shard.features().catchesRespellings()) {
         Respellings.consignor(spec.getConsignor(), entry.getConsignor(), problems);
       }
       row.setMergedWith(digest(entry));
@@ -286,12 +288,12 @@ final class CatalogueFiles {
       LotSpec.Builder spec,
       Problems problems) {
     Timetable.Builder table = sale.state.getImportBuilder().getTimetableBuilder();
-    boolean shifts = workingSet.shard.rules().shiftsTimetables();
+    boolean shifts = workingSet.shard.features().shiftsTimetables();
     if (row.getIndex() == 0 && file.hasFirstClose()) {
       table.setNext(file.getFirstClose());
       table.setShift(before == null || shifts ? 0 : file.getFirstClose() - before.getEndsAt());
     }
-    boolean weighs = workingSet.shard.rules().weighsCells() && SizeLimits.isId(spec.getLot());
+    boolean weighs = workingSet.shard.features().weighsCells() && SizeLimits.isId(spec.getLot());
     boolean timetabled = weighs && spec.getEndsAt() == 0;
     var skipped = new SkippedLots(workingSet, sale);
     if (weighs && row.getIndex() == 0 && file.hasFirstClose()) {
@@ -455,7 +457,7 @@ final class CatalogueFiles {
       if (turns.planned(sale, lot) > time) {
         later.add(lot);
       }
-      if (!workingSet.shard.rules().weighsCells()
+      if (!workingSet.shard.features().weighsCells()
           || !turns.isOutOfTurn(sale, turns.withTurn(sale, lot))) {
         break;
       }
@@ -467,7 +469,7 @@ final class CatalogueFiles {
   /** The end to give a lot that the sale has. One that stays where it is keeps the end it had. */
   private long reschedule(Sale sale, CatalogueFile file, LotSpec before, Timetable.Builder table) {
     long planned = turns.planned(sale, before);
-    if (workingSet.shard.rules().shiftsTimetables()) {
+    if (workingSet.shard.features().shiftsTimetables()) {
       // Its turn is the one that it was given, from which only pauses and gaps have moved it.
       if (table.hasNext() && table.getNext() == before.getEndsAt()) {
         table.setNext(planned);

@@ -3,6 +3,7 @@ package gavel.auction.catalogue;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Change;
@@ -55,7 +56,7 @@ final class Changes {
     var from = workingSet.lot(sale, spec.getLot()).state.build();
     var to = new Lot(from.toBuilder());
     to.revise(sale, ReserveCells.basis(before, row), spec);
-    if (workingSet.shard.rules().bindsBids()) {
+    if (workingSet.shard.features().bindsBids()) {
       add("title", text(before.getTitle()), text(spec.getTitle()));
     }
     add("quantity", text("" + new Lot(from.toBuilder()).pieces()), text("" + to.pieces()));
@@ -101,7 +102,7 @@ final class Changes {
 
   /** A long text is shown from just before its first difference. */
   private void addText(String field, String from, String to) {
-    if (from.equals(to) || !workingSet.shard.rules().weighsCells()) {
+    if (from.equals(to) || !workingSet.shard.features().weighsCells()) {
       return;
     }
     int same = Arrays.mismatch(from.codePoints().toArray(), to.codePoints().toArray());

@@ -1,13 +1,14 @@
 package gavel.auction.catalogue;
 
-import gavel.auction.bidding.FirstLot;
-import gavel.auction.query.Views;
 import gavel.auction.state.Code;
+import gavel.auction.state.FirstLot;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.Views;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
@@ -70,7 +71,7 @@ public final class Drafts {
     LotSpec spec = views.spec(sale, lot).setLot(id).build();
     var record = Lot.blank(sale);
     new MovedGoods(workingSet, sale).carry(lot, id, record);
-    remove(sale, lot, command, workingSet.shard.rules().remembersRemovedLots() ? id : "");
+    remove(sale, lot, command, workingSet.shard.features().remembersRemovedLots() ? id : "");
     return views.forStaff(sale, catalogue.create(sale, spec, command, record));
   }
 

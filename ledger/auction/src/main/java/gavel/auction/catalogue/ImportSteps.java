@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import gavel.auction.Answers;
 import gavel.auction.state.Code;
 import gavel.auction.state.Records;
+import gavel.auction.state.SizeLimits;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.ImportStep;
 import gavel.protocol.auction.Reading;

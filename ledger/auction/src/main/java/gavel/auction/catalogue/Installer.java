@@ -1,5 +1,6 @@
 package gavel.auction.catalogue;
 
+import gavel.auction.bidders.Registry;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
@@ -100,7 +101,7 @@ public final class Installer {
 
   /** Whether rows of this size are as many as one step may move. */
   public boolean isEnough(long bytes) {
-    return bytes >= Work.STEP_BYTES && workingSet.shard.rules().boundsWork();
+    return bytes >= Work.STEP_BYTES && workingSet.shard.features().boundsWork();
   }
 
   /** Installs the row of a lot that is due, or of its leader, and returns its size. */

@@ -2,8 +2,10 @@ package gavel.auction.catalogue;
 
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.store.ImportRow;

@@ -29,7 +29,7 @@ public final class MovedGoods {
 
   /** Call before the old lot is removed, and the new one is created on {@code record}. */
   public void carry(Lot from, String to, LotRecord.Builder record) {
-    if (!workingSet.shard.rules().weighsCells()) {
+    if (!workingSet.shard.features().weighsCells()) {
       return;
     }
     FileCells carried = LotCells.withAllBases(workingSet, sale, from, entry(from)).toKeep();
@@ -48,7 +48,7 @@ public final class MovedGoods {
 
   /** Call before a lot is removed. */
   void vacate(Lot lot) {
-    if (!workingSet.shard.rules().weighsCells()) {
+    if (!workingSet.shard.features().weighsCells()) {
       return;
     }
     Cells cells = stored(lot.id());

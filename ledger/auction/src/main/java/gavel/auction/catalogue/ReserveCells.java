@@ -38,7 +38,7 @@ public final class ReserveCells {
 
   /** The reserve that a file's cell, 0 if it is empty, gives the entry. */
   long merge(Sale sale, @Nullable LotSpec before, long cell, ImportRow.Builder row) {
-    if (!workingSet.shard.rules().keepsReserveCells()) {
+    if (!workingSet.shard.features().keepsReserveCells()) {
       return mergeByFigures(sale, before, cell, row);
     }
     var lot = state(sale, before);
@@ -91,7 +91,7 @@ public final class ReserveCells {
   }
 
   void created(Lot lot) {
-    if (workingSet.shard.rules().keepsReserveCells()) {
+    if (workingSet.shard.features().keepsReserveCells()) {
       keep(lot.state, lot.state.getReserveCell());
     }
   }
@@ -102,12 +102,12 @@ public final class ReserveCells {
       return;
     }
     boolean changesLot = spec.getReserve() != lot.state.getReserve();
-    if (workingSet.shard.rules().keepsReserveCells()) {
+    if (workingSet.shard.features().keepsReserveCells()) {
       // An edit that leaves a standing reserve out may not mean to, so the next file restores it.
       keep(lot.state, changesLot && spec.getReserve() == 0 ? NONE : last(lot.state, before));
     } else if (fromFile || changesLot) {
       lot.state.clearSupersededReserve();
-    } else if (workingSet.shard.rules().guardsEditsFromFiles()
+    } else if (workingSet.shard.features().guardsEditsFromFiles()
         && lot.state.getSupersededReserve() == 0) {
       lot.state.setSupersededReserve(before.getReserve());
     }
@@ -116,7 +116,7 @@ public final class ReserveCells {
   private long mergeByFigures(
       Sale sale, @Nullable LotSpec before, long cell, ImportRow.Builder row) {
     var lot = state(sale, before);
-    if (workingSet.shard.rules().listsReserves() && cell != lot.getListedReserve()) {
+    if (workingSet.shard.features().listsReserves() && cell != lot.getListedReserve()) {
       row.setListedReserve(cell);
       sale.state.getImportBuilder().setRelists(true);
     }

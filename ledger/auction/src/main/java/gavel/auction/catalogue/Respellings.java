@@ -2,8 +2,10 @@ package gavel.auction.catalogue;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.state.Keys;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.ClientBid;
@@ -100,7 +102,7 @@ public final class Respellings {
       return id;
     }
     LotSpec guarded =
-        known == null && workingSet.shard.rules().weighsCells()
+        known == null && workingSet.shard.features().weighsCells()
             ? CatalogueEdits.lastGiven(workingSet, sale, GUARD + id)
             : null;
     if (guarded != null) {
@@ -154,7 +156,7 @@ public final class Respellings {
 
   /** In a sale that has 1.1 and 1.10, a row for either comes back from a spreadsheet as 1.1. */
   private boolean mayBeItsTwin(LotSpec row, LotSpec known) {
-    return workingSet.shard.rules().catchesRespellings()
+    return workingSet.shard.features().catchesRespellings()
         && !row.getDistinct()
         && !row.getTitle().equals(known.getTitle())
         && DECIMAL.matcher(row.getLot()).matches();
@@ -171,10 +173,10 @@ public final class Respellings {
   }
 
   /** The id of the bidder whom a file's row is for. Tokens tell case apart, so this does too. */
-  String bidder(Sale sale, BidderSpec row, Problems problems) {
+  public String bidder(Sale sale, BidderSpec row, Problems problems) {
     String id = row.getBidder();
     BidderRecord guarded =
-        workingSet.shard.rules().weighsCells()
+        workingSet.shard.features().weighsCells()
                 && sale.state.getBidders() > 0
                 && SizeLimits.isId(GUARD + id)
             ? registered(sale, GUARD + id)
@@ -220,7 +222,7 @@ public final class Respellings {
 
   /** A list's bids, with the apostrophes that the sale has kept in their ids since format 4. */
   public List<ClientBid> asStored(Sale sale, ClientBids list) {
-    return workingSet.shard.rules().weighsCells()
+    return workingSet.shard.features().weighsCells()
         ? list.getBidsList().stream().map(bid -> asStored(sale, bid)).toList()
         : list.getBidsList();
   }
@@ -270,7 +272,7 @@ public final class Respellings {
 
   /** A number drops the zeros of 007, and the plus of a telephone's. */
   private List<String> bidderSpellings(String id) {
-    boolean signs = workingSet.shard.rules().weighsCells();
+    boolean signs = workingSet.shard.features().weighsCells();
     String digits = signs && id.startsWith("+") ? id.substring(1) : id;
     List<String> spellings = new ArrayList<>();
     if (digits.length() <= MAX_DIGITS && DIGITS.matcher(digits).matches()) {

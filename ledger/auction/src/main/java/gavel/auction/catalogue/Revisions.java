@@ -4,6 +4,7 @@ import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.BidderSpec;
@@ -34,7 +35,7 @@ public final class Revisions {
 
   /** The sale's revision, or 0 if its shard keeps none yet. */
   public long of(Sale sale) {
-    return workingSet.shard.rules().keepsRevisions()
+    return workingSet.shard.features().keepsRevisions()
         ? revision(sale.state.getEdits().getLast())
         : 0;
   }
@@ -79,7 +80,9 @@ public final class Revisions {
           case BID, REGISTER, WATCH, USE_LINK, MAKE_LINK, ROSTRUM, CLIENT_BID, CLIENT_BIDS -> false;
           default -> !result.hasRefusal() && !result.hasProgress();
         };
-    if (!wrote || result.getImported().getDryRun() || !workingSet.shard.rules().keepsRevisions()) {
+    if (!wrote
+        || result.getImported().getDryRun()
+        || !workingSet.shard.features().keepsRevisions()) {
       return;
     }
     Edits.Builder edits = sale.state.getEditsBuilder();
@@ -99,7 +102,7 @@ public final class Revisions {
     }
     if (!command.hasDeleteLot() && !command.hasRenumberLot()) {
       lots(sale, command).forEach(id -> stamp(sale, workingSet.lot(sale, id), edit));
-    } else if (workingSet.shard.rules().remembersRemovedLots()) {
+    } else if (workingSet.shard.features().remembersRemovedLots()) {
       workingSet.stampDeletedLot(sale, lots(sale, command).getFirst(), edit);
     }
     for (String id : bidders(command)) {
@@ -111,7 +114,7 @@ public final class Revisions {
 
   /** Numbers a leader's raise, which may change no version. */
   public void noteRaise(Sale sale, Lot lot, boolean unseen) {
-    if (workingSet.shard.rules().guardsRaises()) {
+    if (workingSet.shard.features().guardsRaises()) {
       lot.state.setRaised(next(sale)).setRaisedUnseenAt(unseen ? lot.state.getRevision() : 0);
     }
   }
@@ -135,7 +138,7 @@ public final class Revisions {
 
   private long next(Sale sale) {
     Edits.Builder edits = sale.state.getEditsBuilder();
-    if (workingSet.shard.rules().weighsCells()) {
+    if (workingSet.shard.features().weighsCells()) {
       edits.setBeforeFifth(sale.lastEditBeforeFifth());
     }
     return edits.setLast(edits.getLast() + 1).getLast();
@@ -196,7 +199,7 @@ public final class Revisions {
     Lot lot = workingSet.findLot(sale, id);
     LotRecordOrBuilder record = lot == null ? workingSet.findDeletedLot(sale, id) : lot.state;
     return record != null
-        && (lot != null || workingSet.shard.rules().remembersRemovedLots())
+        && (lot != null || workingSet.shard.features().remembersRemovedLots())
         && isAfter(record.getEdited(), since);
   }
 

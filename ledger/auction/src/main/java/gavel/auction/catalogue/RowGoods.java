@@ -2,6 +2,7 @@ package gavel.auction.catalogue;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import gavel.auction.state.Code;
+import gavel.auction.state.Problems;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotSpecOrBuilder;
 import gavel.protocol.auction.store.FileCells;

@@ -1,18 +1,20 @@
 package gavel.auction.catalogue;
 
 import gavel.auction.bidding.Bidding;
-import gavel.auction.bidding.Charges;
-import gavel.auction.query.Views;
+import gavel.auction.settlement.Charges;
 import gavel.auction.settlement.Disputes;
-import gavel.auction.settlement.Money;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Ends;
 import gavel.auction.state.History;
 import gavel.auction.state.Keys;
+import gavel.auction.state.Money;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.Views;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Result;
@@ -57,7 +59,7 @@ public final class Sales {
                 .setTerms(terms)
                 .setCreatedAt(workingSet.shard.now())
                 .setCreatedEpoch(
-                    workingSet.shard.rules().datesRecoveries()
+                    workingSet.shard.features().datesRecoveries()
                         ? workingSet.shard.state.getEpoch()
                         : 0)
                 .build());
@@ -79,10 +81,10 @@ public final class Sales {
     }
     if (!terms.equals(sale.terms())) {
       var changed = History.byStaff(Event.Type.SALE_CHANGED, command);
-      if (workingSet.shard.rules().recordsDifferences()) {
+      if (workingSet.shard.features().recordsDifferences()) {
         changed.setDifference(Differences.of(sale.terms(), terms));
       }
-      if (workingSet.shard.rules().hidesCuts() && lowersDefaultLimit(sale.terms(), terms)) {
+      if (workingSet.shard.features().hidesCuts() && lowersDefaultLimit(sale.terms(), terms)) {
         sale.state.setLimitFalls(sale.state.getLimitFalls() + 1);
       }
       charges.replace(sale, terms);
@@ -103,7 +105,7 @@ public final class Sales {
       long at = Math.min(workingSet.shard.heard(sale), workingSet.shard.movableAfter(sale));
       workingSet.clocks.catchUp(sale, at);
       workingSet.clocks.pause(sale, at);
-      sale.state.setPausedByStaff(workingSet.shard.rules().closesDuringPauses());
+      sale.state.setPausedByStaff(workingSet.shard.features().closesDuringPauses());
       workingSet.history.add(sale, History.byStaff(Event.Type.PAUSED, command));
     }
     return result(sale);

@@ -1,8 +1,10 @@
 package gavel.auction.catalogue;
 
 import gavel.auction.state.Keys;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotSpec;
@@ -40,7 +42,7 @@ final class SkippedLots {
    * this step has read all that it may, and the next must go on.
    */
   boolean searchUpTo(String id, LotSpec row) {
-    if (!workingSet.shard.rules().weighsCells()
+    if (!workingSet.shard.features().weighsCells()
         || !sale.isTimed()
         || sale.state.getLots() == 0
         || row.getEndsAt() != 0

@@ -1,13 +1,16 @@
 package gavel.auction.catalogue;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.bidders.Registry;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Ends;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
@@ -89,7 +92,7 @@ public final class Staging {
     }
     Import.Builder open =
         sale.state.getImportBuilder().setExpiresAt(workingSet.shard.now() + IDLE_MS);
-    if (open.getWeighsCells() != workingSet.shard.rules().weighsCells()) {
+    if (open.getWeighsCells() != workingSet.shard.features().weighsCells()) {
       // Its rows were checked by the rules from before an upgrade, so its sender must start again.
       open.setPhase(Import.Phase.DISCARDING).clearFaults();
       return progress(sale);
@@ -138,7 +141,7 @@ public final class Staging {
             .setKey(command.getKey())
             .setDigest(step.getDigest())
             .setOfLots(step.hasLots())
-            .setWeighsCells(workingSet.shard.rules().weighsCells())
+            .setWeighsCells(workingSet.shard.features().weighsCells())
             .setSameGoods(command.getSameGoods())
             .setRows(step.getRows())
             .setTermsDigest(termsDigest(sale))
@@ -159,7 +162,7 @@ public final class Staging {
     Keys key = Keys.importPart(sale.id, step.getNumber());
     var part =
         done == 0 ? ImportPart.newBuilder() : records.get(key, ImportPart.parser()).toBuilder();
-    boolean bounded = workingSet.shard.rules().boundsWork();
+    boolean bounded = workingSet.shard.features().boundsWork();
     long bytes = 0;
     var changes = new Changes(workingSet, sale, namesChanges(step));
     var skipped = new SkippedLots(workingSet, sale);
@@ -176,7 +179,9 @@ public final class Staging {
       boolean first = earlier == null || earlier.getImplied();
       // An edit that the sender cannot have seen is all that need be said of the row's cells.
       Problems ofCells =
-          workingSet.shard.rules().weighsCells() && isEdited(sale, id) ? new Problems() : problems;
+          workingSet.shard.features().weighsCells() && isEdited(sale, id)
+              ? new Problems()
+              : problems;
       if (step.hasLots()) {
         LotSpec spec = step.getLots().getLots(i);
         if (step.getLots().hasFile()) {
@@ -203,7 +208,7 @@ public final class Staging {
       if (first && SizeLimits.isId(id)) {
         setAside(sale, id, row.build());
         part.addIds(id);
-        if (step.hasLots() && sale.isTimed() && workingSet.shard.rules().listsImportedEnds()) {
+        if (step.hasLots() && sale.isTimed() && workingSet.shard.features().listsImportedEnds()) {
           part.addEnds(row.getLot().getEndsAt());
         }
         changes.note(row);
@@ -359,7 +364,7 @@ public final class Staging {
       registry.check(sale, row.getBidder(), true, true, problems);
     }
     ImportRow own =
-        workingSet.shard.rules().keepsRevisions() ? workingSet.findRow(sale, bidder.id) : null;
+        workingSet.shard.features().keepsRevisions() ? workingSet.findRow(sale, bidder.id) : null;
     if (own != null && !problems.any()) {
       problems.at(own.getIndex(), bidder.id);
       checkUnedited(sale, bidder.id, problems);
@@ -403,14 +408,14 @@ public final class Staging {
       return problems.refusal();
     }
     Imported.Builder counts = open.getCounts().toBuilder().setDryRun(isDryRun(step));
-    if (workingSet.shard.rules().keepsReadings() && step.hasReading()) {
+    if (workingSet.shard.features().keepsReadings() && step.hasReading()) {
       counts.setReading(step.getReading());
     }
     if (!counts.getDryRun() && (counts.getUnchanged() < open.getRows() || open.getRelists())) {
       open.setPhase(Import.Phase.INSTALLING)
           .setClockChanges(sale.state.getClockChanges())
           .setShift(sale.state.getShift());
-      if (open.getOfLots() && workingSet.shard.rules().runsDuringImports()) {
+      if (open.getOfLots() && workingSet.shard.features().runsDuringImports()) {
         open.setLotsAfter(sale.state.getLots() + counts.getCreated());
         open.setCommittedAt(workingSet.shard.now());
       }
@@ -431,7 +436,7 @@ public final class Staging {
     long asked = workingSet.shard.askedAt();
     // A bid may have extended that lot. Any that has closed instead was checked again as it did.
     return open.getFirstDue().getAt() <= asked
-        && (!workingSet.shard.rules().runsDuringImports()
+        && (!workingSet.shard.features().runsDuringImports()
             || sale.state.hasOverdueThrough()
             || Ends.earliest(sale) <= asked);
   }

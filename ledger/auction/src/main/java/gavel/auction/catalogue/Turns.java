@@ -4,7 +4,9 @@ import gavel.auction.settlement.Reoffers;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.LotSpec;
@@ -42,7 +44,7 @@ public final class Turns {
   }
 
   private long shifted(Sale sale, LotSpec given) {
-    if (!workingSet.shard.rules().shiftsTimetables() || sale.state.getShift() == 0) {
+    if (!workingSet.shard.features().shiftsTimetables() || sale.state.getShift() == 0) {
       return given.getEndsAt();
     }
     Lot lot = workingSet.lot(sale, given.getLot());
@@ -62,7 +64,7 @@ public final class Turns {
 
   /** Whether staff have taken the lot out of the sale, so that only its turn can move. */
   boolean isTakenOut(Sale sale, String id) {
-    if (!workingSet.shard.rules().weighsCells() || !sale.isTimed()) {
+    if (!workingSet.shard.features().weighsCells() || !sale.isTimed()) {
       return false;
     }
     Lot lot = workingSet.peekLot(sale, id);

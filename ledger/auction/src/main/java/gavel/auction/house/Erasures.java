@@ -105,7 +105,7 @@ final class Erasures {
     if (listed != null) {
       records.put(Keys.listed(sale.id, id), nameless(listed));
     }
-    if (workingSet.shard.rules().weighsCells() && workingSet.bidder(sale, id).isRegistered()) {
+    if (workingSet.shard.features().weighsCells() && workingSet.bidder(sale, id).isRegistered()) {
       Keys key = Keys.bidderCells(sale.id, id);
       FileCells cells = records.find(key, FileCells.parser());
       records.put(key, BidderCells.erased(cells == null ? FileCells.getDefaultInstance() : cells));

@@ -2,14 +2,14 @@ package gavel.auction.house;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import gavel.auction.Access;
 import gavel.auction.OwnerCommands;
-import gavel.auction.bidding.Strikes;
 import gavel.auction.query.EventFeed;
+import gavel.auction.state.Access;
 import gavel.auction.state.Code;
 import gavel.auction.state.Houses;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Strikes;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Command;
@@ -126,7 +126,7 @@ public final class HouseDesk {
 
   /** Whether the shard's format takes these commands. */
   public boolean isOpen() {
-    return workingSet.shard.rules().knowsHouses();
+    return workingSet.shard.features().knowsHouses();
   }
 
   public SortedMap<String, HouseState> all() {

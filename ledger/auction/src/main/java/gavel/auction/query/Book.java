@@ -1,15 +1,16 @@
 package gavel.auction.query;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.Access;
-import gavel.auction.bidding.Eligibility;
-import gavel.auction.bidding.Moves;
+import gavel.auction.bidders.Eligibility;
+import gavel.auction.state.Access;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Moves;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.Views;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.BookLine;
 import gavel.protocol.auction.BookPage;

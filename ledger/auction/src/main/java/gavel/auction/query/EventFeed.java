@@ -1,10 +1,10 @@
 package gavel.auction.query;
 
-import gavel.auction.Access;
-import gavel.auction.bidding.Strikes;
+import gavel.auction.state.Access;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Strikes;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Event;
@@ -57,7 +57,7 @@ public final class EventFeed {
     if (!Access.hasRole(query.getActor(), Role.VIEWER)) {
       return Code.FORBIDDEN.result("this needs the role viewer");
     }
-    if (!workingSet.shard.rules().appendsEvents()) {
+    if (!workingSet.shard.features().appendsEvents()) {
       return Code.UPGRADING.result("the feed begins once the upgrade is complete");
     }
     String house = query.getActor().getHouse();
@@ -226,7 +226,7 @@ public final class EventFeed {
   private FeedPosition at(String house, long position) {
     long epoch = workingSet.shard.state.getEpoch();
     FeedPosition lineage =
-        epoch > 0 && workingSet.shard.rules().tracesFeedEpochs()
+        epoch > 0 && workingSet.shard.features().tracesFeedEpochs()
             ? lineages.computeIfAbsent(new HouseEpoch(house, epoch), _ -> lineage(house, epoch))
             : FeedPosition.getDefaultInstance();
     return lineage.toBuilder().setPosition(position).setEpoch(epoch).build();

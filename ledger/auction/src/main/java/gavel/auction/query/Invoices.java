@@ -1,14 +1,15 @@
 package gavel.auction.query;
 
-import gavel.auction.settlement.Money;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Money;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.Views;
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.Invoice;
 import gavel.protocol.auction.InvoicePage;

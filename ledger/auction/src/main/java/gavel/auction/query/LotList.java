@@ -1,12 +1,12 @@
 package gavel.auction.query;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SearchTerms;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotPage;

@@ -82,7 +82,7 @@ final class Maximums {
 
   /** The default limit is public, so to know of a cut to it is to know the maximum. */
   private void hideCut(Event.Builder event) {
-    if (isCutToALimit(event) && workingSet.shard.rules().hidesCuts()) {
+    if (isCutToALimit(event) && workingSet.shard.features().hidesCuts()) {
       event.clearCode();
       if (event.getType() == Event.Type.MAXIMUM_CUT) {
         event.setType(Event.Type.MAXIMUM_CHECKED);

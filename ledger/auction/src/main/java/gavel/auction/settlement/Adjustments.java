@@ -1,14 +1,14 @@
 package gavel.auction.settlement;
 
-import gavel.auction.bidding.Charges;
-import gavel.auction.bidding.Eligibility;
-import gavel.auction.catalogue.Registry;
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.bidders.Eligibility;
+import gavel.auction.bidders.Registry;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Money;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.Adjust;
@@ -91,7 +91,7 @@ public final class Adjustments {
     Amounts amounts = owed(sale, lot, buyer, given, terms);
     if (amounts == null) {
       return Code.TERMS_UNKNOWN.result(
-          workingSet.shard.rules().bindsBids()
+          workingSet.shard.features().bindsBids()
               ? "the terms of this close were lost; give the adjustment's premium and tax"
               : "the terms of this close were lost; first give the sale the premium and tax that it had");
     }
@@ -100,13 +100,13 @@ public final class Adjustments {
     }
     if (terms != null && lot.is(LotStatus.PASSED)) {
       lot.state.setCharges(terms);
-    } else if (terms != null && lot.isCancelled() && workingSet.shard.rules().datesCharges()) {
+    } else if (terms != null && lot.isCancelled() && workingSet.shard.features().datesCharges()) {
       lot.state.setAfterSaleCharges(terms);
     }
     var correction = draft(lot);
     Settlements.charge(correction, buyer, amounts);
     record(sale, lot, correction, command);
-    if (workingSet.shard.rules().recordsStatedCharges()) {
+    if (workingSet.shard.features().recordsStatedCharges()) {
       noteStated(lot, adjust, keepsPremium);
     }
     return answer(lot);
@@ -136,7 +136,7 @@ public final class Adjustments {
 
   /** Refuses to sell goods that are still on offer, or that another lot has or may have. */
   private @Nullable Result checkAfterSale(Sale sale, Lot lot, boolean hasBuyerAndPrice) {
-    if (!workingSet.shard.rules().hasAfterSales()) {
+    if (!workingSet.shard.features().hasAfterSales()) {
       return Code.NOT_SOLD.result("only a sold lot can be adjusted");
     }
     if (!lot.is(LotStatus.PASSED) && !lot.isCancelled()) {
@@ -156,7 +156,7 @@ public final class Adjustments {
   }
 
   private long lastRank(Lot lot) {
-    return workingSet.shard.rules().overrulesFully()
+    return workingSet.shard.features().overrulesFully()
         ? highestAdjustment(lot)
         : Settlements.lastAdjustment(lot);
   }
@@ -169,8 +169,8 @@ public final class Adjustments {
   private Settlement.Builder draft(Lot lot) {
     // An adjustment that was lost with an earlier epoch may have had this number.
     long epoch =
-        workingSet.shard.rules().outranksLostCounts() ? workingSet.shard.state.getEpoch() : 0;
-    if (workingSet.shard.rules().overrulesFully()) {
+        workingSet.shard.features().outranksLostCounts() ? workingSet.shard.state.getEpoch() : 0;
+    if (workingSet.shard.features().overrulesFully()) {
       // The books may have brought one from a later epoch, which this must outrank.
       epoch = Math.max(epoch, Epoch.of(lastRank(lot)));
     }
@@ -193,7 +193,7 @@ public final class Adjustments {
    * force when it is made.
    */
   private @Nullable ChargeTerms terms(Sale sale, Lot lot) {
-    if (lot.is(LotStatus.SOLD) && workingSet.shard.rules().datesCharges()) {
+    if (lot.is(LotStatus.SOLD) && workingSet.shard.features().datesCharges()) {
       if (lot.isCancelled()) {
         return chargeTerms(sale, lot);
       }
@@ -240,18 +240,18 @@ public final class Adjustments {
 
   /** A sale that was recovered from the books has known amounts only at prices that it has had. */
   private @Nullable Amounts recoveredAmounts(Sale sale, Lot lot, long hammer) {
-    if (!workingSet.shard.rules().defersToBooks()) {
+    if (!workingSet.shard.features().defersToBooks()) {
       return Money.charge(lot.state.getCharges(), hammer);
     }
     SettlementView before = settlements.view(lot);
     // The last adjustment may have had another bidder's charges.
-    if (workingSet.shard.rules().bindsBids() && hammer == before.getSettlement().getHammer()) {
+    if (workingSet.shard.features().bindsBids() && hammer == before.getSettlement().getHammer()) {
       return Settlements.amounts(before.getSettlement());
     }
     if (hammer == before.getAmounts().getHammer()) {
       return before.getAmounts();
     }
-    if (!workingSet.shard.rules().guessesLostTerms()) {
+    if (!workingSet.shard.features().guessesLostTerms()) {
       return null;
     }
     List<Amounts> booked =

@@ -1,6 +1,6 @@
 package gavel.auction.settlement;
 
-import gavel.auction.catalogue.Registry;
+import gavel.auction.bidders.Registry;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
@@ -47,10 +47,10 @@ final class BookedLots {
   }
 
   Result apply(Sale sale, Lot lot, Settlement booking) {
-    if (shard.rules().holdsDisputedCharges()) {
+    if (shard.features().holdsDisputedCharges()) {
       compareUnnumberedCopies(sale, lot, booking);
     }
-    if (shard.rules().overrulesFully() && hasAnotherBody(lot, booking)) {
+    if (shard.features().overrulesFully() && hasAnotherBody(lot, booking)) {
       takeUpResentCopies(sale, lot, booking.getId());
     }
     if (!booking.getAdjusts().isEmpty()) {
@@ -82,7 +82,7 @@ final class BookedLots {
       sale.changed(lot);
     }
     pendingSettlements.delivered(List.of(known.getSequence()));
-    if (shard.rules().resendsToOneReceiver()
+    if (shard.features().resendsToOneReceiver()
         && !pendingSettlements.isDelivered(lot.state.getResentAs())) {
       lot.state.setBookedDespite(lot.state.getResentAs());
       sale.changed(lot);
@@ -128,7 +128,7 @@ final class BookedLots {
   private void takeUpResentCopies(Sale sale, Lot lot, String id) {
     Set<String> seen = new HashSet<>();
     for (Settlement copy : pendingSettlements.pendingOf(sale, lot).reversed()) {
-      if (copy.getSequenceLost() && !shard.rules().holdsDisputedCharges()) {
+      if (copy.getSequenceLost() && !shard.features().holdsDisputedCharges()) {
         continue;
       }
       if (!seen.add(copy.getId())) {
@@ -153,13 +153,13 @@ final class BookedLots {
    * had replaced, or was decided anew in ignorance of a booking.
    */
   private boolean mayOverrule(Settlement known) {
-    return shard.rules().defersToBooks() && !pendingSettlements.isDelivered(known.getSequence());
+    return shard.features().defersToBooks() && !pendingSettlements.isDelivered(known.getSequence());
   }
 
   /** Whether the books have the same charge in other bytes, or have a sequence that was lost. */
   private boolean takesBookedForm(Settlement known, Settlement booking) {
     if (PendingSettlements.told(known) == 0) {
-      return shard.rules().defersToBooks() && known.getClosedAt() == booking.getClosedAt();
+      return shard.features().defersToBooks() && known.getClosedAt() == booking.getClosedAt();
     }
     return mayOverrule(known) && differsInForm(known, booking);
   }
@@ -191,7 +191,7 @@ final class BookedLots {
   /** The void that made it does not stand, so it would sell the same goods again. */
   void withdrawReoffer(String sale, String id) {
     Lot lot = reoffers.find(sale, id);
-    if (lot != null && lot.is(LotStatus.SOLD) && !shard.rules().followsLostLots()) {
+    if (lot != null && lot.is(LotStatus.SOLD) && !shard.features().followsLostLots()) {
       takeBackIfUnsent(workingSet.saleToChange(sale), lot);
     }
     String why = "the accounts system has booked the lot that this re-offers";
@@ -203,7 +203,7 @@ final class BookedLots {
     if (!pendingSettlements.isDelivered(lot.state.getResentAs())) {
       takeUpResentCopies(sale, lot, lot.state.getSettlement().getId());
     }
-    if ((shard.rules().overrulesFully() || shard.state.getAwaitsBooks())
+    if ((shard.features().overrulesFully() || shard.state.getAwaitsBooks())
         && mayOverrule(lot.state.getSettlement())) {
       settlements.takeBack(sale, lot);
     }
@@ -212,7 +212,9 @@ final class BookedLots {
   /** The history shows it at the booking's time, unless that would be before a recorded event. */
   private void record(Settlement booking, Runnable change) {
     long at =
-        shard.rules().defersToBooks() ? Math.max(shard.now(), booking.getClosedAt()) : shard.now();
+        shard.features().defersToBooks()
+            ? Math.max(shard.now(), booking.getClosedAt())
+            : shard.now();
     shard.asOf(
         at,
         () -> {
@@ -229,7 +231,7 @@ final class BookedLots {
     }
     // A lot that the sale had before the void is not its re-offer.
     lot.state.setReofferLost(
-        shard.rules().guessesReoffers()
+        shard.features().guessesReoffers()
             && booking.getOutcome() == LotStatus.VOID
             && workingSet.findLot(sale, Reoffers.usualId(lot.id())) == null);
     record(booking, () -> settlements.recordClose(sale, lot, recover(sale, booking), event()));
@@ -314,14 +316,14 @@ final class BookedLots {
   }
 
   private boolean isAdjustable(Lot lot) {
-    return lot.is(LotStatus.SOLD) || (lot.is(LotStatus.PASSED) && shard.rules().hasAfterSales());
+    return lot.is(LotStatus.SOLD) || (lot.is(LotStatus.PASSED) && shard.features().hasAfterSales());
   }
 
   /** The books go by sequences. Ids decide only where those were lost. */
   private boolean replacesTheLast(Lot lot, Settlement booking) {
     var known = lot.state.getAdjustmentsList();
     long told = known.isEmpty() ? 0 : PendingSettlements.told(asSent(lot, known.getLast()));
-    return (shard.rules().overrulesFully() && told != 0)
+    return (shard.features().overrulesFully() && told != 0)
         ? PendingSettlements.told(booking) > told
         : Settlements.adjustmentRank(booking.getId()) > Settlements.lastAdjustment(lot);
   }
@@ -359,7 +361,7 @@ final class BookedLots {
   private boolean chargesAlike(Settlement known, Settlement booking) {
     return booking.getBuyer().equals(known.getBuyer())
         && Settlements.amounts(booking).equals(Settlements.amounts(known))
-        && (booking.getOutcome() == known.getOutcome() || !shard.rules().defersToBooks());
+        && (booking.getOutcome() == known.getOutcome() || !shard.features().defersToBooks());
   }
 
   static Result differs() {
@@ -371,7 +373,7 @@ final class BookedLots {
     if (!booking.getBuyer().isEmpty()) {
       registry.recover(sale, booking.getBuyer(), booking.getPaddle());
     }
-    long told = shard.rules().numbersSettlementsBySale() ? PendingSettlements.told(booking) : 0;
+    long told = shard.features().numbersSettlementsBySale() ? PendingSettlements.told(booking) : 0;
     pendingSettlements.outrank(sale, told);
     return booking.toBuilder().clearSequence().setPublicSequence(told).build();
   }

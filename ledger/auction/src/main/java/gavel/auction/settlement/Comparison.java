@@ -1,9 +1,9 @@
 package gavel.auction.settlement;
 
 import gavel.auction.catalogue.Installer;
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Dispute;
 import gavel.protocol.auction.LotStatus;

@@ -83,7 +83,8 @@ public final class LostVoids {
 
   /** A vouch that only reads the books begins no epoch, which format 3 overlooked. */
   boolean mayHaveAny() {
-    return workingSet.shard.state.getEpoch() > 0 || workingSet.shard.rules().holdsDisputedCharges();
+    return workingSet.shard.state.getEpoch() > 0
+        || workingSet.shard.features().holdsDisputedCharges();
   }
 
   /** Whether the last lot that is known to have offered these goods is void. */

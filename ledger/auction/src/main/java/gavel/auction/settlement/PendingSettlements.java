@@ -27,7 +27,7 @@ public final class PendingSettlements {
 
   /** Gives a settlement its sequences and its time, and queues it. */
   Settlement add(Sale sale, Settlement.Builder draft) {
-    if (shard.rules().numbersSettlementsBySale()) {
+    if (shard.features().numbersSettlementsBySale()) {
       sale.state.setPublicSequence(shard.next(lastTold(sale)));
       draft.setPublicSequence(sale.state.getPublicSequence());
     }
@@ -72,7 +72,7 @@ public final class PendingSettlements {
    * Queues a kept booking as it was booked. Its sale may not exist, so only the shard counts it.
    */
   void addKept(Settlement booking) {
-    if (shard.rules().followsLostLots()) {
+    if (shard.features().followsLostLots()) {
       records.putId(Keys.keptCopy(booking.getId()), booking.getId());
     }
     Settlement queued = queue(booking.toBuilder().setPublicSequence(booking.getSequence()));
@@ -108,7 +108,7 @@ public final class PendingSettlements {
 
   /** A copy that was queued while the lot was lost is not counted in its sale. */
   List<Settlement> pendingOf(Sale sale, Lot lot) {
-    boolean mayHaveAny = sale.state.getUnsettled() > 0 || shard.rules().followsLostLots();
+    boolean mayHaveAny = sale.state.getUnsettled() > 0 || shard.features().followsLostLots();
     return mayHaveAny ? pendingOf(sale.id, lot.id()) : List.of();
   }
 

@@ -1,13 +1,13 @@
 package gavel.auction.settlement;
 
-import gavel.auction.Access;
+import gavel.auction.bidders.Registry;
 import gavel.auction.catalogue.Installer;
-import gavel.auction.catalogue.Registry;
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.Access;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.Outcomes;
@@ -91,15 +91,17 @@ public final class Reconciliation {
   public Result booked(Settlement booking, Installer installer) {
     Sale sale = workingSet.findSaleToChange(booking.getSale());
     if (sale == null) {
-      return shard.rules().defersToBooks() ? keep(booking) : Access.noSuchSale(booking.getSale());
+      return shard.features().defersToBooks()
+          ? keep(booking)
+          : Access.noSuchSale(booking.getSale());
     }
-    if (shard.rules().defersToBooks() && !booking.getHouse().equals(sale.record().getHouse())) {
+    if (shard.features().defersToBooks() && !booking.getHouse().equals(sale.record().getHouse())) {
       return Code.SALE_ID_TAKEN.result("another house has a sale with this id");
     }
     installer.finish(sale);
     Lot lot = workingSet.findLot(sale, booking.getLot());
     if (lot == null) {
-      return shard.rules().defersToBooks() ? keep(booking) : Code.noSuchLot(booking.getLot());
+      return shard.features().defersToBooks() ? keep(booking) : Code.noSuchLot(booking.getLot());
     }
     return isSound(booking) ? lots.apply(sale, lot, booking) : unsound();
   }
@@ -108,7 +110,7 @@ public final class Reconciliation {
   public void created(Sale sale, Lot lot) {
     kept.take(sale, lot).forEach(booking -> lots.apply(sale, lot, booking));
     // Whichever of a lost void and its re-offer is entered first.
-    if (shard.rules().guessesReoffers() && lot.is(LotStatus.VOID)) {
+    if (shard.features().guessesReoffers() && lot.is(LotStatus.VOID)) {
       lot.state.setReofferLost(true);
     }
   }
@@ -116,7 +118,7 @@ public final class Reconciliation {
   /** A sale that staff had paused before the history was lost stays so. */
   public void reconciled(String id) {
     Sale sale = workingSet.findSaleToChange(id);
-    long pausedAt = shard.rules().datesRecoveries() ? shard.pausedAllAt(id) : shard.now();
+    long pausedAt = shard.features().datesRecoveries() ? shard.pausedAllAt(id) : shard.now();
     if (sale != null
         && sale.isPaused()
         && isFinished(sale)
@@ -132,7 +134,7 @@ public final class Reconciliation {
         || !isSound(booking)) {
       return unsound();
     }
-    if (shard.rules().followsLostLots()) {
+    if (shard.features().followsLostLots()) {
       for (Settlement known : kept.of(booking.getSale(), booking.getLot())) {
         if (known.getId().equals(booking.getId()) && lots.differsInBody(known, booking)) {
           return pendingSettlements.hasKeptCopy(known.getId())

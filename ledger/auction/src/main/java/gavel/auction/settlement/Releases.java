@@ -1,7 +1,7 @@
 package gavel.auction.settlement;
 
-import gavel.auction.bidding.FirstLot;
 import gavel.auction.state.Code;
+import gavel.auction.state.FirstLot;
 import gavel.auction.state.History;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timers;

@@ -1,8 +1,8 @@
 package gavel.auction.settlement;
 
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotStatus;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ public final class Reoffers {
       stem = stem.substring(0, stem.length() - SUFFIX.length());
       earlier.add(stem);
     }
-    if (earlier.isEmpty() || !workingSet.shard.rules().resendsToOneReceiver()) {
+    if (earlier.isEmpty() || !workingSet.shard.features().resendsToOneReceiver()) {
       return List.of();
     }
     Lot lot = find(sale, id);
@@ -81,7 +81,7 @@ public final class Reoffers {
     if (lot != null && !lot.state.getReofferedAs().isEmpty()) {
       return lot.state.getReofferedAs();
     }
-    return workingSet.shard.rules().guessesReoffers() ? guess(sale, id, lot) : "";
+    return workingSet.shard.features().guessesReoffers() ? guess(sale, id, lot) : "";
   }
 
   private String guess(String sale, String id, @Nullable Lot lot) {

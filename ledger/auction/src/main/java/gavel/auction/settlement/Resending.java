@@ -1,10 +1,10 @@
 package gavel.auction.settlement;
 
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.OwnerCommand;
@@ -50,10 +50,10 @@ public final class Resending {
 
   /** Kept bookings come first, so that none is missed if its lot is entered between two steps. */
   public Result step(OwnerCommand.Resend resend) {
-    if (!workingSet.shard.rules().resendsSettlements() || !SizeLimits.isId(resend.getSale())) {
+    if (!workingSet.shard.features().resendsSettlements() || !SizeLimits.isId(resend.getSale())) {
       return Result.getDefaultInstance();
     }
-    if (workingSet.shard.rules().resendsToOneReceiver()) {
+    if (workingSet.shard.features().resendsToOneReceiver()) {
       wanted =
           it ->
               workingSet.houses.addressedAt(it) >= resend.getSince()
@@ -71,7 +71,7 @@ public final class Resending {
     List<Settlement> kept =
         new KeptBookings(workingSet)
             .after(resend.getSale(), after.replace(AMONG_KEPT, ""), LOTS_A_STEP);
-    if (workingSet.shard.rules().followsLostLots()) {
+    if (workingSet.shard.features().followsLostLots()) {
       kept.forEach(booking -> resendEarlierOffers(resend.getSale(), booking.getLot()));
       kept.forEach(booking -> resendChain(resend.getSale(), booking.getLot()));
     } else {
@@ -116,9 +116,9 @@ public final class Resending {
    */
   private void resendLot(Sale sale, LotRecord lot) {
     Settlement close = lot.getSettlement();
-    if (workingSet.shard.rules().followsLostLots()) {
+    if (workingSet.shard.features().followsLostLots()) {
       resendChain(sale.id, lot.getLot());
-    } else if (workingSet.shard.rules().overrulesFully()) {
+    } else if (workingSet.shard.features().overrulesFully()) {
       resendWithItsVoids(sale, workingSet.lot(sale, lot.getLot()));
     } else if (!isStandIn(lot)) {
       pendingSettlements.addAgain(sale, close, 1);

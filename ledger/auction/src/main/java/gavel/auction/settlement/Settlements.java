@@ -1,12 +1,12 @@
 package gavel.auction.settlement;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.Charges;
-import gavel.auction.bidding.Eligibility;
+import gavel.auction.bidders.Eligibility;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Money;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timers;
@@ -67,7 +67,7 @@ public final class Settlements {
             .setOutcome(outcome)
             .setQuantity(lot.state.getQuantity())
             .setCurrency(sale.terms().getCurrency());
-    if (workingSet.shard.rules().namesConsignors()) {
+    if (workingSet.shard.features().namesConsignors()) {
       settlement.setConsignor(eligibility.consignor(sale, lot));
     }
     if (outcome == LotStatus.SOLD) {
@@ -115,7 +115,10 @@ public final class Settlements {
       workingSet.bidder(sale, state.getLeader()).commit(sale, lot.whole(state.getMaximum()));
     }
     count(sale, settlement.getOutcome(), -1);
-    state.clearSettlement().clearCharges().setOverruled(workingSet.shard.rules().overrulesFully());
+    state
+        .clearSettlement()
+        .clearCharges()
+        .setOverruled(workingSet.shard.features().overrulesFully());
   }
 
   /** Whether a command's first answer told of a close or adjustment that has since been undone. */
@@ -129,7 +132,7 @@ public final class Settlements {
           default -> "";
         };
     Lot lot =
-        workingSet.shard.rules().overrulesFully() && !id.isEmpty()
+        workingSet.shard.features().overrulesFully() && !id.isEmpty()
             ? workingSet.findLot(sale, id)
             : null;
     if (lot == null) {
@@ -312,7 +315,7 @@ public final class Settlements {
     Keys purchase = Keys.purchases(sale.id).text(buyer).lot(lot.id());
     if (sign > 0) {
       workingSet.records.putId(purchase, lot.id());
-    } else if (!workingSet.shard.rules().keepsFormerPurchases()) {
+    } else if (!workingSet.shard.features().keepsFormerPurchases()) {
       workingSet.records.delete(purchase);
     }
     workingSet.bidder(sale, buyer).commit(sale, sign * amounts.getHammer());

@@ -1,9 +1,9 @@
 package gavel.auction.settlement;
 
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Dispute;
@@ -66,7 +66,7 @@ final class Withdrawals {
    * booked a pending one whose confirmation was lost. Only reading them shows what they lack.
    */
   private boolean mayStillBeBooked(String sale, @Nullable Lot lot) {
-    if (!workingSet.shard.rules().resendsToOneReceiver()) {
+    if (!workingSet.shard.features().resendsToOneReceiver()) {
       return false;
     }
     List<Dispute> disputes = new Disputes(workingSet).openOf(sale);
@@ -94,12 +94,12 @@ final class Withdrawals {
       return;
     }
     Sale sale = workingSet.saleToChange(saleId);
-    if (workingSet.shard.rules().marksDuplicates()) {
+    if (workingSet.shard.features().marksDuplicates()) {
       lot.state.setDuplicate(true);
       sale.changed(lot);
     }
     if (lot.is(LotStatus.SOLD)
-        && workingSet.shard.rules().followsLostLots()
+        && workingSet.shard.features().followsLostLots()
         && pendingSettlements.hasCloseOf(lot)) {
       pendingSettlements.drop(saleId, id, 0);
       settlements.takeBack(sale, lot);

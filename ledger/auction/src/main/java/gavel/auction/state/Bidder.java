@@ -1,6 +1,5 @@
 package gavel.auction.state;
 
-import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.house.HouseBidder;
@@ -61,7 +60,7 @@ public final class Bidder extends Cached {
 
   /** Call when staff may have taken this bidder over the default limit, and have them saved. */
   public void noteLessRoom(Shard shard) {
-    if (shard.rules().hidesCuts()) {
+    if (shard.features().hidesCuts()) {
       state.setLimitFalls(state.getLimitFalls() + 1);
     }
   }

@@ -72,7 +72,7 @@ final class ClockChanges {
     for (ClockChange change : unsaved) {
       records.put(
           Keys.clockChange(sale, ++number),
-          !shard.rules().tracksExtensions() ? change.toBuilder().clearBefore().build() : change);
+          !shard.features().tracksExtensions() ? change.toBuilder().clearBefore().build() : change);
     }
     unsaved.clear();
   }

@@ -64,7 +64,7 @@ public final class Clocks {
    * seemed up. The pause keeps those open, so they move as the others did.
    */
   public void catchUp(Sale sale, long at) {
-    if (!shard.rules().datesCorrections()) {
+    if (!shard.features().datesCorrections()) {
       return;
     }
     long moved = 0;
@@ -88,7 +88,7 @@ public final class Clocks {
     long from = sale.state.getPausedAt();
     long lost = shard.now() - from;
     long grace = Math.min(lost, MAX_GRACE_MS);
-    long first = ends.first(sale, from, from + grace, !shard.rules().tracksExtensions()).end();
+    long first = ends.first(sale, from, from + grace, !shard.features().tracksExtensions()).end();
     long amount = lost + grace - (first - from);
     sale.state.clearPausedAt();
     shift(sale, ClockChange.Kind.RESUME, from, amount);
@@ -143,7 +143,7 @@ public final class Clocks {
       long grace = Math.clamp(length, Shard.LONG_GAP_MS, MAX_GRACE_MS);
       // A read may have folded it already, so the rules are those of when it was recorded.
       boolean firstRules =
-          !shard.rules().tracksExtensions() || number <= shard.state.getFirstRulesGaps();
+          !shard.features().tracksExtensions() || number <= shard.state.getFirstRulesGaps();
       long until = to + grace;
       Ends.First first = ends.first(sale, from, until + 1, firstRules);
       // The first lot gets its grace, and a long gap is given back whole.

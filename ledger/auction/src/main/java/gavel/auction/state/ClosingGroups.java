@@ -99,7 +99,7 @@ public final class ClosingGroups {
   /** Whether a lot of this one's group ended by this time, and its end may yet move. */
   public boolean hasOpenEnd(Sale sale, Lot lot, long by) {
     String group = lot.state.getClosingGroup();
-    return workingSet.shard.rules().extendsGroupsWhole()
+    return workingSet.shard.features().extendsGroupsWhole()
         && places(sale, group).stream()
             .map(id -> workingSet.findLot(sale, id))
             .anyMatch(

@@ -1,6 +1,5 @@
 package gavel.auction.state;
 
-import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import java.util.Locale;

@@ -1,6 +1,6 @@
 package gavel.auction.state;
 
-import gavel.auction.query.Views;
+import gavel.auction.view.Views;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.Event;
@@ -34,7 +34,7 @@ public final class Editions {
           case SALE_CHANGED, LOT_CREATED, LOT_CHANGED, ADJUSTED -> true;
           default -> false;
         };
-    if (!revises || !shard.rules().countsEditions()) {
+    if (!revises || !shard.features().countsEditions()) {
       return;
     }
     var state = sale.state;
@@ -45,7 +45,7 @@ public final class Editions {
 
   /** The edition that the change being applied will begin, or 0 where bids name none. */
   public static long ofChange(Shard shard, Sale sale) {
-    return shard.rules().bindsBids() ? sale.state.getEdition() + 1 : 0;
+    return shard.features().bindsBids() ? sale.state.getEdition() + 1 : 0;
   }
 
   /** Whether the entry being applied has news. A long import is news once, when it is in place. */

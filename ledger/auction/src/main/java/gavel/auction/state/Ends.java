@@ -1,7 +1,6 @@
 package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.store.Import;
 import gavel.protocol.auction.store.ImportPart;
 import java.util.Arrays;
@@ -59,7 +58,7 @@ public final class Ends {
       boolean extended = lot.state.getEndsAt() - state.getShift() > timer;
       boolean amongOverdue = state.hasOverdueThrough() && timer <= state.getOverdueThrough();
       if (sale.isTimed() && !lot.isClosed() && (extended || amongOverdue)) {
-        if (shard.rules().bracketsExtensions()) {
+        if (shard.features().bracketsExtensions()) {
           lowerBracket(shard, sale, lot.state.getEndsAt() - state.getShift());
         }
         extend(sale, lot.state.getEndsAt());
@@ -70,11 +69,11 @@ public final class Ends {
   /** The bracket starts afresh once every end in it is final. */
   private static void lowerBracket(Shard shard, Sale sale, long saleTime) {
     var state = sale.state;
-    if (!state.hasExtendedThrough() && shard.rules().bracketsOldSales()) {
+    if (!state.hasExtendedThrough() && shard.features().bracketsOldSales()) {
       state.setExtendedThrough(0).setBracketedLate(true);
     }
     long finalThrough =
-        sale.isPaused() && shard.rules().movesAllOrNone()
+        sale.isPaused() && shard.features().movesAllOrNone()
             ? Math.min(state.getPausedAt(), shard.previousHeard(sale))
             : shard.previousHeard(sale);
     boolean isOver = state.getExtendedThrough() + state.getShift() <= finalThrough;

@@ -1,7 +1,6 @@
 package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.Moves;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventPage;
@@ -83,12 +82,12 @@ public final class History {
             .setStatus(state.getStatus())
             .build();
     record.setLot(lot.id()).setEvent(built);
-    if (tellsOfEnd(sale, lot, built) && shard.rules().datesCorrections()) {
+    if (tellsOfEnd(sale, lot, built) && shard.features().datesCorrections()) {
       sale.state.setEndsToldThrough(Math.max(sale.state.getEndsToldThrough(), built.getEndsAt()));
     }
     sale.changed(lot);
     Editions.note(shard, sale, lot.id(), event.getType());
-    if (!shard.rules().appendsEvents()) {
+    if (!shard.features().appendsEvents()) {
       lot.newEvents.add(built);
       return 0;
     }
@@ -114,7 +113,7 @@ public final class History {
     sale.state.setEvents(shard.next(last));
     Event built = event.setSequence(sale.state.getEvents()).setAt(shard.now()).build();
     Editions.note(shard, sale, "", event.getType());
-    if (shard.rules().appendsEvents()) {
+    if (shard.features().appendsEvents()) {
       append(sale, plain.clear().setEvent(built), sale.ownTrail, last);
       sale.state.setTrail(sale.ownTrail.bytes());
     } else {

@@ -158,7 +158,7 @@ public final class Houses {
   /** Pending charges stay with the present address, which may have booked them. */
   public void note(EarlierMoves moves, List<Settlement> pending) {
     HouseState house = of(moves.getHouse());
-    if (!shard.rules().resendsToOneReceiver() || !AccountsAddresses.lacksFormers(house)) {
+    if (!shard.features().resendsToOneReceiver() || !AccountsAddresses.lacksFormers(house)) {
       return;
     }
     long givenAt = Math.max(1, moves.getAddresses().getAccountsGivenAt());
@@ -216,7 +216,7 @@ public final class Houses {
 
   /** A recovery has found this in the books. The shard may have yet to copy its house. */
   public void recovered(Settlement booking) {
-    if (shard.rules().resendsToOneReceiver() && booking.getBookedByHouse()) {
+    if (shard.features().resendsToOneReceiver() && booking.getBookedByHouse()) {
       shard.state.setLastRecoveredAt(
           Math.max(booking.getClosedAt(), shard.state.getLastRecoveredAt()));
       long givenAt = booking.getAddressGivenAt();
@@ -323,7 +323,7 @@ public final class Houses {
   }
 
   private void keepHandOver(HouseState.Builder state, long revision) {
-    if (shard.rules().resendsToOneReceiver()
+    if (shard.features().resendsToOneReceiver()
         && !state.getEarlierHandOversList().contains(revision)) {
       state.addEarlierHandOvers(revision);
     }
@@ -385,7 +385,7 @@ public final class Houses {
    */
   private void copyAccounts(String house, HouseState.Builder state, HouseChange change) {
     Endpoint accounts = change.getAccounts();
-    if (shard.rules().resendsToOneReceiver()) {
+    if (shard.features().resendsToOneReceiver()) {
       AccountsAddresses.follow(state, change, shard);
     }
     if (!state.hasAccounts()) {

@@ -1,7 +1,5 @@
 package gavel.auction.state;
 
-import gavel.auction.catalogue.SizeLimits;
-import gavel.auction.settlement.Money;
 import gavel.protocol.auction.SaleTerms;
 import java.util.Arrays;
 import java.util.List;

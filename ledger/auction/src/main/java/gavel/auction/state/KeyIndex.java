@@ -48,7 +48,7 @@ public final class KeyIndex {
    */
   public boolean add(Bidder bidder, String key, long position) {
     var state = bidder.state;
-    if (!shard.rules().appendsEvents() || state.getIndexedKeys() == MOST) {
+    if (!shard.features().appendsEvents() || state.getIndexedKeys() == MOST) {
       return false;
     }
     int hash = key.hashCode();

@@ -1,7 +1,6 @@
 package gavel.auction.state;
 
 import gavel.auction.catalogue.Installer;
-import gavel.auction.settlement.Money;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.Import;

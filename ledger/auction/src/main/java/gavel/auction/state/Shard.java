@@ -43,8 +43,11 @@ public final class Shard {
   Shard(Records records) {
     this.records = records;
     ShardRecord saved = records.find(Keys.shard(), ShardRecord.parser());
-    state = saved == null ? ShardRecord.newBuilder().setFormat(Rules.OLDEST) : saved.toBuilder();
-    if (state.getFormat() < Rules.OLDEST || state.getFormat() > Rules.NEWEST) {
+    state =
+        saved == null
+            ? ShardRecord.newBuilder().setFormat(FormatFeatures.OLDEST)
+            : saved.toBuilder();
+    if (state.getFormat() < FormatFeatures.OLDEST || state.getFormat() > FormatFeatures.NEWEST) {
       throw new IllegalStateException(
           "the shard is stored in format "
               + state.getFormat()
@@ -52,36 +55,36 @@ public final class Shard {
     }
   }
 
-  public Rules rules() {
-    return Rules.of(state);
+  public FormatFeatures features() {
+    return FormatFeatures.of(state);
   }
 
   public void overruleFully(boolean followLostLots) {
-    state.setOverrulesFully(rules().defersToBooks());
+    state.setOverrulesFully(features().defersToBooks());
     if (followLostLots) {
-      state.setFollowsLostLots(rules().defersToBooks());
+      state.setFollowsLostLots(features().defersToBooks());
     }
   }
 
   public void listReserves() {
-    state.setListsReserves(rules().guardsEditsFromFiles());
+    state.setListsReserves(features().guardsEditsFromFiles());
   }
 
   public void raiseLevel(int level) {
-    if (state.getFormat() >= 4 && level <= Rules.LEVEL) {
-      boolean before = rules().movesAllOrNone();
+    if (state.getFormat() >= 4 && level <= FormatFeatures.LEVEL) {
+      boolean before = features().movesAllOrNone();
       state.setLevel(Math.max(level, state.getLevel()));
-      if (!before && rules().movesAllOrNone()) {
+      if (!before && features().movesAllOrNone()) {
         state.setAllOrNoneSince(now());
       }
     }
   }
 
   public void upgrade(int format) {
-    if (format <= state.getFormat() || format > Rules.NEWEST) {
+    if (format <= state.getFormat() || format > FormatFeatures.NEWEST) {
       return;
     }
-    if (!rules().tracksExtensions()) {
+    if (!features().tracksExtensions()) {
       state.setFirstRulesGaps(state.getGaps());
     }
     state.setFormat(format);
@@ -89,7 +92,7 @@ public final class Shard {
   }
 
   public void noteClose() {
-    if (rules().knowsHouses()) {
+    if (features().knowsHouses()) {
       state.setLastClosedAt(Math.max(now(), state.getLastClosedAt()));
     }
   }
@@ -131,7 +134,7 @@ public final class Shard {
 
   /** Applies a command of staff that reached the owner at this time. */
   public <T> T askedAt(long time, Supplier<T> command) {
-    waited = rules().datesCorrections() ? now() - time : 0;
+    waited = features().datesCorrections() ? now() - time : 0;
     T result = command.get();
     waited = 0;
     return result;
@@ -156,7 +159,7 @@ public final class Shard {
 
   /** The next of a count that clients see as it is stored, and which must outrank lost ones. */
   public long next(long count) {
-    return (rules().outranksLostCounts() ? Math.max(count, version(0)) : count) + 1;
+    return (features().outranksLostCounts() ? Math.max(count, version(0)) : count) + 1;
   }
 
   public long version(Lot lot) {
@@ -214,13 +217,13 @@ public final class Shard {
     long since = runsOn ? Math.min(last.getSince(), from) : from;
     var gap = GapRecord.newBuilder().setFrom(from).setTo(now()).setSince(since);
     gap.putAllSalesFrom(previousHeard.behind());
-    state.setLastGap(gap.setUnlimited(rules().extendsForEveryFailover()));
+    state.setLastGap(gap.setUnlimited(features().extendsForEveryFailover()));
     recordGap(state.getLastGap());
   }
 
   /** Records a gap that the owner saw for itself. */
   public void recordGap(OwnerCommand.Gap gap) {
-    if (rules().keepsLeases()) {
+    if (features().keepsLeases()) {
       state.setGivenBackAt(now());
     }
     if (state.getOpenTimedLots() > 0) {
@@ -230,7 +233,7 @@ public final class Shard {
               .setTo(now())
               .setSince(Math.clamp(gap.getSince(), 0, now()))
               .setUnlimited(gap.getUnlimited())
-              .setSale(rules().keepsLeases() ? gap.getSale() : "")
+              .setSale(features().keepsLeases() ? gap.getSale() : "")
               .putAllSalesFrom(gap.getSale().isEmpty() ? heard().behind() : Map.of())
               .build());
     }
@@ -238,7 +241,7 @@ public final class Shard {
 
   private void recordGap(GapRecord gap) {
     record(gap);
-    if (rules().waitsForWatermarks()
+    if (features().waitsForWatermarks()
         && gap.getSale().isEmpty()
         && (gap.getUnlimited() || gap.getTo() - gap.getSince() >= LONG_GAP_MS)) {
       state.setMovedThrough(now());
@@ -251,7 +254,7 @@ public final class Shard {
   }
 
   public void setLeases(LeaseTable table) {
-    if (rules().keepsLeases()) {
+    if (features().keepsLeases()) {
       records.put(Keys.leases(), table);
     }
   }
@@ -259,9 +262,9 @@ public final class Shard {
   public void recordRestore(long epoch) {
     // Ends that were not final at the backup fell in a gap, whose bids are gone.
     // A gap in this entry has already given that time back.
-    pauseAll(rules().datesRecoveries() && !gapInEntry ? previousHeard : SaleTimes.all(0));
+    pauseAll(features().datesRecoveries() && !gapInEntry ? previousHeard : SaleTimes.all(0));
     enterEpoch(epoch);
-    if (rules().datesRecoveries()) {
+    if (features().datesRecoveries()) {
       state.setRecovered(epoch).clearVouchedAt();
     }
   }
@@ -284,15 +287,15 @@ public final class Shard {
         state.setHeldRestore(restore.toBuilder().setByMark(given.getByMark()));
       }
       state.setRecovered(epoch).setAwaitsBooks(true).clearBooksGiven();
-      vouchInEntry = rules().tracesFeedEpochs();
-      if (rules().marksUnconfirmed()) {
+      vouchInEntry = features().tracesFeedEpochs();
+      if (features().marksUnconfirmed()) {
         state
             .addUnconfirmedBuilder()
             .setFrom(Math.min(heard().earliest(), now() - state.getUncommittedMs()))
             .setThrough(now());
       }
     }
-    boolean later = rules().followsEpochs() && epoch > state.getEpoch();
+    boolean later = features().followsEpochs() && epoch > state.getEpoch();
     if (later) {
       enterEpoch(epoch);
     }
@@ -423,10 +426,10 @@ public final class Shard {
     state.setGaps(state.getGaps() + 1);
     var stored =
         gap.toBuilder()
-            .setThirdRules(rules().shiftsOnlyForKnownEnds())
-            .setKeepsSpacing(rules().keepsSpacing())
-            .setSkipsEmptyShift(rules().skipsEmptyShifts());
-    if (rules().movesAllOrNone()) {
+            .setThirdRules(features().shiftsOnlyForKnownEnds())
+            .setKeepsSpacing(features().keepsSpacing())
+            .setSkipsEmptyShift(features().skipsEmptyShifts());
+    if (features().movesAllOrNone()) {
       stored.setAllOrNoneSince(state.getAllOrNoneSince());
     }
     records.put(Keys.gap(state.getGaps()), stored.build());

@@ -28,7 +28,7 @@ public final class StoredBytes {
 
   /** A record that replaces another counts in full, since the history keeps what changed. */
   public void add(String house, int bytes) {
-    if (shard.rules().countsHousesBytes()) {
+    if (shard.features().countsHousesBytes()) {
       read().merge(house, (long) OVERHEAD_BYTES + bytes, Long::sum);
       unsaved.add(house);
     }

@@ -1,7 +1,6 @@
 package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.bidding.Strikes;
 import gavel.auction.catalogue.Installer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,10 +109,10 @@ public final class Timers {
       if (sale.isInstalling()
           && !sale.isPaused()
           && !sale.isDraft()
-          && shard.rules().runsDuringImports()) {
+          && shard.features().runsDuringImports()) {
         sweepDuringImport(sale, cutoff, left, close, installer);
       }
-      if (sale.isStriking() && !sale.isPaused() && shard.rules().closesDuringStrikes()) {
+      if (sale.isStriking() && !sale.isPaused() && shard.features().closesDuringStrikes()) {
         sweepDuringStrike(sale, cutoff, left, close);
       }
       boolean held =
@@ -159,7 +158,7 @@ public final class Timers {
           if (fires) {
             fired.add(workingSet.keep(sale, lot));
           }
-          if (fires || shard.rules().boundsSweeps()) {
+          if (fires || shard.features().boundsSweeps()) {
             handled.add(key);
           }
           return handled.size() < max;
@@ -173,7 +172,7 @@ public final class Timers {
     }
     if (handled.size() < max) {
       state.clearOverdueThrough().clearSweepFrom();
-    } else if (state.hasOverdueThrough() && shard.rules().boundsSweeps()) {
+    } else if (state.hasOverdueThrough() && shard.features().boundsSweeps()) {
       markSwept(sale, handled.getLast());
     }
     return handled.size();

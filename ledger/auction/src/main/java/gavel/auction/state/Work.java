@@ -1,6 +1,5 @@
 package gavel.auction.state;
 
-import gavel.auction.catalogue.SizeLimits;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

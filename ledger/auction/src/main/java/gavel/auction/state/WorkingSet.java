@@ -2,7 +2,6 @@ package gavel.auction.state;
 
 import gavel.auction.AuctionMachine;
 import gavel.auction.catalogue.ReserveCells;
-import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.auction.store.ImportRow;
@@ -85,7 +84,7 @@ public final class WorkingSet {
   public Sale createSale(String id, SaleRecord record) {
     records.put(Keys.sale(id), record);
     var state = SaleState.newBuilder().setGaps(shard.state.getGaps());
-    if (shard.rules().tracksExtensions()) {
+    if (shard.features().tracksExtensions()) {
       state.setExtendedThrough(0);
     }
     records.put(Keys.saleState(id), state.build());
@@ -204,7 +203,7 @@ public final class WorkingSet {
     LotRecord former = findDeletedLot(sale, lot.id());
     if (former != null) {
       lot.state.setEvents(former.getEvents()).setTrail(former.getTrail());
-      if (shard.rules().remembersRemovedLots()) {
+      if (shard.features().remembersRemovedLots()) {
         lot.state.setRevision(former.getRevision() + lot.state.getRevision());
       }
       records.delete(Keys.deletedLot(sale.id, lot.id()));

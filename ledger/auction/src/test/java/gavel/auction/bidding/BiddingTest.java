@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.Saleroom;
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Increments;
+import gavel.auction.state.SizeLimits;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotView;

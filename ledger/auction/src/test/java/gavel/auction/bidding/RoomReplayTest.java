@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import gavel.auction.Saleroom;
+import gavel.auction.state.Moves;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;

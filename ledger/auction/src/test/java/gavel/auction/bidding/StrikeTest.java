@@ -22,6 +22,7 @@ import gavel.auction.CountingStore;
 import gavel.auction.Formats;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
+import gavel.auction.state.Moves;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;

@@ -9,6 +9,7 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.CountingStore;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
+import gavel.auction.state.Strikes;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OwnerCommand;

@@ -10,9 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
-import gavel.auction.bidding.Moves;
 import gavel.auction.house.HouseDesk;
-import gavel.auction.state.Rules;
+import gavel.auction.state.FormatFeatures;
+import gavel.auction.state.Moves;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.CatalogueFile;
@@ -302,7 +302,7 @@ class FilesAfterUpgradeTest {
 
   @Test
   void aFieldThatWasClearedBeforeTheUpgradeIsInDoubtAndOneNeverFilledIsNot() {
-    room.entry(OwnerCommands.command(OwnerCommand.newBuilder().setLevel(Rules.LEVEL)));
+    room.entry(OwnerCommands.command(OwnerCommand.newBuilder().setLevel(FormatFeatures.LEVEL)));
     accepted(lots(lot("2").setCondition("Mint").setConsignor("V7")));
     accepted(room.send(room.staff().setPutLot(lot("2"))));
     room.upgrade();

@@ -51,7 +51,7 @@ class DisputesTest {
 
     assertThat(sendable(room)).isEmpty();
     assertThat(room.ask(query(Query.Kind.SUMMARY)).getSummary().getChargesHeld()).isTrue();
-    assertThat(room.machine.clearance().disputes()).isEqualTo(hold().getDisputesList());
+    assertThat(room.machine.deliveryHolds().disputes()).isEqualTo(hold().getDisputesList());
     assertThat(hold().getDisputes(0).getReofferedAs()).isEqualTo("9000");
     assertThat(hold().getLostLotsList()).extracting(Settlement::getBuyer).containsExactly("bob");
 
@@ -162,7 +162,7 @@ class DisputesTest {
 
     give(books(adjust(sell(history(), "1", "ann"), 70)));
 
-    assertThat(room.machine.clearance().disputes())
+    assertThat(room.machine.deliveryHolds().disputes())
         .singleElement()
         .extracting(it -> it.getLedgers().getHammer(), it -> it.getBooks().getHammer())
         .containsExactly(pounds(80), pounds(70));
@@ -216,17 +216,17 @@ class DisputesTest {
   @Test
   void aSaleThatIsMadeWhileTheFenceIsInDoubtWaitsUntilThatEnds() {
     room.entry(SettlementCommands.fenceDoubted(7));
-    assertThat(room.machine.clearance().doubtedFence()).isNull();
+    assertThat(room.machine.deliveryHolds().doubtedFence()).isNull();
 
     sellTwoLotsToAnn();
 
-    assertThat(room.machine.clearance().doubtedFence()).isNotNull();
+    assertThat(room.machine.deliveryHolds().doubtedFence()).isNotNull();
     room.entry(SettlementCommands.fenceShown(6));
     assertThat(kinds()).containsExactly(Kind.UNFENCED);
     assertThat(sendable(room)).isEmpty();
     room.entry(SettlementCommands.fenceShown(7));
     assertThat(books(room)).hasSize(2);
-    assertThat(room.machine.clearance().doubtedFence()).isNull();
+    assertThat(room.machine.deliveryHolds().doubtedFence()).isNull();
   }
 
   @Test
@@ -236,7 +236,7 @@ class DisputesTest {
     BooksPosition withVoid = reach(1, 1);
     Settlement charge = sendable(sell(room, "1-R", "ann")).getFirst();
 
-    assertThat(room.machine.clearance().presumedBy(charge, CLUSTERS_RECEIVER))
+    assertThat(room.machine.deliveryHolds().presumedBy(charge, CLUSTERS_RECEIVER))
         .containsExactly(withVoid);
   }
 
@@ -246,19 +246,21 @@ class DisputesTest {
     reach(1, 4);
     room.entry(SettlementCommands.resending(true, List.of()));
     BooksPosition during = reach(2, 1);
-    assertThat(room.machine.clearance().booksPositions(CLUSTERS_RECEIVER))
+    assertThat(room.machine.deliveryHolds().booksPositions(CLUSTERS_RECEIVER))
         .containsExactly(before, during);
 
     room.entry(SettlementCommands.resending(false, List.of()));
 
-    assertThat(room.machine.clearance().booksPositions(CLUSTERS_RECEIVER)).containsExactly(during);
+    assertThat(room.machine.deliveryHolds().booksPositions(CLUSTERS_RECEIVER))
+        .containsExactly(during);
   }
 
   @Test
   void aRestoreRemembersWhereTheBooksStood() {
     BooksPosition before = reach(1, 5);
     room.entry(OwnerCommands.restored(1));
-    assertThat(room.machine.clearance().booksPositions(CLUSTERS_RECEIVER)).containsExactly(before);
+    assertThat(room.machine.deliveryHolds().booksPositions(CLUSTERS_RECEIVER))
+        .containsExactly(before);
   }
 
   private BooksPosition reach(long run, long bookings) {

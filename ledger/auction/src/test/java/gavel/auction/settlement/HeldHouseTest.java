@@ -80,7 +80,7 @@ class HeldHouseTest {
       long vouchedToken = (epoch << 32) + (1L << 31);
       room.machine.apply(vouchedToken, room.now, List.of(OwnerCommands.takeOver(false)));
       BooksGiven vouch = BooksGiven.newBuilder().setEpoch(epoch).setId(epoch).build();
-      BooksGiven hold = room.machine.clearance().forHouses(vouch);
+      BooksGiven hold = room.machine.deliveryHolds().forHouses(vouch);
       room.entry(OwnerCommands.booksRead(hold, NORTH, AuctionMachine.FORMAT));
 
       assertThat(room.machine.heldHouses().getId()).isEqualTo(vouch.getId());

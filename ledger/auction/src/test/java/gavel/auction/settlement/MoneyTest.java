@@ -11,7 +11,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
-import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.state.Money;
+import gavel.auction.state.SizeLimits;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.BidKind;

@@ -403,7 +403,7 @@ class ReceiverSwitchTest {
     var to = books.toBuilder().setSince(at(since)).build();
     room.entry(SettlementCommands.resendingTo(to, true), SettlementCommands.resendingTo(to, false));
 
-    assertThat(room.machine.clearance().booksPositions(books)).hasSize(awaited);
+    assertThat(room.machine.deliveryHolds().booksPositions(books)).hasSize(awaited);
   }
 
   @Test

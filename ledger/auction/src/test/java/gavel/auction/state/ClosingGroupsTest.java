@@ -14,7 +14,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.auction.Saleroom;
 import gavel.auction.catalogue.ImportSteps;
-import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.ClientBid;

@@ -3,7 +3,7 @@ package gavel.ledger.requests;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
-import gavel.auction.bidding.BidRequest;
+import gavel.auction.state.BidRequest;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.bids.FlatBid;

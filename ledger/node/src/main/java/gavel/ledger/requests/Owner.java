@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.Formats;
 import gavel.auction.OwnerCommands;
-import gavel.auction.bidding.Strikes;
 import gavel.auction.settlement.SettlementCommands;
 import gavel.auction.state.SaleTimes;
+import gavel.auction.state.Strikes;
 import gavel.auction.state.Work;
 import gavel.consensus.Raft;
 import gavel.consensus.RaftRole;
@@ -132,7 +132,7 @@ public final class Owner {
       // No node that can link is older, so no client's command meets the rules before these.
       stepTo(Release.OLDEST_SERVED_FORMAT);
       upgrade();
-      doubtedFence = auction.clearance().lastDoubt();
+      doubtedFence = auction.deliveryHolds().lastDoubt();
       doubtFence();
     } else {
       finality = null;

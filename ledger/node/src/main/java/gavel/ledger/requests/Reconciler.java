@@ -160,7 +160,7 @@ public final class Reconciler {
       commands.add(OwnerCommands.releaseHouses(hold, request.getEpoch(), shown));
     }
     if (request.getReceiverDrained()) {
-      commands.add(SettlementCommands.fenceShown(auction.clearance().lastDoubt()));
+      commands.add(SettlementCommands.fenceShown(auction.deliveryHolds().lastDoubt()));
     }
     unanswered = commands.size();
     for (int i = 0; i < commands.size(); i++) {
@@ -196,7 +196,7 @@ public final class Reconciler {
       BooksGiven read =
           recovery.toBuilder().setEpoch(Math.min(recovery.getEpoch(), request.getEpoch())).build();
       return OwnerCommands.booksRead(
-          auction.clearance().forHouses(read), unshown, auction.format());
+          auction.deliveryHolds().forHouses(read), unshown, auction.format());
     }
     // With no house that has its own receiver, the command must be one that 0.4.0 can read.
     Set<String> houses = owner.unshownHouses(recovery, Reconcile.getDefaultInstance());

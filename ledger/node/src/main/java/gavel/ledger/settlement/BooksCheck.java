@@ -77,7 +77,7 @@ final class BooksCheck {
     }
     asking = true;
     if (!given.getHousesShown()) {
-      houses.drive(owner.shard(), owner.fencingToken(), auction.clearance().forHouses(given));
+      houses.drive(owner.shard(), owner.fencingToken(), auction.deliveryHolds().forHouses(given));
     }
     Consumer<Outcome> done = outcome -> answered(owner, given, outcome);
     if (!given.getRestored() && !given.hasRestore()) {
@@ -150,7 +150,7 @@ final class BooksCheck {
           given.getHousesShown()
               ? Set.of()
               : houses.unshown(given, Reconcile.getDefaultInstance(), owner.shard());
-      BooksGiven hold = auction.clearance().forHouses(given);
+      BooksGiven hold = auction.deliveryHolds().forHouses(given);
       owner.enqueue(
           OwnerCommands.booksRead(hold, held, auction.format()), (_, _) -> asking = false);
     } else {

@@ -1,7 +1,7 @@
 package gavel.ledger.settlement;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.settlement.Clearance;
+import gavel.auction.settlement.DeliveryHolds;
 import gavel.auction.settlement.SettlementCommands;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
@@ -34,7 +34,7 @@ public final class BooksWatch {
 
   private static final Logger LOG = LoggerFactory.getLogger(BooksWatch.class);
 
-  private final Clearance clearance;
+  private final DeliveryHolds deliveryHolds;
   private final Loop loop;
   private final HouseReceiver receiver;
   private final LongSupplier wallTime;
@@ -46,8 +46,9 @@ public final class BooksWatch {
   private boolean lost;
   private long restsUntil = Long.MIN_VALUE;
 
-  BooksWatch(Clearance clearance, Loop loop, HouseReceiver receiver, LongSupplier wallTime) {
-    this.clearance = clearance;
+  BooksWatch(
+      DeliveryHolds deliveryHolds, Loop loop, HouseReceiver receiver, LongSupplier wallTime) {
+    this.deliveryHolds = deliveryHolds;
     this.loop = loop;
     this.receiver = receiver;
     this.wallTime = wallTime;
@@ -70,7 +71,7 @@ public final class BooksWatch {
   }
 
   private void reached(@Nullable Position position) {
-    if (position != null && position.bookings() > 0 && clearance.holdsDisputedCharges()) {
+    if (position != null && position.bookings() > 0 && deliveryHolds.holdsDisputedCharges()) {
       reached.merge(position.run(), position.bookings(), Math::max);
     }
   }
@@ -95,7 +96,7 @@ public final class BooksWatch {
   }
 
   List<Position> presumedBy(Settlement pending) {
-    return forSink(clearance.presumedBy(pending, receiver));
+    return forSink(deliveryHolds.presumedBy(pending, receiver));
   }
 
   void drive(int shard, long fencingToken, Supplier<SettlementSink> sink) {
@@ -103,10 +104,12 @@ public final class BooksWatch {
       return;
     }
     SettlementSink accounts = sink.get();
-    List<BooksPosition> asked = clearance.booksPositions(receiver);
+    List<BooksPosition> asked = deliveryHolds.booksPositions(receiver);
     // Books from before an upgrade, or from another URL, are watched from where they stand now.
     boolean lacksFirst =
-        asked.isEmpty() && clearance.holdsDisputedCharges() && clearance.mayHaveSettled(receiver);
+        asked.isEmpty()
+            && deliveryHolds.holdsDisputedCharges()
+            && deliveryHolds.mayHaveSettled(receiver);
     if (receiver.getHouse().isEmpty() || lacksFirst) {
       accounts.announce(wallTime.getAsLong());
     }

@@ -1,6 +1,6 @@
 package gavel.ledger.settlement;
 
-import gavel.auction.settlement.Clearance;
+import gavel.auction.settlement.DeliveryHolds;
 import gavel.auction.settlement.SettlementCommands;
 import gavel.ledger.Services;
 import gavel.ledger.requests.Owner;
@@ -20,20 +20,20 @@ final class FenceProbe {
   private static final long LOWEST_TOKEN = 1;
   private static final long REST_MILLIS = 1000;
 
-  private final Clearance clearance;
+  private final DeliveryHolds deliveryHolds;
   private final Services services;
   private final LongSupplier wallTime;
   private long restsUntil = Long.MIN_VALUE;
 
-  FenceProbe(Clearance clearance, Services services, LongSupplier wallTime) {
-    this.clearance = clearance;
+  FenceProbe(DeliveryHolds deliveryHolds, Services services, LongSupplier wallTime) {
+    this.deliveryHolds = deliveryHolds;
     this.services = services;
     this.wallTime = wallTime;
   }
 
   /** No sale is made until the restore is finished, so the probe follows shard 0's mark. */
   void drive(Owner owner) {
-    BooksGiven restore = clearance.doubtedFence();
+    BooksGiven restore = deliveryHolds.doubtedFence();
     if (restore == null || services.loop().millis() < restsUntil) {
       return;
     }

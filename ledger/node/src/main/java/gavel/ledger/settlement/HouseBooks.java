@@ -25,7 +25,7 @@ final class HouseBooks {
   BooksWatch at(String house, String url) {
     return watches.computeIfAbsent(
         HouseReceiver.newBuilder().setHouse(house).setUrl(url).build(),
-        it -> new BooksWatch(auction.clearance(), loop, it, wallTime));
+        it -> new BooksWatch(auction.deliveryHolds(), loop, it, wallTime));
   }
 
   void logPositions(Owner owner) {

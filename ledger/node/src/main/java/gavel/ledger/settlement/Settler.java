@@ -2,7 +2,7 @@ package gavel.ledger.settlement;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
-import gavel.auction.settlement.Clearance;
+import gavel.auction.settlement.DeliveryHolds;
 import gavel.auction.settlement.SettlementCommands;
 import gavel.auction.state.AccountsAddresses;
 import gavel.ledger.Services;
@@ -41,7 +41,7 @@ public final class Settler {
   private List<Destination> destinations;
 
   private final BooksCheck booksCheck;
-  private final Clearance clearance;
+  private final DeliveryHolds deliveryHolds;
   private final BooksWatch books;
   private final HouseBooks houseBooks;
   private final FenceProbe fenceProbe;
@@ -60,14 +60,17 @@ public final class Settler {
     this.auction = auction;
     this.replica = replica;
     this.services = services;
-    clearance = auction.clearance();
+    deliveryHolds = auction.deliveryHolds();
     books =
         new BooksWatch(
-            clearance, services.loop(), SettlementCommands.CLUSTERS_RECEIVER, replica::wallTime);
+            deliveryHolds,
+            services.loop(),
+            SettlementCommands.CLUSTERS_RECEIVER,
+            replica::wallTime);
     destinations = List.of(destination("", Endpoint.getDefaultInstance(), books));
     houseBooks = new HouseBooks(auction, services.loop(), replica::wallTime);
     booksCheck = new BooksCheck(auction, services, replica::wallTime, books, houseBooks);
-    fenceProbe = new FenceProbe(clearance, services, replica::wallTime);
+    fenceProbe = new FenceProbe(deliveryHolds, services, replica::wallTime);
     handOvers = new HandOvers(auction.houses(), replica, services, books);
   }
 
@@ -76,7 +79,7 @@ public final class Settler {
         new DeliveryWindow(
             this::archivedSettlements,
             pending -> goesTo(pending, house, address),
-            clearance::mustWait);
+            deliveryHolds::mustWait);
     return new Destination(house, address, window, new Troubles(), watch);
   }
 
@@ -113,8 +116,8 @@ public final class Settler {
     booksCheck.drive(owner);
     watchBooks(owner);
     fenceProbe.drive(owner);
-    if (disputesEnded != clearance.disputesEnded()) {
-      disputesEnded = clearance.disputesEnded();
+    if (disputesEnded != deliveryHolds.disputesEnded()) {
+      disputesEnded = deliveryHolds.disputesEnded();
       reconciled();
     }
     if ((!booked.isEmpty() || books.hasNews()) && !logging) {
@@ -326,7 +329,7 @@ public final class Settler {
             .addKeyValue("settlement", settlement.getId())
             .log("the receiver has booked this id with a different body");
         window.conflicted(sequence, now);
-        if (clearance.isUndisputed(settlement)) {
+        if (deliveryHolds.isUndisputed(settlement)) {
           owner.enqueue(SettlementCommands.refused(sequence), (_, _) -> {});
         }
       }

@@ -35,12 +35,12 @@ class BooksWatchTest {
     apply(OwnerCommands.upgrade());
     apply(SettlementCommands.resending(true, List.of(new HandOver("north", 1, 1).mark())));
     apply(OwnerCommands.settled(List.of(1L)));
-    var watch = new BooksWatch(auction.clearance(), new AtOnce(), CLUSTERS_RECEIVER, () -> 0);
+    var watch = new BooksWatch(auction.deliveryHolds(), new AtOnce(), CLUSTERS_RECEIVER, () -> 0);
 
     watch.drive(1, 1, () -> new Books(bundled));
     apply(watch.settled(List.of()));
 
-    assertThat(auction.clearance().booksPositions(CLUSTERS_RECEIVER))
+    assertThat(auction.deliveryHolds().booksPositions(CLUSTERS_RECEIVER))
         .map(BooksPosition::getBookings)
         .isEqualTo(bundled ? List.of(3L) : List.of());
   }
@@ -84,7 +84,7 @@ class BooksWatchTest {
   private List<BooksPosition> positionsAt(String url) {
     apply(houseBooks.at("north", url).settled(List.of()));
     return auction
-        .clearance()
+        .deliveryHolds()
         .booksPositions(HouseReceiver.newBuilder().setHouse("north").setUrl(url).build());
   }
 

@@ -1,11 +1,5 @@
-package gavel.auction.bidding;
+package gavel.auction.state;
 
-import gavel.auction.state.Bidder;
-import gavel.auction.state.Keys;
-import gavel.auction.state.Lot;
-import gavel.auction.state.Records;
-import gavel.auction.state.Sale;
-import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.store.OwnBid;
@@ -14,13 +8,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A bidder's latest bid on each lot: for their own list, and for an adjustment that names them. */
-final class OwnBids {
+public final class OwnBids {
   /** How many of a bidder's cuts on one lot outlast their next bid. */
   private static final int MAX_CUTS = 32;
 
   private OwnBids() {}
 
-  static void remember(Records records, Sale sale, Lot lot, Bidder bidder, Event.Builder bid) {
+  public static void remember(
+      Records records, Sale sale, Lot lot, Bidder bidder, Event.Builder bid) {
     OwnBid last = bidder.state.getLastBid();
     if (bidder.state.hasLastBid() && !last.getLot().equals(lot.id())) {
       records.put(Keys.ownBids(sale.id, bidder.id).lot(last.getLot()), last);
@@ -42,9 +37,9 @@ final class OwnBids {
   }
 
   /** Records that the bidder's latest bid on the lot is cut. The lot must then be saved. */
-  static void cut(WorkingSet workingSet, Sale sale, Lot lot, Bidder bidder, MaximumCut cut) {
+  public static void cut(WorkingSet workingSet, Sale sale, Lot lot, Bidder bidder, MaximumCut cut) {
     amend(workingSet.records, sale, lot, bidder, bid -> bid.setCut(cut));
-    if (workingSet.shard.rules().weighsCells()) {
+    if (workingSet.shard.features().weighsCells()) {
       lot.state.setCutBidders(lot.state.getCutBidders() | bit(bidder));
     }
   }
@@ -54,7 +49,7 @@ final class OwnBids {
   }
 
   /** The amounts of the bidder's bids on that lot which were cut, the latest first. */
-  static Stream<Long> cutAmounts(OwnBid bid) {
+  public static Stream<Long> cutAmounts(OwnBid bid) {
     Stream<Long> own = bid.hasCut() ? Stream.of(bid.getAmount()) : Stream.of();
     return Stream.concat(own, bid.getCutBeforeList().stream()).distinct();
   }
@@ -63,14 +58,14 @@ final class OwnBids {
     return find(records, sale, lot, bidder) != null;
   }
 
-  static @Nullable OwnBid find(Records records, Sale sale, Lot lot, Bidder bidder) {
+  public static @Nullable OwnBid find(Records records, Sale sale, Lot lot, Bidder bidder) {
     return bidder.state.getLastBid().getLot().equals(lot.id())
         ? bidder.state.getLastBid()
         : records.find(Keys.ownBids(sale.id, bidder.id).lot(lot.id()), OwnBid.parser());
   }
 
   /** The bidder must have an accepted bid on the lot. */
-  static void amend(
+  public static void amend(
       Records records, Sale sale, Lot lot, Bidder bidder, UnaryOperator<OwnBid.Builder> change) {
     if (bidder.state.getLastBid().getLot().equals(lot.id())) {
       bidder.state.setLastBid(change.apply(bidder.state.getLastBid().toBuilder()));

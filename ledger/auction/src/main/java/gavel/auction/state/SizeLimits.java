@@ -1,4 +1,4 @@
-package gavel.auction.catalogue;
+package gavel.auction.state;
 
 /** The sizes that the rules accept. */
 public final class SizeLimits {
@@ -12,7 +12,7 @@ public final class SizeLimits {
   public static final int MAX_IMPORT = 200_000;
 
   /** The most in one of those steps. Like a batch of closes, it takes a few milliseconds. */
-  static final int MAX_PART = 200;
+  public static final int MAX_PART = 200;
 
   public static final int MAX_QUANTITY = 1_000_000;
 
@@ -29,16 +29,17 @@ public final class SizeLimits {
 
   public static final int MAX_LINE = 1_000;
   static final int MAX_TEXT = 20_000;
-  static final int MAX_PADDLE = 999_999_999;
+  public static final int MAX_PADDLE = 999_999_999;
 
   /** The end of the year 9999, after which RFC 3339 cannot write a time. */
-  static final long MAX_TIME = 253_402_300_799_999L;
+  public static final long MAX_TIME = 253_402_300_799_999L;
 
   /** What a bidder with no limit may commit. It keeps every invoice's total within a long. */
   public static final long MAX_COMMITTED = 1L << 60;
 
   public static final String AMOUNT_RULE = "must be from 1 to " + MAX_AMOUNT;
-  static final String ID_RULE = "must be 1 to " + MAX_ID + " characters, with no control character";
+  public static final String ID_RULE =
+      "must be 1 to " + MAX_ID + " characters, with no control character";
 
   /** They are all decided in one entry. See journal/clients-bids.md for what that takes. */
   public static final int MAX_CLIENT_BIDS = 2_000;

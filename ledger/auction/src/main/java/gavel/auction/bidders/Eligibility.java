@@ -1,13 +1,13 @@
-package gavel.auction.bidding;
+package gavel.auction.bidders;
 
-import gavel.auction.catalogue.Registry;
 import gavel.auction.catalogue.Respellings;
-import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.OwnBids;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
@@ -30,7 +30,7 @@ public final class Eligibility {
   }
 
   /** Refuses a bidder who may not bid this much more for each piece of this lot. */
-  Refusal.@Nullable Builder check(Sale sale, Lot lot, Bidder bidder, long more) {
+  public Refusal.@Nullable Builder check(Sale sale, Lot lot, Bidder bidder, long more) {
     if (sells(sale, lot, bidder)) {
       return Code.OWN_LOT.refusal("a seller may not bid on their own lot");
     }
@@ -38,7 +38,8 @@ public final class Eligibility {
       return Code.NOT_APPROVED.refusal("the house has barred this bidder");
     }
     if (!bidder.isApproved()
-        && !(workingSet.shard.rules().admitsOnEveryPath() && isAdmittedByBidding(sale, bidder))) {
+        && !(workingSet.shard.features().admitsOnEveryPath()
+            && isAdmittedByBidding(sale, bidder))) {
       return Code.NOT_APPROVED.refusal(
           switch (bidder.state.getStatus()) {
             case PENDING -> "the registration for this sale is waiting for approval";
@@ -58,13 +59,13 @@ public final class Eligibility {
   }
 
   /** Whether the house has approved someone on whom the sale has yet to decide. */
-  boolean isAdmittedByBidding(Sale sale, Bidder bidder) {
+  public boolean isAdmittedByBidding(Sale sale, Bidder bidder) {
     return (!bidder.isRegistered() || bidder.state.getStatus() == RegistrationStatus.PENDING)
         && workingSet.houses.statusOf(sale, bidder) == HouseBidder.Status.APPROVED;
   }
 
   /** Whom staff name for a bid. Even where registration is open, a mistyped id is nobody. */
-  @Nullable Bidder named(Registry registry, Sale sale, String id, int paddle) {
+  public @Nullable Bidder named(Registry registry, Sale sale, String id, int paddle) {
     Bidder known = registry.find(sale, id, paddle);
     if (known != null || paddle != 0 || !SizeLimits.isId(id)) {
       return known;
@@ -76,12 +77,12 @@ public final class Eligibility {
   /**
    * The most that a bidder's limit lets them bid on a lot, in place of a maximum that they hold.
    */
-  static long room(Sale sale, Lot lot, Bidder bidder, long held) {
+  public static long room(Sale sale, Lot lot, Bidder bidder, long held) {
     return lot.each(bidder.limit(sale) - (bidder.state.getCommitted() - lot.whole(held)));
   }
 
   public boolean sells(Sale sale, Lot lot, Bidder bidder) {
-    if (!workingSet.shard.rules().barsSellers()) {
+    if (!workingSet.shard.features().barsSellers()) {
       return false;
     }
     String consignor = consignor(sale, lot);
@@ -89,12 +90,12 @@ public final class Eligibility {
     boolean byExactId = bidder.state.getConsignor().isEmpty() && bidder.id.equals(consignor);
     return bidder.isConsignor(consignor)
         || isRespeltSeller(bidder, consignor)
-        || (byExactId && workingSet.shard.rules().matchesSellersExactly());
+        || (byExactId && workingSet.shard.features().matchesSellersExactly());
   }
 
   /** A spreadsheet may have respelt the consignor, in the catalogue or in the list of bidders. */
   private boolean isRespeltSeller(Bidder bidder, String consignor) {
-    if (consignor.isEmpty() || !workingSet.shard.rules().weighsCells()) {
+    if (consignor.isEmpty() || !workingSet.shard.features().weighsCells()) {
       return false;
     }
     String code = bidder.state.getConsignor();
@@ -107,7 +108,7 @@ public final class Eligibility {
    * As {@link #check}, for a bid that has yet to be accepted. An id that is the consignor's but for
    * its zeros may be the seller's, which is reason to refuse a bid but not to undo one.
    */
-  Refusal.@Nullable Builder checkNew(Sale sale, Lot lot, Bidder bidder, long more) {
+  public Refusal.@Nullable Builder checkNew(Sale sale, Lot lot, Bidder bidder, long more) {
     var refusal = check(sale, lot, bidder, more);
     return refusal == null && maySell(sale, lot, bidder)
         ? Code.OWN_LOT.refusal("this bidder may be the lot's seller; staff can say otherwise")
@@ -115,7 +116,7 @@ public final class Eligibility {
   }
 
   public boolean maySell(Sale sale, Lot lot, Bidder bidder) {
-    if (!workingSet.shard.rules().weighsCells() || !bidder.state.getConsignor().isEmpty()) {
+    if (!workingSet.shard.features().weighsCells() || !bidder.state.getConsignor().isEmpty()) {
       return false;
     }
     String seller = Respellings.unguarded(consignor(sale, lot).strip());
@@ -136,7 +137,7 @@ public final class Eligibility {
     long maximum = lot.state.getMaximum();
     if (maximum == price
         || lot.state.getLeader().isEmpty()
-        || !workingSet.shard.rules().cutsMaximums()) {
+        || !workingSet.shard.features().cutsMaximums()) {
       return null;
     }
     Bidder leader = workingSet.bidder(sale, lot.state.getLeader());
@@ -147,7 +148,7 @@ public final class Eligibility {
     long room = room(sale, lot, leader, maximum);
     boolean mayBidLess = refusal.getCode().equals(Code.OVER_LIMIT.word());
     long affordable = mayBidLess ? sale.increments().floor(room) : 0;
-    if (affordable < lot.ask(sale) && workingSet.shard.rules().cutsUselessMaximums()) {
+    if (affordable < lot.ask(sale) && workingSet.shard.features().cutsUselessMaximums()) {
       affordable = price;
     }
     return MaximumCut.newBuilder()
@@ -160,10 +161,10 @@ public final class Eligibility {
    * Notes that the leader's maximum has been checked, and returns whether the default limit may
    * have left them less room than at the check before.
    */
-  boolean noteCheck(Sale sale, Lot lot) {
+  public boolean noteCheck(Sale sale, Lot lot) {
     if (!sale.terms().hasDefaultLimit()
         || lot.state.getLeader().isEmpty()
-        || !workingSet.shard.rules().hidesCuts()) {
+        || !workingSet.shard.features().hidesCuts()) {
       return false;
     }
     var leader = workingSet.bidder(sale, lot.state.getLeader()).state;
@@ -173,7 +174,7 @@ public final class Eligibility {
   }
 
   /** Or the mere place of a cut in the history would tell a viewer that the limit was reached. */
-  void recordNoCut(Sale sale, Lot lot) {
+  public void recordNoCut(Sale sale, Lot lot) {
     if (noteCheck(sale, lot)) {
       var checked = Event.newBuilder().setType(Event.Type.MAXIMUM_CHECKED);
       workingSet.history.add(sale, lot, checked.setBidder(lot.state.getLeader()));
@@ -181,7 +182,7 @@ public final class Eligibility {
   }
 
   /** Call before the leader's maximum moves the price. Watchers can see nothing of a cut. */
-  void cutMaximum(Sale sale, Lot lot) {
+  public void cutMaximum(Sale sale, Lot lot) {
     MaximumCut cut = dueCut(sale, lot);
     if (cut == null) {
       recordNoCut(sale, lot);
@@ -205,8 +206,8 @@ public final class Eligibility {
   /**
    * Spares later bids a read, if the lot was created in the first format. It must then be saved.
    */
-  void upgrade(Sale sale, Lot lot) {
-    if (!lot.state.hasConsignor() && workingSet.shard.rules().barsSellers()) {
+  public void upgrade(Sale sale, Lot lot) {
+    if (!lot.state.hasConsignor() && workingSet.shard.features().barsSellers()) {
       lot.state.setConsignor(consignor(sale, lot));
     }
   }

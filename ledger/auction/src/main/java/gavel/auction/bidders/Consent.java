@@ -1,5 +1,6 @@
-package gavel.auction.bidding;
+package gavel.auction.bidders;
 
+import gavel.auction.state.BidRequest;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.protocol.auction.Command;
@@ -13,23 +14,23 @@ import gavel.protocol.auction.Command;
  * @param edition the sale's, as the bidder saw it and less the shard's epoch, or {@link #UNNAMED}
  * @param maxTotal the most that its amount may come to, or 0
  */
-record Consent(long readAt, long madeAt, long edition, long maxTotal) {
+public record Consent(long readAt, long madeAt, long edition, long maxTotal) {
   private static final long UNNAMED = Long.MIN_VALUE;
 
   /** Of a bid in the room. */
-  static final Consent PRESENT = new Consent(Long.MAX_VALUE, Long.MAX_VALUE, UNNAMED, 0);
+  public static final Consent PRESENT = new Consent(Long.MAX_VALUE, Long.MAX_VALUE, UNNAMED, 0);
 
-  static Consent of(BidRequest bid, Shard shard) {
+  public static Consent of(BidRequest bid, Shard shard) {
     long readAt = bid.readAt;
     long byAge = bid.madeAgo > 0 ? Math.max(1, readAt - bid.madeAgo) : readAt;
     long madeAt = bid.madeAt > 0 ? Math.min(bid.madeAt, byAge) : byAge;
-    boolean named = bid.edition != BidRequest.NO_EDITION && shard.rules().bindsBids();
+    boolean named = bid.edition != BidRequest.NO_EDITION && shard.features().bindsBids();
     long edition = named ? bid.edition - shard.version(0) : UNNAMED;
     return new Consent(readAt, madeAt, edition, bid.maxTotal);
   }
 
   /** Of a bid that staff enter for a client. */
-  static Consent ofClient(Command command, long readAt, Shard shard) {
+  public static Consent ofClient(Command command, long readAt, Shard shard) {
     if (!command.hasClientSaw()) {
       return PRESENT;
     }
@@ -44,7 +45,7 @@ record Consent(long readAt, long madeAt, long edition, long maxTotal) {
   }
 
   /** Whether it names an edition that the sale has not reached, or one of another epoch. */
-  boolean isOfUnknownEdition(Sale sale) {
+  public boolean isOfUnknownEdition(Sale sale) {
     return edition != UNNAMED && (edition < 0 || edition > sale.state.getEdition());
   }
 
@@ -52,12 +53,12 @@ record Consent(long readAt, long madeAt, long edition, long maxTotal) {
    * Whether the bidder had not seen a change. This is the sender's word, so it may only refuse the
    * bid, or anyone could claim the cheapest charges of all.
    */
-  boolean missed(long changedAt, long changedIn) {
+  public boolean missed(long changedAt, long changedIn) {
     return (edition != UNNAMED && changedIn != 0) ? edition < changedIn : madeAt < changedAt;
   }
 
   /** Whether a gateway had read the bid before a change. */
-  boolean wasReadBefore(long changedAt, long changedIn) {
+  public boolean wasReadBefore(long changedAt, long changedIn) {
     return readAt < changedAt && (edition == UNNAMED || missed(changedAt, changedIn));
   }
 }

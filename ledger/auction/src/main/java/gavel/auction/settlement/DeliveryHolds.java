@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What an owner reads to decide which settlements may go to the receiver. It changes nothing. */
-public final class Clearance {
+public final class DeliveryHolds {
   private final Shard shard;
   private final Houses houses;
   private final PendingSettlements pendingSettlements;
@@ -24,7 +24,7 @@ public final class Clearance {
   private final LostVoids lostVoids;
   private final BooksPositions positions;
 
-  public Clearance(WorkingSet workingSet, PendingSettlements pendingSettlements) {
+  public DeliveryHolds(WorkingSet workingSet, PendingSettlements pendingSettlements) {
     shard = workingSet.shard;
     houses = workingSet.houses;
     this.pendingSettlements = pendingSettlements;
@@ -36,7 +36,7 @@ public final class Clearance {
 
   /** Whether the shard's format has disputes, and takes {@link SettlementCommands}. */
   public boolean holdsDisputedCharges() {
-    return shard.rules().holdsDisputedCharges();
+    return shard.features().holdsDisputedCharges();
   }
 
   public boolean mustWait(Settlement pending) {
@@ -122,7 +122,7 @@ public final class Clearance {
   public boolean mayHaveSettled(HouseReceiver at) {
     return at.getHouse().isEmpty()
         ? shard.state.getSettlements() > shard.state.getUnsettled()
-        : shard.rules().resendsToOneReceiver()
+        : shard.features().resendsToOneReceiver()
             && AccountsAddresses.mayHaveCharges(houses.of(at.getHouse()), at.getUrl(), shard);
   }
 

@@ -1,6 +1,5 @@
-package gavel.auction.catalogue;
+package gavel.auction.state;
 
-import gavel.auction.state.Code;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.Import;
@@ -21,7 +20,7 @@ public final class Problems {
   public Problems() {}
 
   /** Carries on from what the earlier steps of an import kept. */
-  Problems(Import.Faults kept) {
+  public Problems(Import.Faults kept) {
     if (kept.getListedCount() > 0) {
       problems.addAll(kept.getListedList());
       unlisted = kept.getUnlisted();
@@ -30,7 +29,7 @@ public final class Problems {
     }
   }
 
-  Import.Faults toKeep() {
+  public Import.Faults toKeep() {
     int listed = Math.min(problems.size(), MAX_KEPT);
     return Import.Faults.newBuilder()
         .addAllListed(problems.subList(0, listed))
@@ -58,19 +57,19 @@ public final class Problems {
     add(field, reason);
   }
 
-  void title(String title) {
+  public void title(String title) {
     require(!title.isBlank(), "title", "is required");
     line("title", title);
   }
 
-  void line(String field, String text) {
+  public void line(String field, String text) {
     require(
         SizeLimits.fits(text, SizeLimits.MAX_LINE),
         field,
         "is over " + SizeLimits.MAX_LINE + " characters");
   }
 
-  void text(String field, String text) {
+  public void text(String field, String text) {
     require(
         SizeLimits.fits(text, SizeLimits.MAX_TEXT),
         field,
@@ -81,11 +80,11 @@ public final class Problems {
     require(SizeLimits.isAmount(amount), field, SizeLimits.AMOUNT_RULE);
   }
 
-  void amountOrZero(String field, long amount) {
+  public void amountOrZero(String field, long amount) {
     require(amount == 0 || SizeLimits.isAmount(amount), field, SizeLimits.AMOUNT_RULE);
   }
 
-  void within(String field, long value, long least, long most) {
+  public void within(String field, long value, long least, long most) {
     if (value < least || value > most) {
       require(false, field, "must be from " + least + " to " + most);
     }

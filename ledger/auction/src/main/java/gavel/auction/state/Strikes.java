@@ -1,15 +1,6 @@
-package gavel.auction.bidding;
+package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.catalogue.SizeLimits;
-import gavel.auction.state.Bidder;
-import gavel.auction.state.Code;
-import gavel.auction.state.Keys;
-import gavel.auction.state.Lot;
-import gavel.auction.state.Records;
-import gavel.auction.state.Sale;
-import gavel.auction.state.Shard;
-import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
@@ -20,8 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a {@link Replay} that takes several entries look like one step. Until its last, the sale is
- * shown as it was before, and whatever could see or change the outcome waits. Other bids go on.
+ * Makes a {@link CarryOver} that takes several entries look like one step. Until its last, the sale
+ * is shown as it was before, and whatever could see or change the outcome waits. Other bids go on.
  */
 public final class Strikes {
   /** The owner keeps a command that gets this, and logs it again once the replay has ended. */
@@ -100,14 +91,14 @@ public final class Strikes {
 
   /** Call for a bid that waits. It may have come in time, so no lot closes before it is judged. */
   public static void noteWaiting(Shard shard, Sale sale, BidRequest bid) {
-    if (shard.rules().closesDuringStrikes() && sale.isStriking() && !concerns(sale, bid.lot)) {
+    if (shard.features().closesDuringStrikes() && sale.isStriking() && !concerns(sale, bid.lot)) {
       sale.state.setStrikeHoldsCloses(true);
     }
   }
 
   /** Likewise for staff's command, unless it is a copy of the strike. */
   public static void noteWaiting(Shard shard, Sale sale, Command command) {
-    if (shard.rules().closesDuringStrikes() && !concerns(sale, command.getReoffer().getLot())) {
+    if (shard.features().closesDuringStrikes() && !concerns(sale, command.getReoffer().getLot())) {
       sale.state.setStrikeHoldsCloses(true);
     }
   }
@@ -141,9 +132,9 @@ public final class Strikes {
   }
 
   /** Lists a strike that has taken its first step. Its events follow this position. */
-  static void begun(Shard shard, Sale sale, long after) {
+  public static void begun(Shard shard, Sale sale, long after) {
     sale.state.clearStrikeHoldsCloses();
-    if (shard.rules().listsStrikes()) {
+    if (shard.features().listsStrikes()) {
       shard
           .state
           .addStrikesBuilder()
@@ -153,7 +144,7 @@ public final class Strikes {
     }
   }
 
-  static void ended(Shard shard, Sale sale) {
+  public static void ended(Shard shard, Sale sale) {
     if (sale.state.getStrikeHoldsCloses()) {
       sale.state.setStrikeHeldThrough(shard.now());
     }

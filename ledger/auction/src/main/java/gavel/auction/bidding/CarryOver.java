@@ -1,11 +1,15 @@
 package gavel.auction.bidding;
 
-import gavel.auction.catalogue.Registry;
+import gavel.auction.bidders.Eligibility;
+import gavel.auction.bidders.Registry;
+import gavel.auction.settlement.Charges;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Moves;
+import gavel.auction.state.OwnBids;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timeline;
@@ -37,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * reads them backwards, since a later cut bounds an earlier maximum, and then places them oldest
  * first. Each step does a bounded part of that, and all that the next one needs is in its record.
  */
-final class Replay {
+final class CarryOver {
   private static final int MAX_LISTED = 100;
   private static final int PARTS_READ_A_STEP = 3;
   private static final int BIDS_A_STEP_AT_A_REOPENING = 500;
@@ -78,7 +82,7 @@ final class Replay {
 
   private Event.@Nullable Builder leadingBid;
 
-  Replay(
+  CarryOver(
       WorkingSet workingSet,
       Bidding bidding,
       Sale sale,
@@ -208,7 +212,7 @@ final class Replay {
    * may have asked for that.
    */
   private Refusal.@Nullable Builder checkLowerings(long oldest) {
-    var reader = new Replay(workingSet, bidding, sale, old, command, progress.clone());
+    var reader = new CarryOver(workingSet, bidding, sale, old, command, progress.clone());
     long unread =
         Moves.walk(
             workingSet.history.of(sale, old),

@@ -1,8 +1,5 @@
-package gavel.auction;
+package gavel.auction.state;
 
-import gavel.auction.catalogue.SizeLimits;
-import gavel.auction.state.Code;
-import gavel.auction.state.Sale;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Result;
@@ -34,13 +31,13 @@ public final class Access {
     return isOfHouse(actor, sale) ? null : otherHouse(needed, sale);
   }
 
-  static Result otherHouse(Role needed, Sale sale) {
+  public static Result otherHouse(Role needed, Sale sale) {
     return needed == Role.BIDDER
         ? Code.FORBIDDEN.result("the bidder belongs to another house")
         : noSuchSale(sale.id);
   }
 
-  static Result forbidden(Role needed) {
+  public static Result forbidden(Role needed) {
     return Code.FORBIDDEN.result("this needs the role " + needed.name().toLowerCase(Locale.ROOT));
   }
 

@@ -1,6 +1,5 @@
 package gavel.auction.state;
 
-import gavel.auction.bidding.Moves;
 import gavel.ports.Release;
 import gavel.protocol.auction.store.ShardRecordOrBuilder;
 
@@ -16,7 +15,7 @@ import gavel.protocol.auction.store.ShardRecordOrBuilder;
  * @param listsReserves whether a lot remembers its reserve in the last file
  * @param level see {@link #LEVEL}
  */
-public record Rules(
+public record FormatFeatures(
     int format, boolean overrulesFully, boolean followsLostLots, boolean listsReserves, int level) {
   static final int OLDEST = 1;
   public static final int NEWEST = Release.FORMAT;
@@ -27,9 +26,9 @@ public record Rules(
    */
   public static final int LEVEL = 8;
 
-  public static Rules of(ShardRecordOrBuilder shard) {
+  public static FormatFeatures of(ShardRecordOrBuilder shard) {
     boolean always = shard.getFormat() >= 4;
-    return new Rules(
+    return new FormatFeatures(
         shard.getFormat(),
         always || shard.getOverrulesFully(),
         always || shard.getFollowsLostLots(),

@@ -1,12 +1,16 @@
-package gavel.auction.catalogue;
+package gavel.auction.bidders;
 
-import gavel.auction.query.Views;
+import gavel.auction.catalogue.CatalogueEdits;
+import gavel.auction.catalogue.Respellings;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Keys;
+import gavel.auction.state.Problems;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.Views;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
@@ -83,7 +87,7 @@ public final class Registry {
     if (!bidder.isRegistered()) {
       boolean free = isPaddle(paddle) && holder(sale, paddle).isEmpty();
       boolean open =
-          workingSet.shard.rules().defersToBooks()
+          workingSet.shard.features().defersToBooks()
               && sale.terms().getRegistration() == SaleTerms.Admission.OPEN;
       var status = open ? RegistrationStatus.APPROVED : RegistrationStatus.PENDING;
       enrol(sale, bidder, status, free ? paddle : 0);
@@ -97,7 +101,7 @@ public final class Registry {
     problems.line("name", request.getName());
     problems.line("email", request.getEmail());
     Bidder bidder = workingSet.bidder(sale, id);
-    if (workingSet.shard.rules().guardsBiddersDetails()) {
+    if (workingSet.shard.features().guardsBiddersDetails()) {
       requireSame("name", bidder.state.getName(), request.getName(), problems);
       requireSame("email", bidder.state.getEmail(), request.getEmail(), problems);
     }
@@ -116,7 +120,7 @@ public final class Registry {
       bidder.state.setEmail(request.getEmail());
     }
     sale.changed(bidder);
-    if (created && workingSet.shard.rules().recordsOwnRegistrations()) {
+    if (created && workingSet.shard.features().recordsOwnRegistrations()) {
       var event = Event.newBuilder().setType(Event.Type.BIDDER_CHANGED).setBidder(id);
       workingSet.history.add(
           sale, event.setCode(bidder.state.getStatus().name().toLowerCase(Locale.ROOT)));
@@ -170,7 +174,8 @@ public final class Registry {
   }
 
   /** Checks one bidder of a list, who may not be the first to have that id or paddle. */
-  void check(Sale sale, BidderSpec spec, boolean first, boolean firstPaddle, Problems problems) {
+  public void check(
+      Sale sale, BidderSpec spec, boolean first, boolean firstPaddle, Problems problems) {
     problems.require(SizeLimits.isId(spec.getBidder()), "bidder", SizeLimits.ID_RULE);
     problems.require(first, "bidder", "is listed twice");
     if (spec.getCreate() && find(sale, spec.getBidder(), 0) != null) {
@@ -204,7 +209,7 @@ public final class Registry {
   /** Nobody could tell the two apart on a screen. Twins that exist can still be changed. */
   private void refuseTwin(Sale sale, String id, Problems problems) {
     String bare = Respellings.stripped(id);
-    if (workingSet.shard.rules().refusesPaddedTwins()
+    if (workingSet.shard.features().refusesPaddedTwins()
         && !bare.equals(id)
         && find(sale, id, 0) == null
         && find(sale, bare, 0) != null) {
@@ -214,7 +219,7 @@ public final class Registry {
   }
 
   /** Counts what saving a checked bidder would do. */
-  Effect count(Sale sale, BidderSpec spec, Imported.Builder counts) {
+  public Effect count(Sale sale, BidderSpec spec, Imported.Builder counts) {
     Bidder bidder = workingSet.bidder(sale, spec.getBidder());
     BidderRecord present = bidder.state.build();
     BidderRecord wanted = merge(present, spec);
@@ -228,12 +233,12 @@ public final class Registry {
   }
 
   /** The bidder to whom the sale's import gives this paddle, or "". */
-  String namedFor(Sale sale, int paddle) {
+  public String namedFor(Sale sale, int paddle) {
     return workingSet.records.findId(Keys.importPaddle(sale.id, paddle));
   }
 
   /** Steps over up to {@code max} numbers that are taken, and returns whether the next is free. */
-  boolean skipTaken(Sale sale, int max) {
+  public boolean skipTaken(Sale sale, int max) {
     for (int i = 0; i < max; i++) {
       if (holder(sale, sale.state.getLastPaddle() + 1).isEmpty()) {
         return true;
@@ -246,7 +251,7 @@ public final class Registry {
   private BidderRecord merge(BidderRecord present, BidderSpec spec) {
     var wanted = present.toBuilder();
     // A long list's rows come back from the store with every field.
-    boolean mayClear = workingSet.shard.rules().guardsBiddersDetails();
+    boolean mayClear = workingSet.shard.features().guardsBiddersDetails();
     if (!spec.getName().isEmpty() || (mayClear && spec.getClearName())) {
       wanted.setName(spec.getName());
     }
@@ -273,7 +278,7 @@ public final class Registry {
   }
 
   /** Registers or changes a bidder who has been checked. */
-  void save(Sale sale, BidderSpec spec, Command command) {
+  public void save(Sale sale, BidderSpec spec, Command command) {
     Bidder bidder = workingSet.bidder(sale, spec.getBidder());
     var state = bidder.state;
     BidderRecord wanted = merge(state.build(), spec);
@@ -314,7 +319,7 @@ public final class Registry {
   private int nextPaddle(Sale sale) {
     while (!skipTaken(sale, PADDLE_STRIDE)) {
       // Staff may have given out hundreds of thousands, which is too many to try one by one.
-      while (workingSet.shard.rules().skipsPaddlesInStrides()
+      while (workingSet.shard.features().skipsPaddlesInStrides()
           && !holder(sale, sale.state.getLastPaddle() + PADDLE_STRIDE).isEmpty()) {
         sale.state.setLastPaddle(sale.state.getLastPaddle() + PADDLE_STRIDE);
       }
@@ -328,7 +333,7 @@ public final class Registry {
     workingSet.records.putId(Keys.paddles(sale.id).number(paddle), bidder.id);
   }
 
-  String holder(Sale sale, int paddle) {
+  public String holder(Sale sale, int paddle) {
     String holder = workingSet.records.findId(Keys.paddles(sale.id).number(paddle));
     return holder.isEmpty() && sale.isInstalling() ? namedFor(sale, paddle) : holder;
   }

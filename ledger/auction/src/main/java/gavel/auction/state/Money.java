@@ -1,4 +1,4 @@
-package gavel.auction.settlement;
+package gavel.auction.state;
 
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.SaleTerms;
@@ -55,14 +55,14 @@ public final class Money {
     return withTax(terms, hammer, premiumLine.rounded());
   }
 
-  static Amounts withTax(ChargeTerms terms, long hammer, long premium) {
+  public static Amounts withTax(ChargeTerms terms, long hammer, long premium) {
     var taxLine = new Line();
     taxLine.add(hammer, terms.getHammerTaxBps());
     taxLine.add(premium, terms.getPremiumTaxBps());
     return amounts(hammer, premium, taxLine.rounded());
   }
 
-  static Amounts amounts(long hammer, long premium, long tax) {
+  public static Amounts amounts(long hammer, long premium, long tax) {
     return Amounts.newBuilder()
         .setHammer(hammer)
         .setPremium(premium)
@@ -72,7 +72,7 @@ public final class Money {
   }
 
   /** Whether rates of up to 100% could give these, which keeps every invoice within a long. */
-  static boolean isWithinRates(Amounts amounts) {
+  public static boolean isWithinRates(Amounts amounts) {
     return amounts.getPremium() >= 0
         && amounts.getPremium() <= amounts.getHammer()
         && amounts.getTax() >= 0

@@ -1,4 +1,4 @@
-package gavel.auction.bidding;
+package gavel.auction.state;
 
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Bid;
@@ -54,7 +54,7 @@ public final class BidRequest {
   }
 
   /** Whether this repeats the bid that first had its key. */
-  boolean asksFor(String lot, long amount, BidKind kind) {
+  public boolean asksFor(String lot, long amount, BidKind kind) {
     return this.lot.equals(lot) && this.amount == amount && this.kind == kind;
   }
 }

@@ -1,17 +1,17 @@
-package gavel.auction.query;
+package gavel.auction.view;
 
-import gavel.auction.bidding.Eligibility;
-import gavel.auction.bidding.Strikes;
-import gavel.auction.catalogue.SizeLimits;
-import gavel.auction.settlement.Money;
+import gavel.auction.bidders.Eligibility;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Editions;
 import gavel.auction.state.Houses;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Money;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
+import gavel.auction.state.SizeLimits;
+import gavel.auction.state.Strikes;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.LotEntry;
@@ -36,17 +36,17 @@ public final class Views {
   }
 
   /** A lot, or with no id, the sale's current one. */
-  @Nullable Lot topic(Sale sale, String lot) {
+  public @Nullable Lot topic(Sale sale, String lot) {
     return workingSet.findLot(sale, lot.isEmpty() ? sale.state.getCurrentLot() : lot);
   }
 
   /** What orders the views of a topic that moves from lot to lot. */
-  long turn(Sale sale, String lot) {
+  public long turn(Sale sale, String lot) {
     return lot.isEmpty() ? workingSet.shard.version(sale.state.getTurn()) : 0;
   }
 
   /** The public state. */
-  LotView.Builder lot(Sale sale, Lot lot) {
+  public LotView.Builder lot(Sale sale, Lot lot) {
     var state = lot.state;
     return LotView.newBuilder()
         .setHouse(sale.record().getHouse())
@@ -106,7 +106,7 @@ public final class Views {
   }
 
   /** Adds the hammer price that an adjustment has set, since a lot's own price never changes. */
-  static LotEntry.Builder adjusted(LotEntry.Builder entry, Lot lot) {
+  public static LotEntry.Builder adjusted(LotEntry.Builder entry, Lot lot) {
     return lot.state.getAdjustmentsCount() == 0
         ? entry
         : entry.setAdjustedHammer(
@@ -129,7 +129,7 @@ public final class Views {
   }
 
   /** A row of results, without any close or adjustment since the moment. */
-  LotEntry.Builder outcome(Sale sale, Lot lot, long moment) {
+  public LotEntry.Builder outcome(Sale sale, Lot lot, long moment) {
     var entry = outcome(sale, lot);
     entry.getSpecBuilder().setConsignor(new Eligibility(workingSet).consignor(sale, lot));
     if (Settlements.wasClosed(lot, moment)) {
@@ -179,7 +179,7 @@ public final class Views {
         .setOpenLots(lots - sale.closedLots())
         .setCreatedAt(sale.record().getCreatedAt())
         .setEdition(
-            shard.rules().outranksLostCounts()
+            shard.features().outranksLostCounts()
                 ? shard.version(state.getEdition())
                 : state.getEdition())
         .build();
@@ -187,19 +187,19 @@ public final class Views {
 
   private static SaleTerms terms(Shard shard, Sale sale) {
     SaleTerms terms = sale.terms();
-    return shard.rules().showsVisibility()
+    return shard.features().showsVisibility()
         ? terms.toBuilder().setVisibility(terms.getVisibility()).build()
         : terms;
   }
 
-  static SaleSummary summary(Shard shard, Sale sale) {
+  public static SaleSummary summary(Shard shard, Sale sale) {
     var state = sale.state;
     var summary =
         SaleSummary.newBuilder()
             .setSale(
                 sale(shard, sale).toBuilder()
-                    .setKeepsReadings(shard.rules().keepsReadings())
-                    .setWeighsCells(shard.rules().weighsCells()))
+                    .setKeepsReadings(shard.features().keepsReadings())
+                    .setWeighsCells(shard.features().weighsCells()))
             .setSold(state.getSold())
             .setPassed(state.getPassed())
             .setWithdrawn(state.getWithdrawn())

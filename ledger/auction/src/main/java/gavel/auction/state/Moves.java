@@ -1,8 +1,5 @@
-package gavel.auction.bidding;
+package gavel.auction.state;
 
-import gavel.auction.state.Lot;
-import gavel.auction.state.Shard;
-import gavel.auction.state.Timeline;
 import gavel.protocol.auction.Event;
 import java.util.function.Predicate;
 
@@ -25,8 +22,8 @@ public final class Moves {
   public static void link(Shard shard, Lot lot, Event.Builder event) {
     boolean linked =
         event.getType() == Event.Type.RESERVE_LOWERED
-            ? shard.rules().replaysTheRoom()
-            : shard.rules().linksMoves();
+            ? shard.features().replaysTheRoom()
+            : shard.features().linksMoves();
     if (isMove(event.getType()) && linked) {
       event.setPreviousMove(lot.state.getLastMove());
       lot.state.setLastMove(lot.state.getEvents());
@@ -50,7 +47,7 @@ public final class Moves {
   }
 
   /** The same, or else through every event, since format 4's links pass over a lowered reserve. */
-  static long walk(
+  public static long walk(
       Timeline timeline, long from, int most, boolean byLinks, Predicate<Event> visitor) {
     long next = from;
     for (int read = 0; next != 0 && read < most; read++) {

@@ -1,12 +1,14 @@
-package gavel.auction.bidding;
+package gavel.auction.settlement;
 
-import gavel.auction.settlement.Money;
+import gavel.auction.bidders.Consent;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Editions;
+import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
-import gavel.auction.state.Rules;
+import gavel.auction.state.Money;
+import gavel.auction.state.Moves;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Search;
 import gavel.auction.state.WorkingSet;
@@ -49,9 +51,11 @@ public final class Charges {
   public void replace(Sale sale, SaleTerms next) {
     var state = sale.state;
     SaleTerms present = only(sale.terms());
-    Rules rules = workingSet.shard.rules();
+    FormatFeatures features = workingSet.shard.features();
     boolean hasLots = state.getLots() > 0;
-    if (!rules.guardsCharges() || !(hasLots || rules.bindsBids()) || present.equals(only(next))) {
+    if (!features.guardsCharges()
+        || !(hasLots || features.bindsBids())
+        || present.equals(only(next))) {
       return;
     }
     workingSet.records.put(
@@ -70,7 +74,7 @@ public final class Charges {
 
   /** Call before the lot takes this code. Its first bid may be on its way. */
   public void replaceTaxCode(Sale sale, Lot lot, String next) {
-    if (workingSet.shard.rules().guardsCharges() && !next.equals(lot.state.getTaxCode())) {
+    if (workingSet.shard.features().guardsCharges() && !next.equals(lot.state.getTaxCode())) {
       var previous = lot.state.getTaxCodeChange();
       lot.state.setTaxCodeChange(
           LotRecord.TaxCodeChange.newBuilder()
@@ -83,7 +87,7 @@ public final class Charges {
   }
 
   /** Refuses a bid whose tax code is no longer known, or that would cost more than it allows. */
-  Refusal.@Nullable Builder check(Sale sale, Lot lot, long hammer, Consent consent) {
+  public Refusal.@Nullable Builder check(Sale sale, Lot lot, long hammer, Consent consent) {
     var change = lot.state.getTaxCodeChange();
     if (lot.state.hasTaxCodeChange()
         && consent.missed(change.getPreviousAt(), change.getPreviousEdition())) {
@@ -101,7 +105,7 @@ public final class Charges {
       return Code.CHARGES_CHANGED.refusal("the premium or tax rose while the bid was on its way");
     }
     long maxTotal = consent.maxTotal();
-    if (maxTotal == 0 || !workingSet.shard.rules().guardsCharges()) {
+    if (maxTotal == 0 || !workingSet.shard.features().guardsCharges()) {
       return null;
     }
     long total = total(cheaper(sale, lot, number, formerCode, hammer), hammer);
@@ -111,7 +115,7 @@ public final class Charges {
   }
 
   /** Notes those in force when a gateway read an accepted bid. */
-  void note(Sale sale, Lot lot, Event.Builder bid, Consent consent) {
+  public void note(Sale sale, Lot lot, Event.Builder bid, Consent consent) {
     int number = numberAt(sale, consent::wasReadBefore);
     boolean formerCode = isBeforeTaxCode(lot, consent::wasReadBefore);
     if (bid.getLeading()) {
@@ -121,7 +125,7 @@ public final class Charges {
   }
 
   /** Keeps those of the bid from the old lot that leads its re-offer. */
-  void carry(Sale sale, Lot old, Lot lot, Event.Builder bid) {
+  public void carry(Sale sale, Lot old, Lot lot, Event.Builder bid) {
     boolean formerCode = bid.getBeforeTaxCode();
     long hammer = lot.whole(lot.state.getPrice());
     Supplier<@Nullable Event> event =
@@ -131,14 +135,14 @@ public final class Charges {
   }
 
   /** The room's leading bid with its charges, for the buyer whom the hammer has named. */
-  Event.Builder leadingBid(Lot lot) {
+  public Event.Builder leadingBid(Lot lot) {
     var bid = Event.newBuilder().setAmount(lot.state.getPrice());
     note(bid, lot.state.getChargeChanges(), lot.state.getLedBeforeTaxCode());
     return bid;
   }
 
   private void note(Event.Builder bid, int number, boolean formerCode) {
-    if (workingSet.shard.rules().bindsBids()) {
+    if (workingSet.shard.features().bindsBids()) {
       bid.setChargeChanges(number).setBeforeTaxCode(formerCode);
     }
   }
@@ -158,7 +162,7 @@ public final class Charges {
 
   /** Those of a bidder's last bid on a sold lot, or null if they are not known. */
   public @Nullable ChargeTerms ofBid(Sale sale, Lot lot, Bidder bidder, long hammer) {
-    if (!workingSet.shard.rules().bindsBids()) {
+    if (!workingSet.shard.features().bindsBids()) {
       return null;
     }
     if (bidder.id.equals(lot.state.getSettlement().getBuyer())) {
@@ -203,7 +207,7 @@ public final class Charges {
     int first = stored;
     int last = stored > 0 ? stored : numberAt(sale, (_, edition) -> edition > 0);
     Event bid =
-        first < last && workingSet.shard.rules().datesCharges()
+        first < last && workingSet.shard.features().datesCharges()
             ? original(sale, lot, event.get())
             : null;
     if (bid != null) {
@@ -257,7 +261,7 @@ public final class Charges {
     while (number > 0 && moment.isBefore(since, edition)) {
       if (number > 1
           && sale.state.getChargeChanges() - number == WALKED_CHANGES
-          && workingSet.shard.rules().boundsWork()) {
+          && workingSet.shard.features().boundsWork()) {
         return bisect(sale, moment, number - 1);
       }
       FormerCharges former = former(sale, --number);

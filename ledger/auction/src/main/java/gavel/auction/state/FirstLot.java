@@ -1,11 +1,6 @@
-package gavel.auction.bidding;
+package gavel.auction.state;
 
 import gavel.auction.settlement.Reoffers;
-import gavel.auction.state.Keys;
-import gavel.auction.state.Lot;
-import gavel.auction.state.Records;
-import gavel.auction.state.Sale;
-import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.ArrayList;
@@ -43,7 +38,7 @@ public final class FirstLot {
   public static void passWithdrawn(WorkingSet workingSet, Sale sale) {
     if (sale.isTimed()
         || sale.state.getStarted()
-        || !workingSet.shard.rules().passesWithdrawnFirstLot()) {
+        || !workingSet.shard.features().passesWithdrawnFirstLot()) {
       return;
     }
     Lot current = workingSet.lot(sale, sale.state.getCurrentLot());
@@ -75,14 +70,14 @@ public final class FirstLot {
   }
 
   private static String place(WorkingSet workingSet, Sale sale, String id) {
-    return workingSet.shard.rules().keepsReofferFirst()
+    return workingSet.shard.features().keepsReofferFirst()
         ? place(workingSet, sale, workingSet.lot(sale, id))
         : id;
   }
 
   /** The id by which a lot takes its turn. Lot 1-R stands where 1 did, ahead of 1-A. */
   private static String place(WorkingSet workingSet, Sale sale, Lot lot) {
-    while (workingSet.shard.rules().keepsReofferFirst()
+    while (workingSet.shard.features().keepsReofferFirst()
         && lot.id().equals(Reoffers.usualId(lot.state.getReofferOf()))
         && !lot.state.getReofferOf().isEmpty()) {
       lot = workingSet.peekLot(sale, lot.state.getReofferOf());
@@ -91,7 +86,8 @@ public final class FirstLot {
   }
 
   private static Lot latest(WorkingSet workingSet, Sale sale, Lot lot) {
-    while (workingSet.shard.rules().keepsReofferFirst() && !lot.state.getReofferedAs().isEmpty()) {
+    while (workingSet.shard.features().keepsReofferFirst()
+        && !lot.state.getReofferedAs().isEmpty()) {
       Lot next = workingSet.findLot(sale, lot.state.getReofferedAs());
       if (next == null) {
         break;
