@@ -6,9 +6,9 @@ import static gavel.catalogue.Field.Use.OPTIONAL;
 import static gavel.catalogue.Field.Use.REPEATED;
 import static gavel.catalogue.Field.Use.REQUIRED;
 
-import gavel.auction.catalogue.Respellings;
 import gavel.auction.state.LotOrder;
 import gavel.auction.state.SizeLimits;
+import gavel.auction.state.Spellings;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
@@ -226,7 +226,7 @@ public final class Catalogue {
   private static void markDistinct(List<Entry> entries) {
     Map<String, LotSpec.Builder> byNumber = new HashMap<>();
     for (Entry entry : entries) {
-      LotSpec.Builder other = byNumber.put(Respellings.trimmed(entry.lot().getLot()), entry.lot());
+      LotSpec.Builder other = byNumber.put(Spellings.trimmed(entry.lot().getLot()), entry.lot());
       if (other != null) {
         other.setDistinct(true);
         entry.lot().setDistinct(true);

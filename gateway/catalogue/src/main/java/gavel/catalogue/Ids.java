@@ -1,7 +1,7 @@
 package gavel.catalogue;
 
-import gavel.auction.catalogue.Respellings;
 import gavel.auction.state.SizeLimits;
+import gavel.auction.state.Spellings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -115,8 +115,7 @@ final class Ids {
   }
 
   private static boolean hasSpareZeros(String id) {
-    return NUMBER.matcher(id).matches()
-        && !Respellings.trimmed(Respellings.unpadded(id)).equals(id);
+    return NUMBER.matcher(id).matches() && !Spellings.trimmed(Spellings.unpadded(id)).equals(id);
   }
 
   private String unchanged(SheetCell cell, String id) throws Unreadable {
@@ -161,7 +160,7 @@ final class Ids {
     // Of bidders' ids, only those that are numbers can have been respelt.
     String key = lots ? id.toUpperCase(Locale.ROOT) : id;
     boolean padded = lots || id.chars().allMatch(Character::isDigit);
-    Integer earlier = rows.putIfAbsent(padded ? Respellings.unpadded(key) : key, row.number());
+    Integer earlier = rows.putIfAbsent(padded ? Spellings.unpadded(key) : key, row.number());
     if (earlier != null) {
       throw new Unreadable("is already in row " + earlier);
     }

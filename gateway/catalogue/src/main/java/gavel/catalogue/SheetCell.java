@@ -1,6 +1,6 @@
 package gavel.catalogue;
 
-import gavel.auction.catalogue.Respellings;
+import gavel.auction.state.Spellings;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -50,7 +50,7 @@ record SheetCell(Kind kind, String text, String unit, boolean dressed, @Nullable
   }
 
   static SheetCell of(String written) {
-    String stripped = Respellings.stripped(written);
+    String stripped = Spellings.stripped(written);
     if (stripped.isEmpty()) {
       return EMPTY;
     }

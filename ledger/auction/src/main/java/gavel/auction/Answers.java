@@ -2,10 +2,10 @@ package gavel.auction;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.state.Code;
+import gavel.auction.state.CommandDigest;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Records;
 import gavel.auction.state.WorkingSet;
-import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.CommandRecord;
@@ -35,54 +35,18 @@ public final class Answers {
     this.workingSet = workingSet;
   }
 
-  public static ByteString digest(Command command) {
-    if (command.hasImportStep()) {
-      return command.getImportStep().getDigest();
-    }
-    var request = command.toBuilder().clearActor().clearBasedOn().clearReadAt().clearAsSent();
-    request.clearClientSaw();
-    // The same request lacks these marks before an upgrade to format 3.
-    request.clearGuardsLimits();
-    if (command.hasClientBids()) {
-      request.getClientBidsBuilder().clearReading();
-    }
-    if (command.getPutLots().getFile().getGuardsTurn()) {
-      request.getPutLotsBuilder().getFileBuilder().clearGuardsTurn();
-    }
-    // Likewise these, before format 5.
-    if (command.getPutLots().getFile().getOverlooksQuantities()) {
-      request.getPutLotsBuilder().getFileBuilder().clearOverlooksQuantities();
-    }
-    if (command.hasClientBids()) {
-      request
-          .getClientBidsBuilder()
-          .getBidsBuilderList()
-          .forEach(bid -> bid.clearLotAsNumber().clearBidderAsNumber());
-    }
-    if (command.getPutBidders().getBiddersList().stream().anyMatch(BidderSpec::getUnbarred)) {
-      request.getPutBiddersBuilder().getBiddersBuilderList().forEach(row -> row.clearUnbarred());
-    }
-    if (command.getPutBidders().getBiddersList().stream().anyMatch(BidderSpec::getHalfName)) {
-      request
-          .getPutBiddersBuilder()
-          .getBiddersBuilderList()
-          .forEach(bidder -> bidder.clearHalfName().clearHalf());
-    }
-    return ByteString.copyFrom(Records.sha256(request.build().toByteArray()));
-  }
-
   /** Whether a command is the one that first had its key. */
   static boolean isCopy(Command command, CommandRecord first) {
     if (first.hasReason() && !first.getReason().equals(command.getActor().getReason())) {
       return false;
     }
-    return first.getDigest().equals(digest(command))
+    return first.getDigest().equals(CommandDigest.of(command))
         || (!first.getAsSent().isEmpty() && first.getAsSent().equals(command.getAsSent()));
   }
 
   /** Returns the size of the record. */
   int put(Keys key, Command command, Result result) {
-    var record = CommandRecord.newBuilder().setDigest(digest(command));
+    var record = CommandRecord.newBuilder().setDigest(CommandDigest.of(command));
     var rest = result.toBuilder();
     var bulk = Result.newBuilder();
     if (workingSet.shard.features().knowsRequestsAsSent()) {

@@ -21,6 +21,7 @@ import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.Listings;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SaleListener;
 import gavel.auction.state.SaleTimes;
 import gavel.auction.state.Shard;
 import gavel.auction.state.Strikes;
@@ -71,20 +72,11 @@ public final class AuctionMachine implements StateMachine {
       Code.OUTCOME_UNKNOWN.result("the shard is busy; retry with the same key").toByteString();
 
   /** Told what an entry changed, at the end of {@link #apply}. It may read from the machine. */
-  public interface Listener {
+  public interface Listener extends SaleListener {
     Listener NONE = new Listener() {};
-
-    /** A topic's view has changed. An empty lot is the sale's current lot. */
-    default void lotChanged(String sale, String lot) {}
-
-    /** The view of any of the sale's topics may have changed. */
-    default void saleChanged(String sale) {}
 
     /** Any view may have changed. */
     default void everythingChanged() {}
-
-    /** The house's log of events has grown. */
-    default void eventsLogged(String house) {}
 
     /** The entry closed or adjusted one lot or more. */
     default void settlementCreated() {}

@@ -45,8 +45,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks who sent a client's command and whether its key is known, then hands it to its rule. */
 public final class Commands {
-  public static final ByteString KEY_REUSED =
-      Code.KEY_REUSED.result("the key was used for another request").toByteString();
 
   private static final ByteString ERASED =
       Code.ERASED.result("the answer had a name or an email, and has been erased").toByteString();
@@ -266,7 +264,7 @@ public final class Commands {
         return ERASED;
       }
       if (!Answers.isCopy(command, known)) {
-        return KEY_REUSED;
+        return OnlineBids.KEY_REUSED;
       }
       ByteString first = answers.of(sale.id, known);
       return settlements.wasOverruled(sale, command, first) ? OVERRULED : first;
@@ -275,7 +273,7 @@ public final class Commands {
         command.hasRegister()
             || (command.hasWatch() && workingSet.shard.features().sharesWatchKeys());
     if (sharesBidsKeys && onlineBids.isBidKey(sale, command)) {
-      return KEY_REUSED;
+      return OnlineBids.KEY_REUSED;
     }
     if (sale.isStriking()) {
       if (role(command) != Role.BIDDER) {

@@ -92,7 +92,7 @@ final class Director {
       String id = charter.id(nodeReports.statuses().values());
       changes = List.of(Change.newBuilder().setIdentify(id).build());
     } else if (records.mayLackSales()
-        && records.features().logsReconciliations()
+        && records.rules().logsReconciliations()
         && nodeReports.areAllReconciled()) {
       changes = List.of(Change.newBuilder().setReconciled(Epoch.of(records.revision())).build());
     } else {

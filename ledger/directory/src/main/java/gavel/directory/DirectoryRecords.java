@@ -101,7 +101,7 @@ final class DirectoryRecords {
     return policy == null ? 0 : policy.getFormat();
   }
 
-  DirectoryRules features() {
+  DirectoryRules rules() {
     return new DirectoryRules(agreedFormat());
   }
 

@@ -111,7 +111,7 @@ final class HouseAudit {
                     FindSale.newBuilder().setSale(id).setHouse(truth.getHouse()).setPlace(true)));
       } else if (settled && agree(listed.getSale(), truth)) {
         tenure.doubted.remove(id);
-      } else if (copy.features().relistsSales()) {
+      } else if (copy.rules().relistsSales()) {
         tenure.doubted.put(id, listed.getRevision());
         relist
             .addSalesBuilder()

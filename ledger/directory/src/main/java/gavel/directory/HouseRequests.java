@@ -43,7 +43,7 @@ final class HouseRequests {
       return;
     }
     // A gateway may have to start in mid-upgrade, when the log cannot hold the mark.
-    HouseIds logged = records.features().guardsClaims() ? guarded : ids;
+    HouseIds logged = records.rules().guardsClaims() ? guarded : ids;
     log.change(Change.newBuilder().setClaimIds(logged).build(), reply, verdict);
   }
 

@@ -26,9 +26,7 @@ final class Recall {
     if (replica.getPartial()) {
       return change.setUnstage(true).build();
     }
-    if (copy.features().stagesRecalls()
-        && copy.replaces(replica.getThrough())
-        && !copy.isPartial()) {
+    if (copy.rules().stagesRecalls() && copy.replaces(replica.getThrough()) && !copy.isPartial()) {
       long after = Epoch.of(staged) == Epoch.of(copy.revision()) ? staged : 0;
       Facts page = copy.pages(after, STAGE_BYTES);
       staged = page.getMore() ? page.getThrough() : 0;
@@ -38,6 +36,6 @@ final class Recall {
     if (lost.getFactsCount() > 0) {
       return change.setRecall(lost).build();
     }
-    return (copy.features().liftsEpochs() ? change.setLift(epoch) : change.setRenew(epoch)).build();
+    return (copy.rules().liftsEpochs() ? change.setLift(epoch) : change.setRenew(epoch)).build();
   }
 }

@@ -60,10 +60,10 @@ final class Supervisor {
     List<Change> changes = new ArrayList<>();
     // In mid-upgrade the log cannot hold a cell, and a new address must not wait for that.
     NodeRecord node =
-        records.policy() != null && !records.features().hasCells()
+        records.policy() != null && !records.rules().hasCells()
             ? status.getNode().toBuilder().clearCell().build()
             : status.getNode();
-    if (records.policy() == null || !records.features().knowsArchives()) {
+    if (records.policy() == null || !records.rules().knowsArchives()) {
       node = node.toBuilder().clearLacksArchive().build();
     }
     NodeRecord known = records.node(node.getName());

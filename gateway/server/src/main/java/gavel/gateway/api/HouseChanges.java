@@ -1,6 +1,6 @@
 package gavel.gateway.api;
 
-import gavel.auction.catalogue.Respellings;
+import gavel.auction.state.Spellings;
 import gavel.directory.HouseEdit;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
@@ -82,7 +82,7 @@ final class HouseChanges {
 
   /** Nothing else would show that an id with a pasted space has matched nobody. */
   static String personMeant(String id, Fields fields) {
-    if (!fields.flag("exact_id") && !Respellings.stripped(id).equals(id)) {
+    if (!fields.flag("exact_id") && !Spellings.stripped(id).equals(id)) {
       throw Problem.invalid(
           "the id has spaces or invisible marks around it; remove them, or if they are part of it, add \"exact_id\": true");
     }

@@ -1,6 +1,5 @@
 package gavel.auction.bidders;
 
-import gavel.auction.catalogue.Respellings;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
@@ -8,6 +7,7 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.OwnBids;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
+import gavel.auction.state.Spellings;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
@@ -100,8 +100,8 @@ public final class Eligibility {
     }
     String code = bidder.state.getConsignor();
     return code.isEmpty()
-        ? Respellings.unguarded(bidder.id).equals(Respellings.unguarded(consignor.strip()))
-        : Respellings.plain(code).equalsIgnoreCase(Respellings.plain(consignor.strip()));
+        ? Spellings.unguarded(bidder.id).equals(Spellings.unguarded(consignor.strip()))
+        : Spellings.plain(code).equalsIgnoreCase(Spellings.plain(consignor.strip()));
   }
 
   /**
@@ -119,9 +119,9 @@ public final class Eligibility {
     if (!workingSet.shard.features().weighsCells() || !bidder.state.getConsignor().isEmpty()) {
       return false;
     }
-    String seller = Respellings.unguarded(consignor(sale, lot).strip());
+    String seller = Spellings.unguarded(consignor(sale, lot).strip());
     return !seller.isEmpty()
-        && Respellings.plain(bidder.id).equals(Respellings.plain(seller))
+        && Spellings.plain(bidder.id).equals(Spellings.plain(seller))
         && !(SizeLimits.isId(seller) && workingSet.bidder(sale, seller).isRegistered());
   }
 

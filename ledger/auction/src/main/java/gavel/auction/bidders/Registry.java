@@ -1,21 +1,22 @@
 package gavel.auction.bidders;
 
-import gavel.auction.catalogue.CatalogueEdits;
-import gavel.auction.catalogue.Respellings;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
+import gavel.auction.state.Houses;
+import gavel.auction.state.ImportRows;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Problems;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
+import gavel.auction.state.Spellings;
 import gavel.auction.state.WorkingSet;
-import gavel.auction.view.Views;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.Register;
+import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
@@ -208,7 +209,7 @@ public final class Registry {
 
   /** Nobody could tell the two apart on a screen. Twins that exist can still be changed. */
   private void refuseTwin(Sale sale, String id, Problems problems) {
-    String bare = Respellings.stripped(id);
+    String bare = Spellings.stripped(id);
     if (workingSet.shard.features().refusesPaddedTwins()
         && !bare.equals(id)
         && find(sale, id, 0) == null
@@ -228,7 +229,7 @@ public final class Registry {
     }
     Effect change = bidder.isRegistered() ? Effect.UPDATE : Effect.CREATE;
     Effect effect = wanted.equals(present) ? Effect.NONE : change;
-    CatalogueEdits.count(effect, counts);
+    ImportRows.count(effect, counts);
     return effect;
   }
 
@@ -359,8 +360,27 @@ public final class Registry {
 
   private Result result(Sale sale, Bidder bidder, boolean created) {
     return Result.newBuilder()
-        .setRegistration(Views.registration(workingSet.houses, sale, bidder))
+        .setRegistration(registration(workingSet.houses, sale, bidder))
         .setCreated(created)
+        .build();
+  }
+
+  public static Registration registration(Houses houses, Sale sale, Bidder bidder) {
+    var state = bidder.state;
+    var registration =
+        Registration.newBuilder()
+            .setSale(sale.id)
+            .setBidder(bidder.id)
+            .setName(state.getName())
+            .setEmail(state.getEmail())
+            .setStatus(state.getStatus())
+            .setPaddle(state.getPaddle())
+            .setConsignor(state.getConsignor())
+            .setCommitted(state.getCommitted())
+            .setRegisteredAt(state.getRegisteredAt())
+            .setHouseStatus(houses.statusOf(sale, bidder));
+    long limit = bidder.limit(sale);
+    return (limit == SizeLimits.MAX_COMMITTED ? registration : registration.setLimit(limit))
         .build();
   }
 }

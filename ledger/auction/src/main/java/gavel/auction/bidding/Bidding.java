@@ -9,6 +9,7 @@ import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.OwnBids;
+import gavel.auction.state.Rfc3339;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.auction.state.SizeLimits;
@@ -18,19 +19,13 @@ import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.Refusal;
-import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides one bid, from the internet or from the room, in one step. */
 public final class Bidding {
-  private static final DateTimeFormatter RFC_3339 =
-      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
   private static final int MAX_TAKEN_BACK = 16;
 
@@ -244,7 +239,7 @@ public final class Bidding {
     if (sale.isTimed()) {
       end = Math.min(end, lot.state.getEndsAt());
     }
-    String detail = "this arrived at " + time(now) + "; the lot ended at " + time(end);
+    String detail = "this arrived at " + Rfc3339.of(now) + "; the lot ended at " + Rfc3339.of(end);
     if (lot.state.getBidsCarried()) {
       detail += ", and its bidding goes on as lot " + SizeLimits.quote(lot.state.getReofferedAs());
     }
@@ -254,7 +249,7 @@ public final class Bidding {
   Refusal.@Nullable Builder checkOpened(Sale sale) {
     long opensAt = sale.terms().getBiddingOpensAt();
     return workingSet.shard.now() < opensAt
-        ? Code.NOT_OPEN_YET.refusal("bidding opens at " + time(opensAt))
+        ? Code.NOT_OPEN_YET.refusal("bidding opens at " + Rfc3339.of(opensAt))
         : null;
   }
 
@@ -445,9 +440,5 @@ public final class Bidding {
 
   private static boolean leads(@Nullable Bidder bidder, Lot lot) {
     return bidder != null && bidder.id.equals(lot.state.getLeader());
-  }
-
-  public static String time(long millis) {
-    return RFC_3339.format(Instant.ofEpochMilli(millis));
   }
 }

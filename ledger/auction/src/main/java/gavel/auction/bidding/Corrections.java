@@ -6,7 +6,6 @@ import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.MovedGoods;
 import gavel.auction.catalogue.Revisions;
 import gavel.auction.catalogue.Turns;
-import gavel.auction.settlement.Reoffers;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
@@ -18,6 +17,7 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.OwnBids;
 import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
+import gavel.auction.state.ReofferIds;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Strikes;
@@ -199,7 +199,7 @@ public final class Corrections {
       return Code.CLOSED.refusal("since a recovery, another lot may have these goods");
     }
     String id = reoffer.getNewLot();
-    if (!id.isEmpty() && !id.equals(Reoffers.usualId(lot.id()))) {
+    if (!id.isEmpty() && !id.equals(ReofferIds.usual(lot.id()))) {
       return Code.INVALID.refusal("new_lot cannot be chosen once the lot has closed");
     }
     return checkSeen(lot, reoffer.getVersion());
@@ -360,7 +360,7 @@ public final class Corrections {
 
   private LotSpec newSpec(Sale sale, Lot lot, Reoffer reoffer) {
     var spec = views.spec(sale, lot).setEndsAt(reoffer.getEndsAt());
-    spec.setLot(reoffer.getNewLot().isEmpty() ? Reoffers.usualId(lot.id()) : reoffer.getNewLot());
+    spec.setLot(reoffer.getNewLot().isEmpty() ? ReofferIds.usual(lot.id()) : reoffer.getNewLot());
     if (reoffer.getOpening() != 0) {
       spec.setOpening(reoffer.getOpening());
     }

@@ -7,8 +7,8 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SaleViews;
 import gavel.auction.state.WorkingSet;
-import gavel.auction.view.Views;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
@@ -46,7 +46,7 @@ public final class EndOfSale {
     // Lots that this entry has made are not yet in the store.
     pass(sale, sale.changedLots.stream().map(Lot::id).toList());
     advance(sale);
-    return Result.newBuilder().setSale(Views.sale(workingSet.shard, sale)).build();
+    return Result.newBuilder().setSale(SaleViews.of(workingSet.shard, sale)).build();
   }
 
   /** Takes the next step, if the sale is being ended, and returns whether it did. */

@@ -2,10 +2,9 @@ package gavel.auction.bidding;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import gavel.auction.AuctionMachine;
-import gavel.auction.Commands;
 import gavel.auction.bidders.Consent;
 import gavel.auction.bidders.Registry;
+import gavel.auction.settlement.Reconciliation;
 import gavel.auction.state.BidRequest;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
@@ -29,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A bidder's keyed bid: the hot path. A new one reads nothing, and is appended to a log. */
 public final class OnlineBids {
+  public static final ByteString KEY_REUSED =
+      Code.KEY_REUSED.result("the key was used for another request").toByteString();
+
   public static final ByteString UNDECIDED =
       Code.OUTCOME_UNKNOWN
           .result("the lot's end may yet move; retry with the same key")
@@ -58,10 +60,10 @@ public final class OnlineBids {
       return known;
     }
     if (workingSet.shard.holdsBids(bid.house)) {
-      return outcome.whole(AuctionMachine.AWAITING_BOOKS);
+      return outcome.whole(Reconciliation.AWAITING_BOOKS);
     }
     if (isAnotherCommandsKey(sale, bidder, bid.key, place)) {
-      return outcome.whole(Commands.KEY_REUSED);
+      return outcome.whole(KEY_REUSED);
     }
     if (!SizeLimits.isAmount(bid.amount)) {
       return outcome.whole(Code.INVALID.result("amount " + SizeLimits.AMOUNT_RULE));

@@ -1,6 +1,5 @@
 package gavel.auction.catalogue;
 
-import gavel.auction.bidding.Bidding;
 import gavel.auction.settlement.Charges;
 import gavel.auction.settlement.Reconciliation;
 import gavel.auction.settlement.Reoffers;
@@ -8,9 +7,11 @@ import gavel.auction.state.Code;
 import gavel.auction.state.Editions;
 import gavel.auction.state.FirstLot;
 import gavel.auction.state.History;
+import gavel.auction.state.ImportRows;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Problems;
+import gavel.auction.state.Rfc3339;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Timers;
@@ -88,7 +89,7 @@ public final class CatalogueEdits {
               ids.add(spec.getLot()),
               command.getSameGoods(),
               problems);
-      count(effect, imported);
+      ImportRows.count(effect, imported);
       if (effect != Effect.NONE) {
         (effect == Effect.CREATE ? created : updated).add(spec);
         if (checkGroup(sale, spec, joining.getOrDefault(spec.getClosingGroup(), 0), problems)) {
@@ -140,7 +141,7 @@ public final class CatalogueEdits {
       checkNew(sale, spec, workingSet.shard.now(), problems);
       return Effect.CREATE;
     }
-    LotSpec before = ReserveCells.basis(given, row);
+    LotSpec before = ImportRows.basis(given, row);
     if (before.equals(spec) || restatesClosedLot(sale, given, spec)) {
       return Effect.NONE;
     }
@@ -177,23 +178,14 @@ public final class CatalogueEdits {
         : null;
   }
 
-  public static void count(Effect effect, Imported.Builder counts) {
-    switch (effect) {
-      case CREATE -> counts.setCreated(counts.getCreated() + 1);
-      case UPDATE -> counts.setUpdated(counts.getUpdated() + 1);
-      case NONE, UNRECOGNIZED -> counts.setUnchanged(counts.getUnchanged() + 1);
-    }
-  }
-
   public void checkNew(Sale sale, LotSpec spec, long now, Problems problems) {
     checkFields(sale, spec, problems);
     long opensAt = sale.terms().getBiddingOpensAt();
     // A mistyped date would close the lot for good.
     if (sale.isTimed() && spec.getEndsAt() != 0 && spec.getEndsAt() <= now) {
-      problems.require(false, "ends_at", "must be after " + Bidding.time(now));
+      problems.require(false, "ends_at", "must be after " + Rfc3339.of(now));
     } else if (spec.getEndsAt() > 0 && spec.getEndsAt() <= opensAt && !sale.isDraft()) {
-      problems.require(
-          false, "ends_at", "must be after bidding opens, at " + Bidding.time(opensAt));
+      problems.require(false, "ends_at", "must be after bidding opens, at " + Rfc3339.of(opensAt));
     }
   }
 
@@ -264,7 +256,7 @@ public final class CatalogueEdits {
 
   private void update(Sale sale, LotSpec spec, Command command, ImportRow row) {
     LotSpec given = workingSet.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
-    LotSpec before = ReserveCells.basis(given, row);
+    LotSpec before = ImportRows.basis(given, row);
     Lot lot = workingSet.lot(sale, spec.getLot());
     if (workingSet.shard.features().weighsCells() && row.getMergedWith().isEmpty()) {
       LotCells.beforeEdit(workingSet, sale, given, spec);
@@ -417,7 +409,7 @@ public final class CatalogueEdits {
     }
     long end = lot.state.getEndsAt();
     if (spec.getEndsAt() != before.getEndsAt() && spec.getEndsAt() < end && !sale.isDraft()) {
-      problems.conflict(Code.LOT_CONFLICT, "ends_at", "cannot move before " + Bidding.time(end));
+      problems.conflict(Code.LOT_CONFLICT, "ends_at", "cannot move before " + Rfc3339.of(end));
     }
   }
 }

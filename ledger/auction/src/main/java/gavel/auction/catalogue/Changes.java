@@ -1,5 +1,6 @@
 package gavel.auction.catalogue;
 
+import gavel.auction.state.ImportRows;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
@@ -55,7 +56,7 @@ final class Changes {
     LotSpec before = workingSet.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
     var from = workingSet.lot(sale, spec.getLot()).state.build();
     var to = new Lot(from.toBuilder());
-    to.revise(sale, ReserveCells.basis(before, row), spec);
+    to.revise(sale, ImportRows.basis(before, row), spec);
     if (workingSet.shard.features().bindsBids()) {
       add("title", text(before.getTitle()), text(spec.getTitle()));
     }

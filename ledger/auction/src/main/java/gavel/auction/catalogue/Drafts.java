@@ -5,6 +5,7 @@ import gavel.auction.state.FirstLot;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SaleViews;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
@@ -54,7 +55,7 @@ public final class Drafts {
       return booked();
     }
     remove(sale, lot, command, "");
-    return Result.newBuilder().setSale(Views.sale(workingSet.shard, sale)).build();
+    return Result.newBuilder().setSale(SaleViews.of(workingSet.shard, sale)).build();
   }
 
   public Result renumber(Sale sale, Lot lot, Command command) {

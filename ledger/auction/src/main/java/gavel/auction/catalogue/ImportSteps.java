@@ -2,8 +2,8 @@ package gavel.auction.catalogue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import gavel.auction.Answers;
 import gavel.auction.state.Code;
+import gavel.auction.state.CommandDigest;
 import gavel.auction.state.Records;
 import gavel.auction.state.SizeLimits;
 import gavel.protocol.auction.Command;
@@ -71,7 +71,7 @@ public final class ImportSteps {
    */
   public static ByteString recall(Command whole) {
     var step =
-        ImportStep.newBuilder().setDigest(Answers.digest(whole)).setNumber(Integer.MAX_VALUE);
+        ImportStep.newBuilder().setDigest(CommandDigest.of(whole)).setNumber(Integer.MAX_VALUE);
     return whole.toBuilder()
         .clearBasedOn()
         .clearReadAt()
@@ -92,7 +92,7 @@ public final class ImportSteps {
     }
     var step =
         ImportStep.newBuilder()
-            .setDigest(Answers.digest(whole))
+            .setDigest(CommandDigest.of(whole))
             .setRows(parts.stream().mapToInt(List::size).sum());
     List<ByteString> steps = new ArrayList<>();
     for (int number = 0; number <= parts.size() + 1; number++) {

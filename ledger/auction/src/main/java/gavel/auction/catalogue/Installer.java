@@ -1,6 +1,7 @@
 package gavel.auction.catalogue;
 
 import gavel.auction.bidders.Registry;
+import gavel.auction.state.Installation;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
@@ -21,7 +22,7 @@ import gavel.protocol.auction.store.ImportRow.Effect;
  * <p>Nobody can tell which rows have moved. A lot is read with its row folded in, a bid or a close
  * first moves the rows that it needs, and all else about the sale waits.
  */
-public final class Installer {
+public final class Installer implements Installation {
   private static final int PADDLES_A_STEP = 1_000;
 
   private final WorkingSet workingSet;
@@ -38,7 +39,7 @@ public final class Installer {
     bidderFiles = new BidderFiles(workingSet);
   }
 
-  /** Takes the import's next step, if one is due, and returns whether it did. */
+  @Override
   public boolean advance(Sale sale) {
     if (sale.importDue(workingSet.shard) > workingSet.shard.previousHeard(sale)) {
       return false;
@@ -99,18 +100,18 @@ public final class Installer {
     }
   }
 
-  /** Whether rows of this size are as many as one step may move. */
+  @Override
   public boolean isEnough(long bytes) {
     return bytes >= Work.STEP_BYTES && workingSet.shard.features().boundsWork();
   }
 
-  /** Installs the row of a lot that is due, or of its leader, and returns its size. */
+  @Override
   public int prepareForClose(Sale sale, String lot) {
     boolean ofLots = sale.state.getImport().getOfLots();
     return clear(sale, ofLots ? lot : workingSet.lot(sale, lot).state.getLeader(), origin(sale));
   }
 
-  /** Installs all that is left in one go. */
+  @Override
   public void finish(Sale sale) {
     while (sale.isInstalling()) {
       advance(sale);

@@ -1,12 +1,12 @@
 package gavel.auction.catalogue;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import gavel.auction.bidding.Bidding;
 import gavel.auction.catalogue.Cells.Verdict;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Problems;
+import gavel.auction.state.Rfc3339;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
@@ -379,7 +379,7 @@ final class LotCells {
       return "blank";
     }
     if (value instanceof Long figure) {
-      return field.getNumber() == ENDS_AT ? Bidding.time(figure) : sale.money(figure);
+      return field.getNumber() == ENDS_AT ? Rfc3339.of(figure) : sale.money(figure);
     }
     return '"' + Changes.excerpt(value.toString()) + '"';
   }

@@ -5,7 +5,6 @@ import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.ImportRow;
-import gavel.protocol.auction.store.ImportRowOrBuilder;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.ReserveCell;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +25,6 @@ public final class ReserveCells {
 
   ReserveCells(WorkingSet workingSet) {
     this.workingSet = workingSet;
-  }
-
-  /**
-   * The entry that a row is compared with. Only a reserve that differs from that reaches the lot,
-   * so one that must reach it regardless is taken out.
-   */
-  public static LotSpec basis(LotSpec before, ImportRowOrBuilder row) {
-    return row.getRestoresReserve() ? before.toBuilder().clearReserve().build() : before;
   }
 
   /** The reserve that a file's cell, 0 if it is empty, gives the entry. */

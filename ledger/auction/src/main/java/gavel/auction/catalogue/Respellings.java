@@ -1,5 +1,12 @@
 package gavel.auction.catalogue;
 
+import static gavel.auction.state.Spellings.DECIMAL;
+import static gavel.auction.state.Spellings.DIGITS;
+import static gavel.auction.state.Spellings.GUARD;
+import static gavel.auction.state.Spellings.trimmed;
+import static gavel.auction.state.Spellings.unguarded;
+import static gavel.auction.state.Spellings.unpadded;
+
 import com.google.protobuf.ByteString;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Problems;
@@ -15,7 +22,6 @@ import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +30,7 @@ import org.jspecify.annotations.Nullable;
  * or bidder that the sale has if the rest of it agrees, and is otherwise refused.
  */
 public final class Respellings {
-  private static final Pattern DECIMAL = Pattern.compile("(\\d+)(?:\\.(\\d*?)0*)?");
   private static final Pattern GROUPED = Pattern.compile("[1-9]\\d{0,2}\\.\\d{3}");
-  private static final Pattern DIGITS = Pattern.compile("\\d+");
-  private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![\\d.])0+(?=\\d)");
-
-  private static final String GUARD = "'";
 
   /** Excel keeps 15 digits of a number. */
   private static final int MAX_DIGITS = 15;
@@ -41,54 +42,6 @@ public final class Respellings {
 
   public Respellings(WorkingSet workingSet) {
     this.workingSet = workingSet;
-  }
-
-  /** A text without the spaces, and the invisible marks, that copying leaves around it. */
-  public static String stripped(String text) {
-    int from = 0;
-    int to = text.length();
-    while (from < to && isPadding(text.charAt(from))) {
-      from++;
-    }
-    while (from < to && isPadding(text.charAt(to - 1))) {
-      to--;
-    }
-    return text.substring(from, to);
-  }
-
-  private static boolean isPadding(char c) {
-    return c <= ' ' || Character.isSpaceChar(c) || c == '\uFEFF' || c == '\u200B';
-  }
-
-  /** An id without the zeros that lead its numbers: 7A for 007A, but 1.01 as it is. */
-  public static String unpadded(String id) {
-    return id.indexOf('0') < 0 ? id : LEADING_ZEROS.matcher(id).replaceAll("");
-  }
-
-  /** An id without the apostrophe that has a spreadsheet keep it as text. */
-  public static String unguarded(String id) {
-    return id.length() > 1 && id.startsWith(GUARD) ? id.substring(1) : id;
-  }
-
-  /**
-   * The same, and if it is a whole number, without its plus or leading zeros. Every bid may ask.
-   */
-  public static String plain(String id) {
-    String bare = unguarded(id);
-    if (!bare.startsWith("0") && !bare.startsWith("+")) {
-      return bare;
-    }
-    String digits = bare.startsWith("+") ? bare.substring(1) : bare;
-    return DIGITS.matcher(digits).matches() ? unpadded(digits) : bare;
-  }
-
-  /** An id that is a number without the zeros that end its fraction, or else the id itself. */
-  public static String trimmed(String id) {
-    Matcher number = DECIMAL.matcher(id);
-    if (!number.matches() || number.group(2) == null) {
-      return id;
-    }
-    return number.group(2).isEmpty() ? number.group(1) : number.group(1) + "." + number.group(2);
   }
 
   /** The id of the lot that a file's row is for. */

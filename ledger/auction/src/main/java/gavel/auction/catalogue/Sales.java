@@ -1,6 +1,5 @@
 package gavel.auction.catalogue;
 
-import gavel.auction.bidding.Bidding;
 import gavel.auction.settlement.Charges;
 import gavel.auction.settlement.Disputes;
 import gavel.auction.state.Bidder;
@@ -11,10 +10,11 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Money;
 import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
+import gavel.auction.state.Rfc3339;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SaleViews;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
-import gavel.auction.view.Views;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Result;
@@ -121,7 +121,7 @@ public final class Sales {
   }
 
   private Result result(Sale sale) {
-    return Result.newBuilder().setSale(Views.sale(workingSet.shard, sale)).build();
+    return Result.newBuilder().setSale(SaleViews.of(workingSet.shard, sale)).build();
   }
 
   /** A program that knows nothing of drafts must not publish one by saving its terms. */
@@ -225,7 +225,7 @@ public final class Sales {
           Code.LOT_CONFLICT,
           "ends_at",
           "of lot %s must be after bidding opens, at %s"
-              .formatted(SizeLimits.quote(sale.state.getCurrentLot()), Bidding.time(opensAt)));
+              .formatted(SizeLimits.quote(sale.state.getCurrentLot()), Rfc3339.of(opensAt)));
     }
   }
 

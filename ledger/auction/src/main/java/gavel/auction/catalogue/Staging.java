@@ -5,6 +5,7 @@ import gavel.auction.bidders.Registry;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Ends;
+import gavel.auction.state.ImportRows;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Problems;
@@ -286,7 +287,7 @@ public final class Staging {
     Import.Builder open = sale.state.getImportBuilder();
     row.setEffect(catalogue.check(sale, spec, row, first, open.getSameGoods(), problems));
     if (!row.getImplied()) {
-      CatalogueEdits.count(row.getEffect(), open.getCountsBuilder());
+      ImportRows.count(row.getEffect(), open.getCountsBuilder());
     }
     if (row.getEffect() == Effect.NONE) {
       return;

@@ -2,8 +2,6 @@ package gavel.auction.house;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import gavel.auction.OwnerCommands;
-import gavel.auction.query.EventFeed;
 import gavel.auction.state.Access;
 import gavel.auction.state.Code;
 import gavel.auction.state.Houses;
@@ -11,6 +9,7 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Strikes;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.EventFeed;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
@@ -55,7 +54,8 @@ public final class HouseDesk {
   }
 
   public static ByteString command(HouseCommand.Builder command) {
-    return OwnerCommands.command(OwnerCommand.newBuilder().setHouse(command));
+    var owner = OwnerCommand.newBuilder().setHouse(command);
+    return Command.newBuilder().setOwner(owner).build().toByteString();
   }
 
   public Map<String, Long> storedBytes() {

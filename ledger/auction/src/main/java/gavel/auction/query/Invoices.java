@@ -1,5 +1,6 @@
 package gavel.auction.query;
 
+import gavel.auction.bidders.Registry;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
@@ -9,7 +10,6 @@ import gavel.auction.state.Money;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
-import gavel.auction.view.Views;
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.Invoice;
 import gavel.protocol.auction.InvoicePage;
@@ -85,7 +85,7 @@ final class Invoices {
         Invoice.newBuilder()
             .setSale(sale.id)
             .setCurrency(sale.terms().getCurrency())
-            .setBuyer(Views.registration(workingSet.houses, sale, buyer))
+            .setBuyer(Registry.registration(workingSet.houses, sale, buyer))
             .setTotals(Amounts.getDefaultInstance());
     String[] last = {""};
     workingSet.records.scanAfter(

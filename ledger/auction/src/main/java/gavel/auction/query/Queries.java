@@ -1,6 +1,7 @@
 package gavel.auction.query;
 
 import gavel.auction.bidders.Eligibility;
+import gavel.auction.bidders.Registry;
 import gavel.auction.bidding.Outcome;
 import gavel.auction.bidding.WatchLists;
 import gavel.auction.catalogue.ImportSteps;
@@ -18,9 +19,12 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.Moves;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SaleViews;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Timeline;
 import gavel.auction.state.WorkingSet;
+import gavel.auction.view.EventFeed;
+import gavel.auction.view.Maximums;
 import gavel.auction.view.Views;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Actor.Role;
@@ -121,7 +125,7 @@ public final class Queries {
     Actor actor = query.getActor();
     boolean staff = Access.hasRole(actor, Role.VIEWER) && Access.isOfHouse(actor, sale);
     return switch (query.getKind()) {
-      case SALE -> Result.newBuilder().setSale(Views.sale(workingSet.shard, sale)).build();
+      case SALE -> Result.newBuilder().setSale(SaleViews.of(workingSet.shard, sale)).build();
       case LOT -> lot(sale, query.getLot(), staff);
       case LOTS -> lots(sale, query, lot -> Views.adjusted(views.entry(sale, lot, staff), lot));
       case RESULTS -> asStaff(sale, query, () -> atMoment(query, dated -> results(sale, dated)));
@@ -210,7 +214,7 @@ public final class Queries {
 
   /** Its view of the sale has all that a gateway needs to read a file. */
   private SaleSummary.Builder revised(Sale sale) {
-    var summary = Views.summary(workingSet.shard, sale).toBuilder();
+    var summary = SaleViews.summary(workingSet.shard, sale).toBuilder();
     summary.getSaleBuilder().setRevision(revisions.of(sale));
     return summary;
   }
@@ -318,7 +322,7 @@ public final class Queries {
   private Result registration(Sale sale, Bidder bidder) {
     return bidder.isRegistered()
         ? Result.newBuilder()
-            .setRegistration(Views.registration(workingSet.houses, sale, bidder))
+            .setRegistration(Registry.registration(workingSet.houses, sale, bidder))
             .build()
         : Code.noSuchBidder();
   }
@@ -333,7 +337,7 @@ public final class Queries {
           Bidder bidder = workingSet.bidder(sale, Records.id(id));
           String paddle = Integer.toString(bidder.state.getPaddle());
           return filter.wants(bidder)
-              ? page.add(paddle, Views.registration(workingSet.houses, sale, bidder))
+              ? page.add(paddle, Registry.registration(workingSet.houses, sale, bidder))
               : page.skip(paddle, filter.isSpent());
         });
     return Result.newBuilder()

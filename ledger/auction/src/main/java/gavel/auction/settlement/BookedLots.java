@@ -3,6 +3,7 @@ package gavel.auction.settlement;
 import gavel.auction.bidders.Registry;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
+import gavel.auction.state.ReofferIds;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.auction.state.Timers;
@@ -233,7 +234,7 @@ final class BookedLots {
     lot.state.setReofferLost(
         shard.features().guessesReoffers()
             && booking.getOutcome() == LotStatus.VOID
-            && workingSet.findLot(sale, Reoffers.usualId(lot.id())) == null);
+            && workingSet.findLot(sale, ReofferIds.usual(lot.id())) == null);
     record(booking, () -> settlements.recordClose(sale, lot, recover(sale, booking), event()));
     timers.reindex(sale);
   }

@@ -1,7 +1,7 @@
 package gavel.auction.settlement;
 
-import gavel.auction.catalogue.Installer;
 import gavel.auction.state.Code;
+import gavel.auction.state.Installation;
 import gavel.auction.state.Lot;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
@@ -30,11 +30,11 @@ public final class Comparison {
     disputes = new Disputes(workingSet);
   }
 
-  public Result booked(Settlement booking, Installer installer) {
+  public Result booked(Settlement booking, Installation installation) {
     disputeAfterSale(booking);
     List<Settlement> all = known(booking.getSale(), booking.getLot());
     if (all.isEmpty()) {
-      return reconciliation.booked(booking, installer);
+      return reconciliation.booked(booking, installation);
     }
     Settlement known =
         all.stream()
@@ -42,7 +42,7 @@ public final class Comparison {
             .findFirst()
             .orElse(all.getLast());
     String lastOffer = reoffers.chain(booking.getSale(), booking.getLot()).getLast();
-    Result result = reconciliation.booked(booking, installer);
+    Result result = reconciliation.booked(booking, installation);
     if (!result.hasRefusal() && areDifferentVoids(known, booking)) {
       result =
           Result.newBuilder()

@@ -1,7 +1,7 @@
 package gavel.auction.settlement;
 
-import gavel.auction.catalogue.Installer;
 import gavel.auction.state.Code;
+import gavel.auction.state.Installation;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotStatus;
@@ -32,9 +32,10 @@ public final class NamedReoffers {
   }
 
   /** A void whose re-offer is not known gives way only once an operator has named that. */
-  public Result booked(Settlement booking, OwnerCommand.LostReoffer reoffer, Installer installer) {
+  public Result booked(
+      Settlement booking, OwnerCommand.LostReoffer reoffer, Installation installation) {
     if (!contradictsLostVoid(booking)) {
-      return reconciliation.booked(booking, installer);
+      return reconciliation.booked(booking, installation);
     }
     String sale = booking.getSale();
     String named = reoffer.getLot();
@@ -47,7 +48,7 @@ public final class NamedReoffers {
           "the re-offer must be a lot of the sale that is not void, which %s is not"
               .formatted(named));
     }
-    Result result = reconciliation.booked(booking, installer);
+    Result result = reconciliation.booked(booking, installation);
     if (!named.isEmpty() && !result.hasRefusal()) {
       // The resend may have stopped before it, and only what is queued can be taken back.
       new Resending(workingSet, pendingSettlements).resendChain(sale, named);

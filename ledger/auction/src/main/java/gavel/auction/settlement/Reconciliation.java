@@ -1,9 +1,9 @@
 package gavel.auction.settlement;
 
 import gavel.auction.bidders.Registry;
-import gavel.auction.catalogue.Installer;
 import gavel.auction.state.Access;
 import gavel.auction.state.Code;
+import gavel.auction.state.Installation;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
@@ -88,7 +88,7 @@ public final class Reconciliation {
                 .formatted(booking.getCurrency()));
   }
 
-  public Result booked(Settlement booking, Installer installer) {
+  public Result booked(Settlement booking, Installation installation) {
     Sale sale = workingSet.findSaleToChange(booking.getSale());
     if (sale == null) {
       return shard.features().defersToBooks()
@@ -98,7 +98,7 @@ public final class Reconciliation {
     if (shard.features().defersToBooks() && !booking.getHouse().equals(sale.record().getHouse())) {
       return Code.SALE_ID_TAKEN.result("another house has a sale with this id");
     }
-    installer.finish(sale);
+    installation.finish(sale);
     Lot lot = workingSet.findLot(sale, booking.getLot());
     if (lot == null) {
       return shard.features().defersToBooks() ? keep(booking) : Code.noSuchLot(booking.getLot());

@@ -1,6 +1,9 @@
 package gavel.auction.settlement;
 
+import static gavel.auction.state.ReofferIds.SUFFIX;
+
 import gavel.auction.state.Lot;
+import gavel.auction.state.ReofferIds;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
@@ -16,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * booking has no known re-offer. Entries of format 3 took it to be the lot with the usual id.
  */
 public final class Reoffers {
-  private static final String SUFFIX = "-R";
 
   private final WorkingSet workingSet;
   private final KeptBookings kept;
@@ -24,11 +26,6 @@ public final class Reoffers {
   public Reoffers(WorkingSet workingSet) {
     this.workingSet = workingSet;
     kept = new KeptBookings(workingSet);
-  }
-
-  /** The id of a lot's re-offer, unless staff give another. */
-  public static String usualId(String lot) {
-    return lot + SUFFIX;
   }
 
   /**
@@ -51,7 +48,7 @@ public final class Reoffers {
 
   /** Whether the books have a lot with the id that this one's second offer would have had. */
   boolean hasLostSecondOffer(String sale, String id) {
-    String usual = usualId(id);
+    String usual = ReofferIds.usual(id);
     Lot next = find(sale, usual);
     return next == null
         ? SizeLimits.isId(usual) && !kept.of(sale, usual).isEmpty()
@@ -88,7 +85,7 @@ public final class Reoffers {
     if (!(lot != null && lot.state.getReofferLost()) && !isKeptVoid(sale, id)) {
       return "";
     }
-    String usual = usualId(id);
+    String usual = ReofferIds.usual(id);
     Lot next = find(sale, usual);
     boolean fits =
         next == null ? !kept.of(sale, usual).isEmpty() : next.state.getReofferOf().isEmpty();

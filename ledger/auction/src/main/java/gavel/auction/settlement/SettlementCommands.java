@@ -1,11 +1,10 @@
 package gavel.auction.settlement;
 
-import static gavel.auction.OwnerCommands.command;
-
 import com.google.protobuf.ByteString;
 import gavel.auction.OwnerCommands;
 import gavel.auction.state.AccountsAddresses;
 import gavel.protocol.auction.BooksPosition;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.OwnerCommand.HouseReceiver;
 import gavel.protocol.auction.Settlement;
@@ -69,5 +68,9 @@ public final class SettlementCommands {
   /** No webhook from before this epoch can be booked any more. */
   public static ByteString fenceShown(long epoch) {
     return command(OwnerCommand.newBuilder().setFenceShown(epoch));
+  }
+
+  private static ByteString command(OwnerCommand.Builder owner) {
+    return Command.newBuilder().setOwner(owner).build().toByteString();
   }
 }

@@ -1,6 +1,5 @@
 package gavel.auction.state;
 
-import gavel.auction.view.Views;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.Event;
@@ -61,7 +60,7 @@ public final class Editions {
         .setVersion(shard.version(sale.state.getEdition() + 1))
         .setEdition(
             Edition.newBuilder()
-                .setSale(Views.sale(shard, sale))
+                .setSale(SaleViews.of(shard, sale))
                 .addAllRevised(sale.state.getRevisedList()))
         .build();
   }

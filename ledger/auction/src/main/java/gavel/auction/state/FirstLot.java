@@ -1,6 +1,5 @@
 package gavel.auction.state;
 
-import gavel.auction.settlement.Reoffers;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.ArrayList;
@@ -78,7 +77,7 @@ public final class FirstLot {
   /** The id by which a lot takes its turn. Lot 1-R stands where 1 did, ahead of 1-A. */
   private static String place(WorkingSet workingSet, Sale sale, Lot lot) {
     while (workingSet.shard.features().keepsReofferFirst()
-        && lot.id().equals(Reoffers.usualId(lot.state.getReofferOf()))
+        && lot.id().equals(ReofferIds.usual(lot.state.getReofferOf()))
         && !lot.state.getReofferOf().isEmpty()) {
       lot = workingSet.peekLot(sale, lot.state.getReofferOf());
     }

@@ -1,6 +1,5 @@
 package gavel.auction.state;
 
-import gavel.auction.catalogue.Installer;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.Import;
@@ -165,7 +164,7 @@ public final class Sale extends Cached {
     return isInstalling() ? state.getImport().getCommittedAt() : shard.now();
   }
 
-  /** When the {@link Installer} next has work here, or {@code Long.MAX_VALUE}. */
+  /** When the {@link Installation} next has work here, or {@code Long.MAX_VALUE}. */
   public long importDue(Shard shard) {
     if (!state.hasImport()) {
       return Long.MAX_VALUE;

@@ -1,7 +1,6 @@
 package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.catalogue.Installer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -92,11 +91,14 @@ public final class Timers {
    * Handles up to {@code max} timers, closing the lots whose time was up at the previous entry.
    * That entry is committed, so no gap recorded later can give them their time back.
    *
-   * @param installer takes a step of a sale's import if one is due, which fills the batch
+   * @param installation takes a step of a sale's import if one is due, which fills the batch
    * @param longCommand likewise takes a step of a command that needs several entries
    */
   public void closeDue(
-      int max, BiConsumer<Sale, Lot> close, Installer installer, Predicate<Sale> longCommand) {
+      int max,
+      BiConsumer<Sale, Lot> close,
+      Installation installation,
+      Predicate<Sale> longCommand) {
     SaleTimes heard = shard.previousHeard();
     Keys wakes = Keys.wakes();
     List<String> sales = salesDueBy(heard, max);
@@ -110,7 +112,7 @@ public final class Timers {
           && !sale.isPaused()
           && !sale.isDraft()
           && shard.features().runsDuringImports()) {
-        sweepDuringImport(sale, cutoff, left, close, installer);
+        sweepDuringImport(sale, cutoff, left, close, installation);
       }
       if (sale.isStriking() && !sale.isPaused() && shard.features().closesDuringStrikes()) {
         sweepDuringStrike(sale, cutoff, left, close);
@@ -125,7 +127,7 @@ public final class Timers {
               ? Math.min(cutoff, sale.state.getPausedAt())
               : cutoff - sale.importWaitedMs();
       left -= held ? 1 : Math.max(1, sweep(sale, through, left, close));
-      if (installer.advance(sale) || longCommand.test(sale)) {
+      if (installation.advance(sale) || longCommand.test(sale)) {
         left = 0;
       }
       // A sale with a backlog goes to the back of the queue, so that others close on time.
@@ -180,13 +182,13 @@ public final class Timers {
 
   /** A row can move its lot's timer, so the timers are listed before any is handled. */
   private void sweepDuringImport(
-      Sale sale, long cutoff, int max, BiConsumer<Sale, Lot> close, Installer installer) {
+      Sale sale, long cutoff, int max, BiConsumer<Sale, Lot> close, Installation installation) {
     long bytes = 0;
     for (String id : firedBy(sale, cutoff, max)) {
-      if (installer.isEnough(bytes)) {
+      if (installation.isEnough(bytes)) {
         return;
       }
-      bytes += installer.prepareForClose(sale, id);
+      bytes += installation.prepareForClose(sale, id);
       Lot lot = workingSet.lot(sale, id);
       if (lot.state.getEndsAt() > cutoff) {
         refile(sale, lot);

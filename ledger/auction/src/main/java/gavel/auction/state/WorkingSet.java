@@ -1,7 +1,5 @@
 package gavel.auction.state;
 
-import gavel.auction.AuctionMachine;
-import gavel.auction.catalogue.ReserveCells;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.auction.store.ImportRow;
@@ -138,7 +136,7 @@ public final class WorkingSet {
     } else if (row.getEffect() == ImportRow.Effect.UPDATE) {
       clocks.fold(sale, lot, committed);
       LotSpec before = records.get(Keys.spec(sale.id, id), LotSpec.parser());
-      lot.revise(sale, ReserveCells.basis(before, row), row.getLot());
+      lot.revise(sale, ImportRows.basis(before, row), row.getLot());
     }
     return lot;
   }
@@ -228,7 +226,7 @@ public final class WorkingSet {
   }
 
   /** Writes what the entry changed, and returns the news for the listener. */
-  public List<Runnable> save(AuctionMachine.Listener listener) {
+  public List<Runnable> save(SaleListener listener) {
     List<Runnable> news = new ArrayList<>();
     for (Sale sale : salesInEntry) {
       Ends.noteChangedLots(shard, sale);
@@ -261,7 +259,7 @@ public final class WorkingSet {
     cache.trim();
   }
 
-  private void saveLots(Sale sale, AuctionMachine.Listener listener, List<Runnable> news) {
+  private void saveLots(Sale sale, SaleListener listener, List<Runnable> news) {
     boolean currentChanged = sale.state.getTurn() != sale.saved.getTurn();
     for (Lot lot : sale.changedLots) {
       LotRecord record = lot.record();

@@ -2,15 +2,10 @@ package gavel.auction.view;
 
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.settlement.Settlements;
-import gavel.auction.state.Bidder;
 import gavel.auction.state.Editions;
-import gavel.auction.state.Houses;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
-import gavel.auction.state.Money;
 import gavel.auction.state.Sale;
-import gavel.auction.state.Shard;
-import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Strikes;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Adjustment;
@@ -18,11 +13,7 @@ import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
-import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.Result;
-import gavel.protocol.auction.SaleSummary;
-import gavel.protocol.auction.SaleTerms;
-import gavel.protocol.auction.SaleView;
 import org.jspecify.annotations.Nullable;
 
 /** Records as callers see them. A secret is in a view only if it is put there by name. */
@@ -162,72 +153,5 @@ public final class Views {
 
   public Result forStaff(Sale sale, Lot lot) {
     return Result.newBuilder().setLot(entry(sale, lot, true)).build();
-  }
-
-  public static SaleView sale(Shard shard, Sale sale) {
-    var state = sale.state;
-    long lots = Math.max(state.getLots(), state.getImport().getLotsAfter());
-    return SaleView.newBuilder()
-        .setSale(sale.id)
-        .setHouse(sale.record().getHouse())
-        .setTerms(terms(shard, sale))
-        .setMinorDigits(Money.minorDigits(sale.terms().getCurrency()))
-        .setPaused(sale.isPaused())
-        .setPausedAt(state.getPausedAt())
-        .setCurrentLot(state.getCurrentLot())
-        .setLots(lots)
-        .setOpenLots(lots - sale.closedLots())
-        .setCreatedAt(sale.record().getCreatedAt())
-        .setEdition(
-            shard.features().outranksLostCounts()
-                ? shard.version(state.getEdition())
-                : state.getEdition())
-        .build();
-  }
-
-  private static SaleTerms terms(Shard shard, Sale sale) {
-    SaleTerms terms = sale.terms();
-    return shard.features().showsVisibility()
-        ? terms.toBuilder().setVisibility(terms.getVisibility()).build()
-        : terms;
-  }
-
-  public static SaleSummary summary(Shard shard, Sale sale) {
-    var state = sale.state;
-    var summary =
-        SaleSummary.newBuilder()
-            .setSale(
-                sale(shard, sale).toBuilder()
-                    .setKeepsReadings(shard.features().keepsReadings())
-                    .setWeighsCells(shard.features().weighsCells()))
-            .setSold(state.getSold())
-            .setPassed(state.getPassed())
-            .setWithdrawn(state.getWithdrawn())
-            .setVoided(state.getVoided())
-            .setCancelled(state.getCancelled())
-            .setUnsettled(state.getUnsettled())
-            .setBidders(state.getBidders())
-            .setPendingBidders(state.getPendingBidders())
-            .setApprovedBidders(state.getApprovedBidders());
-    return (state.getTotalsOverflowed() ? summary : summary.setTotals(state.getTotals())).build();
-  }
-
-  public static Registration registration(Houses houses, Sale sale, Bidder bidder) {
-    var state = bidder.state;
-    var registration =
-        Registration.newBuilder()
-            .setSale(sale.id)
-            .setBidder(bidder.id)
-            .setName(state.getName())
-            .setEmail(state.getEmail())
-            .setStatus(state.getStatus())
-            .setPaddle(state.getPaddle())
-            .setConsignor(state.getConsignor())
-            .setCommitted(state.getCommitted())
-            .setRegisteredAt(state.getRegisteredAt())
-            .setHouseStatus(houses.statusOf(sale, bidder));
-    long limit = bidder.limit(sale);
-    return (limit == SizeLimits.MAX_COMMITTED ? registration : registration.setLimit(limit))
-        .build();
   }
 }

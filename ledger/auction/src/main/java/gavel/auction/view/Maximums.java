@@ -1,4 +1,4 @@
-package gavel.auction.query;
+package gavel.auction.view;
 
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
@@ -16,15 +16,15 @@ import gavel.protocol.auction.Result;
 import java.util.Objects;
 
 /** Keeps bidders' maximums from viewers for as long as someone could bid against them. */
-final class Maximums {
+public final class Maximums {
   private final WorkingSet workingSet;
 
-  Maximums(WorkingSet workingSet) {
+  public Maximums(WorkingSet workingSet) {
     this.workingSet = workingSet;
   }
 
   /** A query's answer, as its asker may see it. */
-  Result withhold(Sale sale, Query query, Result answer) {
+  public Result withhold(Sale sale, Query query, Result answer) {
     if (query.getActor().getRole() != Role.VIEWER) {
       return answer;
     }
@@ -55,7 +55,7 @@ final class Maximums {
   }
 
   /** The same for a feed, which has withheld the maximums themselves. */
-  Result withholdLimits(Query query, Result answer) {
+  public Result withholdLimits(Query query, Result answer) {
     if (query.getActor().getRole() != Role.VIEWER || !answer.hasFeed()) {
       return answer;
     }

@@ -1,4 +1,4 @@
-package gavel.auction.query;
+package gavel.auction.view;
 
 import gavel.auction.state.Access;
 import gavel.auction.state.Code;
@@ -46,7 +46,7 @@ public final class EventFeed {
     maximums = new Maximums(workingSet);
   }
 
-  Result answer(Query query) {
+  public Result answer(Query query) {
     Sale sale = null;
     if (query.getKind() == Query.Kind.EVENTS) {
       sale = workingSet.findSale(query.getSale());
