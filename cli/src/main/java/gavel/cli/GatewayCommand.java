@@ -1,13 +1,13 @@
 package gavel.cli;
 
-import gavel.gateway.Balancer;
-import gavel.gateway.Capacity;
 import gavel.gateway.CertificateFiles;
 import gavel.gateway.Gateway;
-import gavel.gateway.GatewayConfig;
-import gavel.gateway.Limits;
 import gavel.gateway.SessionTickets;
+import gavel.gateway.admission.Capacity;
+import gavel.gateway.admission.Limits;
 import gavel.gateway.auth.IdentityProvider;
+import gavel.gateway.config.Balancer;
+import gavel.gateway.config.GatewayConfig;
 import gavel.ports.Deadlines;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;

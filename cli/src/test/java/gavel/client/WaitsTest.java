@@ -3,7 +3,7 @@ package gavel.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.gateway.Limits;
+import gavel.gateway.admission.Limits;
 import gavel.ports.Deadlines;
 import java.io.IOException;
 import java.time.Duration;

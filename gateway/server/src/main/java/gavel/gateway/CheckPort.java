@@ -1,8 +1,9 @@
 package gavel.gateway;
 
+import gavel.gateway.admission.ConnectionErrors;
+import gavel.gateway.admission.SocketLimit;
 import gavel.gateway.api.Api;
 import gavel.gateway.json.Problem;
-import gavel.gateway.stream.ConnectionErrors;
 import gavel.transport.HttpHeads;
 import gavel.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;

@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import gavel.gateway.admission.Places;
 import gavel.ports.Deadlines;
 import io.netty.channel.Channel;
 import java.util.concurrent.Future;

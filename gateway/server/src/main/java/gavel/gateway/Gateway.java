@@ -1,12 +1,24 @@
 package gavel.gateway;
 
+import gavel.gateway.admission.AcceptBatches;
+import gavel.gateway.admission.BidRates;
+import gavel.gateway.admission.BodyRoom;
+import gavel.gateway.admission.Capacity;
+import gavel.gateway.admission.Client;
+import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.InputScheduler;
+import gavel.gateway.admission.Limits;
+import gavel.gateway.admission.Newcomer;
+import gavel.gateway.admission.Places;
+import gavel.gateway.admission.RollCall;
+import gavel.gateway.admission.SocketLimit;
 import gavel.gateway.api.Api;
 import gavel.gateway.auth.IdsCheck;
 import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.auth.Tokens;
-import gavel.gateway.input.Turnstile;
+import gavel.gateway.config.Balancer;
+import gavel.gateway.config.GatewayConfig;
 import gavel.gateway.stream.Abreast;
-import gavel.gateway.stream.BidRates;
 import gavel.gateway.stream.Streams;
 import gavel.ports.Deadlines;
 import gavel.ports.Link;
@@ -119,16 +131,16 @@ public final class Gateway implements AutoCloseable {
                         config.ledgers(),
                         id,
                         Cell.named(config.cell()));
-                var turnstile =
-                    new Turnstile(timing.forInput(loop), router.intake(), timing::ofSocket);
-                turnstile.shutWhile(tokens.revocations()::isInDoubt);
-                turnstile.fullWhile(places::isTrulyFull);
+                var scheduler =
+                    new InputScheduler(timing.forInput(loop), router.intake(), timing::ofSocket);
+                scheduler.shutWhile(tokens.revocations()::isInDoubt);
+                scheduler.fullWhile(places::isTrulyFull);
                 router.setStarting(true);
                 var streams =
                     new Streams(
                         timing.forStreams(loop),
                         router,
-                        turnstile,
+                        scheduler,
                         tokens,
                         bidRates,
                         limits,
@@ -139,7 +151,7 @@ public final class Gateway implements AutoCloseable {
                     limits,
                     memory,
                     bodyRoom,
-                    turnstile,
+                    scheduler,
                     api.lane(router, requests),
                     streams,
                     metrics,
@@ -163,14 +175,14 @@ public final class Gateway implements AutoCloseable {
     // An owner waits only for lanes that hold its lease, so no bid is read before they do.
     tellLanes(router -> router.setStarting(false));
     awaitLanes(router -> !router.leases().areAllHeld(), timing.longestLinking());
-    var admissions = new Admissions(tls != null, System::nanoTime);
-    listener = listen(bootstrap(admissions), config.listen());
+    var accepting = new AcceptBatches(tls != null, System::nanoTime);
+    listener = listen(bootstrap(accepting), config.listen());
     if (balancer.checks() != null) {
       listen(CheckPort.bootstrap(loops, lanes, wayIn), balancer.checks());
     }
     address = (InetSocketAddress) listener.localAddress();
     lanes.forEach(
-        (executor, lane) -> executor.submit(() -> open(lane, admissions)).awaitUninterruptibly());
+        (executor, lane) -> executor.submit(() -> open(lane, accepting)).awaitUninterruptibly());
     wayIn.watch();
     Offers.start(lanes.values().iterator().next().api(), wayIn, connections::get, this::offer);
   }
@@ -203,15 +215,15 @@ public final class Gateway implements AutoCloseable {
   }
 
   /** Tells the lane's intake the way by which input comes. */
-  private void open(Lane lane, Admissions admissions) {
-    Consumer<Runnable> whenRead = lane.turnstile()::afterReading;
+  private void open(Lane lane, AcceptBatches accepting) {
+    Consumer<Runnable> whenRead = lane.scheduler()::afterReading;
     Loop door = new NettyLoop(listener.eventLoop());
     Loop loop = lane.api().loop();
     Consumer<Runnable> whenAcceptedAndRead =
         task ->
             door.execute(
                 () ->
-                    admissions.whenAccepted(door, () -> loop.execute(() -> whenRead.accept(task))));
+                    accepting.whenAccepted(door, () -> loop.execute(() -> whenRead.accept(task))));
     lane.api().router().intake().readsWith(whenRead);
     // With TLS, nobody can send a bid before they have been accepted.
     if (tls == null) {
@@ -316,18 +328,18 @@ public final class Gateway implements AutoCloseable {
     api.close();
   }
 
-  private ServerBootstrap bootstrap(Admissions admissions) {
+  private ServerBootstrap bootstrap(AcceptBatches accepting) {
     return new ServerBootstrap()
         .group(loops)
         .channelFactory(Sockets.servers(loops))
         .option(ChannelOption.SO_REUSEADDR, true)
-        .option(ChannelOption.SO_BACKLOG, Admissions.BACKLOG)
+        .option(ChannelOption.SO_BACKLOG, AcceptBatches.BACKLOG)
         .handler(
             new ChannelInitializer<ServerChannel>() {
               @Override
               protected void initChannel(ServerChannel door) {
                 door.pipeline().addLast(new SocketLimit(Capacity.MACHINE.sockets()));
-                door.pipeline().addLast(admissions);
+                door.pipeline().addLast(accepting);
               }
             })
         .childOption(ChannelOption.AUTO_READ, tls == null)
@@ -359,7 +371,7 @@ public final class Gateway implements AutoCloseable {
     if (tls == null) {
       admit(lane, channel);
     } else {
-      channel.pipeline().addLast(new Newcomer(lane.turnstile(), () -> admit(lane, channel)));
+      channel.pipeline().addLast(new Newcomer(lane.scheduler(), () -> admit(lane, channel)));
     }
   }
 

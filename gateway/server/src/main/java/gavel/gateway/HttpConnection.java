@@ -3,12 +3,16 @@ package gavel.gateway;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import gavel.auction.state.BidRequest;
+import gavel.gateway.admission.Client;
+import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.ConnectionErrors;
+import gavel.gateway.admission.Inlet;
+import gavel.gateway.admission.InputScheduler.Rank;
+import gavel.gateway.admission.Places;
+import gavel.gateway.admission.ServerHello;
 import gavel.gateway.api.Api;
 import gavel.gateway.auth.Caller;
-import gavel.gateway.input.Inlet;
-import gavel.gateway.input.Turnstile.Rank;
 import gavel.gateway.json.Problem;
-import gavel.gateway.stream.ConnectionErrors;
 import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -106,7 +110,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     this.channel = channel;
     held = new HeldBody(lane, channel);
     memory = new RequestMemory(lane.memory);
-    inlet = new Inlet(lane.turnstile(), this);
+    inlet = new Inlet(lane.scheduler(), this);
     timer = new CloseTimer(lane, channel, place, () -> inlet.isBehind() && !closing);
     overtaking = new Overtaking(lane.api(), early);
     shortcut = new BidShortcut(this, lane.plainPosts);
@@ -317,7 +321,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private void begin(HttpRequest request) {
     current = request;
     firstPost = false;
-    Entrance.require(place, request, channel, lane.api().tokens());
+    lane.entrance.require(place, request, channel);
     lane.api().requireFit(request, HttpUtil.getContentLength(request, 0L));
     head = request;
     body = Unpooled.buffer(0);
@@ -355,6 +359,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     channel.config().setAllowHalfClosure(outlivesHalfClose);
     answering = true;
     timer.cancel();
+  }
+
+  static boolean isSmallBid(HttpRequest request) {
+    return Api.isBid(request) && HttpUtil.getContentLength(request, 0L) <= SMALL_BYTES;
   }
 
   static boolean keepsAlive(HttpRequest request) {

@@ -2,17 +2,24 @@ package gavel.gateway;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.state.BidRequest;
+import gavel.gateway.admission.BodyRoom;
+import gavel.gateway.admission.Client;
+import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.Entrance;
+import gavel.gateway.admission.InputScheduler;
+import gavel.gateway.admission.Limits;
+import gavel.gateway.admission.Places;
+import gavel.gateway.admission.RequestRates;
+import gavel.gateway.admission.TokenBucket;
 import gavel.gateway.api.Api;
 import gavel.gateway.api.PlainPosts;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Role;
-import gavel.gateway.input.Turnstile;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.RenderedAnswer;
 import gavel.gateway.stream.Reads;
 import gavel.gateway.stream.Streams;
-import gavel.gateway.stream.TokenBucket;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
 import io.netty.channel.Channel;
@@ -39,6 +46,7 @@ final class Lane {
 
   final PlainPosts plainPosts = new PlainPosts();
   final ClientMemory memory;
+  final Entrance entrance;
 
   private final Limits limits;
   private final BodyRoom bodyRoom;
@@ -47,7 +55,7 @@ final class Lane {
   private final Metrics metrics;
   private final WayIn wayIn;
   private final RequestRates rates;
-  private final Turnstile turnstile;
+  private final InputScheduler scheduler;
   private final Set<HttpConnection> connections = new HashSet<>();
   private final SequencedMap<HeldBody, Long> sendingSince = new LinkedHashMap<>();
   private boolean stopping;
@@ -56,7 +64,7 @@ final class Lane {
       Limits limits,
       ClientMemory memory,
       BodyRoom bodyRoom,
-      Turnstile turnstile,
+      InputScheduler scheduler,
       Api.Lane api,
       Streams streams,
       Metrics metrics,
@@ -67,8 +75,10 @@ final class Lane {
     this.api = api;
     this.streams = streams;
     this.metrics = metrics;
-    this.turnstile = turnstile;
+    this.scheduler = scheduler;
     this.wayIn = wayIn;
+    entrance =
+        new Entrance(api.tokens(), Streams.PATH, Api::isForAPage, HttpConnection::isSmallBid);
     wayIn.add(api);
     streams.onBidder(peer -> wayIn.visitedFrom(peer, () -> true));
     rates = new RequestRates(limits.requestsPerSecond());
@@ -89,8 +99,8 @@ final class Lane {
     return streams.offer();
   }
 
-  Turnstile turnstile() {
-    return turnstile;
+  InputScheduler scheduler() {
+    return scheduler;
   }
 
   Limits limits() {

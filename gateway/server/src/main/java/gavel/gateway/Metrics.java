@@ -6,7 +6,7 @@ import gavel.gateway.api.Api;
 import gavel.gateway.api.ProblemResponse;
 import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.json.Problem;
-import gavel.gateway.stream.AnswerTimes;
+import gavel.gateway.metrics.AnswerTimes;
 import gavel.gateway.stream.StreamMetrics;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;

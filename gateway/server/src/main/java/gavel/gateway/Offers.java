@@ -1,6 +1,7 @@
 package gavel.gateway;
 
 import gavel.gateway.api.Api;
+import gavel.gateway.config.GatewayConfig;
 import gavel.protocol.directory.GatewayOffer;
 import gavel.routing.Router;
 import java.util.function.IntSupplier;

@@ -1,5 +1,7 @@
 package gavel.gateway;
 
+import gavel.gateway.admission.Client;
+import gavel.gateway.config.Balancer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import gavel.gateway.admission.ClientMemory;
 import gavel.transport.HttpHeads;
 import io.netty.handler.codec.http.HttpRequest;
 import org.jspecify.annotations.Nullable;

@@ -29,7 +29,7 @@ interface Timing {
     return lane;
   }
 
-  /** A lane as its turnstile sees it. */
+  /** A lane as its scheduler sees it. */
   default Loop forInput(NettyLoop lane) {
     return lane;
   }

@@ -1,6 +1,7 @@
 package gavel.gateway;
 
 import gavel.gateway.api.Api;
+import gavel.gateway.config.Balancer;
 import gavel.ports.Loop;
 import gavel.routing.Router;
 import java.net.InetSocketAddress;

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.gateway.admission.Limits;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;

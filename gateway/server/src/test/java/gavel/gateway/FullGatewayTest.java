@@ -11,6 +11,8 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import gavel.gateway.admission.Limits;
+import gavel.gateway.admission.RollCall;
 import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
 import java.io.BufferedReader;

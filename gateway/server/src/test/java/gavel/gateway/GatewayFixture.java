@@ -3,9 +3,12 @@ package gavel.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.admission.Limits;
 import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.config.Balancer;
+import gavel.gateway.config.GatewayConfig;
 import io.netty.handler.ssl.SslContext;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;

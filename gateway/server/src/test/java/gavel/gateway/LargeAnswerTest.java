@@ -3,6 +3,7 @@ package gavel.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.admission.Limits;
 import gavel.gateway.auth.Role;
 import gavel.protocol.auction.Result;
 import java.io.IOException;

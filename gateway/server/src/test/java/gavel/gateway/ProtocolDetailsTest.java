@@ -4,6 +4,7 @@ import static gavel.gateway.ScriptedOwner.lot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.admission.Limits;
 import gavel.gateway.auth.Role;
 import java.io.IOException;
 import java.net.Socket;

@@ -3,8 +3,11 @@ package gavel.gateway;
 import static gavel.gateway.GatewayFixture.TOKENS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.admission.Client;
+import gavel.gateway.admission.RequestRates;
+import gavel.gateway.admission.TokenBucket;
 import gavel.gateway.auth.Role;
-import gavel.gateway.stream.TokenBucket;
+import gavel.gateway.config.Balancer;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.net.InetAddress;

@@ -2,6 +2,7 @@ package gavel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.admission.ServerHello;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;

@@ -4,6 +4,7 @@ import static gavel.gateway.ScriptedOwner.lot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.gateway.admission.Limits;
 import gavel.gateway.auth.Role;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Receipt;

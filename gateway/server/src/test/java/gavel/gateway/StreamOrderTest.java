@@ -3,6 +3,7 @@ package gavel.gateway;
 import static gavel.gateway.ScriptedOwner.lot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.admission.Limits;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
+import gavel.gateway.config.Balancer;
 import gavel.protocol.wire.GatewayHeartbeat;
 import java.io.IOException;
 import java.net.InetAddress;

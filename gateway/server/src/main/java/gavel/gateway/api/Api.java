@@ -1,15 +1,15 @@
 package gavel.gateway.api;
 
-import gavel.gateway.ClientMemory;
-import gavel.gateway.GatewayConfig;
+import gavel.gateway.admission.BidRates;
+import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.config.GatewayConfig;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.RenderedAnswer;
-import gavel.gateway.stream.BidRates;
 import gavel.ports.Loop;
 import gavel.routing.Intake;
 import gavel.routing.Router;

@@ -1,6 +1,6 @@
 package gavel.gateway.api;
 
-import gavel.gateway.GatewayConfig;
+import gavel.gateway.config.GatewayConfig;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.JsonWriter;
 import gavel.gateway.json.Problem;

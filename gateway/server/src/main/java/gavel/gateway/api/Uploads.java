@@ -1,6 +1,6 @@
 package gavel.gateway.api;
 
-import gavel.gateway.ClientMemory;
+import gavel.gateway.admission.ClientMemory;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -1,5 +1,6 @@
 package gavel.gateway.stream;
 
+import gavel.gateway.admission.TokenBucket;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

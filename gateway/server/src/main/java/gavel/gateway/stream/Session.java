@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.state.BidRequest;
+import gavel.gateway.admission.TokenBucket;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.Role;

@@ -1,10 +1,12 @@
 package gavel.gateway.stream;
 
 import gavel.auction.state.BidRequest;
-import gavel.gateway.ClientMemory;
-import gavel.gateway.Places;
-import gavel.gateway.input.Inlet;
-import gavel.gateway.input.Turnstile.Rank;
+import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.ConnectionErrors;
+import gavel.gateway.admission.Inlet;
+import gavel.gateway.admission.InputScheduler.Rank;
+import gavel.gateway.admission.Places;
+import gavel.gateway.admission.TokenBucket;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Sweeper.Turn;
 import gavel.ports.Deadlines;

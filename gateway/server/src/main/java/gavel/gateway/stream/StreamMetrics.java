@@ -1,6 +1,7 @@
 package gavel.gateway.stream;
 
 import gavel.gateway.json.Problem;
+import gavel.gateway.metrics.AnswerTimes;
 import gavel.routing.Failure;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;

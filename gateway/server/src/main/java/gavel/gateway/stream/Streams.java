@@ -1,13 +1,15 @@
 package gavel.gateway.stream;
 
-import gavel.gateway.ClientMemory;
-import gavel.gateway.Limits;
-import gavel.gateway.Places;
-import gavel.gateway.RollCall;
+import gavel.gateway.admission.BidRates;
+import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.Limits;
+import gavel.gateway.admission.OwedRetries;
+import gavel.gateway.admission.Places;
+import gavel.gateway.admission.Pressure;
+import gavel.gateway.admission.RollCall;
 import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Tokens;
-import gavel.gateway.input.Pressure;
 import gavel.gateway.json.PlainBids;
 import gavel.gateway.json.Problem;
 import gavel.ports.Deadlines;

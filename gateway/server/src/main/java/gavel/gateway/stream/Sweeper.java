@@ -1,6 +1,6 @@
 package gavel.gateway.stream;
 
-import gavel.gateway.input.Pressure;
+import gavel.gateway.admission.Pressure;
 import gavel.ports.Loop;
 import java.util.ArrayDeque;
 

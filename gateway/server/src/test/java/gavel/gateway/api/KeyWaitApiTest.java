@@ -12,7 +12,7 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import gavel.gateway.Limits;
+import gavel.gateway.admission.Limits;
 import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;

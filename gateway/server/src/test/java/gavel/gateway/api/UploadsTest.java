@@ -2,7 +2,7 @@ package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.gateway.ClientMemory;
+import gavel.gateway.admission.ClientMemory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

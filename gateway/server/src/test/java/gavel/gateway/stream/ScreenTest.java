@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import gavel.gateway.ClientMemory;
-import gavel.gateway.Limits;
+import gavel.gateway.admission.BidRates;
+import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.Limits;
+import gavel.gateway.admission.Pressure;
 import gavel.gateway.auth.Tokens;
-import gavel.gateway.input.Pressure;
 import gavel.gateway.json.Fields;
 import gavel.gateway.stream.Sweeper.Turn;
 import gavel.ports.Link;

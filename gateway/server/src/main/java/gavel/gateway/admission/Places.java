@@ -1,0 +1,280 @@
+package gavel.gateway.admission;
+
+import gavel.gateway.auth.Caller;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's room for connections, shared by its lanes. Anyone may take a free place. When none is
+ * left, a stream that missed a {@link RollCall} gives its place up. Failing that, whoever holds
+ * most gives their oldest up to a client who holds fewer. Their newest may be about to show a
+ * token.
+ *
+ * <p>A stream that gets no place is served as a guest until the end of the next roll call.
+ * Meanwhile it may sign in, and so outrank a stranger.
+ */
+public final class Places {
+  /** A person's first places count for nothing, so that they outrank any stranger's. */
+  static final int ASSURED = 16;
+
+  private static final int FEWEST_GUESTS = 8;
+
+  /** Once a roll call has left guests without a place, there is one for so many places. */
+  private static final int PLACES_A_GUEST = 64;
+
+  private final Map<Client, Holder> holders = new HashMap<>();
+  private final TreeSet<Holder> greediestLast =
+      new TreeSet<>(Comparator.comparingInt(Holder::excess).thenComparingLong(it -> it.serial));
+  private final Set<Place> unanswered = new HashSet<>();
+  private final SequencedSet<Place> absent = new LinkedHashSet<>();
+
+  /** As whom each would take a place. The one that came first is first. */
+  private final Map<Place, Client> guests = new LinkedHashMap<>();
+
+  private final int limit;
+  private volatile Runnable onFull = () -> {};
+
+  /** The guests who were there when the roll call began. */
+  private List<Place> due = List.of();
+
+  private volatile boolean trulyFull;
+  private int free;
+  private long serials;
+
+  public Places(int limit) {
+    this.limit = limit;
+    free = limit;
+  }
+
+  /** Sets what runs, on any lane, when a client finds no place. */
+  public void onFull(Runnable task) {
+    onFull = task;
+  }
+
+  synchronized void beginRollCall() {
+    due = List.copyOf(guests.keySet());
+  }
+
+  /**
+   * Gives the guests the places of the absent, and closes those who have had their chance. Returns
+   * whether any stream was absent.
+   */
+  boolean endRollCall() {
+    boolean anyAbsent;
+    List<Place> closing = new ArrayList<>();
+    synchronized (this) {
+      anyAbsent = absent.addAll(unanswered);
+      unanswered.clear();
+      new LinkedHashMap<>(guests).forEach((guest, client) -> guest.seat(client, closing));
+      List<Place> unseated = due.stream().filter(guests::containsKey).toList();
+      unseated.forEach(Place::leave);
+      closing.addAll(unseated);
+      trulyFull = !unseated.isEmpty();
+      due = List.of();
+    }
+    closing.forEach(place -> place.close.run());
+    return anyAbsent;
+  }
+
+  /** Whether the last roll call left guests without a place. */
+  public boolean isTrulyFull() {
+    return trulyFull;
+  }
+
+  synchronized void noLongerFull() {
+    trulyFull = false;
+  }
+
+  /** {@code close} may be run by any lane, if the place has to be given up. */
+  public synchronized Place enter(Client client, Runnable close) {
+    var place = new Place(close);
+    if (free > 0) {
+      place.take(client);
+    }
+    return place;
+  }
+
+  private static int excess(Client client, int held) {
+    return client instanceof Client.Person ? held - ASSURED : held;
+  }
+
+  private static final class Holder {
+    final Client client;
+    final long serial;
+    final SequencedSet<Place> places = new LinkedHashSet<>();
+
+    Holder(Client client, long serial) {
+      this.client = client;
+      this.serial = serial;
+    }
+
+    int excess() {
+      return Places.excess(client, places.size());
+    }
+  }
+
+  /** One connection's place, which it may not have got. */
+  public final class Place {
+    private final Runnable close;
+    private volatile @Nullable Holder holder;
+    private volatile boolean doubted;
+    private boolean left;
+
+    private Place(Runnable close) {
+      this.close = close;
+    }
+
+    public boolean isHeld() {
+      return holder != null;
+    }
+
+    /** Whom it counts against. All that are not held count as one. */
+    public Object sender() {
+      Holder now = holder;
+      return now == null ? Places.this : now.client;
+    }
+
+    /** Whether it is held, and is known to be a person's. */
+    public boolean isPersonal() {
+      Holder now = holder;
+      return now != null && now.client instanceof Client.Person;
+    }
+
+    public void signedIn(Caller caller) {
+      Client client = Client.of(caller);
+      countAgainst(client);
+      if (!isHeld()) {
+        synchronized (Places.this) {
+          guests.replace(this, client);
+        }
+        claim(client);
+      }
+    }
+
+    /** Its stream is being pinged in a roll call. */
+    public void asked() {
+      synchronized (Places.this) {
+        if (isHeld()) {
+          doubted = true;
+          unanswered.add(this);
+        }
+      }
+    }
+
+    /** Its stream has sent something. */
+    public void heard() {
+      if (doubted) {
+        synchronized (Places.this) {
+          doubted = false;
+          unanswered.remove(this);
+          absent.remove(this);
+        }
+      }
+    }
+
+    /** Asked by a stream that has no place. False if there are too many guests already. */
+    boolean becomeGuest(Client client) {
+      synchronized (Places.this) {
+        if (guests.size() >= Math.max(FEWEST_GUESTS, trulyFull ? limit / PLACES_A_GUEST : limit)) {
+          return false;
+        }
+        guests.put(this, client);
+      }
+      onFull.run();
+      return true;
+    }
+
+    /** Notes whose a place is, if it is held. */
+    public void countAgainst(Client client) {
+      Holder now = holder;
+      if (now == null || now.client.equals(client)) {
+        return;
+      }
+      synchronized (Places.this) {
+        if (isHeld()) {
+          vacate();
+          take(client);
+        }
+      }
+    }
+
+    /** Gets a place that it lacks, if one is free or another client must give one up. */
+    void claim(Client client) {
+      List<Place> ousted = new ArrayList<>(1);
+      synchronized (Places.this) {
+        seat(client, ousted);
+      }
+      ousted.forEach(place -> place.close.run());
+      if (!isHeld()) {
+        onFull.run();
+      }
+    }
+
+    private void seat(Client client, List<Place> ousted) {
+      if (isHeld() || left) {
+        return;
+      }
+      Place yielding = free > 0 ? null : absent.isEmpty() ? yieldingTo(client) : absent.getFirst();
+      if (yielding != null) {
+        yielding.leave();
+        ousted.add(yielding);
+      }
+      if (free > 0) {
+        guests.remove(this);
+        take(client);
+      }
+    }
+
+    /** The loser is left with no fewer than the winner, so it cannot win the place back. */
+    private @Nullable Place yieldingTo(Client client) {
+      Holder own = holders.get(client);
+      int wanted = excess(client, own == null ? 1 : own.places.size() + 1);
+      Holder most = greediestLast.isEmpty() ? null : greediestLast.last();
+      return most != null && most.excess() > Math.max(0, wanted) ? most.places.getFirst() : null;
+    }
+
+    public void leave() {
+      synchronized (Places.this) {
+        left = true;
+        guests.remove(this);
+        heard();
+        vacate();
+      }
+    }
+
+    private void take(Client client) {
+      Holder next = holders.computeIfAbsent(client, _ -> new Holder(client, serials++));
+      greediestLast.remove(next);
+      next.places.add(this);
+      greediestLast.add(next);
+      holder = next;
+      free--;
+    }
+
+    private void vacate() {
+      Holder last = holder;
+      if (last == null) {
+        return;
+      }
+      greediestLast.remove(last);
+      last.places.remove(this);
+      if (last.places.isEmpty()) {
+        holders.remove(last.client);
+      } else {
+        greediestLast.add(last);
+      }
+      holder = null;
+      free++;
+    }
+  }
+}

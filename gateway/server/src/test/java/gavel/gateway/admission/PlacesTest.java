@@ -1,0 +1,139 @@
+package gavel.gateway.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PlacesTest {
+  private static final int LIMIT = 100;
+  private static final Client CROWD = new Client.Network(1);
+  private static final Client ANN = new Client.Person("h", "ann", false);
+
+  private final Places places = new Places(LIMIT);
+  private final List<Client> closed = new ArrayList<>();
+
+  /** How many of so many new connections get a place. */
+  private int connect(Client client, int times) {
+    int held = 0;
+    for (int i = 0; i < times; i++) {
+      Places.Place place = places.enter(client, () -> closed.add(client));
+      place.claim(client);
+      held += place.isHeld() ? 1 : 0;
+    }
+    return held;
+  }
+
+  @Test
+  void oneAddressGivesWayUntilAnotherHasAsMany() {
+    assertThat(connect(CROWD, 2 * LIMIT)).isEqualTo(LIMIT);
+    assertThat(connect(new Client.Network(2), LIMIT)).isEqualTo(LIMIT / 2);
+    assertThat(connect(CROWD, LIMIT)).isZero();
+    assertThat(closed).hasSize(LIMIT / 2).containsOnly(CROWD);
+  }
+
+  @Test
+  void strangersFromManyAddressesGiveWayToAPersonsFirstPlacesOnly() {
+    for (int address = 0; address < LIMIT; address++) {
+      connect(new Client.Network(address), 1);
+    }
+    assertThat(connect(new Client.Network(LIMIT), 1)).isZero();
+    assertThat(connect(ANN, LIMIT)).isEqualTo(Places.ASSURED);
+  }
+
+  @Test
+  void oneTokenCannotKeepOthersOut() {
+    connect(ANN, LIMIT);
+    assertThat(connect(CROWD, 1)).isOne();
+    assertThat(connect(new Client.Person("h", "clerk", true), 1)).isOne();
+  }
+
+  @Test
+  void thoseWhoHaveSignedInAreNeverOusted() {
+    for (int n = 0; n < LIMIT; n++) {
+      places
+          .enter(CROWD, () -> closed.add(CROWD))
+          .countAgainst(new Client.Person("h", "b" + n / 2, false));
+    }
+    assertThat(connect(ANN, 1) + connect(new Client.Network(2), 1)).isZero();
+    assertThat(closed).isEmpty();
+  }
+
+  private List<Places.Place> fillWithPeople() {
+    List<Places.Place> held = new ArrayList<>();
+    for (int n = 0; n < LIMIT; n++) {
+      Client person = new Client.Person("h", "b" + n, false);
+      held.add(places.enter(person, () -> closed.add(person)));
+    }
+    return held;
+  }
+
+  /** Those of so many streams that are let in as guests. */
+  private List<Places.Place> guests(int count) {
+    return Stream.generate(() -> places.enter(CROWD, () -> closed.add(CROWD)))
+        .limit(count)
+        .filter(place -> place.becomeGuest(CROWD))
+        .toList();
+  }
+
+  @Test
+  void onlyAsManyOfTheAbsentAreClosedAsThereAreNewcomers() {
+    List<Places.Place> held = fillWithPeople();
+    List<Places.Place> guests = guests(10);
+    places.beginRollCall();
+    held.forEach(Places.Place::asked);
+    held.subList(0, LIMIT / 2).forEach(Places.Place::heard);
+    assertThat(connect(ANN, 1)).as("before the time to answer is up").isZero();
+    places.endRollCall();
+    assertThat(guests).hasSize(10).allMatch(Places.Place::isHeld);
+    assertThat(held.subList(0, LIMIT / 2)).allMatch(Places.Place::isHeld);
+    assertThat(closed).hasSize(10);
+    assertThat(connect(ANN, 1)).isOne();
+    held.forEach(Places.Place::heard);
+    assertThat(connect(CROWD, 1)).as("after late answers").isZero();
+  }
+
+  @Test
+  void aGuestWhoCameDuringARollCallWaitsForTheNext() {
+    fillWithPeople();
+    places.beginRollCall();
+    guests(1);
+    places.endRollCall();
+    assertThat(closed).isEmpty();
+    places.beginRollCall();
+    places.endRollCall();
+    assertThat(closed).containsExactly(CROWD);
+  }
+
+  @Test
+  void aGatewayThatProvesFullTakesFewGuestsUntilNobodyAsks() {
+    fillWithPeople();
+    assertThat(guests(2 * LIMIT)).hasSize(LIMIT);
+    places.beginRollCall();
+    places.endRollCall();
+    assertThat(guests(LIMIT)).hasSize(8);
+    places.noLongerFull();
+    assertThat(guests(LIMIT)).hasSize(LIMIT - 8);
+  }
+
+  @Test
+  void theDefaultLeavesFilesForLinksAndFitsTheMemory() {
+    assertThat(new Capacity(20_000, 2L << 30).places()).isEqualTo(19_000);
+    assertThat(new Capacity(20_000, 2L << 30).sockets()).isEqualTo(19_500);
+    assertThat(new Capacity(1024, 2L << 30).places()).isEqualTo(768);
+    assertThat(new Capacity(1 << 20, 2L << 30).places()).isEqualTo(65_536);
+  }
+
+  @Test
+  void aPlaceIsFreedOnceThoughItsConnectionWasOusted() {
+    Places.Place oldest = places.enter(CROWD, () -> {});
+    connect(CROWD, LIMIT - 1);
+    connect(ANN, 1);
+    oldest.claim(ANN);
+    oldest.leave();
+    assertThat(oldest.isHeld()).isFalse();
+    assertThat(connect(CROWD, 1)).isZero();
+  }
+}
