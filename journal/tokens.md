@@ -20,6 +20,13 @@ minutes on a busy gateway, and on an idle one for five minutes from its next use
 **The house comes from configuration**, never from a provider's claims, and the role from `gavel_role`. Providers
 often put `"role": "admin"` in tokens for their own purposes.
 
+**Staff roles need `staff=yes`.** Any provider could once make an admin through `gavel_role`: one that was added only for bidders, or
+any of its users who could edit that claim. The manual merely warned. Such a token now gets 401, which names the setting. Treating it as
+a bidder's would have let a clerk bid by mistake, and hidden the cause. A session, and each staff token issued with it, names the provider in a
+`provider` claim, so taking the trust away ends those too. Bidders' tokens do not, or a change of provider would sign out a saleroom.
+A session from 0.6.0 has the same claims as a token from `gavel token`. Its date is in whole seconds, but so is one in a thousand of the
+others, so we did not guess. It ends within 12 hours or with the provider's token, or at a revocation.
+
 **A subject is unique only within its issuer.** With two providers for a house, both users `1001` were one bidder, and
 each could read the other's maximum. Putting the issuer into every id is the clean cure, but ids are in every stored bid,
 key and invoice, and in the houses' own lists. Refusing to start without a prefix for each provider is safe, but turns

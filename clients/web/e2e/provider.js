@@ -15,7 +15,7 @@ export async function startProvider() {
   const server = createServer((_, response) => response.setHeader("connection", "close").end(keys));
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-  process.env.GAVEL_IDENTITY_PROVIDER = `demo,test,gavel,http://127.0.0.1:${port}`;
+  process.env.GAVEL_IDENTITY_PROVIDER = `demo,test,gavel,http://127.0.0.1:${port},staff=yes`;
   /** @type {(claims: object, seconds: number) => string} */
   return (claims, seconds) => {
     const exp = Math.ceil(Date.now() / 1000) + seconds;

@@ -102,7 +102,7 @@ final class GatewayCommand implements Callable<Integer> {
       defaultValue = "${env:GAVEL_IDENTITY_PROVIDER}",
       description =
           "Also accept a house's tokens from its own identity provider. Repeatable: "
-              + "the ids of a house's later issuers begin with 'ISSUER|', or with ids=PREFIX. The other settings are audience-claim and claim-prefix.")
+              + "the ids of a house's later issuers begin with 'ISSUER|', or with ids=PREFIX. Only a provider with staff=yes can sign staff in. The other settings are audience-claim and claim-prefix.")
   List<String> providers = new ArrayList<>();
 
   @Option(names = "--demo", description = "Let anyone sign in to the demo sales.")

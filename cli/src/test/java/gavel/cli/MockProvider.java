@@ -52,7 +52,7 @@ final class MockProvider implements AutoCloseable {
 
   /** The value of {@code --identity-provider}. */
   String option(String house) {
-    return "%s,%s,gavel,http://127.0.0.1:%d/keys"
+    return "%s,%s,gavel,http://127.0.0.1:%d/keys,staff=yes"
         .formatted(house, ISSUER, server.getAddress().getPort());
   }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param audienceClaim the claim that holds the audience
  * @param claimPrefix what goes before the names of Gavel's own claims
  * @param ids what goes before a token's subject to make an id, or null for the default
+ * @param staff whether its tokens may have staff roles
  */
 public record IdentityProvider(
     String house,
@@ -23,10 +24,12 @@ public record IdentityProvider(
     URI keys,
     String audienceClaim,
     String claimPrefix,
-    @Nullable String ids) {
+    @Nullable String ids,
+    boolean staff) {
   public static final String SYNTAX = "HOUSE,ISSUER,AUDIENCE,JWKS_URL[,SETTING=VALUE]...";
 
-  private static final Pattern SETTING = Pattern.compile(",(?=(ids|audience-claim|claim-prefix)=)");
+  private static final Pattern SETTING =
+      Pattern.compile(",(?=(ids|audience-claim|claim-prefix|staff)=)");
 
   public IdentityProvider {
     String url = keys.toString();
@@ -37,6 +40,11 @@ public record IdentityProvider(
     if (!local && !url.startsWith("https://")) {
       throw new IllegalArgumentException("keys must be fetched over https, not from " + url);
     }
+  }
+
+  /** What tells it from the house's other providers. */
+  String name() {
+    return issuer + "," + audience;
   }
 
   /** Refuses a list in which one token would be good in two houses. */
@@ -66,6 +74,10 @@ public record IdentityProvider(
       String[] setting = pieces[i].split("=", 2);
       settings.put(setting[0], setting[1]);
     }
+    String staff = settings.getOrDefault("staff", "no");
+    if (!List.of("yes", "no").contains(staff)) {
+      throw new IllegalArgumentException("staff= takes yes or no, not '" + staff + "'");
+    }
     return new IdentityProvider(
         parts[0],
         parts[1],
@@ -73,6 +85,7 @@ public record IdentityProvider(
         URI.create(parts[3]),
         settings.getOrDefault("audience-claim", "aud"),
         settings.getOrDefault("claim-prefix", ""),
-        settings.get("ids"));
+        settings.get("ids"),
+        staff.equals("yes"));
   }
 }

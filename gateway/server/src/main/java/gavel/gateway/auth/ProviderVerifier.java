@@ -122,6 +122,10 @@ final class ProviderVerifier {
     return provider.house();
   }
 
+  IdentityProvider settings() {
+    return provider;
+  }
+
   ProviderIds ids() {
     return ids;
   }

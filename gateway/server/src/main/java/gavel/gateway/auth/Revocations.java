@@ -168,9 +168,9 @@ public final class Revocations {
    * which the next one exceeds whatever any clock says.
    */
   public Lineage lineageFor(Caller issuer, String name, Role role) {
-    return issuer
-        .lineage()
-        .through(issuer.name(), of(person(issuer.house(), name, role)).askedAt());
+    long asOf = of(person(issuer.house(), name, role)).askedAt();
+    Lineage lineage = issuer.lineage().through(issuer.name(), asOf);
+    return role == Role.BIDDER ? lineage.withProvider(null) : lineage;
   }
 
   /**

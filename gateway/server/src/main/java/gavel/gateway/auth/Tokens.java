@@ -181,6 +181,7 @@ public final class Tokens {
             .claim("sale", holder.sale())
             .claim("as_of", holder.lineage().asOf())
             .claim("issuers", issuers.isEmpty() ? null : issuers)
+            .claim("provider", holder.lineage().provider())
             .expirationTime(new Date(holder.expiresAt()))
             .build();
     var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
@@ -216,6 +217,7 @@ public final class Tokens {
     Verified known = verified.getIfPresent(token);
     if (known == null || !known.holds()) {
       known = check(token);
+      requireTrustedProvider(known.caller());
       verified.put(token, known);
     }
     refreshKeys();
@@ -229,6 +231,20 @@ public final class Tokens {
       revocations.checkDatesAhead(known.caller(), now);
     }
     return known.caller();
+  }
+
+  /** This also ends staff's sessions, and the staff tokens that were issued with them. */
+  private void requireTrustedProvider(Caller caller) {
+    String name = caller.lineage().provider();
+    if (name != null
+        && providers.stream()
+            .map(ProviderVerifier::settings)
+            .noneMatch(
+                it -> it.staff() && it.house().equals(caller.house()) && it.name().equals(name))) {
+      throw Problem.unauthorized(
+          "the role %s comes from an identity provider that may sign in only bidders; an operator can add ,staff=yes to --identity-provider %s,%s"
+              .formatted(caller.role().label(), caller.house(), name));
+    }
   }
 
   /** Whether a provider's token, which may be forged, says that it is this caller's. */
@@ -284,10 +300,10 @@ public final class Tokens {
         String id = verifyWith(provider, token, jwt);
         String role = provider.read(claims).role();
         String sale = provider.read(claims).sale();
+        boolean bidder = role.equals(Role.BIDDER.label());
+        Lineage lineage = byClock(claims).withProvider(bidder ? null : provider.settings().name());
         return new Verified(
-            caller(claims, id, provider.house(), role, sale, byClock(claims)),
-            provider,
-            withdrawals);
+            caller(claims, id, provider.house(), role, sale, lineage), provider, withdrawals);
       }
       if (!isSignedHere(jwt)) {
         throw Problem.unauthorized(whyUnknown(claims));
@@ -394,7 +410,7 @@ public final class Tokens {
     if (named != null) {
       named.forEach((name, date) -> issuers.put(name, date instanceof Long millis ? millis : 0L));
     }
-    return new Lineage(asOf, Map.copyOf(issuers));
+    return new Lineage(asOf, Map.copyOf(issuers), claims.getStringClaim("provider"));
   }
 
   private static Lineage byClock(JWTClaimsSet claims) {

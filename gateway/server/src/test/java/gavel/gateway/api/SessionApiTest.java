@@ -47,7 +47,12 @@ class SessionApiTest extends ApiFixture {
           exchange.close();
         });
     provider.start();
-    var named = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + provider.getAddress().getPort());
+    trust(",staff=yes");
+  }
+
+  private void trust(String settings) {
+    String keys = "http://127.0.0.1:" + provider.getAddress().getPort();
+    var named = IdentityProvider.parse("h,i,a," + keys + settings);
     trusting =
         new Tokens(
             SECRETS, List.of(named), () -> Instant.ofEpochMilli(ledger.wallMillis()).plus(passed));
@@ -96,6 +101,25 @@ class SessionApiTest extends ApiFixture {
     get("/v1/me", session).is(200, "role=clerk", "sale=s");
     passed = Duration.ofHours(12);
     get("/v1/me", session).is(401, "code=token_expired");
+  }
+
+  @Test
+  void staffsSessionsAndTheStaffThatTheyMadeEndWithTheTrustInTheirProvider() throws Exception {
+    String admin = begin(provided(new JWTClaimsSet.Builder().claim("gavel_role", "admin")), "{}");
+    String clerk = issued(admin, "{'staff':'bob','role':'clerk'}");
+    String client = issued(admin, "{'bidder':'cleo'}");
+    String bidder = begin(provided(new JWTClaimsSet.Builder()), "{'sale':'s'}");
+    get("/v1/me", clerk).is(200);
+
+    trust("");
+    get("/v1/me", admin).is(401);
+    get("/v1/me", clerk).is(401);
+    get("/v1/me", client).is(200);
+    get("/v1/me", bidder).is(200);
+  }
+
+  private String issued(String token, String body) {
+    return post("/v1/tokens", token, body).is(200).json().get("token").asString();
   }
 
   @Test

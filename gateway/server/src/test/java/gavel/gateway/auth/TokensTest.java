@@ -214,8 +214,6 @@ class TokensTest {
     assertThat(tokens.verify(token))
         .extracting(Caller::house, Caller::name, Caller::role)
         .containsExactly("h", "alice", Role.BIDDER);
-    assertThat(tokens.verify(signed(key, claims().claim("gavel_role", "clerk"))).role())
-        .isEqualTo(Role.CLERK);
     assertThat(status(signed(key, claims().audience("shop")))).isEqualTo(401);
     assertThat(status(signed(key, claims().issuer("https://other.example")))).isEqualTo(401);
     String forged = signed(newKey("one"), claims());
@@ -236,7 +234,7 @@ class TokensTest {
 
   @Test
   void aProviderMayUseOtherNamesForItsClaims() throws Exception {
-    trust("h,a,app,URL,audience-claim=client_id,ids=c-,claim-prefix=custom:");
+    trust("h,a,app,URL,audience-claim=client_id,ids=c-,claim-prefix=custom:,staff=yes");
     var cognito = claims().issuer("a").audience((String) null).claim("client_id", "app");
     cognito
         .claim("gavel_role", "admin")
@@ -249,9 +247,25 @@ class TokensTest {
     assertThat(status(signed(key, claims().issuer("a").audience("app")))).isEqualTo(401);
   }
 
+  @ParameterizedTest
+  @CsvSource({"viewer", "clerk", "admin"})
+  void aProviderGivesAStaffRoleOnlyIfItIsTrustedTo(String role) throws Exception {
+    var staff = claims().issuer("a").claim("gavel_role", role);
+    trust("h,a,gavel,URL");
+    assertThat(holder(claims().issuer("a")).role()).isEqualTo(Role.BIDDER);
+    assertThat(status(signed(key, staff))).isEqualTo(401);
+    assertThatThrownBy(() -> tokens.verify(signed(key, staff))).hasMessageContaining("staff=yes");
+
+    trust("h,a,gavel,URL,staff=no", "h,a,office,URL,staff=yes", "south,a,books,URL,staff=yes");
+    assertThat(holder(claims().issuer("a")).role()).isEqualTo(Role.BIDDER);
+    assertThat(status(signed(key, staff))).isEqualTo(401);
+    assertThat(holder(staff.audience("office")).role().label()).isEqualTo(role);
+    assertThatThrownBy(() -> trust("h,a,gavel,URL,staff=true")).hasMessageContaining("yes or no");
+  }
+
   @Test
   void theHighestOfAListOfRolesCounts() throws Exception {
-    trust("h,a,gavel,URL");
+    trust("h,a,gavel,URL,staff=yes");
     var token = claims().issuer("a");
     token.claim("gavel_role", List.of("offline_access", "clerk", "viewer"));
     assertThat(holder(token).role()).isEqualTo(Role.CLERK);
