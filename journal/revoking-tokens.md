@@ -53,6 +53,7 @@ join, so it loses the revocations since its backup unless the bundled receiver, 
 | A gateway is frozen for 3 s or more | When it wakes, requests wait until it has read the list again, for at most 1.8 s. Bids keep their dates |
 | A gateway reaches no ledger node, or only a minority | After about 3 s, a sale's bids, commands and queries wait until the directory's owner has given the list again, and those of a revoked token are never sent. Other reads with a token get 503 until then. Bids keep their dates, and every request is still answered within 3 s. Whatever it issues to a revoked admin is refused by the other gateways |
 | A gateway has reached a sale's ledgers for 1.5 s, but neither it nor they can reach the directory | It goes on with the list that they have. The directory may be down, and that must not stop the bidding |
+| A gateway reaches ledgers, but none has given it a list for 3 s | Calls with a token are held, and get 503 at their deadlines |
 | The directory has no quorum | Earlier revocations hold, and a new one gets 503. Issuing a token takes a second |
 | Every ledger node and gateway crashes | Until the directory has a quorum again, gateways know only what the running nodes had saved. Most nodes of each of the house's shards have saved any revocation that was confirmed |
 | An upgrade from 0.4.0 is under way | A revocation gets 503 `upgrading` |
@@ -118,9 +119,12 @@ Asking the owner at every poll would be simpler, but its work would grow with th
 
 **Reads that share a round of confirmation, and reads of the directory, carried no permit.** We did not give each kind one. Every read's answer is now checked as it is sent, which also ends a long poll that a revocation overtook.
 
+**A held call was sent 1.5 s after the links returned, even if no list had come.** We had feared that ledgers which answer but give no list would stop the bidding. But any node gives its copy with no quorum,
+so a gateway that gets none knows nothing. The wait now ends only once some copy has been read in the last 3 s. A refusal, which 0.4.0 gave, no longer counts as an empty list.
+
 What remains:
 
-- The wait ends 1.5 s after the links return. A gateway cannot tell a directory that is down from one that is recording revocations beyond a cut, and waiting longer would let the first stop all bidding. For the same reason, a cell that is cut off whole goes on with its list. A revocation [is not confirmed meanwhile](bugs/revoked-behind-a-cut.md).
+- The wait ends 1.5 s after the links return, if a copy has been read. A gateway cannot tell a directory that is down from one that is recording revocations beyond a cut, and waiting longer would let the first stop all bidding. For the same reason, a cell that is cut off whole goes on with its list. A revocation [is not confirmed meanwhile](bugs/revoked-behind-a-cut.md).
 - No end waits for a lane whose lease has expired, so its bids race the close, and now start later by that read and tick.
 
 **A receiver with no `--ledger` took revoked tokens for good,** and that is how 0.4.0's guide starts it. Demanding the option would have broken those command lines. It now reads the list from the ledgers that

@@ -14,4 +14,4 @@ so no later release can match both. Accepting the old digest would mean keeping 
 From 0.3.0 on, no command's answer has gained a member, and new fields stay out of the digest. Sixteen kinds of keyed command that 0.3.0
 answered gave the same bytes after a rolling upgrade to `5a85057`.
 
-**Test.** `SaleJsonTest` is expected to fail, for the edition. `testing/known-issues/retries_differ_after_0_2_0.py` shows the import's. The `closed` needed a gateway of 0.2.0 in front of a later ledger, which 0.5.0 refuses.
+**Test.** `SaleJsonTest` is expected to fail, for the edition. A script showed the import's, and was deleted with 0.7.0, as it needed a build of 0.2.0. The `closed` needed a gateway of 0.2.0 in front of a later ledger, which 0.5.0 refuses.

@@ -4,7 +4,9 @@ import gavel.ports.Deadlines;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -29,7 +31,12 @@ final class NodeOptions {
   }
 
   Secrets secrets() throws IOException {
-    return Secrets.read(secrets);
+    Secrets read = Secrets.read(secrets);
+    if (Files.getPosixFilePermissions(secrets).contains(PosixFilePermission.OTHERS_READ)) {
+      LoggerFactory.getLogger("Node")
+          .warn("any user of this machine can read the secrets; run: chmod o-r {}", secrets);
+    }
+    return read;
   }
 
   /** Never returns. SIGTERM or Ctrl-C closes the node, and then the JVM ends. */

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * meanwhile, and bids keep their dates and hold the watermark.
  */
 final class Rechecks {
-  /** Ledgers that answer but give no list must not stop the bidding. */
+  /** A directory that is down must not stop the bidding, so a ledger's copy will do after this. */
   static final long TIMEOUT_MILLIS = Deadlines.SILENCE;
 
   private final SequencedMap<Call, Permit> held = new LinkedHashMap<>();
@@ -47,9 +47,13 @@ final class Rechecks {
 
   /** Lets go of those that need wait no longer, oldest first. */
   void release(long now) {
-    while (!held.isEmpty() && (now >= patientUntil || !held.firstEntry().getValue().isStale())) {
+    while (!held.isEmpty() && canJudge(held.firstEntry().getValue(), now)) {
       var oldest = held.pollFirstEntry();
       (oldest.getValue().isRevoked() ? refuse : send).accept(oldest.getKey());
     }
+  }
+
+  private boolean canJudge(Permit permit, long now) {
+    return !permit.isStale() || (!isPatient(now) && !permit.isUnread());
   }
 }

@@ -7,12 +7,12 @@ import gavel.ports.Deadlines;
 import gavel.protocol.wire.Message;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Calls that a lane takes 6 s into a cut, when its list of revoked tokens is old. */
 class RechecksTest extends RouterFixture {
   private boolean listRead;
+  private boolean copyRead;
 
   @BeforeEach
   void cutOff() {
@@ -72,10 +72,20 @@ class RechecksTest extends RouterFixture {
   }
 
   @Test
-  @Tag("known-limit")
-  void ledgersThatGiveNoListStillGetTheBid() {
+  void ledgersThatGiveNoListGetNoBid() {
+    heal();
+    cluster.pass(Rechecks.TIMEOUT_MILLIS + 100);
+    bid("revoked");
+    cluster.pass(Deadlines.CALL + 100);
+    assertThat(a.requests()).isEmpty();
+    assertThat(heard).containsExactly("NO_QUORUM");
+  }
+
+  @Test
+  void withNoDirectoryALedgersCopyOfTheListWillDo() {
     bid("good");
     heal();
+    copyRead = true;
     cluster.pass(Rechecks.TIMEOUT_MILLIS + 100);
     a.answer(theRequestAt(a), "receipt");
     assertThat(heard).containsExactly("receipt");
@@ -99,6 +109,11 @@ class RechecksTest extends RouterFixture {
       @Override
       public boolean isStale() {
         return !listRead;
+      }
+
+      @Override
+      public boolean isUnread() {
+        return !listRead && !copyRead;
       }
 
       @Override

@@ -47,7 +47,7 @@ final class ScriptedOwner extends StandInOwner {
 
   volatile Answer idsAnswer = Answer.getDefaultInstance();
 
-  volatile Answer revocations = Answer.getDefaultInstance();
+  volatile Answer revocations = NO_REVOCATIONS;
 
   /** If set, the answer to every command and query. */
   volatile @Nullable Result result;

@@ -12,6 +12,7 @@ import gavel.protocol.bids.SentBids;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
+import gavel.protocol.directory.Facts;
 import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
@@ -40,6 +41,9 @@ import java.util.concurrent.TimeUnit;
  * highest bid.
  */
 class StandInOwner implements Link.Listener, AutoCloseable {
+  static final Answer NO_REVOCATIONS =
+      Answer.newBuilder().setFacts(Facts.getDefaultInstance()).build();
+
   private static final String NAME = "stand-in";
 
   final NettyLoop loop;
@@ -132,7 +136,7 @@ class StandInOwner implements Link.Listener, AutoCloseable {
 
   /** As a directory that has nothing to tell. */
   Answer answer(Ask ask) {
-    return Answer.getDefaultInstance();
+    return ask.hasListRevocations() ? NO_REVOCATIONS : Answer.getDefaultInstance();
   }
 
   void answer(Link link, Request request) {

@@ -23,6 +23,9 @@ final class Doubt {
   /** When the list was last known to be current. */
   private volatile long readAt;
 
+  /** When any ledger last gave its copy, other than one of a minority. */
+  private volatile long copiedAt;
+
   private volatile long until = Long.MIN_VALUE;
   private long stalls;
 
@@ -31,6 +34,7 @@ final class Doubt {
     this.loop = loop;
     awakeAt = loop.wallMillis();
     readAt = loop.millis();
+    copiedAt = readAt;
     loop.execute(() -> loop.every(TICK_MILLIS, this::noticeAnyStall));
   }
 
@@ -43,6 +47,10 @@ final class Doubt {
 
   boolean isStale() {
     return loop.millis() - readAt >= Deadlines.REVOCATION_STALL;
+  }
+
+  boolean isUnread() {
+    return loop.millis() - copiedAt >= Deadlines.REVOCATION_STALL;
   }
 
   /**
@@ -61,8 +69,11 @@ final class Doubt {
   private synchronized void end(long stallsBeforeTheRead, long begunAt, boolean confirmed) {
     if (!confirmed && !isConnected.getAsBoolean()) {
       readAt = Math.min(readAt, loop.millis() - Deadlines.SILENCE);
-    } else if (confirmed || !isStale()) {
-      readAt = Math.max(readAt, begunAt);
+    } else {
+      copiedAt = Math.max(copiedAt, begunAt);
+      if (confirmed || !isStale()) {
+        readAt = Math.max(readAt, begunAt);
+      }
     }
     if (stalls == stallsBeforeTheRead) {
       until = Long.MIN_VALUE;

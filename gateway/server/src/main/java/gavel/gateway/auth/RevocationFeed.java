@@ -113,11 +113,10 @@ final class RevocationFeed {
     directory.ask(
         Ask.newBuilder().setListRevocations(news).build(),
         outcome -> {
-          if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
+          if (!(outcome instanceof Outcome.Done<Answer>(Answer answer)) || !answer.hasFacts()) {
             done.accept(false);
             return;
           }
-          // A ledger of 0.4.0 refuses, which reads as an empty page: its cluster has none.
           take(answer.getFacts());
           if (answer.getFacts().getMore()) {
             read(confirmed, done);

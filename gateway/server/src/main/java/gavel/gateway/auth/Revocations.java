@@ -51,6 +51,11 @@ public final class Revocations {
     }
 
     @Override
+    public boolean isUnread() {
+      return list.isUnread();
+    }
+
+    @Override
     public boolean isRevoked() {
       return list.cover(caller);
     }
@@ -108,6 +113,11 @@ public final class Revocations {
     return followed != null && followed.doubt.isStale();
   }
 
+  boolean isUnread() {
+    RevocationFeed followed = feed;
+    return followed != null && followed.doubt.isUnread();
+  }
+
   /** Makes a caller's calls. If the list is stale, the router asks again before it sends them. */
   public void onBehalfOf(@Nullable Caller caller, Router router, Runnable calls) {
     if (caller == null || !isStale()) {
@@ -125,7 +135,9 @@ public final class Revocations {
     if (cover(caller)) {
       return Failure.REVOKED;
     }
-    return isStale() && router.hasJustReconnected() ? Failure.NO_QUORUM : null;
+    boolean awaitsList =
+        isStale() && (router.hasJustReconnected() || (isUnread() && router.isConnected()));
+    return awaitsList ? Failure.NO_QUORUM : null;
   }
 
   /** Refuses with 503 until the list has been read. */

@@ -314,6 +314,8 @@ class RevocationApiTest extends ApiFixture {
     ledger.mute = true;
     ledger.runUntil(ahead.router()::isConnected);
     get("/v1/me", admin).is(503, "code=no_quorum");
+    ledger.pass(2_000);
+    get("/v1/me", admin).is(503, "code=no_quorum");
     ledger.mute = false;
     ledger.pass(800);
     get("/v1/me", admin).is(200);

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.json.Problem;
 import gavel.ports.Deadlines;
+import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Revocation;
+import gavel.routing.Outcome;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,16 @@ class RevocationFeedTest {
     directory.pass(60_000);
     assertThat(code(list, "alice")).isEqualTo("token_revoked");
     assertThat(code(list, "bob")).isEmpty();
+  }
+
+  @Test
+  void aRefusalIsNoList() {
+    var list = new Revocations();
+    var refusal = Answer.newBuilder().setStatus(Answer.Status.REFUSED).build();
+    Directory refusing = (_, done) -> done.accept(new Outcome.Done<>(refusal));
+    var _ = list.follow(refusing, () -> true, directory);
+    directory.pass(5_000);
+    assertThat(code(list, "bob")).isEqualTo("keys_unavailable");
   }
 
   @Test
@@ -118,9 +130,12 @@ class RevocationFeedTest {
     directory.hasOwner = false;
     directory.pass(2_000);
     assertThat(list.isStale()).isTrue();
+    directory.pass(2_000);
+    assertThat(list.isUnread()).isTrue();
 
     isConnected = true;
     directory.pass(1_000);
+    assertThat(list.isUnread()).isFalse();
     assertThat(list.isStale()).isTrue();
 
     directory.hasOwner = true;
