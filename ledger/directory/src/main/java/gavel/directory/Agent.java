@@ -57,7 +57,7 @@ public final class Agent {
   private final HouseAudit houseAudit;
   private final DirectoryShares shares;
   private final Inquiry inquiry;
-  private final Orientation orientation;
+  private final OldDiskCheck oldDiskCheck;
   private final OwnCluster cluster;
   private final Charter charter;
   private final FormerMembers formerMembers;
@@ -103,7 +103,7 @@ public final class Agent {
     mover = new Mover(settings.name(), host, loop::millis, this::zoneOf);
     reporter = new Reporter(loop, copy, client, this::obey, copier::ownerHas);
     inquiry = new Inquiry(loop, settings, copy, calls, client, book);
-    orientation = new Orientation(host, inquiry);
+    oldDiskCheck = new OldDiskCheck(host, inquiry);
     charter = new Charter(settings, cluster, random);
     formerMembers = new FormerMembers(loop, copy, calls);
     self =
@@ -124,7 +124,7 @@ public final class Agent {
     if (!voters.isEmpty() && copy.revision() == 0) {
       host.found(Shards.DIRECTORY, voters.stream().map(Founding.Voter::getName).toList());
     }
-    orientation.tick(status());
+    oldDiskCheck.tick(status());
     loop.every(TICK_MILLIS, this::tick);
   }
 
@@ -145,7 +145,7 @@ public final class Agent {
     copier.readLocal();
     copier.sweep();
     shares.count();
-    orientation.tick(status);
+    oldDiskCheck.tick(status);
     boolean following = directory.getProven() && !directory.getLeader().isEmpty();
     if ((!following || copier.isOverdue()) && ticks++ % TICKS_PER_PULL == 0) {
       copier.pull();
@@ -399,7 +399,7 @@ public final class Agent {
         .addAllHousesFillingDirectory(shares.overShare())
         .setFormat(format)
         .setAgreedFormat(agreedFormat())
-        .setWaiting(orientation.waiting())
+        .setWaiting(oldDiskCheck.waiting())
         .setClusterId(cluster.get().getId())
         .build();
   }

@@ -26,7 +26,7 @@ final class OwnerZone {
     leaving =
         zone.isEmpty()
             ? Set.of()
-            : Relief.plan(policy, available, shards).stream()
+            : LoadRebalancer.plan(policy, available, shards).stream()
                 .filter(move -> !move.shard().load().isQuiet())
                 .map(move -> new Replica(move.shard().record().getShard(), move.from()))
                 .collect(toSet());

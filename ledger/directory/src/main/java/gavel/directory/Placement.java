@@ -306,7 +306,7 @@ final class Placement {
 
   private void relieve() {
     List<Member> members = available.stream().map(slot -> slot.member).toList();
-    for (Relief.Move move : Relief.plan(policy, members, shards)) {
+    for (LoadRebalancer.Move move : LoadRebalancer.plan(policy, members, shards)) {
       Slot target = slot(move.to());
       if (target.hasLeisure() && fits(move.shard(), slot(move.from()), target)) {
         move(move.shard(), move.from(), target);
@@ -316,7 +316,7 @@ final class Placement {
 
   /**
    * Shards with sales are evened out first; empty ones then fill the gaps without undoing that.
-   * Only a node that stays calm is given any, so relief has nothing to undo either.
+   * Only a node that stays calm is given any, so rebalancing has nothing to undo either.
    */
   private void balance(ToIntFunction<Slot> count, boolean withSales) {
     List<Slot> order = available.stream().sorted(Comparator.comparingInt(count)).toList();

@@ -23,7 +23,7 @@ import gavel.ledger.peers.Absences;
 import gavel.ledger.peers.Generations;
 import gavel.ledger.peers.Joining;
 import gavel.ledger.peers.LoneFounder;
-import gavel.ledger.peers.Namesakes;
+import gavel.ledger.peers.NameConflicts;
 import gavel.ledger.peers.Origins;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.peers.Vetting;
@@ -82,7 +82,7 @@ public final class LedgerNode implements Link.Listener {
   private final PeerReleases peerReleases;
   private final Agent agent;
   private final Vetting vetting;
-  private final Namesakes namesakes;
+  private final NameConflicts nameConflicts;
   private final Origins origins;
   private final Joining joining;
   private final LoneFounder loneFounder;
@@ -183,14 +183,14 @@ public final class LedgerNode implements Link.Listener {
     var generations = new Generations(name, loop, random, walWriter, recovered);
     var absences = new Absences(loop, disk.witness(), recovered.trusted());
     vetting = new Vetting(name, absences, generations, agent);
-    namesakes = new Namesakes(loop, peers, agent::addressOf);
+    nameConflicts = new NameConflicts(loop, peers, agent::addressOf);
     FolderId.pair(recovered, local, keyspaces, walWriter, random);
     boolean hasData = !recovered.shards().isEmpty() || agent.status().getRevision() > 0;
     boolean predatesIds = hasData && recovered.affiliation().equals(Affiliations.NONE);
     cluster.set(predatesIds ? Affiliations.WITHOUT_ID : recovered.affiliation());
     origins = new Origins(cluster, agent, replicas.all().stream().map(Replica::raft).toList());
     peerHeartbeats = new PeerHeartbeats(services, replicas, agent, vetting, origins);
-    peerMessages = new PeerMessages(services, replicas, agent, vetting, namesakes, peerHeartbeats);
+    peerMessages = new PeerMessages(services, replicas, agent, vetting, nameConflicts, peerHeartbeats);
     gatewayHeartbeats = new GatewayHeartbeats(services, replicas, origins);
     var restore =
         new OrderedRestore(archive == null ? null : archive.loader(), services, local, replicas);
@@ -315,7 +315,7 @@ public final class LedgerNode implements Link.Listener {
       Reconciler.serve(replicas, link, message.getControl());
     } else if (message.hasControl()) {
       peers.heardFrom(link.peer());
-      namesakes.heard(link);
+      nameConflicts.heard(link);
       if (!houseWork.refuses(link, message.getControl())) {
         agent.received(link, message.getControl());
       }
@@ -334,7 +334,7 @@ public final class LedgerNode implements Link.Listener {
     publisher.closed(link);
     exports.closed(link);
     vetting.closed(link);
-    namesakes.closed(link);
+    nameConflicts.closed(link);
     origins.closed(link);
     joining.closed(link);
     loneFounder.closed(link);

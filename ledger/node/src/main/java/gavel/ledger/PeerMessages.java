@@ -6,7 +6,7 @@ import gavel.ledger.closing.WallClocks;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.ElectionTimeout;
 import gavel.ledger.peers.Absences;
-import gavel.ledger.peers.Namesakes;
+import gavel.ledger.peers.NameConflicts;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.peers.Vetting;
 import gavel.ledger.replication.CoalescedHeartbeats;
@@ -32,7 +32,7 @@ final class PeerMessages {
   private final Replicas replicas;
   private final Agent agent;
   private final Vetting vetting;
-  private final Namesakes namesakes;
+  private final NameConflicts nameConflicts;
   private final PeerHeartbeats heartbeats;
 
   PeerMessages(
@@ -40,7 +40,7 @@ final class PeerMessages {
       Replicas replicas,
       Agent agent,
       Vetting vetting,
-      Namesakes namesakes,
+      NameConflicts nameConflicts,
       PeerHeartbeats heartbeats) {
     name = services.settings().name();
     peers = services.peers();
@@ -51,7 +51,7 @@ final class PeerMessages {
     this.replicas = replicas;
     this.agent = agent;
     this.vetting = vetting;
-    this.namesakes = namesakes;
+    this.nameConflicts = nameConflicts;
     this.heartbeats = heartbeats;
   }
 
@@ -68,7 +68,7 @@ final class PeerMessages {
       vetting.introduced(link, message.getPeerHeartbeat());
     }
     if (link.peer().equals(name)
-        || (message.hasReplication() && vetting.isLater(link) && namesakes.isContested(link))
+        || (message.hasReplication() && vetting.isLater(link) && nameConflicts.isContested(link))
         || !peers.admits(link)) {
       return false;
     }

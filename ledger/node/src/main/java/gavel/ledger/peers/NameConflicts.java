@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Tells a node that has moved from a second process under a live node's name, by calling the
  * address that the directory has for it. Peer heartbeats show that only to fellow members.
  */
-public final class Namesakes {
+public final class NameConflicts {
   private static final Message CALL =
       Message.newBuilder()
           .setControl(
@@ -27,10 +27,10 @@ public final class Namesakes {
   private final Peers peers;
   private final Function<String, @Nullable String> directory;
 
-  /** By the namesake's link, the time of the first call since the name's address was last heard. */
+  /** By the claimant's link, the time of the first call since the name's address was last heard. */
   private final Map<Link, Long> unansweredSince = new HashMap<>();
 
-  public Namesakes(Loop loop, Peers peers, Function<String, @Nullable String> directory) {
+  public NameConflicts(Loop loop, Peers peers, Function<String, @Nullable String> directory) {
     this.loop = loop;
     this.peers = peers;
     this.directory = directory;
@@ -50,7 +50,7 @@ public final class Namesakes {
   /** Takes note of a control message. */
   public void heard(Link link) {
     if (!unansweredSince.isEmpty() && link.peerAddress().equals(directory.apply(link.peer()))) {
-      unansweredSince.keySet().removeIf(namesake -> namesake.peer().equals(link.peer()));
+      unansweredSince.keySet().removeIf(claimant -> claimant.peer().equals(link.peer()));
     }
   }
 

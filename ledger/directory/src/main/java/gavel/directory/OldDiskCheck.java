@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
  * Orients replicas that wait to be proven, since an old disk could otherwise start a second history
  * beside the one that other nodes hold.
  */
-final class Orientation {
-  private static final Logger LOG = LoggerFactory.getLogger(Orientation.class);
+final class OldDiskCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(OldDiskCheck.class);
 
   private static final int MOST_NAMED = 10;
   private static final String OR_VOUCH =
@@ -23,7 +23,7 @@ final class Orientation {
   private boolean warned;
   private String waiting = "";
 
-  Orientation(Host host, Inquiry inquiry) {
+  OldDiskCheck(Host host, Inquiry inquiry) {
     this.host = host;
     this.inquiry = inquiry;
   }

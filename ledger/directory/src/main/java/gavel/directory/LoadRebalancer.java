@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  * every replica counts in full, and no change of owner can alter the plan. See
  * journal/placement-by-load.md.
  */
-final class Relief {
+final class LoadRebalancer {
   record Move(Shard shard, String from, String to) {}
 
   private static final class Node {
@@ -44,21 +44,21 @@ final class Relief {
 
   /** The moves in the order in which to make them. Each assumes that the others will be made. */
   static List<Move> plan(Policy policy, List<Member> available, List<Shard> shards) {
-    Relief relief = new Relief(policy, available, shards);
+    LoadRebalancer rebalancer = new LoadRebalancer(policy, available, shards);
     List<Node> busy =
-        relief.nodes.values().stream()
+        rebalancer.nodes.values().stream()
             .filter(node -> node.load.sustained() >= Load.BUSY_NODE)
             .sorted(Comparator.comparingDouble(node -> -node.load.sustained()))
             .toList();
     // These are planned first, so that no quiet shard is sent where a busy one is about to go.
-    List<Move> partings = busy.stream().flatMap(node -> relief.part(node).stream()).toList();
+    List<Move> partings = busy.stream().flatMap(node -> rebalancer.part(node).stream()).toList();
     List<Move> moves = new ArrayList<>();
-    busy.forEach(node -> moves.addAll(relief.shelter(node)));
+    busy.forEach(node -> moves.addAll(rebalancer.shelter(node)));
     moves.addAll(partings);
     return moves;
   }
 
-  private Relief(Policy policy, List<Member> available, List<Shard> shards) {
+  private LoadRebalancer(Policy policy, List<Member> available, List<Shard> shards) {
     mostReplicas = 2 * policy.getReplicas() * policy.getShardsPerNode();
     for (Member member : available) {
       Node node = new Node(member);
