@@ -7,14 +7,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Keeps dependencies one-way, and the code that the simulator replays deterministic. */
 class ArchitectureTest {
@@ -70,6 +80,69 @@ class ArchitectureTest {
         .dependOnClassesThat(
             resideInAnyPackage("gavel..")
                 .and(DescribedPredicate.not(resideInAnyPackage(packages(module + " " + allowed)))))
+        .check(CLASSES);
+  }
+
+  /**
+   * Each file in {@code package-rules} governs the packages under {@code gavel.FILENAME}. It has a
+   * line for each, such as {@code peers: clocks disk}, that names the others which it may use.
+   * Those must have earlier lines, so there can be no cycle. A dot is the root package, and a star
+   * stands for all the earlier lines.
+   */
+  @ParameterizedTest
+  @MethodSource("packageRules")
+  void aPackageUsesOnlyThoseBelowIt(Path rules) throws IOException {
+    String root = "gavel." + rules.getFileName().toString().replace(".txt", "");
+    Set<String> listed = new LinkedHashSet<>();
+    Set<String> forbidden = new TreeSet<>();
+    for (String line : Files.readAllLines(rules)) {
+      if (line.isBlank() || line.startsWith("#")) {
+        continue;
+      }
+      List<String> words = List.of(line.split(":? +|:$", 0));
+      String name = words.getFirst();
+      Set<String> allowed = new TreeSet<>(line.endsWith("*") ? listed : words);
+      listed.add(name);
+      allowed.add(name);
+      assertThat(listed).as("the lines up to that of %s", name).containsAll(allowed);
+      classesUnder(root)
+          .filter(type -> packageOf(type, root).equals(name))
+          .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+          .filter(use -> isUnder(use.getTargetClass(), root))
+          .filter(use -> !allowed.contains(packageOf(use.getTargetClass(), root)))
+          .forEach(use -> forbidden.add(use.getDescription()));
+    }
+    assertThat(forbidden).isEmpty();
+    assertThat(classesUnder(root).map(type -> packageOf(type, root))).hasSameElementsAs(listed);
+  }
+
+  static List<Path> packageRules() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/resources/package-rules"))) {
+      return files.sorted().toList();
+    }
+  }
+
+  private static Stream<JavaClass> classesUnder(String root) {
+    return CLASSES.stream().filter(type -> isUnder(type, root));
+  }
+
+  private static boolean isUnder(JavaClass type, String root) {
+    return (type.getPackageName() + ".").startsWith(root + ".");
+  }
+
+  private static String packageOf(JavaClass type, String root) {
+    String name = type.getPackageName();
+    return name.equals(root) ? "." : name.substring(root.length() + 1);
+  }
+
+  @Test
+  void replicationKnowsNothingOfWhatItReplicates() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("ledger.replication ledger.proposing"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(packages("auction directory"))
         .check(CLASSES);
   }
 

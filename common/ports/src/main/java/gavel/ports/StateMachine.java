@@ -1,6 +1,7 @@
 package gavel.ports;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.disk.Batch;
 import java.util.List;
 
 /**
@@ -20,11 +21,22 @@ public interface StateMachine {
    * exception stops the node.
    *
    * @param fencingToken the fencing token of the owner that logged the entry
-   * @param stamp the owner's time in Unix milliseconds, never less than the last entry's
+   * @param batch its stamp is never less than the last entry's
    * @return one result for each command, in order
    */
-  List<ByteString> apply(long fencingToken, long stamp, List<ByteString> commands);
+  List<ByteString> apply(long fencingToken, Batch batch);
+
+  /** Applies an entry for which nothing was delayed. */
+  default List<ByteString> apply(long fencingToken, long stamp, List<ByteString> commands) {
+    return apply(fencingToken, Batch.newBuilder().setStamp(stamp).addAllCommands(commands).build());
+  }
 
   /** Answers from the applied state, without writing to the store. */
   ByteString query(ByteString query);
+
+  /** The oldest format whose nodes can read this state and the log behind it. */
+  int format();
+
+  /** The format that a node must know before it is sent this command, if above {@link #format}. */
+  int formatToRead(ByteString command);
 }

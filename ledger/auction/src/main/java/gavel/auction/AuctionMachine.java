@@ -143,13 +143,8 @@ public final class AuctionMachine implements StateMachine {
             houses);
   }
 
-  /** Applies an entry for which nothing was delayed. */
-  @Override
-  public List<ByteString> apply(long fencingToken, long stamp, List<ByteString> entry) {
-    return apply(fencingToken, Batch.newBuilder().setStamp(stamp).addAllCommands(entry).build());
-  }
-
   /** An entry with no commands is a tick. */
+  @Override
   public List<ByteString> apply(long fencingToken, Batch batch) {
     long stamp = batch.getStamp();
     List<ByteString> entry = batch.getCommandsList();
@@ -352,8 +347,14 @@ public final class AuctionMachine implements StateMachine {
     return new DeliveryHolds(workingSet, pendingSettlements);
   }
 
+  @Override
   public int format() {
     return shard.state.getFormat();
+  }
+
+  @Override
+  public int formatToRead(ByteString command) {
+    return Formats.stepOf(command);
   }
 
   /** False in format 1, whose ends are final as soon as they pass. */

@@ -19,6 +19,7 @@ import gavel.protocol.directory.Revocation;
 import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.ShardRecord.State;
+import gavel.protocol.disk.Batch;
 import gavel.protocol.house.HouseChange;
 import java.util.Collections;
 import java.util.List;
@@ -41,7 +42,9 @@ public final class DirectoryMachine implements StateMachine {
   }
 
   @Override
-  public List<ByteString> apply(long fencingToken, long stamp, List<ByteString> commands) {
+  public List<ByteString> apply(long fencingToken, Batch batch) {
+    long stamp = batch.getStamp();
+    List<ByteString> commands = batch.getCommandsList();
     for (ByteString command : commands) {
       Change change = DirectoryRecords.parse(Change.parser(), command);
       switch (change.getBodyCase()) {
@@ -102,11 +105,17 @@ public final class DirectoryMachine implements StateMachine {
   }
 
   /** The oldest format whose nodes can read these records, and may own them. */
+  @Override
   public int format() {
     return records.agreedFormat();
   }
 
-  /** Likewise for a command. */
+  @Override
+  public int formatToRead(ByteString command) {
+    return formatOf(command);
+  }
+
+  /** The oldest format whose nodes can read a command. */
   public static int formatOf(ByteString command) {
     Change change = DirectoryRecords.parse(Change.parser(), command);
     return switch (change.getBodyCase()) {

@@ -79,7 +79,9 @@ final class Ownership {
     }
   }
 
-  /** The replica that is left behind is then a follower, which {@link LoadRebalancer} may move away. */
+  /**
+   * The replica that is left behind is then a follower, which {@link LoadRebalancer} may move away.
+   */
   private void relieve(Shard shard) {
     Load from = node(shard.owner).load;
     if (shard.load.crowds(from)) {

@@ -9,11 +9,13 @@ import gavel.consensus.Raft;
 import gavel.directory.Host;
 import gavel.directory.Shards;
 import gavel.ledger.archive.Archiver;
+import gavel.ledger.owning.AuctionApplication;
+import gavel.ledger.owning.AuctionOwner;
 import gavel.ledger.peers.Peers;
+import gavel.ledger.proposing.Completion;
+import gavel.ledger.replication.Owner;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
-import gavel.ledger.requests.Completion;
-import gavel.ledger.requests.Owner;
 import gavel.protocol.directory.ArchiveStatus;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
@@ -120,21 +122,8 @@ final class DirectoryHost implements Host {
               .setCold(heartbeat != null && heartbeat.getCold())
               .setSuspectDisk(heartbeat != null && heartbeat.getSuspectDisk()));
     }
-    if (replica.state().machine() instanceof AuctionMachine auction) {
-      status.setFormat(auction.format()).addAllHeldHouses(auction.heldHouses().getHousesList());
-      status.setAwaitsBooks(auction.awaitsBooks() || status.getHeldHousesCount() > 0);
-      status.setLateCloses(replica.lateCloses());
-      if (replica.owner() != null) {
-        status.setOpenLots(auction.openLots()).setUnsettledLots(auction.unsettledLots());
-        status.setSettlementTrouble(Objects.requireNonNull(replica.owner()).settlementTrouble());
-        status.setClosing(Objects.requireNonNull(replica.owner()).isNearAClose());
-        status.setCloseOverdueMs(Math.max(0, replica.clock().now() - auction.nextDeadline()));
-        status.setClockTrouble(replica.clock().trouble());
-        status.setGuestLeases(Objects.requireNonNull(replica.owner()).guestLeases());
-        status.addAllSickGateways(Objects.requireNonNull(replica.owner()).sickGateways());
-        status.addAllDisputes(auction.deliveryHolds().disputes());
-        status.setStarting(auction.isNewVouch(raft.term()));
-      }
+    if (replica.application() instanceof AuctionApplication sales) {
+      sales.describe(replica, status);
     }
     ArchiveStatus archive = archiver.get().status(replica);
     if (archive != null) {
@@ -164,14 +153,8 @@ final class DirectoryHost implements Host {
   }
 
   private @Nullable Listings servedListings(int shard) {
-    Replica replica = replicas.get(shard);
-    Owner owner = replica == null ? null : replica.owner();
-    return replica != null
-            && owner != null
-            && owner.isEstablished()
-            && replica.state().machine() instanceof AuctionMachine auction
-        ? auction.listings()
-        : null;
+    AuctionOwner owner = AuctionOwner.of(replicas.get(shard));
+    return owner != null && owner.isEstablished() ? owner.auction().listings() : null;
   }
 
   @Override
@@ -180,7 +163,7 @@ final class DirectoryHost implements Host {
     if (owner == null) {
       done.accept(null);
     } else {
-      owner.submit(command, resultOrNull(done));
+      owner.proposer().submit(command, resultOrNull(done));
     }
   }
 

@@ -1,11 +1,14 @@
 package gavel.ledger;
 
+import gavel.ledger.owning.AuctionOwner;
 import gavel.ledger.peers.Origins;
 import gavel.ledger.peers.Peers;
+import gavel.ledger.replication.Owner;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
-import gavel.ledger.requests.Owner;
+import gavel.ledger.services.Services;
 import gavel.ports.Loop;
+import gavel.ports.Release;
 import gavel.protocol.wire.GatewayHeartbeat;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -19,9 +22,10 @@ final class GatewayHeartbeats {
   private final Replicas replicas;
   private final Origins origins;
 
-  GatewayHeartbeats(Services services, Replicas replicas, Origins origins) {
-    name = services.settings().name();
-    cell = services.settings().place().cell();
+  GatewayHeartbeats(
+      LedgerSettings settings, Services services, Replicas replicas, Origins origins) {
+    name = settings.name();
+    cell = settings.place().cell();
     loop = services.loop();
     peers = services.peers();
     this.replicas = replicas;
@@ -30,8 +34,11 @@ final class GatewayHeartbeats {
 
   GatewayHeartbeat.Lease leaseOf(int shard, long lane) {
     Replica replica = replicas.get(shard);
-    Owner owner = replica == null ? null : replica.owner();
-    return owner == null ? GatewayHeartbeat.Lease.PENDING : owner.leaseOf(lane);
+    return switch (replica == null ? null : replica.owner()) {
+      case null -> GatewayHeartbeat.Lease.PENDING;
+      case AuctionOwner owner -> owner.leaseOf(lane);
+      default -> GatewayHeartbeat.Lease.UNSTATED;
+    };
   }
 
   GatewayHeartbeat.Builder heartbeat() {
@@ -50,7 +57,7 @@ final class GatewayHeartbeats {
             GatewayHeartbeat.Owned.newBuilder()
                 .setShard(replica.shard())
                 .setFencingToken(owner.fencingToken())
-                .setFormat(owner.format())
+                .setFormat(owner instanceof AuctionOwner sales ? sales.format() : Release.FORMAT)
                 .setTime(replica.clock().now())
                 .addAllReplicas(voters.stream().map(peers::node).toList()));
       } else if (!cell.isEmpty() && !replica.raft().removed()) {

@@ -7,7 +7,8 @@ import gavel.directory.PeerReleases;
 import gavel.directory.Shards;
 import gavel.ledger.archive.Archive;
 import gavel.ledger.archive.Archiver;
-import gavel.ledger.closing.WallClocks;
+import gavel.ledger.archive.OrderedRestore;
+import gavel.ledger.clocks.WallClocks;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
 import gavel.ledger.disk.FolderId;
@@ -19,27 +20,25 @@ import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.ElectionTimeout;
 import gavel.ledger.houses.HouseWork;
 import gavel.ledger.houses.RehearsalGuard;
+import gavel.ledger.owning.Applications;
+import gavel.ledger.owning.DiskShares;
 import gavel.ledger.peers.Absences;
 import gavel.ledger.peers.Generations;
-import gavel.ledger.peers.Joining;
-import gavel.ledger.peers.LoneFounder;
 import gavel.ledger.peers.NameConflicts;
 import gavel.ledger.peers.Origins;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.peers.Vetting;
+import gavel.ledger.proposing.Proposers;
 import gavel.ledger.publishing.Pace;
 import gavel.ledger.publishing.Publisher;
 import gavel.ledger.replication.LargeEntries;
 import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.ReplicaServices;
 import gavel.ledger.replication.Replicas;
 import gavel.ledger.replication.SnapshotSender;
 import gavel.ledger.requests.GatewayRequests;
-import gavel.ledger.requests.GroupCommit;
-import gavel.ledger.requests.InFlightLimit;
-import gavel.ledger.requests.QueueRoom;
-import gavel.ledger.requests.ReadTurns;
 import gavel.ledger.requests.Reconciler;
-import gavel.ledger.restore.OrderedRestore;
+import gavel.ledger.services.Services;
 import gavel.ports.Affiliations;
 import gavel.ports.Deadlines;
 import gavel.ports.HouseCalls;
@@ -74,6 +73,7 @@ public final class LedgerNode implements Link.Listener {
   private final CpuContention contention;
   private final Publisher publisher;
   private final Replicas replicas;
+  private final DiskShares diskShares;
   private final GatewayRequests requests;
   private final LargeEntries largeEntries;
   private final Exports exports;
@@ -136,24 +136,13 @@ public final class LedgerNode implements Link.Listener {
     var rehearsalGuard = new RehearsalGuard(houseCalls, () -> agent().policy());
     var services =
         new Services(
-            settings,
             loop,
             random,
             walWriter,
             keyspaces,
-            new Cache(settings.cacheBytes()),
             peers,
-            snapshots,
-            wallClocks,
-            electionTimeout,
-            contention,
             publisher,
-            new InFlightLimit(),
-            new GroupCommit(loop, publisher::isBusy),
-            new QueueRoom(),
-            new ReadTurns(loop),
-            this::expectEntry,
-            () -> agent().agreedFormat(),
+            () -> Math.min(agent().agreedFormat(), settings.format()),
             () -> agent().restoredByMark(),
             () -> agent().houses(),
             rehearsalGuard,
@@ -161,9 +150,34 @@ public final class LedgerNode implements Link.Listener {
             replica -> archiver().archived(replica),
             replica -> archiver().mayCallReceiver(replica),
             accounts);
-    replicas = new Replicas(services, recovered);
+    var replication =
+        new ReplicaServices(
+            name,
+            settings.electionMillis(),
+            loop,
+            random,
+            walWriter,
+            keyspaces,
+            peers,
+            snapshots,
+            wallClocks,
+            electionTimeout,
+            contention,
+            Proposers.of(loop, keyspaces, publisher::isBusy),
+            this::expectEntry,
+            publisher::gatewayCount,
+            publisher::announce);
+    var cache = new Cache(settings.cacheBytes());
+    replicas =
+        new Replicas(
+            replication,
+            shard -> Applications.of(shard, services, cache),
+            recovered,
+            settings.logMemoryBytes());
+    diskShares = new DiskShares(services, replicas.all());
     requests =
-        new GatewayRequests(loop, replicas, peers, publisher.lanes(), () -> agent().policy());
+        new GatewayRequests(
+            loop, replicas, diskShares, peers, publisher.lanes(), () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     houseWork = new HouseWork(replicas, services, rehearsalGuard);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
@@ -189,14 +203,22 @@ public final class LedgerNode implements Link.Listener {
     boolean predatesIds = hasData && recovered.affiliation().equals(Affiliations.NONE);
     cluster.set(predatesIds ? Affiliations.WITHOUT_ID : recovered.affiliation());
     origins = new Origins(cluster, agent, replicas.all().stream().map(Replica::raft).toList());
-    peerHeartbeats = new PeerHeartbeats(services, replicas, agent, vetting, origins);
-    peerMessages = new PeerMessages(services, replicas, agent, vetting, nameConflicts, peerHeartbeats);
-    gatewayHeartbeats = new GatewayHeartbeats(services, replicas, origins);
+    peerHeartbeats =
+        new PeerHeartbeats(format, replication, replicas, diskShares, agent, vetting, origins);
+    peerMessages =
+        new PeerMessages(replication, replicas, agent, vetting, nameConflicts, peerHeartbeats);
+    gatewayHeartbeats = new GatewayHeartbeats(settings, services, replicas, origins);
     var restore =
         new OrderedRestore(archive == null ? null : archive.loader(), services, local, replicas);
     joining =
         new Joining(
-            services, network, cluster, restore, this::loggedReplicas, () -> run(keyspaces));
+            settings,
+            services,
+            network,
+            cluster,
+            restore,
+            this::loggedReplicas,
+            () -> run(keyspaces));
     loneFounder = new LoneFounder(cluster, agent, joining);
     archiver =
         new Archiver(archive, services, disk.database(), replicas, agent, cluster, joining::hold);
@@ -208,7 +230,7 @@ public final class LedgerNode implements Link.Listener {
     RevocationSaver.start(loop, agent, keyspaces);
     agent.start();
     archiver.start();
-    replicas.start(peerMessages::ticked);
+    replicas.start(peerMessages::ticked, diskShares::tick);
     houseWork.start();
     loop.every(Deadlines.PEER_HEARTBEAT, this::peerHeartbeat);
     publisher.name(agent.holders());
@@ -353,8 +375,8 @@ public final class LedgerNode implements Link.Listener {
       replica.setAbandoned(agent.isAbandoned(replica.shard()));
     }
     agent.setSuspectDisk(replicas.diskHealth().isSuspect());
-    var space = replicas.diskShares().space();
-    agent.reviewShares(space.free(), space.size(), replicas.diskShares().overShare());
+    var space = diskShares.space();
+    agent.reviewShares(space.free(), space.size(), diskShares.overShare());
     peerHeartbeats.forgetDonorsIfFilled();
     peerHeartbeats.send();
   }

@@ -2,10 +2,12 @@ package gavel.ledger;
 
 import gavel.directory.Agent;
 import gavel.ledger.health.CpuContention;
+import gavel.ledger.owning.DiskShares;
 import gavel.ledger.peers.Origins;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.peers.Vetting;
 import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.ReplicaServices;
 import gavel.ledger.replication.Replicas;
 import gavel.ports.Affiliations;
 import gavel.ports.Loop;
@@ -24,6 +26,7 @@ final class PeerHeartbeats {
   private final Peers peers;
   private final CpuContention contention;
   private final Replicas replicas;
+  private final DiskShares diskShares;
   private final Agent agent;
   private final Vetting vetting;
   private final Origins origins;
@@ -35,9 +38,16 @@ final class PeerHeartbeats {
   private final Set<String> donors = new TreeSet<>();
 
   PeerHeartbeats(
-      Services services, Replicas replicas, Agent agent, Vetting vetting, Origins origins) {
-    name = services.settings().name();
-    format = services.settings().format();
+      int format,
+      ReplicaServices services,
+      Replicas replicas,
+      DiskShares diskShares,
+      Agent agent,
+      Vetting vetting,
+      Origins origins) {
+    name = services.name();
+    this.format = format;
+    this.diskShares = diskShares;
     loop = services.loop();
     peers = services.peers();
     contention = services.contention();
@@ -117,7 +127,7 @@ final class PeerHeartbeats {
             .setFormat(format)
             .setGraceMillis(contention.graceMillis());
     replicas.diskHealth().describe(heartbeat);
-    replicas.diskShares().describe(heartbeat);
+    diskShares.describe(heartbeat);
     vetting.describe(heartbeat, others);
     origins.describe(heartbeat);
     return heartbeat;

@@ -2,7 +2,7 @@ package gavel.ledger;
 
 import gavel.consensus.Raft;
 import gavel.directory.Agent;
-import gavel.ledger.closing.WallClocks;
+import gavel.ledger.clocks.WallClocks;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.ElectionTimeout;
 import gavel.ledger.peers.Absences;
@@ -11,6 +11,7 @@ import gavel.ledger.peers.Peers;
 import gavel.ledger.peers.Vetting;
 import gavel.ledger.replication.CoalescedHeartbeats;
 import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.ReplicaServices;
 import gavel.ledger.replication.Replicas;
 import gavel.ledger.replication.SnapshotSender;
 import gavel.ports.Deadlines;
@@ -36,13 +37,13 @@ final class PeerMessages {
   private final PeerHeartbeats heartbeats;
 
   PeerMessages(
-      Services services,
+      ReplicaServices services,
       Replicas replicas,
       Agent agent,
       Vetting vetting,
       NameConflicts nameConflicts,
       PeerHeartbeats heartbeats) {
-    name = services.settings().name();
+    name = services.name();
     peers = services.peers();
     snapshots = services.snapshots();
     wallClocks = services.wallClocks();

@@ -1,10 +1,10 @@
 package gavel.storage;
 
 import gavel.ledger.archive.ClusterLineage;
+import gavel.ledger.archive.OrderedRestore;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Workspace;
 import gavel.ledger.restore.NodeRestore;
-import gavel.ledger.restore.OrderedRestore;
 import gavel.ports.Background;
 import gavel.ports.Loop;
 import gavel.ports.ObjectStore;

@@ -1,6 +1,5 @@
 package gavel.ledger.archive;
 
-import gavel.ledger.restore.OrderedRestore;
 import gavel.ports.Background;
 import gavel.ports.ObjectStore;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package gavel.ledger.archive;
 
-import gavel.ledger.Services;
 import gavel.ledger.replication.Replica;
+import gavel.ledger.services.Services;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.ports.ObjectStore;

@@ -1,8 +1,8 @@
 package gavel.ledger.archive;
 
-import gavel.ledger.Services;
 import gavel.ledger.disk.Keyspace;
 import gavel.ledger.replication.Replica;
+import gavel.ledger.services.Services;
 import gavel.ports.Background;
 import gavel.protocol.archive.Run;
 import gavel.protocol.directory.Pairs;

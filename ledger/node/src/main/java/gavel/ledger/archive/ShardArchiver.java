@@ -2,11 +2,12 @@ package gavel.ledger.archive;
 
 import gavel.auction.AuctionMachine;
 import gavel.consensus.Raft;
-import gavel.ledger.Services;
 import gavel.ledger.disk.Database;
+import gavel.ledger.replication.Owner;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.ShardState;
-import gavel.ledger.requests.Owner;
+import gavel.ledger.services.Archived;
+import gavel.ledger.services.Services;
 import gavel.ports.Background;
 import gavel.ports.Loop;
 import gavel.ports.ObjectStore;

@@ -1,10 +1,10 @@
 package gavel.ledger.archive;
 
-import gavel.auction.AuctionMachine;
 import gavel.auction.state.Cache;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Keyspace;
 import gavel.ledger.disk.Workspace;
+import gavel.ledger.owning.Applications;
 import gavel.ledger.replication.ShardState;
 import gavel.ports.ObjectStore;
 import gavel.ports.ObjectStore.DamagedException;
@@ -65,7 +65,7 @@ public final class ShardLoader {
         damage = e;
         continue;
       }
-      var state = new ShardState(shard, keyspace, AuctionMachine.Listener.NONE, cache);
+      var state = Applications.offline(shard, keyspace, cache);
       long until = source.getUntil();
       replay(state, history.entries(chain, state.index(), source.getLastSegment(), until), until);
       return state;

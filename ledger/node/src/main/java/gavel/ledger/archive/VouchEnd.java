@@ -2,9 +2,9 @@ package gavel.ledger.archive;
 
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
-import gavel.ledger.Services;
+import gavel.ledger.replication.Owner;
 import gavel.ledger.replication.Replica;
-import gavel.ledger.requests.Owner;
+import gavel.ledger.services.Services;
 import gavel.ports.Background;
 import gavel.ports.Deadlines;
 import gavel.protocol.Epoch;

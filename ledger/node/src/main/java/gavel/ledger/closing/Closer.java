@@ -3,9 +3,9 @@ package gavel.ledger.closing;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
 import gavel.auction.state.SaleTimes;
-import gavel.ledger.replication.Replica;
-import gavel.ledger.replication.Replicas;
-import gavel.ledger.requests.Owner;
+import gavel.ledger.clocks.ShardClock;
+import gavel.ledger.clocks.Ticker;
+import gavel.ledger.proposing.Proposer;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Reply;
@@ -29,35 +29,44 @@ public final class Closer {
   /** How long settlements wait for a backlog of closes. A delivery costs more than its close. */
   private static final long PRECEDENCE_MILLIS = 1000;
 
+  private final Proposer proposer;
   private final AuctionMachine auction;
   private final Finality finality;
-  private final Replica replica;
+  private final ShardClock clock;
+  private final Runnable closedLate;
   private final Loop loop;
   private int closing;
   private boolean backlog;
   private long backlogSince;
   private boolean alarmSet;
 
-  public Closer(AuctionMachine auction, Finality finality, Replica replica, Loop loop) {
+  public Closer(
+      Proposer proposer,
+      AuctionMachine auction,
+      Finality finality,
+      ShardClock clock,
+      Loop loop,
+      Runnable closedLate) {
+    this.proposer = proposer;
     this.finality = finality;
     this.auction = auction;
-    this.replica = replica;
+    this.clock = clock;
+    this.closedLate = closedLate;
     this.loop = loop;
   }
 
   /**
    * Proposes the closes that are due, and returns whether the log needs an entry stamped now.
    *
-   * @param lastStamp the stamp of the last entry proposed
-   * @param lastHeard how far that entry makes ends final
+   * @param lastHeard how far the last entry proposed makes ends final
    */
-  public boolean drive(Owner owner, long lastStamp, SaleTimes lastHeard) {
+  public boolean drive(SaleTimes lastHeard) {
     long deadline = auction.nextDeadline();
-    long now = replica.clock().now();
+    long now = clock.now();
     if (deadline <= now && auction.isAnyDueBy(auction.heard())) {
       if (closing < (backlog ? BATCHES_IN_FLIGHT : 1)) {
         closing++;
-        owner.enqueue(
+        proposer.enqueue(
             OwnerCommands.closeDue(CLOSES_PER_ENTRY), (status, _) -> closed(status, deadline));
       }
     } else if (deadline <= now && auction.isAnyDueBy(finality.through(now))) {
@@ -71,7 +80,7 @@ public final class Closer {
         wakeIn(finality.givesUpAt() - loop.millis());
       }
     }
-    return auction.needsTicks() && isIdleEntryDue(now - lastStamp);
+    return auction.needsTicks() && isIdleEntryDue(now - proposer.lastStamp());
   }
 
   /** They come early until they fall on the node's whole seconds, where all shards share a sync. */
@@ -86,20 +95,20 @@ public final class Closer {
   }
 
   private void wakeIn(long millis) {
-    if (millis > 0 && millis <= Replicas.TICK_MILLIS && !alarmSet) {
+    if (millis > 0 && millis <= Ticker.TICK_MILLIS && !alarmSet) {
       alarmSet = true;
       loop.schedule(
           millis * 1_000_000,
           () -> {
             alarmSet = false;
-            replica.wake();
+            proposer.wake();
           });
     }
   }
 
   private void closed(Reply.Status status, long deadline) {
-    if (status == Reply.Status.OK && replica.clock().now() - deadline > LATE_MILLIS) {
-      replica.closedLate();
+    if (status == Reply.Status.OK && clock.now() - deadline > LATE_MILLIS) {
+      closedLate.run();
     }
     closing--;
     if (!backlog) {

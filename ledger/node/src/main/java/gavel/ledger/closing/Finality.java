@@ -6,14 +6,14 @@ import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.LeaseCommands;
 import gavel.auction.state.SaleTimes;
-import gavel.ledger.Services;
+import gavel.ledger.clocks.ShardClock;
+import gavel.ledger.clocks.Ticker;
+import gavel.ledger.lanes.LaneLinks;
 import gavel.ledger.leases.Gap;
 import gavel.ledger.leases.LaneReport;
 import gavel.ledger.leases.Leases;
+import gavel.ledger.proposing.Proposer;
 import gavel.ledger.publishing.Publisher;
-import gavel.ledger.replication.Replica;
-import gavel.ledger.replication.Replicas;
-import gavel.ledger.requests.Owner;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.auction.LeaseTable;
@@ -47,7 +47,7 @@ public final class Finality implements Leases.Host {
   /** Covers a lot's last storm, and the change of owner that would otherwise begin before it. */
   private static final long NEAR_MILLIS = 5000;
 
-  private final Owner owner;
+  private final Proposer proposer;
   private final AuctionMachine auction;
   private final int shard;
   private final ShardClock clock;
@@ -80,13 +80,14 @@ public final class Finality implements Leases.Host {
 
   private final boolean mayLackLanes;
 
-  public Finality(Owner owner, AuctionMachine auction, Replica replica, Services services) {
-    this.owner = owner;
+  public Finality(
+      Proposer proposer, AuctionMachine auction, ShardClock clock, Loop loop, Publisher publisher) {
+    this.proposer = proposer;
     this.auction = auction;
-    shard = replica.shard();
-    clock = replica.clock();
-    loop = services.loop();
-    publisher = services.publisher();
+    shard = proposer.shard();
+    this.clock = clock;
+    this.loop = loop;
+    this.publisher = publisher;
     ownedAt = loop.millis();
     through = auction.heard();
     inheritedRetriesUntil = auction.givenBackAt() - offset() + Deadlines.GAP;
@@ -219,7 +220,7 @@ public final class Finality implements Leases.Host {
     long wanted = Math.max(hammerAt, end == NEVER ? NEVER : latestDate(end));
     long changes = publisher.lanes().changes();
     boolean isNews = changes != reviewedChanges || wanted != reviewedWanted;
-    long period = wanted == NEVER ? REVIEW_MILLIS : isNews ? 1 : Replicas.TICK_MILLIS;
+    long period = wanted == NEVER ? REVIEW_MILLIS : isNews ? 1 : Ticker.TICK_MILLIS;
     if (now >= Math.min(reviewedAt + period, givesUpAt)) {
       reviewedAt = now;
       givesUpAt = Long.MAX_VALUE;
@@ -234,7 +235,7 @@ public final class Finality implements Leases.Host {
       logsLeases = true;
       leases.logTable();
     }
-    strainedAt = owner.isFull() ? now : strainedAt;
+    strainedAt = proposer.isFull() ? now : strainedAt;
     through = through().map(time -> Math.max(time, auction.movedThrough()));
     if (disputed && !clock.isDisputed()) {
       leases.oweEverySale(through.shared() - offset());
@@ -317,8 +318,8 @@ public final class Finality implements Leases.Host {
       return;
     }
     ByteString last = commands.removeLast();
-    commands.forEach(command -> owner.enqueue(command, (_, _) -> {}));
-    owner.enqueue(
+    commands.forEach(command -> proposer.enqueue(command, (_, _) -> {}));
+    proposer.enqueue(
         last,
         (status, _) -> {
           if (status == Status.OK) {

@@ -1,6 +1,6 @@
 package gavel.ledger.health;
 
-import gavel.ledger.replication.Replicas;
+import gavel.ledger.clocks.Ticker;
 import gavel.protocol.wire.PeerHeartbeat;
 import java.util.HashMap;
 import java.util.List;
@@ -16,11 +16,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskHealth {
   private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
-  private static final int STALL_TICKS = 1000 / Replicas.TICK_MILLIS;
-  private static final int SUSPECT_TICKS = 60_000 / Replicas.TICK_MILLIS;
-  private static final int REPORT_TICKS = 500 / Replicas.TICK_MILLIS;
+  private static final int STALL_TICKS = 1000 / Ticker.TICK_MILLIS;
+  private static final int SUSPECT_TICKS = 60_000 / Ticker.TICK_MILLIS;
+  private static final int REPORT_TICKS = 500 / Ticker.TICK_MILLIS;
 
-  private static final int BEHIND_TICKS = 2000 / Replicas.TICK_MILLIS;
+  private static final int BEHIND_TICKS = 2000 / Ticker.TICK_MILLIS;
 
   private record Report(int syncTicks, long expires) {}
 
@@ -118,7 +118,7 @@ public final class DiskHealth {
 
   /** How long the last sync took, or the age of the one under way if that is more. */
   public int syncMillis() {
-    return race.syncTicks() * Replicas.TICK_MILLIS;
+    return race.syncTicks() * Ticker.TICK_MILLIS;
   }
 
   public void describe(PeerHeartbeat.Builder heartbeat) {
@@ -131,7 +131,7 @@ public final class DiskHealth {
       lastBehind.put(peer, now);
     }
     if (heartbeat.hasSyncMillis()) {
-      int ticks = heartbeat.getSyncMillis() / Replicas.TICK_MILLIS;
+      int ticks = heartbeat.getSyncMillis() / Ticker.TICK_MILLIS;
       reports.put(peer, new Report(ticks, now + REPORT_TICKS));
     }
   }

@@ -1,6 +1,6 @@
 package gavel.ledger.health;
 
-import gavel.ledger.replication.Replicas;
+import gavel.ledger.clocks.Ticker;
 import java.util.function.IntSupplier;
 
 /**
@@ -9,13 +9,13 @@ import java.util.function.IntSupplier;
  */
 public final class SyncRace {
   /** A sync shorter than this is never slow. */
-  static final int SLOW_TICKS = 200 / Replicas.TICK_MILLIS;
+  static final int SLOW_TICKS = 200 / Ticker.TICK_MILLIS;
 
   /** Stands for a quorum that cannot be had, or a peer that has not been heard from. */
   public static final int NO_RIVAL = Integer.MAX_VALUE;
 
   /** With the time that it takes to see that a sync is slow, this makes a second. */
-  private static final int TICKS_TO_LOSE = 800 / Replicas.TICK_MILLIS;
+  private static final int TICKS_TO_LOSE = 800 / Ticker.TICK_MILLIS;
 
   /** Syncs on equally slow disks differ by less. */
   private static final int SLOW_MULTIPLE = 4;
@@ -24,9 +24,9 @@ public final class SyncRace {
   private static final int TICKS_TO_FORGIVE = 3;
 
   /** An idle disk is tested after this long, or after four times its last sync if that is more. */
-  private static final int PROBE_TICKS = 250 / Replicas.TICK_MILLIS;
+  private static final int PROBE_TICKS = 250 / Ticker.TICK_MILLIS;
 
-  private static final int LONGEST_PROBE_TICKS = 4000 / Replicas.TICK_MILLIS;
+  private static final int LONGEST_PROBE_TICKS = 4000 / Ticker.TICK_MILLIS;
 
   private long syncsAtLastTick;
   private int thisSync;

@@ -1,7 +1,7 @@
 package gavel.ledger.houses;
 
 import gavel.auction.house.HouseDesk;
-import gavel.ledger.Services;
+import gavel.ledger.services.Services;
 import gavel.ports.HouseCalls;
 import gavel.ports.HouseCalls.Delivery;
 import gavel.protocol.auction.Event;

@@ -6,8 +6,8 @@ import gavel.auction.settlement.SettlementCommands;
 import gavel.auction.state.AccountsAddresses;
 import gavel.directory.HouseRecords;
 import gavel.directory.Shards;
-import gavel.ledger.Services;
-import gavel.ledger.requests.Owner;
+import gavel.ledger.owning.AuctionOwner;
+import gavel.ledger.services.Services;
 import gavel.ledger.settlement.HandOver;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
@@ -27,7 +27,7 @@ final class HouseCopier {
   private static final int ROWS_AN_ERASE_STEP = 1000;
   private static final long REPORT_MILLIS = 1000;
 
-  private final Owner owner;
+  private final AuctionOwner owner;
   private final HouseDesk desk;
   private final Services services;
   private final Couriers couriers;
@@ -38,7 +38,7 @@ final class HouseCopier {
   private int unlogged;
   private long nextReportAt = Long.MIN_VALUE;
 
-  HouseCopier(Owner owner, HouseDesk desk, Services services, Couriers couriers) {
+  HouseCopier(AuctionOwner owner, HouseDesk desk, Services services, Couriers couriers) {
     this.couriers = couriers;
     this.owner = owner;
     this.desk = desk;
@@ -136,7 +136,7 @@ final class HouseCopier {
     desk.all()
         .forEach(
             (house, state) -> {
-              String failure = owner.accountsFailure(house);
+              String failure = owner.settler().trouble(house);
               if (!failure.equals(state.getAccountsFailure())) {
                 var report = HouseCommand.Report.newBuilder().setHouse(house).setFailure(failure);
                 log(HouseCommand.newBuilder().setReport(report));

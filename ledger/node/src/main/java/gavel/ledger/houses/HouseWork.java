@@ -2,10 +2,11 @@ package gavel.ledger.houses;
 
 import gavel.auction.AuctionMachine;
 import gavel.directory.Shards;
-import gavel.ledger.Services;
+import gavel.ledger.owning.AuctionOwner;
+import gavel.ledger.replication.Owner;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
-import gavel.ledger.requests.Owner;
+import gavel.ledger.services.Services;
 import gavel.ports.Link;
 import gavel.protocol.LostAddress;
 import gavel.protocol.directory.Answer;
@@ -66,15 +67,10 @@ public final class HouseWork {
   private void tick() {
     byShard.values().removeIf(owned -> !isCurrent(owned.owner()));
     for (Replica replica : replicas.all()) {
-      Owner owner = replica.owner();
-      if (owner != null
+      if (replica.owner() instanceof AuctionOwner owner
           && owner.isEstablished()
-          && replica.state().machine() instanceof AuctionMachine auction
-          && auction.houses().isOpen()) {
-        byShard
-            .computeIfAbsent(replica.shard(), _ -> begin(replica, owner, auction))
-            .copier()
-            .tick();
+          && owner.auction().houses().isOpen()) {
+        byShard.computeIfAbsent(replica.shard(), _ -> begin(replica, owner)).copier().tick();
       }
     }
   }
@@ -91,7 +87,8 @@ public final class HouseWork {
   }
 
   /** A recovered shard sends no event until its history has been settled with the books. */
-  private Owned begin(Replica replica, Owner owner, AuctionMachine auction) {
+  private Owned begin(Replica replica, AuctionOwner owner) {
+    AuctionMachine auction = owner.auction();
     Predicate<String> mayCall =
         house -> isCurrent(owner) && !auction.holdsHouse(house) && hasPresentState(auction, house);
     BooleanSupplier seesArchive = () -> services.mayCallReceiver().test(replica);

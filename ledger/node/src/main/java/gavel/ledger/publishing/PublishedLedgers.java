@@ -1,6 +1,6 @@
 package gavel.ledger.publishing;
 
-import gavel.ledger.closing.LaneLink;
+import gavel.ledger.lanes.LaneLink;
 import gavel.ports.CellNames;
 import gavel.protocol.wire.LedgerList;
 import gavel.protocol.wire.Message;

@@ -1,9 +1,9 @@
 package gavel.ledger.publishing;
 
-import gavel.ledger.closing.LaneLink;
-import gavel.ledger.closing.LaneLinks;
+import gavel.ledger.lanes.LaneLink;
+import gavel.ledger.lanes.LaneLinks;
+import gavel.ledger.proposing.Credits;
 import gavel.ledger.publishing.Watches.Watch;
-import gavel.ledger.requests.Credits;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.wire.GatewayHeartbeat;

@@ -1,8 +1,6 @@
 package gavel.ledger.replication;
 
-import gavel.auction.AuctionMachine;
-import gavel.auction.Formats;
-import gavel.directory.DirectoryMachine;
+import gavel.ports.Release;
 import gavel.protocol.raft.Append;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.RaftMessage;
@@ -21,7 +19,7 @@ final class FormatGate {
 
   /** Likewise for a message, which may carry a step to a newer format that is not yet applied. */
   static boolean canRead(int known, ShardState state, RaftMessage message) {
-    if (known >= AuctionMachine.FORMAT) {
+    if (known >= Release.FORMAT) {
       return true;
     }
     return switch (message.getBodyCase()) {
@@ -38,10 +36,7 @@ final class FormatGate {
         && append.getEntriesList().stream()
             .filter(Entry::hasCommand)
             .flatMap(entry -> ShardState.batchOf(entry).getCommandsList().stream())
-            .mapToInt(
-                state.machine() instanceof DirectoryMachine
-                    ? DirectoryMachine::formatOf
-                    : Formats::stepOf)
+            .mapToInt(state.machine()::formatToRead)
             .allMatch(format -> format <= known);
   }
 }

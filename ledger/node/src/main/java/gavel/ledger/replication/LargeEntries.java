@@ -1,5 +1,6 @@
 package gavel.ledger.replication;
 
+import gavel.ledger.clocks.Ticker;
 import gavel.ledger.peers.Peers;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.wire.Message;
@@ -37,7 +38,7 @@ public final class LargeEntries {
   }
 
   private void announce(int millis) {
-    var busy = RaftMessage.newBuilder().setBusyTicks(millis / Replicas.TICK_MILLIS).build();
+    var busy = RaftMessage.newBuilder().setBusyTicks(millis / Ticker.TICK_MILLIS).build();
     Set<String> told = new LinkedHashSet<>();
     for (Replica replica : replicas.all()) {
       replica.drive(raft -> raft.step(name, busy));

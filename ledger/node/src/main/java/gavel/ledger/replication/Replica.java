@@ -5,15 +5,14 @@ import gavel.consensus.Raft;
 import gavel.consensus.RaftRole;
 import gavel.consensus.RaftSettings;
 import gavel.consensus.Ready;
-import gavel.ledger.Services;
-import gavel.ledger.closing.ShardClock;
+import gavel.ledger.clocks.ShardClock;
+import gavel.ledger.clocks.Ticker;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Keyspace;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.DiskHealth;
-import gavel.ledger.publishing.Watches;
-import gavel.ledger.requests.Owner;
+import gavel.ledger.proposing.Proposer;
 import gavel.protocol.Epoch;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.raft.Entry;
@@ -48,21 +47,21 @@ public final class Replica {
   /** A follower applies once a tick, or as soon as this much is waiting. */
   private static final int GATHER_BYTES = 8 << 10;
 
-  /** An owner serves every gateway's link between turns, so its turn must grow with them. */
+  /** An owner serves every client's link between turns, so its turn must grow with them. */
   private static final int APPLY_BYTES_A_LINK = 512;
 
   /** A faster quorum that has elected nobody in this time may hold a node that cannot vote. */
-  private static final int DEFER_TICKS = 5000 / Replicas.TICK_MILLIS;
+  private static final int DEFER_TICKS = 5000 / Ticker.TICK_MILLIS;
 
   /** The owner's reads up to this round may be answered once this index has been applied. */
   private record Confirmed(long round, long index) {}
 
   private final int shard;
-  private final Services services;
+  private final ReplicaServices services;
   private final Consumer<Replica> scheduler;
   private final Raft raft;
   private final ShardClock clock;
-  private final Watches watches;
+  private final Application application;
   private final SnapshotReceiver receiver;
 
   /** Keyspaces that stay until a save that names their successor is synced. */
@@ -73,7 +72,6 @@ public final class Replica {
 
   private ShardState state;
   private @Nullable Owner owner;
-  private long lateCloses;
   private long appliedTerm;
   private long commandTerm;
   private long commands;
@@ -88,15 +86,18 @@ public final class Replica {
   private boolean caughtUpInTick;
   private boolean abandoned;
 
-  Replica(int shard, Recovered.Shard saved, Services services, Consumer<Replica> scheduler) {
+  Replica(
+      int shard,
+      Recovered.Shard saved,
+      Application application,
+      ReplicaServices services,
+      Consumer<Replica> scheduler) {
     this.shard = shard;
     this.services = services;
     this.scheduler = scheduler;
     clock = new ShardClock(services.loop());
-    watches = new Watches(shard, services.publisher());
-    state =
-        new ShardState(
-            shard, services.keyspaces().open(saved.keyspace()), watches, services.cache());
+    this.application = application;
+    state = open(services.keyspaces().open(saved.keyspace()));
     if (state.index() < saved.state().baseIndex() || state.index() > saved.state().lastIndex()) {
       throw new DamagedDiskException(
           "shard %d has applied entry %d, but its log runs from %d to %d"
@@ -105,9 +106,9 @@ public final class Replica {
     }
     var settings =
         new RaftSettings(
-            services.settings().name(),
+            services.name(),
             services.random().nextLong() | 1,
-            services.settings().electionMillis() / Replicas.TICK_MILLIS,
+            services.electionMillis() / Ticker.TICK_MILLIS,
             HEARTBEAT_TICKS,
             MAX_APPEND_BYTES,
             MAX_INFLIGHT);
@@ -115,6 +116,10 @@ public final class Replica {
     wasProven = raft.proven();
     hasBeenProven = wasProven;
     receiver = new SnapshotReceiver(shard, services);
+  }
+
+  private ShardState open(Keyspace keyspace) {
+    return new ShardState(shard, keyspace, application.open(keyspace));
   }
 
   /** At any time since this process started. Its disk is then no old copy. */
@@ -145,7 +150,7 @@ public final class Replica {
       if (message.hasAppend() && raft.lastIndex() > before) {
         // The leader's log reaches this one after all.
         receiver.abandon();
-        services.groupCommit().peerProposed(from);
+        services.proposers().groupCommit().peerProposed(from);
       }
     }
     receiver.heard(from, message.getIncarnation(), !raft.isSurveying(), this::install);
@@ -200,15 +205,13 @@ public final class Replica {
         contention.isAnyAsked()
             ? contention.graceFor(raft.leader(), raft.membership().getVotersList())
             : 0;
-    int withGrace = (services.settings().electionMillis() + grace) / Replicas.TICK_MILLIS;
+    int withGrace = (services.electionMillis() + grace) / Ticker.TICK_MILLIS;
     raft.setElectionTicks(Math.max(electionTicks, withGrace));
     leaderlessTicks = raft.leader() == null ? leaderlessTicks + 1 : 0;
     if (raft.role() != RaftRole.LEADER) {
       // That a slow disk won shows that they may be gone, so only a far slower sync is news.
       guessAfterTicks =
-          disk.isSuspect()
-              ? Math.max(DEFER_TICKS, 2 * disk.syncMillis() / Replicas.TICK_MILLIS)
-              : 0;
+          disk.isSuspect() ? Math.max(DEFER_TICKS, 2 * disk.syncMillis() / Ticker.TICK_MILLIS) : 0;
     }
     raft.setStalled(disk.isInTrouble() && shouldGiveWay(disk));
     receiver.tick(!raft.isSurveying());
@@ -268,13 +271,13 @@ public final class Replica {
    * The first half of a turn. A leader that will serve applies its share even with no room left.
    */
   Ready saveAndSend(long roomBytes, boolean electing) {
-    if (owner != null) {
+    if (owner != null && owner.proposer().leads()) {
       owner.propose();
     }
     boolean serves = owner != null || (raft.canPropose() && raft.hasCommittedInTerm());
     // While the database is behind, or an election needs short turns, applying waits for a tick.
     boolean mayApply = !services.keyspaces().isBehind() && (serves || !electing) && !isGathering();
-    int links = owner == null ? 0 : services.publisher().gatewayCount();
+    int links = owner == null ? 0 : services.clientLinks().getAsInt();
     int share =
         serves ? APPLY_BYTES + links * APPLY_BYTES_A_LINK : Math.clamp(roomBytes, 0, APPLY_BYTES);
     Ready ready = raft.poll(mayApply ? share : 0);
@@ -333,21 +336,24 @@ public final class Replica {
       services.expectEntry().accept(entry.getCommand().size());
       long start = services.loop().nanos();
       List<ByteString> results = state.apply(entry);
-      services.inFlightLimit().measured(results.size(), services.loop().nanos() - start);
+      services
+          .proposers()
+          .inFlightLimit()
+          .measured(results.size(), services.loop().nanos() - start);
       appliedTerm = entry.getTerm();
       if (entry.hasCommand()) {
         commandTerm = appliedTerm;
       }
       commands += results.size();
       if (owner != null) {
-        owner.applied(entry, results);
+        answer(owner, entry, results);
       }
     }
     followRole();
     if (owner != null) {
-      owner.replies().send();
+      owner.flushAnswers();
       while (!confirmed.isEmpty() && confirmed.element().index() <= state.index()) {
-        owner.confirmed(confirmed.remove().round());
+        owner.proposer().confirmed(confirmed.remove().round());
       }
     }
     for (String peer : ready.snapshotsWanted()) {
@@ -355,6 +361,14 @@ public final class Replica {
       if (FormatGate.canRead(services.peers().format(peer), state, install)) {
         services.snapshots().start(shard, peer, state, install, isRepair(peer));
       }
+    }
+  }
+
+  private void answer(Owner owner, Entry entry, List<ByteString> results) {
+    Proposer.Committed own = owner.proposer().applied(entry, results);
+    if (own != null) {
+      owner.answer(own);
+      wake();
     }
   }
 
@@ -368,16 +382,18 @@ public final class Replica {
   /** A leader becomes the owner once it has applied all earlier terms and knows the time. */
   private void followRole() {
     boolean leads = raft.role() == RaftRole.LEADER;
-    if (owner != null && !(leads && owner.fencingToken() == raft.term())) {
+    if (owner != null && !owner.proposer().leads()) {
       resign();
     }
     if (owner == null && leads && appliedTerm == raft.term()) {
       adjustClock(services.wallClocks().majority());
       if (clock.isSet()) {
         clock.continueFrom(state.stamp());
-        owner = new Owner(this, raft, state, services);
+        owner =
+            application.own(
+                this, new Proposer(shard, raft, clock, this::wake, services.proposers()));
         LOG.atInfo().addKeyValue("shard", shard).addKeyValue("token", raft.term()).log("owning");
-        services.publisher().announce();
+        services.announceOwners().run();
         wake();
       }
     }
@@ -397,7 +413,6 @@ public final class Replica {
           .addKeyValue("shard", shard)
           .addKeyValue("token", deposed.fencingToken())
           .log("no longer owning");
-      watches.clear();
       deposed.depose();
     }
   }
@@ -432,7 +447,7 @@ public final class Replica {
   private void switchTo(Keyspace keyspace) {
     resign();
     replaced.add(state.keyspace());
-    state = new ShardState(shard, keyspace, watches, services.cache());
+    state = open(keyspace);
     if (state.index() != raft.appliedIndex()) {
       throw new IllegalStateException(
           "state at " + state.index() + " stands in for entry " + raft.appliedIndex());
@@ -480,17 +495,8 @@ public final class Replica {
     return clock;
   }
 
-  /** It is counted here, since an owner may not last until the next scrape. */
-  public void closedLate() {
-    lateCloses++;
-  }
-
-  public long lateCloses() {
-    return lateCloses;
-  }
-
-  public Watches watches() {
-    return watches;
+  public Application application() {
+    return application;
   }
 
   public SnapshotReceiver receiver() {

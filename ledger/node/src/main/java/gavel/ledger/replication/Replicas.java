@@ -2,11 +2,11 @@ package gavel.ledger.replication;
 
 import gavel.consensus.Ready;
 import gavel.consensus.SavedState;
-import gavel.ledger.Services;
+import gavel.ledger.clocks.Ticker;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.health.DiskHealth;
-import gavel.ledger.health.DiskShares;
 import gavel.ledger.health.SyncRace;
+import gavel.ledger.proposing.GroupCommit;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.raft.Entry;
 import java.util.ArrayList;
@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,31 +26,36 @@ import org.jspecify.annotations.Nullable;
  * All of a node's replicas. They take their turns together, so that they share syncs and writes.
  */
 public final class Replicas {
-  public static final int TICK_MILLIS = 25;
-
-  private final Services services;
+  private final ReplicaServices services;
+  private final IntFunction<Application> applications;
+  private final GroupCommit groupCommit;
   private final SortedMap<Integer, Replica> byShard = new TreeMap<>();
   private final Set<Replica> awake = new LinkedHashSet<>();
   private final DiskHealth diskHealth = new DiskHealth();
-  private final DiskShares diskShares;
   private final TurnBudget budget = new TurnBudget();
   private final Elections elections = new Elections();
   private final LogMemory logMemory;
   private boolean turnQueued;
 
-  public Replicas(Services services, Recovered recovered) {
+  /** Opens the replicas that were recovered. {@code applications} makes one for a shard. */
+  public Replicas(
+      ReplicaServices services,
+      IntFunction<Application> applications,
+      Recovered recovered,
+      long logMemoryBytes) {
     this.services = services;
-    diskShares = new DiskShares(services, byShard.values());
-    logMemory = new LogMemory(services.settings().logMemoryBytes(), services.snapshots());
+    this.applications = applications;
+    groupCommit = services.proposers().groupCommit();
+    logMemory = new LogMemory(logMemoryBytes, services.snapshots());
     services.keyspaces().numberFrom(services.loop().wallMillis());
     recovered.shards().forEach(this::open);
   }
 
   /** Every replica takes part in the first turn, so the first sync records which are unproven. */
-  public void start(LongConsumer stalled) {
+  public void start(LongConsumer stalled, Runnable eachTick) {
     byShard.values().forEach(this::wake);
-    new Ticker(services.loop(), stalled, this::tick).start();
-    long heartbeatMillis = (long) Replica.HEARTBEAT_TICKS * TICK_MILLIS;
+    new Ticker(services.loop(), stalled, ticks -> tick(ticks, eachTick)).start();
+    long heartbeatMillis = (long) Replica.HEARTBEAT_TICKS * Ticker.TICK_MILLIS;
     services.loop().every(heartbeatMillis, () -> CoalescedHeartbeats.send(this, services.peers()));
   }
 
@@ -61,10 +67,6 @@ public final class Replicas {
 
   public Collection<Replica> all() {
     return Collections.unmodifiableCollection(byShard.values());
-  }
-
-  public DiskShares diskShares() {
-    return diskShares;
   }
 
   public DiskHealth diskHealth() {
@@ -92,22 +94,22 @@ public final class Replicas {
   }
 
   private Replica open(int shard, Recovered.Shard saved) {
-    var replica = new Replica(shard, saved, services, this::wake);
+    var replica = new Replica(shard, saved, applications.apply(shard), services, this::wake);
     byShard.put(shard, replica);
     return replica;
   }
 
   /** The disk is charged one tick at most, since it is not to blame for a late loop. */
-  private void tick(int ticks) {
+  private void tick(int ticks, Runnable eachTick) {
     diskHealth.tick(
         services.walWriter().isSyncing(), services.walWriter().syncs(), this::rivalTicks);
-    diskShares.tick();
+    eachTick.run();
     diskHealth.tickDatabase(services.keyspaces().isBehind());
-    services.inFlightLimit().syncTakes(diskHealth.syncMillis());
+    services.proposers().inFlightLimit().syncTakes(diskHealth.syncMillis());
     if (diskHealth.wantsSync()) {
       services.walWriter().probe(this::queueTurn);
     }
-    int electionTicks = services.electionTimeout().electionMillis() / TICK_MILLIS;
+    int electionTicks = services.electionTimeout().electionMillis() / Ticker.TICK_MILLIS;
     for (int i = 0; i < ticks; i++) {
       byShard.values().forEach(replica -> replica.tick(diskHealth, electionTicks));
     }
@@ -151,8 +153,8 @@ public final class Replicas {
         bytes += entry.getCommand().size();
       }
     }
-    services.groupCommit().turnEnded();
-    if (!services.groupCommit().holdsSync(this::queueTurn)) {
+    groupCommit.turnEnded();
+    if (!groupCommit.holdsSync(this::queueTurn)) {
       services.walWriter().sync(this::checkpoints);
     }
     for (Ready ready : work) {

@@ -2,10 +2,6 @@ package gavel.ledger.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import gavel.auction.AuctionMachine;
-import gavel.auction.state.Cache;
-import gavel.directory.DirectoryMachine;
-import gavel.directory.Shards;
 import gavel.ledger.disk.Keyspace;
 import gavel.ports.StateMachine;
 import gavel.protocol.archive.ArchiveNote;
@@ -29,12 +25,9 @@ public final class ShardState {
   private Entry noteEntry = Entry.getDefaultInstance();
   private ArchiveNote note = ArchiveNote.getDefaultInstance();
 
-  public ShardState(int shard, Keyspace keyspace, AuctionMachine.Listener listener, Cache cache) {
+  public ShardState(int shard, Keyspace keyspace, StateMachine machine) {
     this.keyspace = keyspace;
-    machine =
-        shard == Shards.DIRECTORY
-            ? new DirectoryMachine(keyspace)
-            : new AuctionMachine(keyspace, listener, cache);
+    this.machine = machine;
     byte[] saved = keyspace.get(APPLIED);
     if (saved != null) {
       try {
@@ -63,10 +56,7 @@ public final class ShardState {
         throw new IllegalStateException("time goes back at entry " + entry.getIndex());
       }
       stamp = batch.getStamp();
-      results =
-          machine instanceof AuctionMachine auction
-              ? auction.apply(entry.getTerm(), batch)
-              : machine.apply(entry.getTerm(), stamp, batch.getCommandsList());
+      results = machine.apply(entry.getTerm(), batch);
     }
     if (entry.hasNote()) {
       remember(entry);
@@ -112,9 +102,7 @@ public final class ShardState {
 
   /** The oldest format whose nodes can read this state and its log. */
   public int format() {
-    return machine instanceof AuctionMachine auction
-        ? auction.format()
-        : ((DirectoryMachine) machine).format();
+    return machine.format();
   }
 
   public Keyspace keyspace() {

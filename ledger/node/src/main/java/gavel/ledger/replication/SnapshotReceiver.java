@@ -1,6 +1,6 @@
 package gavel.ledger.replication;
 
-import gavel.ledger.Services;
+import gavel.ledger.clocks.Ticker;
 import gavel.ledger.disk.Keyspace;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Survey;
@@ -19,12 +19,12 @@ public final class SnapshotReceiver {
     void install(String from, RaftMessage snapshot, Keyspace data);
   }
 
-  private static final int YIELD_TICKS = 1000 / Replicas.TICK_MILLIS;
+  private static final int YIELD_TICKS = 1000 / Ticker.TICK_MILLIS;
 
   private record Complete(String from, SnapshotChunk last, Keyspace keyspace) {}
 
   private final int shard;
-  private final Services services;
+  private final ReplicaServices services;
   private @Nullable Complete complete;
   private String sender = "";
   private @Nullable Keyspace staging;
@@ -35,7 +35,7 @@ public final class SnapshotReceiver {
   private int ticksAsking;
   private boolean installing;
 
-  SnapshotReceiver(int shard, Services services) {
+  SnapshotReceiver(int shard, ReplicaServices services) {
     this.shard = shard;
     this.services = services;
   }

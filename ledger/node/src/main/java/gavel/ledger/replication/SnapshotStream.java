@@ -1,6 +1,7 @@
 package gavel.ledger.replication;
 
 import com.google.protobuf.UnsafeByteOperations;
+import gavel.ledger.clocks.Ticker;
 import gavel.ledger.disk.Database;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.wire.Message;
@@ -12,10 +13,10 @@ import java.util.function.Consumer;
 
 /** One shard's state on its way to one peer. Chunks are sent again until they are acknowledged. */
 final class SnapshotStream {
-  private static final int RESEND_TICKS = 500 / Replicas.TICK_MILLIS;
+  private static final int RESEND_TICKS = 500 / Ticker.TICK_MILLIS;
 
   /** Either end gives up on a stream after this much silence. */
-  static final int GIVE_UP_TICKS = 5000 / Replicas.TICK_MILLIS;
+  static final int GIVE_UP_TICKS = 5000 / Ticker.TICK_MILLIS;
 
   final int shard;
   final String peer;

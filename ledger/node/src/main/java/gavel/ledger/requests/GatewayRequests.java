@@ -5,10 +5,16 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.auction.query.LongPages;
 import gavel.directory.Recoveries;
-import gavel.directory.Shards;
-import gavel.ledger.closing.LaneLinks;
-import gavel.ledger.health.DiskShares;
+import gavel.ledger.closing.Undecided;
+import gavel.ledger.lanes.LaneLinks;
+import gavel.ledger.owning.AuctionOwner;
+import gavel.ledger.owning.DiskShares;
 import gavel.ledger.peers.Peers;
+import gavel.ledger.proposing.CommandQueue;
+import gavel.ledger.proposing.Completion;
+import gavel.ledger.proposing.ConfirmedReads;
+import gavel.ledger.proposing.Credits;
+import gavel.ledger.proposing.QueueRoom;
 import gavel.ledger.publishing.Publisher;
 import gavel.ledger.publishing.Watches;
 import gavel.ledger.replication.Replica;
@@ -60,6 +66,7 @@ public final class GatewayRequests {
 
   private final Loop loop;
   private final Replicas replicas;
+  private final DiskShares diskShares;
   private final Peers peers;
   private final LongReads longReads;
   private final LaneLinks lanes;
@@ -68,6 +75,7 @@ public final class GatewayRequests {
   public GatewayRequests(
       Loop loop,
       Replicas replicas,
+      DiskShares diskShares,
       Peers peers,
       LaneLinks lanes,
       Supplier<@Nullable Policy> policy) {
@@ -75,6 +83,7 @@ public final class GatewayRequests {
     this.policy = policy;
     this.lanes = lanes;
     this.replicas = replicas;
+    this.diskShares = diskShares;
     this.peers = peers;
     longReads = new LongReads(loop);
   }
@@ -82,8 +91,8 @@ public final class GatewayRequests {
   /** Returns how many requests it was. */
   public int handle(Publisher.Gateway gateway, Request request) {
     int shard = request.getShard();
-    Replica replica = shard == Shards.DIRECTORY ? null : replicas.get(shard);
-    Owner owner = replica == null ? null : replica.owner();
+    Replica replica = replicas.get(shard);
+    AuctionOwner owner = AuctionOwner.of(replica);
     if (replica == null || owner == null || gateway.lane.isOvertaken(request)) {
       return disown(gateway, request);
     }
@@ -105,20 +114,20 @@ public final class GatewayRequests {
         if (request.hasBids()) {
           return submitBids(gateway, owner, request);
         }
-        if (owner.isEstablished() && replicas.diskShares().refuses(replica, request.getCommand())) {
+        if (owner.isEstablished() && diskShares.refuses(replica, request.getCommand())) {
           answer.give(Status.OK, DiskShares.REFUSAL);
         } else {
           submitCommand(gateway, owner, request, answer);
         }
       }
       case QUERY, BODY_NOT_SET -> query(replica, owner, request.getQuery(), answer);
-      case WATCH -> watch(replica.watches(), owner, request, gateway, answer);
+      case WATCH -> watch(owner, request, gateway, answer);
     }
     return 1;
   }
 
   private void submitCommand(
-      Publisher.Gateway gateway, Owner owner, Request request, Completion reply) {
+      Publisher.Gateway gateway, AuctionOwner owner, Request request, Completion reply) {
     ByteString command = request.getCommand();
     long timeout = request.hasTimeoutMs() ? request.getTimeoutMs() : Deadlines.CALL;
     Completion answer =
@@ -150,7 +159,7 @@ public final class GatewayRequests {
         () -> answer.fail(Status.OVERLOADED));
   }
 
-  private int submitBids(Publisher.Gateway gateway, Owner owner, Request request) {
+  private int submitBids(Publisher.Gateway gateway, AuctionOwner owner, Request request) {
     if (owner.format() < FlatBid.FORMAT) {
       // They were meant for an earlier owner here, whose step to that format was lost.
       return disown(gateway, request);
@@ -174,12 +183,12 @@ public final class GatewayRequests {
 
   /** Hands an owner the commands of one message. */
   private static final class Submitter {
-    private final Owner owner;
+    private final AuctionOwner owner;
     private final long lane;
     private final long roundTripMillis;
     private final CommandQueue.Sender usual;
 
-    Submitter(Publisher.Gateway gateway, Owner owner, Credits.@Nullable Account account) {
+    Submitter(Publisher.Gateway gateway, AuctionOwner owner, Credits.@Nullable Account account) {
       this.owner = owner;
       lane = gateway.lane.id();
       roundTripMillis = gateway.roundTripMillis;
@@ -205,11 +214,13 @@ public final class GatewayRequests {
   }
 
   /** Answers with a reply of its own. */
-  private Completion alone(Publisher.Gateway gateway, Owner owner, long id) {
+  private Completion alone(Publisher.Gateway gateway, AuctionOwner owner, long id) {
     return (status, result) -> {
       var reply = Reply.newBuilder().setId(id).setStatus(status).setResult(result);
       if (status == Status.OK) {
-        reply(gateway, reply.setFencingToken(owner.fencingToken()).setStamp(owner.lastStamp()));
+        reply(
+            gateway,
+            reply.setFencingToken(owner.fencingToken()).setStamp(owner.proposer().lastStamp()));
       } else {
         refuse(gateway, owner.shard(), reply);
       }
@@ -229,7 +240,7 @@ public final class GatewayRequests {
     return 1;
   }
 
-  private static Credits.Account accountOf(Publisher.Gateway gateway, Owner owner) {
+  private static Credits.Account accountOf(Publisher.Gateway gateway, AuctionOwner owner) {
     Credits.Account account = gateway.accounts.get(owner.shard());
     if (account == null || !account.isWith(owner.credits())) {
       Credit.Builder grant =
@@ -243,30 +254,34 @@ public final class GatewayRequests {
     return account;
   }
 
-  private void query(Replica replica, Owner owner, ByteString bytes, Completion answer) {
+  private void query(Replica replica, AuctionOwner owner, ByteString bytes, Completion answer) {
     Query query = parseOrBlank(bytes);
     var reader =
         ConfirmedReads.Reader.of(query.getSale(), query.getActor(), AuctionMachine.isList(query));
     StateMachine machine = replica.state().machine();
     if (!LongPages.mayBeLong(query)) {
-      owner.read(
-          reader,
-          bytes.size(),
-          () -> bytes.isEmpty() ? bytes : GuardedRead.orRefusal(() -> machine.query(bytes)),
-          answer);
+      owner
+          .proposer()
+          .read(
+              reader,
+              bytes.size(),
+              () -> bytes.isEmpty() ? bytes : Queries.resultOrRefusal(() -> machine.query(bytes)),
+              answer);
       return;
     }
-    owner.read(
-        reader,
-        bytes.size(),
-        () -> GuardedRead.orRefusal(() -> LongPages.ifShort(machine, query)),
-        (status, page) -> {
-          if (status == Status.OK && page.isEmpty()) {
-            longReads.add(new LongReads.Read(reader, replica, owner, bytes, answer));
-          } else {
-            answer.give(status, page);
-          }
-        });
+    owner
+        .proposer()
+        .read(
+            reader,
+            bytes.size(),
+            () -> Queries.resultOrRefusal(() -> LongPages.ifShort(machine, query)),
+            (status, page) -> {
+              if (status == Status.OK && page.isEmpty()) {
+                longReads.add(new LongReads.Read(reader, replica, owner, bytes, answer));
+              } else {
+                answer.give(status, page);
+              }
+            });
   }
 
   private static Query parseOrBlank(ByteString bytes) {
@@ -279,25 +294,29 @@ public final class GatewayRequests {
 
   /** Only a watch that is confirmed takes up room. That a lot is missing is said even with none. */
   private static void watch(
-      Watches watches, Owner owner, Request request, Publisher.Gateway gateway, Completion answer) {
+      AuctionOwner owner, Request request, Publisher.Gateway gateway, Completion answer) {
+    Watches watches = owner.watches();
     Topic topic = request.getWatch();
-    owner.read(
-        ConfirmedReads.Reader.of(topic.getSale(), Actor.getDefaultInstance(), false),
-        topic.getSerializedSize(),
-        () -> watches.view(topic),
-        (status, view) -> {
-          if (status != Status.OK) {
-            answer.fail(status);
-          } else if (watches.areWithheld(topic.getSale())) {
-            // An older gateway reads only the status, and must try again.
-            answer.give(Status.OVERLOADED, AuctionMachine.AWAITING_BOOKS);
-          } else if (watches.add(topic, gateway, isMissing(topic, view), request.getForStrangers())
-              || isMissing(topic, view)) {
-            answer.give(status, view);
-          } else {
-            answer.fail(Status.OVERLOADED);
-          }
-        });
+    owner
+        .proposer()
+        .read(
+            ConfirmedReads.Reader.of(topic.getSale(), Actor.getDefaultInstance(), false),
+            topic.getSerializedSize(),
+            () -> watches.view(topic),
+            (status, view) -> {
+              if (status != Status.OK) {
+                answer.fail(status);
+              } else if (watches.areWithheld(topic.getSale())) {
+                // An older gateway reads only the status, and must try again.
+                answer.give(Status.OVERLOADED, AuctionMachine.AWAITING_BOOKS);
+              } else if (watches.add(
+                      topic, gateway, isMissing(topic, view), request.getForStrangers())
+                  || isMissing(topic, view)) {
+                answer.give(status, view);
+              } else {
+                answer.fail(Status.OVERLOADED);
+              }
+            });
   }
 
   private static boolean isMissing(Topic topic, ByteString view) {
@@ -305,9 +324,9 @@ public final class GatewayRequests {
   }
 
   public void handle(Publisher.Gateway gateway, Unwatch unwatch) {
-    Replica replica = replicas.get(unwatch.getShard());
-    if (replica != null) {
-      replica.watches().remove(unwatch.getTopic(), gateway);
+    AuctionOwner owner = AuctionOwner.of(replicas.get(unwatch.getShard()));
+    if (owner != null) {
+      owner.watches().remove(unwatch.getTopic(), gateway);
     }
   }
 
@@ -315,8 +334,7 @@ public final class GatewayRequests {
     gateway.roundTripMillis = loop.millis() - watermark.getHeartbeat();
     lanes.reported(gateway.lane, watermark);
     for (Replica replica : replicas.all()) {
-      Owner owner = replica.owner();
-      if (owner != null && owner.awaitsWatermarks()) {
+      if (replica.owner() instanceof AuctionOwner owner && owner.awaitsWatermarks()) {
         replica.wake();
       }
     }

@@ -3,6 +3,9 @@ package gavel.ledger.requests;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.ledger.disk.Keyspace;
+import gavel.ledger.proposing.Completion;
+import gavel.ledger.proposing.ConfirmedReads;
+import gavel.ledger.replication.Owner;
 import gavel.ledger.replication.Replica;
 import gavel.ports.Deadlines;
 import gavel.ports.FairQueue;
@@ -80,7 +83,7 @@ final class LongReads {
     keyspace.readWritten(
         store ->
             page[0] =
-                GuardedRead.orRefusal(
+                Queries.resultOrRefusal(
                     () ->
                         new AuctionMachine(store, AuctionMachine.Listener.NONE)
                             .query(read.query())),

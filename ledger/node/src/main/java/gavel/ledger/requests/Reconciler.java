@@ -1,22 +1,18 @@
 package gavel.ledger.requests;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
 import gavel.auction.settlement.SettlementCommands;
-import gavel.ledger.replication.Replica;
+import gavel.ledger.owning.AuctionOwner;
 import gavel.ledger.replication.Replicas;
-import gavel.ledger.restore.Restore;
+import gavel.ledger.restore.BookingRemarks;
 import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
 import gavel.ports.Link;
-import gavel.protocol.Outcomes;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.OwnerCommand;
-import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
-import gavel.protocol.auction.SettlementView;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Reconcile;
@@ -49,13 +45,13 @@ public final class Reconciler {
     Control.Builder back = Control.newBuilder().setId(control.getId());
     Consumer<Answer> reply =
         answer -> link.send(Message.newBuilder().setControl(back.setAnswer(answer)).build());
-    Replica replica = replicas.get(request.getShard());
-    Owner owner = replica == null ? null : replica.owner();
-    if (replica == null
-        || owner == null
-        || !(replica.state().machine() instanceof AuctionMachine auction)) {
+    AuctionOwner owner = AuctionOwner.of(replicas.get(request.getShard()));
+    if (owner == null) {
       reply.accept(unavailable(request, "has no owner"));
-    } else if (auction.format() < 3) {
+      return;
+    }
+    AuctionMachine auction = owner.auction();
+    if (auction.format() < 3) {
       reply.accept(unavailable(request, "waits until every ledger node has been upgraded"));
     } else if (request.hasResending()) {
       var to =
@@ -85,44 +81,18 @@ public final class Reconciler {
           (status, result) ->
               reply.accept(
                   status == Status.OK
-                      ? Answer.newBuilder().setNext(parse(result).getLots().getNext()).build()
+                      ? Answer.newBuilder()
+                          .setNext(BookingRemarks.parse(result).getLots().getNext())
+                          .build()
                       : unavailable(request, "changed its owner")));
-    } else if (!owner.knowsOfHandOvers(request)) {
+    } else if (!owner.settler().knowsOfHandOvers(request)) {
       reply.accept(unavailable(request, "has yet to hear of a house's accounts system"));
     } else {
       new Reconciler(auction, request, reply).finishStepsAndLog(owner);
     }
   }
 
-  /** What an operator is told of a booking that was given to its shard, if anything. */
-  public static Optional<String> remark(Settlement booking, ByteString result) {
-    Result answer = parse(result);
-    String lot = "lot %s of sale %s".formatted(booking.getLot(), booking.getSale());
-    if (answer.hasRefusal()) {
-      return Optional.of(
-          "%s%s (%s)".formatted(Restore.NOT_RESTORED, lot, answer.getRefusal().getDetail()));
-    }
-    return Optional.of(answer)
-        .filter(Result::hasSettlement)
-        .map(
-            it ->
-                "Overruled by the books: %s (the ledgers had it as %s)"
-                    .formatted(lot, describe(it.getSettlement())));
-  }
-
-  private static String describe(SettlementView close) {
-    return close.getBuyer().isEmpty() ? Outcomes.word(close) : "sold to " + close.getBuyer();
-  }
-
-  private static Result parse(ByteString result) {
-    try {
-      return Result.parseFrom(result);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a result is unreadable", e);
-    }
-  }
-
-  private void finishStepsAndLog(Owner owner) {
+  private void finishStepsAndLog(AuctionOwner owner) {
     Optional<String> busy =
         request.getBookingsList().stream()
             .map(Settlement::getSale)
@@ -144,7 +114,7 @@ public final class Reconciler {
         });
   }
 
-  private void log(Owner owner) {
+  private void log(AuctionOwner owner) {
     List<Settlement> bookings = request.getBookingsList();
     owner.enqueue(OwnerCommands.overruleFully(), (_, _) -> {});
     List<ByteString> commands = new ArrayList<>();
@@ -178,7 +148,7 @@ public final class Reconciler {
     return (auction.houses().isOpen() ? known : known.clearBookedByHouse()).build();
   }
 
-  private ByteString booksGivenOrRead(Owner owner) {
+  private ByteString booksGivenOrRead(AuctionOwner owner) {
     if (!request.hasToConfirm()) {
       return OwnerCommands.booksRead(request.getEpoch());
     }
@@ -199,26 +169,26 @@ public final class Reconciler {
           auction.deliveryHolds().forHouses(read), unshown, auction.format());
     }
     // With no house that has its own receiver, the command must be one that 0.4.0 can read.
-    Set<String> houses = owner.unshownHouses(recovery, Reconcile.getDefaultInstance());
+    Set<String> houses = owner.settler().unshownHouses(recovery, Reconcile.getDefaultInstance());
     given.addAllHouses(houses).setHousesShown(unshown.isEmpty() && !houses.isEmpty());
     return OwnerCommands.booksGiven(given.build());
   }
 
-  private Set<String> unshown(Owner owner, BooksGiven recovery) {
-    Set<String> houses = new TreeSet<>(owner.unshownHouses(recovery, request));
+  private Set<String> unshown(AuctionOwner owner, BooksGiven recovery) {
+    Set<String> houses = new TreeSet<>(owner.settler().unshownHouses(recovery, request));
     request.getToConfirm().getIncompleteHousesList().forEach(houses::remove);
     return houses;
   }
 
   private void applied(
-      Owner owner, Optional<Settlement> booking, Status status, ByteString result) {
+      AuctionOwner owner, Optional<Settlement> booking, Status status, ByteString result) {
     if (status == Status.OK) {
-      booking.flatMap(it -> remark(it, result)).ifPresent(answer::addRemarks);
+      booking.flatMap(it -> BookingRemarks.of(it, result)).ifPresent(answer::addRemarks);
     } else {
       answer.mergeFrom(unavailable(request, "changed its owner"));
     }
     if (--unanswered == 0) {
-      owner.reconciled();
+      owner.settler().reconciled();
       reply.accept(answer.setSettledLots(auction.settledLots(request.getSale())).build());
     }
   }

@@ -11,8 +11,8 @@ import gavel.directory.Shards;
 import gavel.ledger.disk.Keyspace;
 import gavel.ledger.disk.Keyspaces;
 import gavel.ledger.disk.Recovered;
+import gavel.ledger.owning.Applications;
 import gavel.ledger.replication.ShardState;
-import gavel.ledger.requests.Reconciler;
 import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
 import gavel.ledger.settlement.PresumedAddress;
@@ -175,7 +175,7 @@ public final class Restore {
       apply(state, OwnerCommands.carryOn(booked.getSale()));
       breathe.run();
     }
-    return Reconciler.remark(booked, apply(state, OwnerCommands.booked(booked)));
+    return BookingRemarks.of(booked, apply(state, OwnerCommands.booked(booked)));
   }
 
   private Optional<String> reconcile(HandOver handOver) {
@@ -303,10 +303,10 @@ public final class Restore {
   /** The index jumps too, so that no log of the lost cluster can outrank this one. */
   private ShardState open(int shard) {
     Keyspace keyspace = keyspace(shard);
-    long stamp = new ShardState(shard, keyspace, AuctionMachine.Listener.NONE, cache).stamp();
+    long stamp = Applications.offline(shard, keyspace, cache).stamp();
     Applied applied = Applied.newBuilder().setIndex(Epoch.start(epoch)).setStamp(stamp).build();
     keyspace.put(ShardState.APPLIED, applied.toByteArray());
-    var state = new ShardState(shard, keyspace, AuctionMachine.Listener.NONE, cache);
+    var state = Applications.offline(shard, keyspace, cache);
     states.put(shard, state);
     return state;
   }

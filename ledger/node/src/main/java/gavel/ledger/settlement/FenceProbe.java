@@ -2,8 +2,8 @@ package gavel.ledger.settlement;
 
 import gavel.auction.settlement.DeliveryHolds;
 import gavel.auction.settlement.SettlementCommands;
-import gavel.ledger.Services;
-import gavel.ledger.requests.Owner;
+import gavel.ledger.replication.Owner;
+import gavel.ledger.services.Services;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.BooksGiven;
 import java.util.function.LongSupplier;

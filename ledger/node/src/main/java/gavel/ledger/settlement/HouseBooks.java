@@ -1,7 +1,7 @@
 package gavel.ledger.settlement;
 
 import gavel.auction.AuctionMachine;
-import gavel.ledger.requests.Owner;
+import gavel.ledger.replication.Owner;
 import gavel.ports.Loop;
 import gavel.protocol.auction.OwnerCommand.HouseReceiver;
 import java.util.LinkedHashMap;

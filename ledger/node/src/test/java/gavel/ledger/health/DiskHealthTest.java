@@ -2,7 +2,7 @@ package gavel.ledger.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.ledger.replication.Replicas;
+import gavel.ledger.clocks.Ticker;
 import gavel.protocol.wire.PeerHeartbeat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,7 @@ class DiskHealthTest {
   }
 
   private void stayBehind(int millis, String alsoBehind) {
-    for (int tick = 0; tick < millis / Replicas.TICK_MILLIS; tick++) {
+    for (int tick = 0; tick < millis / Ticker.TICK_MILLIS; tick++) {
       for (String peer : PEERS) {
         PeerHeartbeat.Builder heartbeat = PeerHeartbeat.newBuilder().setSyncMillis(1);
         health.heard(peer, heartbeat.setDatabaseBehind(peer.equals(alsoBehind)).build());

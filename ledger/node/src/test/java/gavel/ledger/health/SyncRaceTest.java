@@ -2,7 +2,7 @@ package gavel.ledger.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.ledger.replication.Replicas;
+import gavel.ledger.clocks.Ticker;
 import org.junit.jupiter.api.Test;
 
 class SyncRaceTest {
@@ -87,10 +87,10 @@ class SyncRaceTest {
 
   @Test
   void aSyncIsSlowFromAFifthOfASecond() {
-    sync(200 / Replicas.TICK_MILLIS - 1, 0);
+    sync(200 / Ticker.TICK_MILLIS - 1, 0);
     assertThat(race.isBehind()).isFalse();
 
-    for (int tick = 0; tick < 200 / Replicas.TICK_MILLIS; tick++) {
+    for (int tick = 0; tick < 200 / Ticker.TICK_MILLIS; tick++) {
       tick(true, 0);
     }
     assertThat(race.isBehind()).isTrue();

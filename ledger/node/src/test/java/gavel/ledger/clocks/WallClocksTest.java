@@ -1,0 +1,65 @@
+package gavel.ledger.clocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ledger.StillLoop;
+import gavel.protocol.wire.Watermark;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class WallClocksTest {
+  private static final long HOUR = 3_600_000;
+  private static final List<String> VOTERS = List.of("a", "b", "c");
+
+  private final StillLoop loop = new StillLoop();
+  private final WallClocks clocks = new WallClocks(loop, "self");
+
+  @Test
+  void aWebhooksTimeFollowsNeitherOneWrongClockNorAShardThatIsAhead() {
+    long now = 100 * HOUR;
+    clocks.heard("a", now);
+
+    clocks.heard("b", now - HOUR);
+    assertThat(clocks.median(VOTERS, now)).isEqualTo(now);
+
+    clocks.heard("c", now);
+    assertThat(clocks.median(VOTERS, now + HOUR)).isEqualTo(now);
+  }
+
+  @Test
+  void aGatewayCountsOnceAndOnlyWhileItIsHeard() {
+    loop.wall = OptionalLong.of(0);
+    report(1, HOUR, 0);
+    report(1, HOUR, 0);
+    assertThat(clocks.majority()).isEmpty();
+
+    report(2, HOUR, 0);
+    assertThat(clocks.majority()).hasValue(HOUR);
+
+    loop.millis += 10_000;
+    assertThat(clocks.majority()).hasValue(0);
+  }
+
+  @Test
+  void clocksThatAreEachWrongInTheirOwnWayAreNoMajority() {
+    loop.wall = OptionalLong.of(0);
+    report(1, HOUR, 0);
+    report(2, 2 * HOUR, 0);
+    assertThat(clocks.majority()).isEmpty();
+  }
+
+  @Test
+  void readingsThatWaitedOutAStallDoNotLookLikeSlowClocks() {
+    loop.wall = OptionalLong.of(0);
+    report(1, 0, 3000);
+    report(2, 0, 3000);
+    assertThat(clocks.majority()).hasValue(0);
+  }
+
+  private void report(long gateway, long offset, long age) {
+    var watermark = Watermark.newBuilder().setHeartbeat(loop.millis - age);
+    watermark.getWallClockBuilder().setGateway(gateway).setTime(watermark.getHeartbeat() + offset);
+    clocks.heard(watermark.build());
+  }
+}
