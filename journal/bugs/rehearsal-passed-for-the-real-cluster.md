@@ -10,4 +10,15 @@
 
 **Cost.** A real restore that forgets the option calls no house until its ledgers get `--call-houses`. The command and each house's record say so.
 
-**Tests.** `RehearsalGuardTest.aBackupsCopyCallsOnlyOnItsOperatorsWordEvenWithTheSameSecret` and `ArchiveRefusalTest.aClusterThatIsNamedIsNotMistakenForACopyOfItsBackup`.
+**The archive had the same hole.** Its restore seals the store that it reads, so it was trusted if it had the original's `cluster` secret, of which the directory kept a fingerprint. But a copy's seal shuts nobody out, and a rehearsal with the real secrets file charged buyers.
+Now it too needs the operator's word, `--call-houses`, which goes into the restore's plan. The fingerprint is neither written nor read.
+
+| Option | Why not |
+|---|---|
+| Let `--take-over` be the word, as for a backup | With an archive it overrides two refusals. Every real restore would then switch those off, and a second rehearsal on one copy is told to add it |
+| Trust a local cluster's own archive, at its own addresses | Every `gavel up` has the same ports, so a copy on another machine looks the same |
+| Ask for the word for a local cluster's own backup too | Its signature and addresses show that the folder is the cluster's own, or a whole copy of it, which plain `gavel up` would run anyway |
+
+The fingerprint also let a restore skip asking, through the store, whether the old cluster still runs. It now always asks, which adds 6 s, and finds a cluster that it cannot reach.
+
+**Tests.** `HouseIT.staffGetPastARefusedEventAndARehearsalCallsNoHouse`, which now keeps the real secret, `RehearsalGuardTest` and `ArchiveRefusalTest.aClusterThatIsNamedIsNotMistakenForACopyOfItsBackup`.

@@ -54,7 +54,8 @@ class Cluster:
         self.run("down")
         for ledger in ledgers:
             shutil.rmtree(ledger)
-        self.run("restore", "--archive", self.folder / "archive", "--whole-archive")
+        archive = self.folder / "archive"
+        self.run("restore", "--archive", archive, "--whole-archive", "--call-houses")
         self.up()
 
     def admin(self, house: str, gavel: str = GAVEL) -> "Api":

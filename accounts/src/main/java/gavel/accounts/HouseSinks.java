@@ -27,7 +27,7 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
 
   private final HouseNetworks networks;
   private final Supplier<String> clusterId;
-  private final Credentials credentials;
+  private final String namedCluster;
   private final Rendering rendering;
   private final Duration timeout;
   private final Dialling settlements;
@@ -43,7 +43,7 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
       HouseNetworks networks,
       Supplier<List<X509Certificate>> authorities,
       Supplier<String> clusterId,
-      Credentials credentials,
+      String namedCluster,
       Rendering rendering,
       Duration timeout) {
     this(
@@ -51,7 +51,7 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
         InetAddress::getAllByName,
         authorities,
         clusterId,
-        credentials,
+        namedCluster,
         rendering,
         timeout);
   }
@@ -61,11 +61,11 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
       Dialling.Names names,
       Supplier<List<X509Certificate>> authorities,
       Supplier<String> clusterId,
-      Credentials credentials,
+      String namedCluster,
       Rendering rendering,
       Duration timeout) {
     this.timeout = timeout;
-    this.credentials = credentials;
+    this.namedCluster = namedCluster;
     this.networks = networks;
     this.clusterId = clusterId;
     this.rendering = rendering;
@@ -74,8 +74,8 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
   }
 
   @Override
-  public Credentials credentials() {
-    return credentials;
+  public String namedCluster() {
+    return namedCluster;
   }
 
   @Override

@@ -111,7 +111,7 @@ class HouseSinksTest {
         },
         List::of,
         () -> "",
-        HouseSinks.Credentials.NONE,
+        "",
         new HouseSinks.Rendering(_ -> "evt_1", _ -> "{}".getBytes(UTF_8)),
         WebhookSink.TIMEOUT);
   }

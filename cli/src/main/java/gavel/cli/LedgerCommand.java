@@ -10,7 +10,6 @@ import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.json.FeedJson;
 import gavel.ledger.LedgerSettings;
 import gavel.ledger.archive.Archive;
-import gavel.ports.HouseCalls;
 import gavel.ports.ObjectStore;
 import gavel.ports.OwnCluster;
 import gavel.protocol.wire.Node;
@@ -196,8 +195,7 @@ final class LedgerCommand implements Callable<Integer> {
                 networks,
                 secrets::authorities,
                 () -> cluster.get().getId(),
-                new HouseCalls.Credentials(
-                    secrets.clusterFingerprints(), Objects.requireNonNullElse(callHouses, "")),
+                Objects.requireNonNullElse(callHouses, ""),
                 new HouseSinks.Rendering(FeedJson::id, FeedJson::body),
                 timeout));
     notes.follow(

@@ -2,7 +2,6 @@ package gavel.cli;
 
 import gavel.files.Draft;
 import gavel.transport.Authority;
-import gavel.transport.Derivation;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
@@ -11,7 +10,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
 
@@ -88,13 +86,6 @@ public final class Secrets {
   /** Strangers see what the first one signs, and can try guesses against that at leisure. */
   public List<String> cluster() {
     return unguessable("cluster");
-  }
-
-  /** They tell one cluster secret from another, and may be stored. */
-  public List<String> clusterFingerprints() {
-    return cluster().stream()
-        .map(secret -> HexFormat.of().formatHex(Derivation.of(secret, "gavel fingerprint", 16)))
-        .toList();
   }
 
   private List<String> unguessable(String name) {

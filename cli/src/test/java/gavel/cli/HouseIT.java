@@ -98,11 +98,10 @@ class HouseIT extends TwoHouses {
     LocalCluster.stop(folder, "ledger-1");
     Files.move(folder.dataDir("ledger-1"), temp.resolve("real"));
     gavel("down", "--dir", dir).succeeded();
-    Path secrets = dir.resolve("secrets");
-    String other = "cluster=" + "a rehearsal has another cluster secret".replace(' ', '-');
-    Files.writeString(secrets, Files.readString(secrets).replaceFirst("(?m)^cluster=.*", other));
-    gavel("restore", "--archive", dir.resolve("archive"), "--whole-archive", "--dir", dir)
-        .succeeded();
+    assertThat(
+            gavel("restore", "--archive", dir.resolve("archive"), "--whole-archive", "--dir", dir)
+                .succeeded())
+        .contains("calls no house");
     gavel("up", "--dir", dir, "--detach").succeeded();
     withdraw(north, "n", 3);
     await(() -> lotsOf(norths).size() > 2 || failure("/v1/house").contains("rehearsal"));

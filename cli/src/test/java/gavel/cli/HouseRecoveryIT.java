@@ -71,7 +71,7 @@ class HouseRecoveryIT extends TwoHouses {
         .failedWithOneLine("a house's own receiver");
     gavel("restore", archive, "--whole-archive", first, "--dir", dir)
         .failedWithOneLine("needs --bookings");
-    gavel("restore", archive, "--whole-archive", "--dir", dir).succeeded();
+    gavel("restore", archive, "--whole-archive", "--call-houses", "--dir", dir).succeeded();
     gavel("up", "--dir", dir, "--detach").succeeded();
     assertThat(north.api().get("/v1/sales/n/lots/2").status()).isEqualTo(503);
     settleWith(north, norths);

@@ -28,13 +28,23 @@ final class StoredArchives {
     ClusterFolder folder = unpack(archive, dir);
     Files.move(folder.dataDir("ledger-1"), dir.resolve("lost"));
     String house = "--incomplete-house-bookings=demo";
-    Run first = gavel("restore", source, "--incomplete-bookings", house, "--dir", dir);
+    Run first =
+        gavel("restore", source, "--call-houses", "--incomplete-bookings", house, "--dir", dir);
     if (source.startsWith("--archive")) {
       first.succeeded();
     } else {
       first.failedWithOneLine("may have been altered");
       String digest = first.err().strip().replaceAll(".* --digest ", "--digest=");
-      gavel("restore", source, digest, "--incomplete-bookings", house, "--dir", dir).succeeded();
+      gavel(
+              "restore",
+              source,
+              digest,
+              "--call-houses",
+              "--incomplete-bookings",
+              house,
+              "--dir",
+              dir)
+          .succeeded();
     }
     return up(folder, dir);
   }

@@ -203,18 +203,6 @@ final class ArchiveRestore {
 
   private void requireSilent(String cluster, Holdings holdings)
       throws IOException, InterruptedException {
-    // Nodes with another secret cannot answer on their own addresses.
-    if (!secrets
-        .clusterFingerprints()
-        .contains(holdings.policy().getHouseCaller().getFingerprint())) {
-      String call = lineage.call(cluster, new SecureRandom());
-      Thread.sleep(2 * Deadlines.ARCHIVE_WAIT);
-      if (lineage.isAnswered(cluster, call)) {
-        throw new CommandFailure(
-            "cluster %s still works with this archive, and a restore would shut it out for good; stop its nodes, or to rehearse, use a copy of the archive"
-                .formatted(cluster));
-      }
-    }
     List<String> addresses =
         holdings.facts().stream()
             .filter(Fact::hasNode)
@@ -234,6 +222,14 @@ final class ArchiveRestore {
                 .formatted(cluster, String.join(", ", running)));
       }
     }
+    // Nodes that are out of reach, or have another secret, can answer only through the store.
+    String call = lineage.call(cluster, new SecureRandom());
+    Thread.sleep(2 * Deadlines.ARCHIVE_WAIT);
+    if (lineage.isAnswered(cluster, call)) {
+      throw new CommandFailure(
+          "cluster %s still works with this archive, and a restore would shut it out for good; stop its nodes, or to rehearse, use a copy of the archive"
+              .formatted(cluster));
+    }
   }
 
   private RestorePlan.Builder plan(
@@ -241,7 +237,9 @@ final class ArchiveRestore {
     long known = Math.max(lastEpoch, books == null ? 0 : books.lastEpoch());
     int replicas = Objects.requireNonNullElse(options.replicas, 0);
     RestorePlan.Builder plan =
-        holdings.plan(nodes, replicas, known, Instant.now(), new SecureRandom());
+        holdings
+            .plan(nodes, replicas, known, Instant.now(), new SecureRandom())
+            .setCallsHouses(options.callHouses);
     if (books != null) {
       plan.addAllBookings(books.toRestore());
       plan.setToConfirm(options.shortfall.toConfirm(books));
@@ -290,6 +288,9 @@ final class ArchiveRestore {
                 ? "Start this node, and then the others on empty folders. Wait"
                 : "Run '" + options.target.folder.command("up") + "', wait";
     out.printf("%s until 'gavel status' says healthy, then resume each paused sale.%n", start);
+    if (!plan.getCallsHouses()) {
+      options.sayHowToCallHouses(plan.getClusterId());
+    }
     if (plan.getToConfirm().getByMark()
         || (plan.hasToConfirm() && options.houses.needMarks(plan.getToConfirm()))) {
       out.println(FileRestore.SECOND_EXPORT);

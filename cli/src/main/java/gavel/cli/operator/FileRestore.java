@@ -43,7 +43,8 @@ final class FileRestore {
       "Sales are held at first. Once the status says that the lost owners are shut out, export"
           + " the bookings once more, and give them to 'gavel vouch --bookings'.";
 
-  private record Contents(Instant takenAt, List<Fact> facts, BackupPart digest) {}
+  /** {@code signed} is whether one of the given cluster secrets signed it. */
+  private record Contents(Instant takenAt, List<Fact> facts, BackupPart digest, boolean signed) {}
 
   private final Path file;
   private final TargetCluster target;
@@ -51,7 +52,7 @@ final class FileRestore {
   private final Shortfall shortfall;
   private final HouseBookings houses;
   private final Set<String> localLedgers;
-  private final boolean takeOver;
+  private final RestoreCommand options;
   private final long afterEpoch;
   private final @Nullable Integer replicas;
   private final PrintWriter out;
@@ -59,7 +60,7 @@ final class FileRestore {
   /** {@code localLedgers} are the addresses of the local cluster that it restores into, if any. */
   FileRestore(RestoreCommand options, Path file, Set<String> localLedgers) {
     this.localLedgers = localLedgers;
-    takeOver = options.takeOver;
+    this.options = options;
     this.file = file;
     target = options.target;
     expectedDigest = options.digest;
@@ -93,12 +94,13 @@ final class FileRestore {
       boolean byMark = toConfirm.getByMark();
       backup.facts.replaceAll(fact -> restoredByMark(fact, byMark ? epoch : 0));
       backup.facts.replaceAll(this::withReplicas);
-      boolean copy = !takeOver && !isInPlace(backup.facts);
+      boolean inPlace = isInPlace(backup.facts);
+      boolean copy = !options.takeOver && !inPlace;
       if (copy) {
         backup.facts.replaceAll(RehearsalGuard::ofACopy);
-      } else if (takeOver) {
-        backup.facts.replaceAll(fact -> RehearsalGuard.callingAs(clusterId, fact));
       }
+      boolean calls = options.takeOver || options.callHouses || (inPlace && backup.signed);
+      backup.facts.replaceAll(fact -> RehearsalGuard.callingAs(calls ? clusterId : "", fact));
       digest(() -> restore.begin(epoch, Instant.now(), backup.facts, workspace::breathe));
       int unknown = 0;
       Set<String> said = new HashSet<>();
@@ -129,10 +131,8 @@ final class FileRestore {
       out.printf(
           "It is a new cluster, %s, so restart any gateway that is running. Empty ledgers wait for it if given: --join %s%n%s%n",
           clusterId, clusterId, Secrets.howToPin(clusterId));
-      if (copy) {
-        out.printf(
-            "With no --take-over, it may be a rehearsal, so it calls no house's own accounts system or webhook. If it is none, start its ledgers with --call-houses %s.%n",
-            clusterId);
+      if (!calls) {
+        options.sayHowToCallHouses(clusterId);
       }
       if (byMark || houses.needMarks(toConfirm)) {
         out.println(SECOND_EXPORT);
@@ -210,15 +210,23 @@ final class FileRestore {
       if (!complete || facts.isEmpty()) {
         throw new EOFException();
       }
-      requireUnaltered(part == null ? last : part);
-      return new Contents(Instant.ofEpochMilli(first.getHeader().getTakenAt()), facts, last);
+      BackupPart end = part == null ? last : part;
+      boolean signed = isSigned(end);
+      requireUnaltered(end, signed);
+      return new Contents(
+          Instant.ofEpochMilli(first.getHeader().getTakenAt()), facts, last, signed);
     } catch (ZipException | EOFException | InvalidProtocolBufferException e) {
       throw damaged(e);
     }
   }
 
+  private boolean isSigned(BackupPart last) throws IOException {
+    List<String> secrets = target.hasSecrets() ? target.secrets().cluster() : List.of();
+    return secrets.stream().anyMatch(it -> BackupDigest.signed(last, it).equals(last));
+  }
+
   /** Whoever can write the file can also renew its digest, or make it look like an old one. */
-  private void requireUnaltered(BackupPart last) throws IOException {
+  private void requireUnaltered(BackupPart last, boolean signed) {
     String found = BackupDigest.hex(last);
     if (expectedDigest != null) {
       if (!expectedDigest.equalsIgnoreCase(found)) {
@@ -226,8 +234,7 @@ final class FileRestore {
       }
       return;
     }
-    List<String> secrets = target.hasSecrets() ? target.secrets().cluster() : List.of();
-    if (secrets.stream().noneMatch(it -> BackupDigest.signed(last, it).equals(last))) {
+    if (!signed) {
       throw new CommandFailure(
           ("%s may have been altered, since %s. If 'gavel backup' printed this digest for it, or"
                   + " nobody else can have written it, give --digest %s")

@@ -85,8 +85,14 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--take-over",
       description =
           "With --archive: go on although another restore has claimed it, or its cluster still answers. Either is shut out for good."
-              + " With FILE: this is no rehearsal, so the new cluster calls the houses' URLs and goes on with the archive.")
+              + " With FILE: as --call-houses, and the new cluster goes on with the archive.")
   boolean takeOver;
+
+  @Option(
+      names = "--call-houses",
+      description =
+          "Your word that this is no rehearsal. Without it, the new cluster calls no house's own accounts system or webhook.")
+  boolean callHouses;
 
   @Option(
       names = "--bookings",
@@ -159,6 +165,16 @@ public final class RestoreCommand implements Callable<Integer> {
   /** Whether it restores into the folder of a cluster that 'gavel up' made. */
   boolean isLocal() {
     return data == null && target.ledgers.isEmpty();
+  }
+
+  /** For a restored cluster that calls no house. */
+  void sayHowToCallHouses(String cluster) {
+    out()
+        .printf(
+            "It may be a rehearsal, so it calls no house's own accounts system or webhook. If it is none, %s.%n",
+            isLocal()
+                ? "move the ledgers' folders away, and restore again with --call-houses"
+                : "start its ledgers with --call-houses " + cluster);
   }
 
   void requireEmpty(Path folder) {

@@ -37,17 +37,8 @@ public interface HouseCalls {
     }
   }
 
-  /**
-   * By what a restored cluster shows that it is no rehearsal.
-   *
-   * @param fingerprints of the node's cluster secrets, the one in use first
-   * @param namedCluster the id of the cluster that its operator says may call houses, or ""
-   */
-  record Credentials(List<String> fingerprints, String namedCluster) {
-    public static final Credentials NONE = new Credentials(List.of(), "");
-  }
-
-  Credentials credentials();
+  /** The id of the cluster that this node's operator says may call houses, or "". */
+  String namedCluster();
 
   /** The id under which an event is sent. */
   String idOf(FeedEvent event);

@@ -13,7 +13,7 @@ class HouseCallerTest {
   @Test
   void aClusterRecordsOnlyItselfAsTheCallerOfItsHouses() {
     var store = new MemoryStore();
-    HouseCaller own = HouseCaller.newBuilder().setClusterId("own").setFingerprint("a").build();
+    HouseCaller own = HouseCaller.newBuilder().setClusterId("own").build();
     Policy policy = Policy.newBuilder().setClusterId("own").build();
     var changes =
         Stream.of(

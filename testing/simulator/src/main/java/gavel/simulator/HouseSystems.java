@@ -93,8 +93,8 @@ final class HouseSystems {
   HouseCalls calledBy(String node) {
     return new HouseCalls() {
       @Override
-      public Credentials credentials() {
-        return Credentials.NONE;
+      public String namedCluster() {
+        return "";
       }
 
       @Override

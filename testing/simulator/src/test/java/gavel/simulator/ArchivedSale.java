@@ -203,7 +203,7 @@ final class ArchivedSale {
             .map(it -> NodeRecord.newBuilder().setName(it.name).setAddress(it.name).build())
             .toList();
     Instant now = Instant.ofEpochMilli(world.time());
-    return holdings(until).plan(nodes, 0, 0, now, world.split()).build();
+    return holdings(until).plan(nodes, 0, 0, now, world.split()).setCallsHouses(true).build();
   }
 
   Holdings holdings(long until) throws IOException {

@@ -12,9 +12,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a rehearsed restore from calling the houses, whose URLs and secrets it has from the backup.
- * The directory records which cluster calls them. A restored one takes that over if its operator
- * names it, or if it has the same cluster secret and is known to replace the original.
+ * Keeps a rehearsed restore from calling the houses, whose URLs and secrets it has from the backup
+ * or the archive. The directory records which cluster calls them, and a restored one takes that
+ * over only on its operator's word.
  */
 public final class RehearsalGuard implements HouseCalls {
   private final HouseCalls calls;
@@ -25,19 +25,16 @@ public final class RehearsalGuard implements HouseCalls {
     this.policy = policy;
   }
 
-  /** A backup's fact, for a restore that is neither the original's heir nor shares its right. */
+  /** A backup's fact, for a restore that is not the original's heir. */
   public static Fact ofACopy(Fact fact) {
     return fact.hasPolicy()
-        ? fact.toBuilder()
-            .setPolicy(
-                fact.getPolicy().toBuilder()
-                    .clearClusterId()
-                    .setHouseCaller(HouseCaller.getDefaultInstance()))
-            .build()
+        ? fact.toBuilder().setPolicy(fact.getPolicy().toBuilder().clearClusterId()).build()
         : fact;
   }
 
-  /** A backup's fact, for a restore that its operator says is real. */
+  /**
+   * A fact as a restore takes it. {@code cluster} is the restored one if it is real, or else "".
+   */
   public static Fact callingAs(String cluster, Fact fact) {
     HouseCaller.Builder caller = HouseCaller.newBuilder().setClusterId(cluster);
     return fact.hasPolicy()
@@ -45,27 +42,20 @@ public final class RehearsalGuard implements HouseCalls {
         : fact;
   }
 
-  /** What the directory should record and does not, or null. It follows a change of secret. */
+  /** The word that this node was started with, unless the directory has it. */
   @Nullable HouseCaller unrecorded() {
     Policy now = policy.get();
-    if (now == null || now.getClusterId().isEmpty() || !mayCall(now)) {
-      return null;
-    }
-    return credentials().fingerprints().stream()
-        .limit(1)
-        .map(own -> HouseCaller.newBuilder().setClusterId(now.getClusterId()).setFingerprint(own))
-        .map(HouseCaller.Builder::build)
-        .filter(caller -> !caller.equals(now.getHouseCaller()))
-        .findFirst()
-        .orElse(null);
+    return now != null && !isCaller(now) && isNamed(now)
+        ? HouseCaller.newBuilder().setClusterId(now.getClusterId()).build()
+        : null;
   }
 
-  private boolean mayCall(Policy now) {
-    HouseCaller caller = now.getHouseCaller();
-    return !now.hasHouseCaller()
-        || caller.getClusterId().equals(now.getClusterId())
-        || credentials().fingerprints().contains(caller.getFingerprint())
-        || credentials().namedCluster().equals(now.getClusterId());
+  private static boolean isCaller(Policy now) {
+    return !now.hasHouseCaller() || now.getHouseCaller().getClusterId().equals(now.getClusterId());
+  }
+
+  private boolean isNamed(Policy now) {
+    return namedCluster().equals(now.getClusterId());
   }
 
   /** Why no house is called, or null. */
@@ -74,7 +64,7 @@ public final class RehearsalGuard implements HouseCalls {
     if (now == null) {
       return "not called until this ledger has its copy of the directory";
     }
-    return mayCall(now)
+    return isCaller(now) || isNamed(now)
         ? null
         : "not called, since this restored cluster may be a rehearsal; if it"
             + " is none, start the ledgers with --call-houses "
@@ -82,8 +72,8 @@ public final class RehearsalGuard implements HouseCalls {
   }
 
   @Override
-  public Credentials credentials() {
-    return calls.credentials();
+  public String namedCluster() {
+    return calls.namedCluster();
   }
 
   @Override

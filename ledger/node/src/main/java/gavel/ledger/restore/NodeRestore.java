@@ -6,6 +6,7 @@ import gavel.directory.Shards;
 import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.archive.ShardLoader;
 import gavel.ledger.disk.Workspace;
+import gavel.ledger.houses.RehearsalGuard;
 import gavel.ledger.replication.ShardState;
 import gavel.ports.Affiliations;
 import gavel.ports.ObjectStore;
@@ -129,7 +130,8 @@ public final class NodeRestore {
             .setRestoredByMark(plan.getToConfirm().getByMark() ? plan.getEpoch() : 0);
       }
       placed.add(fact.getSale().getSale());
-      facts.add(next.build());
+      facts.add(
+          RehearsalGuard.callingAs(plan.getCallsHouses() ? plan.getClusterId() : "", next.build()));
     }
     for (int shard = Recoveries.shards(facts).size(); shard < plan.getShardsCount(); shard++) {
       facts.add(Fact.newBuilder().setShard(ShardRecord.newBuilder().setShard(shard)).build());

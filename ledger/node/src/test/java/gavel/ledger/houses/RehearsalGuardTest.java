@@ -18,46 +18,31 @@ class RehearsalGuardTest {
   private int calls;
 
   @Test
-  void aRestoreCallsOnlyWithTheSecretThatWasLastInUse() {
-    assertThat(callsWith("", "old")).isTrue();
-    assertThat(callsWith("", "new")).isTrue();
-    policy.setClusterId("restored");
-    assertThat(callsWith("", "old")).isFalse();
-    assertThat(callsWith("", "newer", "new")).isTrue();
-    assertThat(callsWith("", "newest")).isTrue();
+  void aRestoreCallsOnlyOnItsOperatorsWord() {
+    assertThat(callsWith("")).isTrue();
+    restore("copy", "");
+    assertThat(callsWith("")).isFalse();
+    restore("real", "real");
+    assertThat(callsWith("")).isTrue();
   }
 
   @Test
-  void anOperatorsWordLastsButDoesNotPassToACopy() {
-    assertThat(callsWith("", "lost")).isTrue();
-    policy.setClusterId("restored");
-    assertThat(callsWith("restored", "new")).isTrue();
-    assertThat(callsWith("", "new")).isTrue();
-    policy.setClusterId("rehearsal");
-    assertThat(callsWith("restored", "spare")).isFalse();
-    policy.setClusterId("a copy of the rehearsal");
-    assertThat(callsWith("restored", "spare")).isFalse();
+  void aWordToTheLedgersLastsButDoesNotPassToACopy() {
+    restore("restored", "");
+    assertThat(callsWith("restored")).isTrue();
+    assertThat(callsWith("")).isTrue();
+    restore("rehearsal", "");
+    assertThat(callsWith("restored")).isFalse();
   }
 
-  @Test
-  void aBackupsCopyCallsOnlyOnItsOperatorsWordEvenWithTheSameSecret() {
-    assertThat(callsWith("", "same")).isTrue();
-    Fact backedUp = Fact.newBuilder().setPolicy(policy).build();
-
-    policy.clear().mergeFrom(RehearsalGuard.ofACopy(backedUp).getPolicy()).setClusterId("copy");
-    assertThat(callsWith("", "same")).isFalse();
-    assertThat(callsWith("copy", "same")).isTrue();
-    policy
-        .clear()
-        .mergeFrom(RehearsalGuard.callingAs("real", backedUp).getPolicy())
-        .setClusterId("real");
-    assertThat(callsWith("", "another")).isTrue();
+  private void restore(String as, String caller) {
+    Fact saved = Fact.newBuilder().setPolicy(policy).build();
+    policy.clear().mergeFrom(RehearsalGuard.callingAs(caller, saved).getPolicy()).setClusterId(as);
   }
 
-  /** Runs the directory's owner with these credentials. */
-  private boolean callsWith(String named, String... fingerprints) {
-    var credentials = new HouseCalls.Credentials(List.of(fingerprints), named);
-    var guard = new RehearsalGuard(new Counted(credentials), policy::build);
+  /** Runs the directory's owner with this {@code --call-houses}. */
+  private boolean callsWith(String named) {
+    var guard = new RehearsalGuard(new Counted(named), policy::build);
     HouseCaller caller = guard.unrecorded();
     if (caller != null) {
       policy.setHouseCaller(caller);
@@ -72,15 +57,15 @@ class RehearsalGuardTest {
   }
 
   private final class Counted implements HouseCalls {
-    private final Credentials credentials;
+    private final String named;
 
-    Counted(Credentials credentials) {
-      this.credentials = credentials;
+    Counted(String named) {
+      this.named = named;
     }
 
     @Override
-    public Credentials credentials() {
-      return credentials;
+    public String namedCluster() {
+      return named;
     }
 
     @Override

@@ -99,8 +99,8 @@ class BooksWatchTest {
     }
 
     @Override
-    public Credentials credentials() {
-      throw new UnsupportedOperationException();
+    public String namedCluster() {
+      return "";
     }
 
     @Override
