@@ -99,7 +99,8 @@ class Machine:
         self.start()
         if self.host == self.founders[0]:
             seeds = ledger_addresses(self.founders)
-            self.gavel("init", "--ledger", seeds, "--secrets", self.secrets)
+            decline = {"--no-archive"} & set(self.gavel("init", "--help").split())
+            self.gavel("init", "--ledger", seeds, "--secrets", self.secrets, *decline)
 
     def start(self, *more: str) -> None:
         command = [self.recall("launcher"), str(self.role), f"@{self.work / 'options'}", *more]

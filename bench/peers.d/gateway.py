@@ -98,7 +98,8 @@ def cluster(rig: Rig) -> Iterator[Cluster]:
             nodes.append(Server(port, ledger))
         for node in nodes + gateways:
             stack.enter_context(logged(rig, rig.other_cpus, node))
-        gavel(rig, "init", "--ledger", seeds, *secrets)
+        decline = {"--no-archive"} & set(gavel(rig, "init", "--help").split())
+        gavel(rig, "init", "--ledger", seeds, *secrets, *decline)
         urls = [f"http://{LOOPBACK}:{gateway.port}" for gateway in gateways]
         for url in urls:
             await_ready(url)

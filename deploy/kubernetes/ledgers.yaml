@@ -11,6 +11,13 @@ spec:
     - {name: links, port: 8180}
     - {name: monitor, port: 8181}
 ---
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: gavel-ledger
+  # On EKS, name the role that may use the archive's bucket.
+  # annotations: {eks.amazonaws.com/role-arn: "arn:aws:iam::ACCOUNT:role/ROLE"}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -28,6 +35,7 @@ spec:
     metadata:
       labels: {app: gavel-ledger}
     spec:
+      serviceAccountName: gavel-ledger
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
@@ -61,8 +69,10 @@ spec:
             - --monitor=0.0.0.0:8181
             - --seed=gavel-ledger-0.gavel-ledger:8180,gavel-ledger-1.gavel-ledger:8180,gavel-ledger-2.gavel-ledger:8180
             - --data=/var/lib/gavel/data
+            - --notes=/var/lib/gavel-notes
             - --secrets=/etc/gavel/secrets
             - --accounts=https://gavel-accounts:8179/v1/settlements
+            # `gavel init` refuses without one.
             # - --archive=s3://BUCKET/PREFIX
           env:
             - name: POD
@@ -101,6 +111,7 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/gavel}
+            - {name: notes, mountPath: /var/lib/gavel-notes}
             - {name: secrets, mountPath: /etc/gavel, readOnly: true}
       volumes:
         - name: secrets
@@ -112,6 +123,13 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 20Gi}
+    # It tells an old or empty data volume, so never restore or delete the two together.
+    - metadata:
+        name: notes
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 1Gi}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -69,7 +69,7 @@ class Cluster:
 
 
 class Pod:
-    """Each one that is created has a new address and an empty /dev/shm, and keeps its claim."""
+    """Each one that is created has a new address and an empty /dev/shm, and keeps its claims."""
 
     def __init__(self, cluster: Cluster, name: str, workload: Json) -> None:
         self.cluster = cluster
@@ -77,7 +77,7 @@ class Pod:
         self.workload = workload
         self.spec = workload["template"]["spec"]
         self.container = self.spec["containers"][0]
-        self.claim = cluster.folder / name
+        self.claims = cluster.folder / name
         self.log = cluster.folder / f"{name}.log"
         self.address = self.namespace = ""
         self.ready = False
@@ -93,7 +93,9 @@ class Pod:
         run(f"ip -n {name} link set eth0 up")
         run(f"ip -n {name} link set lo up")
         run(f"install -d -m 1777 /run/{name}")
-        run(f"install -d -m 2775 -g {self.spec['securityContext']['fsGroup']} {self.claim}")
+        group = self.spec["securityContext"]["fsGroup"]
+        for claim in self.workload.get("volumeClaimTemplates", []):
+            run(f"install -d -m 2775 -g {group} {self.claims / claim['metadata']['name']}")
         self.cluster.publish()
         self.start()
 
@@ -119,7 +121,7 @@ class Pod:
         }
 
     def command(self, *arguments: str) -> list[str]:
-        """Runs gavel as process 1, where only its claim and /dev/shm can be written."""
+        """Runs gavel as process 1, where only its claims and /dev/shm can be written."""
         user = self.spec["securityContext"]
         secrets = {each["name"]: each["secret"]["secretName"] for each in self.spec["volumes"]}
         words = f"""ip netns exec {self.namespace} bwrap --clearenv --unshare-pid --as-pid-1
@@ -132,7 +134,7 @@ class Pod:
             if secret := secrets.get(mount["name"]):
                 words += ["--ro-bind", str(self.cluster.folder / secret), mount["mountPath"]]
             else:
-                words += ["--bind", str(self.claim), mount["mountPath"]]
+                words += ["--bind", str(self.claims / mount["name"]), mount["mountPath"]]
         for name, value in (self.variables() | {"PATH": "/usr/bin", "RESOLV_MULTI": "on"}).items():
             words += ["--setenv", name, value]
         words += f"""--setenv JAVA_HOME /opt/jdk --chdir / --remount-ro / setpriv --no-new-privs

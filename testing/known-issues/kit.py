@@ -62,8 +62,9 @@ class Answer(NamedTuple):
 class Site:
     """Ledgers l1.., the gateway g1 and the bundled accounts receiver, `books`."""
 
-    def __init__(self, folder: Path, base: int, ledgers: int) -> None:
+    def __init__(self, folder: Path, memory: Path, base: int, ledgers: int) -> None:
         self.dir = folder
+        self.memory = memory
         self.secrets = folder / "secrets"
         self.ledgers = [f"l{n}" for n in range(1, ledgers + 1)]
         self.ports = {name: base + n for n, name in enumerate(["books", "g1", *self.ledgers], 1)}
@@ -132,7 +133,7 @@ class Site:
                 words += ["--lanes", "1", "--no-warm-up"]
             else:
                 words = ["ledger", "--name", known_as or name, "--data", data]
-                words += ["--witness", f"{data}.witness"]
+                words += ["--witness", str(self.memory / name)]
                 words += ["--seed", self.seeds, "--monitor", f"127.0.0.1:{self.ports[name] + 3}"]
                 words += ["--advertise", self.advertised.get(name, self.address(name))]
                 words += ["--accounts", f"http://{self.address('books')}/v1/settlements"]
@@ -155,7 +156,7 @@ class Site:
         """The process and its witness are gone."""
         self.kill(*names)
         for name in names:
-            shutil.rmtree(self.dir / f"{name}.witness", ignore_errors=True)
+            shutil.rmtree(self.memory / name, ignore_errors=True)
 
     def lose(self, *names: str) -> None:
         """The machine and its disk are gone."""
@@ -304,8 +305,12 @@ def main(check: Callable[[Site], str | None], ledgers: int = 3, founded: bool = 
     signal.signal(signal.SIGTERM, interrupt)
     os.environ.setdefault("GAVEL_CORES", "2")
     try:
-        with free_ports() as base, tempfile.TemporaryDirectory(prefix="gavel-known-") as folder:
-            site = Site(Path(folder), base, ledgers)
+        with (
+            free_ports() as base,
+            tempfile.TemporaryDirectory(prefix="gavel-known-") as folder,
+            tempfile.TemporaryDirectory(dir="/dev/shm") as memory,
+        ):
+            site = Site(Path(folder), Path(memory), base, ledgers)
             try:
                 if founded:
                     site.found()

@@ -202,9 +202,10 @@ class Actions:
     def found(self) -> None:
         """Other machines may still be starting their ledgers."""
         give_up = time.monotonic() + PATIENCE_S
+        decline = {"--no-archive"} & set(_run([self._site.release, "init", "--help"]).split())
         while True:
             try:
-                _run(self._site.operator("init"))
+                _run(self._site.operator("init", *decline))
                 break
             except RuntimeError:
                 if time.monotonic() > give_up:

@@ -1,13 +1,14 @@
 package gavel.cli;
 
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.TypeConversionException;
 
 /** Addresses written as host:port. */
-final class Addresses {
+public final class Addresses {
   static final String LOOPBACK = "127.0.0.1";
 
   /** Compose and Swarm put underscores in names, which a URI does not allow. */
@@ -34,6 +35,12 @@ final class Addresses {
       throw new CommandFailure("the host of '" + text + "' is unknown");
     }
     return address;
+  }
+
+  /** A name that does not resolve is not. */
+  public static boolean isLoopback(String text) {
+    InetAddress host = new InetSocketAddress(check(text).getHostString(), 0).getAddress();
+    return host != null && host.isLoopbackAddress();
   }
 
   /** Reads an option that says where to listen. */

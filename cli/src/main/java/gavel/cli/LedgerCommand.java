@@ -19,6 +19,7 @@ import gavel.storage.archive.Stores;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,6 +139,13 @@ final class LedgerCommand implements Callable<Integer> {
       description = "A folder in memory that outlives the process but not a reboot.")
   Path witness = LedgerConfig.DEFAULT_WITNESS_DIR;
 
+  @Option(
+      names = "--notes",
+      paramLabel = "DIR",
+      description =
+          "Where it notes its peers, on another disk than --data. Default: SECRETS.peers.")
+  @Nullable Path notesDir;
+
   @Option(names = "--replicas", paramLabel = "N", description = "At a founding: copies of a shard.")
   int replicas = Settings.DEFAULT_REPLICAS;
 
@@ -162,7 +170,9 @@ final class LedgerCommand implements Callable<Integer> {
     LedgerProcess.preload();
     Secrets secrets = node.secrets();
     var networks = new HouseNetworks(houseNetworks);
-    var notes = new NodeNotes(node.secretsFile(), name, address());
+    requireInMemory(witness);
+    Path beside = NodeNotes.folderBeside(node.secretsFile());
+    var notes = new NodeNotes(Objects.requireNonNullElse(notesDir, beside), name, address());
     var past = new OwnCluster.Past(notes.clusters(), nodes(notes.peers()));
     var cluster = new OwnCluster(secrets.pinnedCluster(), clusterToJoin(secrets), past);
     var settings = LedgerSettings.of(place(), electionMillis);
@@ -200,7 +210,15 @@ final class LedgerCommand implements Callable<Integer> {
                 timeout));
     notes.follow(
         cluster,
-        () -> ledger.ask(it -> it.agent().ready() ? it.agent().nodes() : List.<Node>of()).join());
+        () -> ledger.ask(it -> it.agent().ready() ? it.agent().nodes() : List.<Node>of()).join(),
+        trouble ->
+            ledger
+                .ask(
+                    it -> {
+                      it.agent().setNotesTrouble(trouble);
+                      return trouble;
+                    })
+                .join());
     if (monitor != null) {
       var metrics = new LedgerMetrics(data);
       ledger.timeSyncs(metrics::synced);
@@ -216,6 +234,20 @@ final class LedgerCommand implements Callable<Integer> {
                       it -> new LedgerMonitor.Sample(it.agent().status(), it.agent().ready())));
     }
     return NodeOptions.serve(name, listen, ledger);
+  }
+
+  /** On a disk, a witness could go back together with the data that it speaks for. */
+  private static void requireInMemory(Path witness) throws IOException {
+    Path existing = witness.toAbsolutePath();
+    while (!Files.exists(existing)) {
+      existing = Objects.requireNonNull(existing.getParent());
+    }
+    String type = Files.getFileStore(existing).type();
+    if (!List.of("tmpfs", "ramfs").contains(type)) {
+      throw new CommandFailure(
+          "--witness must be in memory, and %s is on %s; give a folder on a tmpfs, such as /dev/shm"
+              .formatted(witness, type));
+    }
   }
 
   private String address() {
@@ -275,10 +307,7 @@ final class LedgerCommand implements Callable<Integer> {
   private boolean isTrial(List<Node> founding) {
     return (founding.size() > 1 || replicas == 1)
         && listen.getAddress().isLoopbackAddress()
-        && founding.stream()
-            .map(founder -> Addresses.check(founder.getAddress()))
-            .map(written -> new InetSocketAddress(written.getHostString(), 0).getAddress())
-            .allMatch(host -> host != null && host.isLoopbackAddress());
+        && founding.stream().map(Node::getAddress).allMatch(Addresses::isLoopback);
   }
 
   private static List<Node> nodes(List<String> written) {

@@ -10,12 +10,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A ledger's clusters and peers, noted beside its secrets. On an old or empty disk, with a command
+ * A ledger's clusters and peers, noted apart from its data. On an old or empty disk, with a command
  * line that names none of today's nodes, it would otherwise begin a second history.
  */
 final class NodeNotes {
@@ -28,13 +29,13 @@ final class NodeNotes {
   private final Path clustersFile;
 
   /** Several clusters on one machine may share their secrets and their names, but no address. */
-  NodeNotes(Path secrets, String name, String address) {
+  NodeNotes(Path folder, String name, String address) {
     this.name = name;
-    peersFile = folderBeside(secrets).resolve((name + "@" + address).replace('/', '_'));
+    peersFile = folder.resolve((name + "@" + address).replace('/', '_'));
     clustersFile = Path.of(peersFile + ".clusters");
   }
 
-  private static Path folderBeside(Path secrets) {
+  static Path folderBeside(Path secrets) {
     return Path.of(secrets + ".peers");
   }
 
@@ -63,13 +64,14 @@ final class NodeNotes {
    * Keeps the notes current in the background.
    *
    * @param nodes none while the disk may be old or empty, which is when the notes are needed
+   * @param troubles hears why the notes cannot be written, and "" once they can again
    */
-  void follow(OwnCluster cluster, Supplier<List<Node>> nodes) {
-    Thread.ofPlatform().name("node-notes").daemon().start(() -> keep(cluster, nodes));
+  void follow(OwnCluster cluster, Supplier<List<Node>> nodes, Consumer<String> troubles) {
+    Thread.ofPlatform().name("node-notes").daemon().start(() -> keep(cluster, nodes, troubles));
   }
 
-  private void keep(OwnCluster cluster, Supplier<List<Node>> nodes) {
-    boolean warned = false;
+  private void keep(OwnCluster cluster, Supplier<List<Node>> nodes, Consumer<String> troubles) {
+    boolean failing = false;
     List<String> noted = List.of();
     String notedId = "";
     while (true) {
@@ -85,19 +87,22 @@ final class NodeNotes {
       if (!cluster.isMember() || known.isEmpty() || (peers.equals(noted) && id.equals(notedId))) {
         continue;
       }
-      noted = peers;
-      notedId = id;
       try {
         note(id, peers);
+        noted = peers;
+        notedId = id;
+        failing = false;
+        troubles.accept("");
       } catch (IOException e) {
         // Secrets are often mounted read-only, which must not stop a ledger.
-        if (!warned) {
+        if (!failing) {
           LOG.atWarn()
               .addKeyValue("cause", e)
               .log(
                   "cannot note which nodes join this one, so it could not tell an old or empty disk by that");
+          troubles.accept("it cannot write " + peersFile);
         }
-        warned = true;
+        failing = true;
       }
     }
   }

@@ -56,7 +56,7 @@ final class PrepareCommand implements Callable<Integer> {
     var recorded = new ArrayList<Process>();
     for (String name : List.of("a", "b", "c")) {
       String options =
-          "ledger --secrets=secrets --witness=. --name=%s --data=%s --listen=%s --seed=%s --accounts=%s"
+          "ledger --secrets=secrets --name=%s --data=%s --listen=%s --seed=%s --accounts=%s"
               .formatted(
                   name,
                   name,

@@ -57,7 +57,7 @@ class ExposedNodesIT {
   private String staff;
 
   @BeforeAll
-  void up(@TempDir Path folder) throws Exception {
+  void up(@TempDir Path folder, @TempDir(factory = InMemory.class) Path memory) throws Exception {
     temp = folder;
     secrets = temp.resolve("secrets");
     first = FreePorts.range();
@@ -72,7 +72,7 @@ class ExposedNodesIT {
         "--found=a=" + ledger,
         "--replicas=1",
         "--data=" + temp.resolve("a"),
-        "--witness=" + temp.resolve("witness"),
+        "--witness=" + memory,
         "--monitor=" + everywhere(MONITOR),
         "--accounts=" + https(ACCOUNTS) + "/v1/settlements");
     start(

@@ -56,6 +56,14 @@ class InitIT extends SingleLedgers {
     operate("init").succeeded();
   }
 
+  @Test
+  void aWitnessOnADiskIsRefused() throws Exception {
+    ProcessBuilder command = ledger(0, "disk");
+    command.command().replaceAll(it -> it.startsWith("--witness") ? "--witness=/proc/none" : it);
+
+    Run.of(command).failedWithOneLine("--witness must be in memory");
+  }
+
   private void start(int node, String disk) throws IOException {
     launch(ledger(node, disk), disk);
   }
@@ -69,7 +77,7 @@ class InitIT extends SingleLedgers {
         "--seed=" + address(0),
         "--shards-per-node=1",
         "--data=" + temp.resolve(disk),
-        "--witness=" + temp.resolve("witness"),
+        "--witness=" + memory.resolve("witness"),
         "--secrets=" + temp.resolve("secrets"),
         "--accounts=http://" + address(3));
   }

@@ -20,7 +20,7 @@ class RestoredMemoryIT extends SingleLedgers {
     found();
     stopAll();
     Map<Path, byte[]> witness = new HashMap<>();
-    try (var files = Files.walk(temp.resolve("witness 0"))) {
+    try (var files = Files.walk(memory.resolve("witness 0"))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         witness.put(file, Files.readAllBytes(file));
       }
@@ -102,7 +102,7 @@ class RestoredMemoryIT extends SingleLedgers {
         "--seed=" + address(0),
         "--shards-per-node=1",
         "--data=" + temp.resolve("disk " + node),
-        "--witness=" + temp.resolve("witness " + node),
+        "--witness=" + memory.resolve("witness " + node),
         "--secrets=" + temp.resolve("secrets"),
         "--accounts=http://" + address(3));
   }

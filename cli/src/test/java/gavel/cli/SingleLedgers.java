@@ -19,6 +19,10 @@ abstract class SingleLedgers {
 
   private final List<Process> nodes = new ArrayList<>();
   @TempDir Path temp;
+
+  @TempDir(factory = InMemory.class)
+  Path memory;
+
   private int first;
 
   @BeforeEach

@@ -49,13 +49,29 @@ class SoleFounderIT extends SingleLedgers {
   }
 
   @Test
-  void itFoundsThoughItCannotKeepItsNote() throws Exception {
+  void theStatusSaysSoUntilItCanKeepItsNote() throws Exception {
     Files.createFile(temp.resolve("secrets.peers"));
 
     foundAlone("disk");
 
     awaitStatus("Healthy");
+    assertThat(awaitStatus("l0 is UNGUARDED")).contains("secrets.peers", "--notes");
     assertThat(temp.resolve("disk.log")).content().contains("cannot note which nodes join");
+
+    Files.delete(temp.resolve("secrets.peers"));
+    assertThat(Poll.until(PATIENCE, () -> !awaitStatus("Healthy").contains("UNGUARDED"))).isTrue();
+    assertThat(temp.resolve("secrets.peers/l0@" + address(0) + ".clusters")).isNotEmptyFile();
+  }
+
+  @Test
+  void itsNotesMayLieApartFromItsSecrets() throws Exception {
+    Files.createFile(temp.resolve("secrets.peers"));
+
+    start(0, "disk", "--found=l0=" + address(0), 1, "--notes=" + temp.resolve("notes"));
+
+    Path note = temp.resolve("notes/l0@" + address(0) + ".clusters");
+    assertThat(Poll.until(PATIENCE, () -> Files.exists(note))).isTrue();
+    assertThat(awaitStatus("Healthy")).doesNotContain("UNGUARDED");
   }
 
   /** Its first start looks just like one on a new machine, in place of a cluster that has grown. */
@@ -109,7 +125,8 @@ class SoleFounderIT extends SingleLedgers {
     start(node, "disk " + node, "--seed=" + address(0), 3);
   }
 
-  private void start(int node, String disk, String place, int replicas) throws IOException {
+  private void start(int node, String disk, String place, int replicas, String... more)
+      throws IOException {
     ProcessBuilder command =
         Run.command(
             Run.GAVEL,
@@ -121,9 +138,10 @@ class SoleFounderIT extends SingleLedgers {
             "--replicas=" + replicas,
             "--shards-per-node=1",
             "--data=" + temp.resolve(disk),
-            "--witness=" + temp.resolve("witness"),
+            "--witness=" + memory.resolve("witness"),
             "--secrets=" + temp.resolve("secrets"),
             "--accounts=http://" + address(3));
+    command.command().addAll(List.of(more));
     launch(command, disk);
   }
 }

@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import gavel.cli.Addresses;
 import gavel.cli.CommandFailure;
 import gavel.cli.Poll;
 import gavel.cli.Secrets;
@@ -8,14 +9,15 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Inspect;
 import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -47,6 +49,11 @@ public final class InitCommand implements Callable<Integer> {
       description = "The cluster's secrets, as written by 'gavel secrets'.")
   Path secretsFile;
 
+  @Option(
+      names = "--no-archive",
+      description = "Found it beyond loopback although its ledgers have no --archive.")
+  boolean noArchive;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Secrets secrets = Secrets.read(secretsFile);
@@ -56,7 +63,11 @@ public final class InitCommand implements Callable<Integer> {
               .formatted(secretsFile, secrets.pinnedCluster()));
     }
     try (Ledgers ledgers = Ledgers.ofNoCluster(addresses, secrets.cluster())) {
-      List<NodeRecord> founders = emptyNodes(ledgers, addresses, "nothing was founded");
+      List<NodeStatus> empty = emptyNodes(ledgers, addresses, "nothing was founded");
+      if (!noArchive) {
+        requireArchive(empty);
+      }
+      List<NodeRecord> founders = empty.stream().map(NodeStatus::getNode).toList();
       try (var order = new FoundingOrder(founders, addresses, secrets)) {
         String id = found(ledgers, order);
         spec.commandLine().getOut().printf("Founded cluster %s.%n%s%n", id, Secrets.howToPin(id));
@@ -65,8 +76,24 @@ public final class InitCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** Only a cluster that is all on one machine does without an archive unasked. */
+  static void requireArchive(List<NodeStatus> founders) {
+    List<String> lacking =
+        founders.stream()
+            .filter(NodeStatus::getNoArchive)
+            .map(it -> it.getNode().getName())
+            .toList();
+    if (!lacking.isEmpty()
+        && !founders.stream().allMatch(it -> Addresses.isLoopback(it.getNode().getAddress()))) {
+      throw new CommandFailure(
+          ("nothing was founded, since there is no --archive on %s. A recovery would lose all since the"
+                  + " last backup, so give every ledger one, or accept that with --no-archive")
+              .formatted(String.join(", ", lacking)));
+    }
+  }
+
   /** Fails, saying what was therefore not done, unless all answer and none is in a cluster. */
-  static List<NodeRecord> emptyNodes(Ledgers ledgers, List<String> addresses, String notDone)
+  static List<NodeStatus> emptyNodes(Ledgers ledgers, List<String> addresses, String notDone)
       throws InterruptedException {
     var seen = new AtomicReference<>(new Canvass(List.of(), addresses));
     Poll.until(
@@ -82,11 +109,12 @@ public final class InitCommand implements Callable<Integer> {
     }
     Ask inspect = Ask.newBuilder().setInspect(Inspect.getDefaultInstance()).build();
     List<String> silent = new ArrayList<>(last.silent());
-    Set<NodeRecord> nodes = new LinkedHashSet<>();
+    Map<NodeRecord, NodeStatus> nodes = new LinkedHashMap<>();
     for (String address : silent.isEmpty() ? addresses : List.<String>of()) {
       Answer answer = ledgers.ask(address, inspect).join();
       if (answer.hasInspection()) {
-        nodes.add(answer.getInspection().getStatus().getNode());
+        NodeStatus status = answer.getInspection().getStatus();
+        nodes.put(status.getNode(), status);
       } else {
         silent.add(address);
       }
@@ -96,10 +124,10 @@ public final class InitCommand implements Callable<Integer> {
           "%s, since no ledger node answered at %s; check the addresses and the secrets"
               .formatted(notDone, String.join(", ", silent)));
     }
-    if (nodes.stream().map(NodeRecord::getName).distinct().count() < nodes.size()) {
+    if (nodes.keySet().stream().map(NodeRecord::getName).distinct().count() < nodes.size()) {
       throw new CommandFailure(notDone + ", since two of these ledger nodes have one name");
     }
-    return List.copyOf(nodes);
+    return List.copyOf(nodes.values());
   }
 
   private String found(Ledgers ledgers, FoundingOrder order) throws InterruptedException {

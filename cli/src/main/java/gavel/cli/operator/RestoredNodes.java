@@ -11,6 +11,7 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Inspect;
 import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.NodeStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +66,10 @@ final class RestoredNodes implements ArchiveRestore.Destination {
 
   @Override
   public List<NodeRecord> emptyNodes() throws InterruptedException {
-    List<NodeRecord> nodes = InitCommand.emptyNodes(ledgers, addresses, "nothing was restored");
+    List<NodeRecord> nodes =
+        InitCommand.emptyNodes(ledgers, addresses, "nothing was restored").stream()
+            .map(NodeStatus::getNode)
+            .toList();
     requireOwnRelease();
     // An order that names no plan only asks whether the node could obey one.
     requireAccepted(askAll(Ask.newBuilder().setRestore("").build()));

@@ -50,7 +50,8 @@ import tools.jackson.databind.json.JsonMapper;
       "  sick_gateways  Gateways that hold up this shard's closes, or have lost its",
       "                 lease. They do not affect 'healthy'.",
       "  over_share     Houses whose saves are refused, as this ledger's disk is",
-      "                 filling. They do not affect 'healthy' either."
+      "                 filling. They do not affect 'healthy' either.",
+      "  notes_trouble  Why this ledger cannot write its notes. Nor does that."
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final Status UNKNOWN =
@@ -83,7 +84,8 @@ public final class StatusCommand implements Callable<Integer> {
       int replicas,
       int owned,
       @Nullable String waiting,
-      List<String> overShare) {}
+      List<String> overShare,
+      @Nullable String notesTrouble) {}
 
   record Shard(
       int shard,
@@ -219,7 +221,8 @@ public final class StatusCommand implements Callable<Integer> {
         0,
         0,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   private static Node ledger(ClusterStatus.NodeView view, Survey survey) {
@@ -236,7 +239,8 @@ public final class StatusCommand implements Callable<Integer> {
         view.getReplicas(),
         view.getOwned(),
         survey.waiting(node.getName()).orElse(null),
-        survey.housesOverShare(node.getName()));
+        survey.housesOverShare(node.getName()),
+        survey.notesTrouble(node.getName()).orElse(null));
   }
 
   private static Shard shard(ClusterStatus.ShardView view, Survey survey) {
@@ -332,6 +336,11 @@ public final class StatusCommand implements Callable<Integer> {
         out.printf(
             "These houses have had their share of the disk on %s: %s.%n",
             node.name, String.join(", ", node.overShare));
+      }
+      if (node.notesTrouble != null) {
+        out.printf(
+            "%s is UNGUARDED against an old or empty disk: %s. Give it a --notes folder that it can write.%n",
+            node.name, node.notesTrouble);
       }
     }
     printWaits(status, out);

@@ -161,6 +161,12 @@ public final class Survey {
         .filter(why -> !why.isEmpty());
   }
 
+  Optional<String> notesTrouble(String node) {
+    return Optional.ofNullable(statuses.get(node))
+        .map(NodeStatus::getNotesTrouble)
+        .filter(why -> !why.isEmpty());
+  }
+
   List<String> housesOverShare(String node) {
     return statuses.getOrDefault(node, NodeStatus.getDefaultInstance()).getHousesOverShareList();
   }

@@ -23,7 +23,9 @@ class StatusCommandTest {
 
   private static List<String> lines(List<String> overShare) {
     var nodes =
-        List.of(new Node("a", LEDGER, "host:1", "", "", true, true, false, 2, 2, null, overShare));
+        List.of(
+            new Node(
+                "a", LEDGER, "host:1", "", "", true, true, false, 2, 2, null, overShare, null));
     var status =
         new Status(
             null, true, true, 1, "", Release.FORMAT, List.of(), List.of(), nodes, List.of(), null);

@@ -68,6 +68,7 @@ public final class Agent {
   private boolean leaving;
   private boolean cold;
   private boolean suspectDisk;
+  private String notesTrouble = "";
   private List<String> housesOverShare = List.of();
   private int format;
   private int agreedFormat;
@@ -395,6 +396,8 @@ public final class Agent {
         .setLeaving(leaving)
         .setCold(cold)
         .setSuspectDisk(suspectDisk)
+        .setNoArchive(host.lacksArchive())
+        .setNotesTrouble(notesTrouble)
         .addAllHousesOverShare(housesOverShare)
         .addAllHousesFillingDirectory(shares.overShare())
         .setFormat(format)
@@ -448,6 +451,10 @@ public final class Agent {
   /** While a node is cold, it is given no sales that another could take. */
   public void setCold(boolean cold) {
     this.cold = cold;
+  }
+
+  public void setNotesTrouble(String notesTrouble) {
+    this.notesTrouble = notesTrouble;
   }
 
   /** While its disk is suspect, a node is given no shard for the sake of balance. */
