@@ -24,11 +24,18 @@ Placing just that maximum again would keep the lot's id, but put the bid in the 
 
 **Tests.** `RoomReplayTest.aReopeningChecksTheUnderbiddersMaximumToo`. The model in `CorrectionsPropertyTest` had the same gap.
 
-## Open: the new id may be taken
+## Three more, and the end of the series
 
-The same test found that such a reopening gets `lot_exists` if the sale already has a lot with the next id. Nothing changes, and the hammer stays down. No fix was tried.
-`RoomReplayTest.aReopeningIsRefusedIfItsNewIdIsTaken` pins it.
+Separately run tests found three more faults in that reopening.
 
-**Two more remain,** which a separately run test of that check found. No fix was tried, and `RoomReplayTest` pins both.
-If the underbidder is declined and the leader's limit falls to the hammer price, both are cut to it, and the declined bidder's earlier bid wins the tie.
-And the underbidder's cut makes no event, so once his limit is lifted, a file's old row places the full amount again.
+- It got `lot_exists` if the sale already had a lot with the next id.
+- If the underbidder was declined and the leader's limit fell to the hammer price, both were cut to it, and the declined bidder's earlier bid won the tie.
+- The underbidder's cut was not recorded, so once his limit was lifted, a file's old row placed the full amount again.
+
+**Cause.** A reopening was a third mode of `CarryOver`, with its own copy of the checks on bidders. Each fix had added one more of the checks that a strike already made.
+
+**Fix.** From format 6 such a reopening is a strike of nothing, so `Bidding.carry` checks, cuts and records. It takes the first free id. The third mode stays only to replay older entries.
+
+**Cost.** A bidder who may no longer bid is dropped, where they were cut to the price. Ada then pays 100, and not 110, as after any strike.
+
+**Tests.** `RoomReplayTest.aDeclinedUnderbidderWinsNoTieAtAReopening`, `aReopeningRecordsItsCutSoThatAnOldRowCannotUndoIt` and `aReopeningTakesTheFirstFreeId`. The model in `CorrectionsPropertyTest` lost its third mode too.

@@ -34,5 +34,21 @@ Long runs showed two faults in the model itself, each once in over 2,000 sales: 
 
 **Tests.** `RoomReplayTest.norIsTheRaisePartedFromThatMaximum` and `aRaiseThatWasLoweredAloneMayBeCorrected`.
 
-**What remains.** No fix was tried for these, and `RoomReplayTest` pins both. A strike of the raise alone leaves the earlier maximum lowered.
-A separately run test also found that one correction of two bids, on either side of a lowering, is refused, because the check counts bids that came after the lowering. That came with this fix. One at a time works.
+## One refusal in place of the guesses
+
+Two faults remained. A strike of the raise alone left the earlier maximum lowered, so its bidder lost. And one correction of two bids, on either side of a lowering, was refused, because the check counted bids that came after the lowering.
+
+**Rule, from format 6.** A strike or a correction that names a lowered maximum must strike all of that bidder's lowered maximums. The refusal lists them, and the strike dialog offers a bidder's maximums as one choice.
+
+| Where to learn which they are | Verdict |
+|---|---|
+| A flag on the bidder's own bid, with "strike all their maximums" | The first design. A flag cannot tell whether all were named. Counting them would add a read to every bid that changes lot |
+| Walk the lot at each strike, as before | A strike that cannot finish the walk would have no remedy, and the remedy for a correction is a strike |
+| Stop the walk at the bid that took the lead | Wrong: a lowering also binds the uncut amount of the bidder's earlier maximum that was cut |
+| Walk once, at the lowering, and keep the sequences on the lot | Chosen. Bids pay nothing, and a lot with no lowering is never walked |
+
+**Cost.** A maximum that was lowered alone can no longer be given to another paddle. That was a guess too: the wrong bidder may have asked to lower a maximum that they never left. Entering it afresh loses its place in a tie.
+
+**What remains.** The list misses lowerings from before format 6, and maximums that were over 25,000 moves back when they were lowered. Those lots, and all of a sale from before format 6, keep the older check as well, with its two faults.
+
+**Tests.** `RoomReplayTest`, from `aBiddersLoweredMaximumsCanOnlyBeStruckTogether` to `aLoweringAfterTheUpgradeBindsBidsFromBeforeIt`, `twoPaddlesOnEitherSideOfALoweringAreCorrectedTogether`, and `LongStrikeTest.aMaximumIsCorrectedHoweverFarBackItIs`. `Twin` and the checker's judge of slips know the rule.

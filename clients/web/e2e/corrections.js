@@ -72,6 +72,23 @@ export const CORRECTIONS = {
     assert.equal((await staff.get(`${sale.api}/lots/1-R/entry`)).leader, "ada");
   },
 
+  async "a bidder's lowered maximums are struck together"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "lowered");
+    await sale.bidUpTo("ben", 1, 150);
+    await sale.bidUpTo("ada", 1, 900);
+    await sale.bidUpTo("ada", 1, 1000);
+    await staff.write("POST", `${sale.api}/lots/1/maximum`, { amount: 30_000 });
+    await sale.rostrum(1, "open");
+    const clerk = await sale.console();
+    await type(clerk, "z");
+    const all = clerk.locator("dialog option", { hasText: "and their earlier maximums" });
+    await clerk.locator("dialog select").selectOption(await all.getAttribute("value"));
+    await clerk.locator("dialog").getByRole("button", { name: "Strike bid" }).click();
+    await sees(clerk, ".price", "£100");
+    assert.equal((await staff.get(`${sale.api}/lots/1-R/entry`)).leader, "ben");
+  },
+
   async "the console goes on after a reopening that lets a corrected maximum act"(world) {
     const { staff } = world.cluster;
     const sale = await liveSale(world, "held-back");

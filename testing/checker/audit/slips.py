@@ -141,6 +141,7 @@ class _Bid:
     exact: bool
     wins_tie: bool = False
     in_room: bool = False
+    lowered: bool = False
 
 
 @dataclass
@@ -205,9 +206,12 @@ class _Bidding:
             self.bids.append(_Bid(body["bidder"], maximum, exact=True, wins_tie=True, in_room=True))
         elif step["route"] == "maximum":
             for bid in self.bids:
-                if bid.bidder == leader:
-                    bid.amount = min(bid.amount, body["amount"])
+                if bid.bidder == leader and bid.amount > body["amount"]:
+                    bid.amount, bid.lowered = body["amount"], True
         elif step["route"] == "reoffer":
+            slip = self.bids[step["struck"]]
+            if slip.lowered and sum(b.lowered and b.bidder == slip.bidder for b in self.bids) > 1:
+                return False
             self.strike(step["struck"])
             self.withdrawn = False
         elif step["route"] == "withdraw":

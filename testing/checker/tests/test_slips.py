@@ -39,6 +39,16 @@ class Slips(unittest.TestCase):
         (fault,) = corrections_follow_the_rules([steps])
         self.assertIn("'a', 120", fault)
 
+    def test_a_strike_that_parts_lowered_maximums_is_caught(self) -> None:
+        steps = [
+            _step("bids", {"amount": 900, "kind": "max"}, "a", "a", 100),
+            _step("bids", {"amount": 1000, "kind": "max"}, "a", "a", 100),
+            _step("maximum", {"amount": 300}, "", "a", 100),
+            _step("reoffer", {}, "", "a", 100) | {"struck": 1},
+        ]
+        (fault,) = corrections_follow_the_rules([steps])
+        self.assertIn("(False, 'a', 100)", fault)
+
     def test_a_retry_that_differs_is_caught(self) -> None:
         strike = _step("reoffer", {}, "", "c", 310) | {"answers": [[200, "{}"], [409, "{}"]]}
         self.assertIn("another answer", _faults(strike)[0])

@@ -54,6 +54,19 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
       ?.then((paddle) => paddle && fill(element, `${words}, paddle ${paddle}${more}`));
     return element;
   };
+  /**
+   * Maximums that staff have lowered can only be struck together.
+   * @param {Move[]} moves
+   */
+  const allMaximums = (moves) => {
+    const maximums = moves.filter(({ kind }) => kind === "max");
+    return [...new Set(maximums.map(({ bidder }) => bidder))]
+      .map((bidder) => maximums.filter((move) => move.bidder === bidder))
+      .filter((own) => own.length > 1)
+      .map((own) =>
+        option(own[0], own.map(({ sequence }) => sequence).join(), ", and their earlier maximums"),
+      );
+  };
   /** @param {Move} move */
   const mayBeTheSlip = ({ source, version = 0 }) =>
     version <= state.version && source !== "internet" && !(atRostrum && source === "commission");
@@ -70,7 +83,7 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
       return [option(move, value, ", and its ask"), alone];
     });
     prompt.textContent = moves.length ? "Choose a bid" : "There is no such bid";
-    fill(chooser, prompt, options.flat());
+    fill(chooser, prompt, options.flat(), staffOnly ? [] : allMaximums(moves));
     const at = moves.findIndex(mayBeTheSlip);
     const [, ask, earlier] = moves;
     const stood = earlier?.source ? earlier.price : earlier?.amount;

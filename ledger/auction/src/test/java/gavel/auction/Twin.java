@@ -44,8 +44,21 @@ final class Twin {
     final Set<String> formerBuyers = new TreeSet<>();
   }
 
-  /** An accepted bid, or what cuts and lowerings have left of it. */
-  record Placed(String bidder, long amount, boolean exact, long priceAfter) {}
+  /**
+   * An accepted bid, or what cuts and lowerings have left of it.
+   *
+   * @param uncut what lowerings alone have left
+   */
+  record Placed(
+      String bidder, long amount, boolean exact, long priceAfter, long uncut, boolean lowered) {
+    Placed(String bidder, long amount, boolean exact, long priceAfter) {
+      this(bidder, amount, exact, priceAfter, amount, false);
+    }
+
+    Placed as(long newAmount, boolean isExact, long newPrice) {
+      return new Placed(bidder, newAmount, isExact, newPrice, uncut, lowered);
+    }
+  }
 
   /** What staff have decided about a bidder, and what the bidder watches. */
   static final class Person {
@@ -197,15 +210,31 @@ final class Twin {
     lot.placed.replaceAll(
         bid ->
             bid.bidder().equals(lot.leader) && bid.amount() > maximum
-                ? new Placed(bid.bidder(), maximum, bid.exact(), bid.priceAfter())
+                ? bid.as(maximum, bid.exact(), bid.priceAfter())
                 : bid);
   }
 
   void lowerMaximum(Item lot, long amount, long now) {
     boolean valid = step > 0 || amount == lot.price || LADDER.contains(amount);
-    if (!isOver(lot, now) && valid && lot.price <= amount && amount <= lot.maximum) {
+    if (!isOver(lot, now) && valid && lot.price <= amount && amount < lot.maximum) {
       reduce(lot, amount);
+      lot.placed.replaceAll(
+          bid ->
+              bid.bidder().equals(lot.leader) && bid.uncut() > amount
+                  ? new Placed(
+                      bid.bidder(), bid.amount(), bid.exact(), bid.priceAfter(), amount, true)
+                  : bid);
     }
+  }
+
+  /** A bidder's lowered maximums may only be struck together. */
+  private static boolean mayStrikeAlone(Item lot, int index) {
+    Placed bid = lot.placed.get(index);
+    return !bid.lowered()
+        || lot.placed.stream()
+                .filter(it -> it.lowered() && it.bidder().equals(bid.bidder()))
+                .count()
+            == 1;
   }
 
   /** Offers a lot again with its bids, less the one at an index if there is one. */
@@ -213,7 +242,8 @@ final class Twin {
     Item old = Objects.requireNonNull(lots.get(id));
     boolean unsold =
         old.status != LotStatus.OPEN && old.status != LotStatus.VOID && old.buyer.isEmpty();
-    if (unsold ? !old.reofferedAs.isEmpty() : isOver(old, now)) {
+    if ((unsold ? !old.reofferedAs.isEmpty() : isOver(old, now))
+        || (struck < old.placed.size() && !mayStrikeAlone(old, struck))) {
       return;
     }
     old.status = unsold ? old.status : LotStatus.VOID;
@@ -246,7 +276,7 @@ final class Twin {
       }
       boolean useful = amount == bid.amount() || amount >= least;
       if (useful && objection(lot, bid.bidder(), amount).isEmpty()) {
-        replay(lot, new Placed(bid.bidder(), amount, exact, 0));
+        replay(lot, bid.as(amount, exact, 0));
       }
     }
   }
@@ -265,7 +295,7 @@ final class Twin {
       lot.maximum = bid.amount();
     }
     stepEight(lot);
-    lot.placed.add(new Placed(bid.bidder(), bid.amount(), bid.exact(), lot.price));
+    lot.placed.add(bid.as(bid.amount(), bid.exact(), lot.price));
     if (lot.price != price) {
       lot.bids++;
       lot.version++;

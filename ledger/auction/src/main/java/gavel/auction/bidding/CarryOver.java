@@ -28,12 +28,14 @@ import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.store.StrikeRecord;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,7 @@ final class CarryOver {
   private final int step;
   private final StrikeRecord.Builder progress;
   private final Set<Long> struck;
+  private final Set<Long> loweredBids;
 
   /** The old lot's winner, and any later buyer whose sale was cancelled. */
   private final Set<String> formerBuyers = new HashSet<>();
@@ -102,6 +105,7 @@ final class CarryOver {
             : Math.clamp(reoffer.getBidsAStep(), 1, Moves.MAX_READ);
     dropped = new ArrayList<>(progress.getLastDroppedList());
     struck = new HashSet<>(reoffer.getStrikeList());
+    loweredBids = new HashSet<>(old.state.getLoweredMaximumsList());
     for (int i = 0; i < progress.getRightBiddersCount(); i++) {
       rightBidders.put(reoffer.getPaddles(i).getSequence(), progress.getRightBidders(i));
     }
@@ -149,7 +153,8 @@ final class CarryOver {
     if (progress.getReplaysTheRoom()) {
       boolean sameOpening =
           reoffer.getOpening() == 0 || reoffer.getOpening() == old.state.getOpening();
-      boolean renames = reoffer.getPaddlesCount() > 0 || command.hasRostrum();
+      boolean renames =
+          reoffer.getPaddlesCount() > 0 || (command.hasRostrum() && !replaysAsStrikes());
       progress
           .setOldAsk(old.state.getOpening())
           .setOnlyRenames(struck.isEmpty() && renames && sameOpening && !old.isClosed());
@@ -192,15 +197,40 @@ final class CarryOver {
       }
       progress.addRightBidders(bidder.id);
     }
-    long oldestMoved =
+    return checkLowerings(bySequence);
+  }
+
+  private boolean replaysAsStrikes() {
+    return workingSet.shard.features().replaysAsStrikes();
+  }
+
+  /** Before format 6 a reopening placed the bids as a paddle's correction does. */
+  private boolean isOlderReopening() {
+    return command.hasRostrum() && progress.getOnlyRenames();
+  }
+
+  private Refusal.@Nullable Builder checkLowerings(Map<Long, Event> bySequence) {
+    List<Event> moved =
         rightBidders.keySet().stream()
             .map(bySequence::get)
-            .filter(
-                bid -> bid.getKind() == BidKind.MAX && !rightBidder(bid).equals(bid.getBidder()))
+            .filter(bid -> !rightBidder(bid).equals(bid.getBidder()))
+            .toList();
+    List<Event> named =
+        Stream.concat(moved.stream(), struck.stream().map(bySequence::get))
+            .sorted(Comparator.comparingLong(Event::getSequence))
+            .toList();
+    var refusal = LoweredMaximums.check(old, workingSet.history.of(sale, old), named, struck);
+    boolean allListed = sale.record().getListsLowerings() && !old.state.getHasUnlistedLowerings();
+    if (refusal != null || allListed || !progress.getReplaysTheRoom()) {
+      return refusal;
+    }
+    long oldestMoved =
+        moved.stream()
+            .filter(bid -> bid.getKind() == BidKind.MAX)
             .mapToLong(Event::getSequence)
             .min()
             .orElse(0);
-    return oldestMoved != 0 && progress.getReplaysTheRoom() ? checkLowerings(oldestMoved) : null;
+    return oldestMoved == 0 ? null : checkUnlistedLowerings(oldestMoved);
   }
 
   private String rightBidder(Event bid) {
@@ -211,7 +241,7 @@ final class CarryOver {
    * Refuses to part a maximum from the raise with which it was lowered. Either of the two bidders
    * may have asked for that.
    */
-  private Refusal.@Nullable Builder checkLowerings(long oldest) {
+  private Refusal.@Nullable Builder checkUnlistedLowerings(long oldest) {
     var reader = new CarryOver(workingSet, bidding, sale, old, command, progress.clone());
     long unread =
         Moves.walk(
@@ -250,7 +280,7 @@ final class CarryOver {
 
   /** The leader has yet to answer a bid that is taken from them, or that is freed of a cut. */
   boolean makesLeaderAct() {
-    if (command.hasRostrum()) {
+    if (isOlderReopening()) {
       return true;
     }
     Timeline timeline = workingSet.history.of(sale, old);
@@ -326,12 +356,25 @@ final class CarryOver {
       new Charges(workingSet).carry(sale, old, lot, progress.getLeadingBidBuilder());
     }
     keepHammer(lot);
+    lot.state.setHasUnlistedLowerings(old.state.getHasUnlistedLowerings());
+    if (replaysAsStrikes() && isOldLeaderBeaten(lot)) {
+      lot.state.setBeatsOldLeader(progress.getLeadingBid().getSequence());
+    }
     old.state.setBidsCarried(true).addAllDroppedBids(progress.getLastDroppedList());
     return LotEntry.Carried.newBuilder()
         .setBids(progress.getCarried())
         .setDropped(progress.getDropped())
         .addAllDroppedBids(progress.getLastDroppedList())
         .build();
+  }
+
+  /** One who has no bid left has been told of a drop instead. */
+  private boolean isOldLeaderBeaten(Lot lot) {
+    String leader = old.state.getLeader();
+    return !leader.isEmpty()
+        && !leader.equals(lot.state.getLeader())
+        && !old.state.getNamedAtHammer()
+        && OwnBids.exists(workingSet.records, sale, lot, workingSet.bidder(sale, leader));
   }
 
   private void readPart() {
@@ -400,11 +443,13 @@ final class CarryOver {
     long amount = cut;
     if (!keepsHammer() && corrected) {
       amount = uncut;
-    } else if (command.hasRostrum() && wasHeldBack(bid, cut)) {
+    } else if (isOlderReopening() && wasHeldBack(bid, cut)) {
       long wanted = bid.getAwaitsReopening() ? uncut : cut;
       amount = Math.max(old.state.getPrice(), affordable(bid.getBidder(), wanted));
     } else if (!keepsHammer() && bid.getAwaitsReopening()) {
-      amount = Math.max(cut, affordable(bid.getBidder(), uncut));
+      // From format 6 the cut is left to Bidding.carry, which records it.
+      boolean carryCuts = replaysAsStrikes() && !progress.getOnlyRenames();
+      amount = carryCuts ? uncut : Math.max(cut, affordable(bid.getBidder(), uncut));
     }
     long kept = amount < uncut && progress.getReplaysTheRoom() ? uncut : 0;
     boolean awaits = keepsHammer() && kept != 0 && (corrected || bid.getAwaitsReopening());
@@ -442,7 +487,7 @@ final class CarryOver {
     return bidder.id.equals(old.state.getLeader()) && !old.isClosed() ? old.state.getMaximum() : 0;
   }
 
-  private static long uncut(Event bid) {
+  static long uncut(Event bid) {
     return Math.max(bid.getAmount(), bid.getUncutAmount());
   }
 
@@ -541,6 +586,9 @@ final class CarryOver {
     if (refusal == null) {
       progress.setCarried(progress.getCarried() + 1);
       leadingBid = placed.getLeading() ? placed : leadingBid;
+      if (loweredBids.contains(bid.getCarriedFrom())) {
+        lot.state.addLoweredMaximums(placed.getSequence());
+      }
     } else if (placed.getBidder().equals(first)) {
       drop(lot, bid, refusal.getCode());
     } else {

@@ -96,7 +96,7 @@ public final class Corrections {
     if (refusal != null) {
       return Code.result(refusal);
     }
-    LotSpec spec = newSpec(sale, lot, reoffer);
+    LotSpec spec = newSpec(sale, lot, newId(sale, lot, command), reoffer);
     var problems = new Problems();
     long clock = reoffer.getEndsAt() == 0 ? clock(sale) : workingSet.shard.now();
     catalogue.checkNew(sale, spec, clock, problems);
@@ -270,6 +270,9 @@ public final class Corrections {
         new BidCells(workingSet, sale, lot, leader, lowerings, OnEdits.REFUSE_FILE)
             .rememberStanding();
       }
+      if (workingSet.shard.features().replaysAsStrikes()) {
+        LoweredMaximums.note(lot, workingSet.history.of(sale, lot), amount);
+      }
       bidding.lead(sale, lot, leader, amount);
       if (leader != null) {
         OwnBids.amend(
@@ -358,9 +361,20 @@ public final class Corrections {
         : workingSet.shard.now();
   }
 
-  private LotSpec newSpec(Sale sale, Lot lot, Reoffer reoffer) {
+  /** A reopening cannot name an id, so it takes the first that is free. */
+  private String newId(Sale sale, Lot lot, Command command) {
+    String given = command.getReoffer().getNewLot();
+    String id = given.isEmpty() ? ReofferIds.usual(lot.id()) : given;
+    boolean anyWillDo = command.hasRostrum() && workingSet.shard.features().replaysAsStrikes();
+    while (anyWillDo && workingSet.findLot(sale, id) != null) {
+      id = ReofferIds.usual(id);
+    }
+    return id;
+  }
+
+  private LotSpec newSpec(Sale sale, Lot lot, String id, Reoffer reoffer) {
     var spec = views.spec(sale, lot).setEndsAt(reoffer.getEndsAt());
-    spec.setLot(reoffer.getNewLot().isEmpty() ? ReofferIds.usual(lot.id()) : reoffer.getNewLot());
+    spec.setLot(id);
     if (reoffer.getOpening() != 0) {
       spec.setOpening(reoffer.getOpening());
     }

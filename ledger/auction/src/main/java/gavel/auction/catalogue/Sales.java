@@ -58,6 +58,7 @@ public final class Sales {
                 .setHouse(command.getActor().getHouse())
                 .setTerms(terms)
                 .setCreatedAt(workingSet.shard.now())
+                .setListsLowerings(workingSet.shard.features().replaysAsStrikes())
                 .setCreatedEpoch(
                     workingSet.shard.features().datesRecoveries()
                         ? workingSet.shard.state.getEpoch()

@@ -54,7 +54,7 @@ public final class OwnBids {
     return Stream.concat(own, bid.getCutBeforeList().stream()).distinct();
   }
 
-  static boolean exists(Records records, Sale sale, Lot lot, Bidder bidder) {
+  public static boolean exists(Records records, Sale sale, Lot lot, Bidder bidder) {
     return find(records, sale, lot, bidder) != null;
   }
 

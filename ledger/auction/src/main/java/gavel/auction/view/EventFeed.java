@@ -131,8 +131,7 @@ public final class EventFeed {
         .orElseGet(() -> history.end(house));
   }
 
-  private static FeedEvent event(
-      long position, LoggedEvent logged, Predicate<LoggedEvent> isSecret) {
+  private FeedEvent event(long position, LoggedEvent logged, Predicate<LoggedEvent> isSecret) {
     Event event = logged.getEvent();
     if (Maximums.tellsAMaximum(event) && isSecret.test(logged)) {
       event = Maximums.withheld(event.toBuilder()).build();
@@ -142,8 +141,26 @@ public final class EventFeed {
         .setSale(logged.getSale())
         .setLot(logged.getLot())
         .setEvent(event)
-        .setPreviousLeader(logged.getPreviousLeader())
+        .setPreviousLeader(previousLeader(logged))
         .build();
+  }
+
+  /**
+   * Carried bids repeat changes of leader that readers have seen. So they show only one, and only
+   * if it is news: from who led the old lot to who leads the new.
+   */
+  private String previousLeader(LoggedEvent logged) {
+    Event bid = logged.getEvent();
+    if (bid.getCarriedFrom() == 0
+        || bid.getType() != Event.Type.BID_ACCEPTED
+        || !bid.getLeading()) {
+      return logged.getPreviousLeader();
+    }
+    Sale sale = Objects.requireNonNull(workingSet.findSale(logged.getSale()));
+    var lot = workingSet.peekLot(sale, logged.getLot()).state;
+    return lot.getBeatsOldLeader() == bid.getSequence()
+        ? workingSet.peekLot(sale, lot.getReofferOf()).state.getLeader()
+        : bid.getBidder();
   }
 
   /**

@@ -509,6 +509,21 @@ class LongStrikeTest {
   }
 
   @Test
+  void aMaximumIsCorrectedHoweverFarBackItIs() {
+    open();
+    accepted(room.put(BidderSpec.newBuilder().setBidder("ada").setPaddle(901)));
+    accepted(room.put(BidderSpec.newBuilder().setBidder("ben").setPaddle(902)));
+    var slip = ClientBid.newBuilder().setLot("1").setBidder("ada").setKind(BidKind.MAX);
+    accepted(room.send(room.staff().setClientBid(slip.setAmount(pounds(100)))));
+    bid(1, BIDS);
+    Command.Builder correction = strike();
+    correction.getReofferBuilder().addPaddlesBuilder().setSequence(2).setPaddle(902);
+    room.send(correction);
+    room.closeDue();
+    assertThat(accepted(room.send(correction)).getLot().getCarried().getBids()).isEqualTo(BIDS);
+  }
+
+  @Test
   void theOldestOfManyBidsCanBeListed() {
     open();
     bid(0, BIDS);

@@ -141,34 +141,25 @@ final class ManualLot {
     leader = leader.isEmpty() ? named : leader;
   }
 
-  /** Whatever the hammer held back now acts. */
+  /** If the hammer held anything back, a reopening is a strike of nothing. */
   ManualLot reopened() {
-    if (!stillCut.isEmpty() || unhammered(false).price > price) {
-      checkMaximum();
-      return unhammered(true);
+    if (!stillCut.isEmpty() || unhammeredPrice() > price) {
+      return without(-1);
     }
     status = LotStatus.OPEN;
     leader = leadingBid().bidder();
     return this;
   }
 
-  private ManualLot unhammered(boolean checked) {
+  private long unhammeredPrice() {
     var next = new ManualLot(reserve, limits);
-    for (int i = 0; i < bids.size(); i++) {
-      Bid bid = freed(i);
-      if (checked && bid.amount() > price) {
-        bid = bid.of(bid.bidder(), Math.clamp(limit(bid.bidder()), price, bid.amount()));
-      }
-      next.place(bid, bids.get(i).price(), Long.MAX_VALUE);
-    }
-    return next;
+    bids.forEach(it -> next.place(it.bid(), it.price(), Long.MAX_VALUE));
+    return next.price;
   }
 
   private Bid freed(int index) {
     Bid bid = bids.get(index).bid();
-    return stillCut.contains(index)
-        ? bid.of(bid.bidder(), Math.clamp(limit(bid.bidder()), bid.amount(), bid.uncut()))
-        : bid;
+    return stillCut.contains(index) ? bid.of(bid.bidder(), bid.uncut()) : bid;
   }
 
   Bid leadingBid() {

@@ -24,11 +24,12 @@ import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.LowerMaximum;
 import gavel.protocol.auction.LowerReserve;
+import gavel.protocol.auction.Query;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
-import org.junit.jupiter.api.Tag;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -165,87 +166,103 @@ class RoomReplayTest {
   }
 
   @Test
-  void noCorrectionGivesABidderBackAMaximumThatWasLowered() {
-    long slip = commission(11, 900);
-    lowerTo(300);
-    correct(slip, 12);
-    correctAgain("p12", 11);
-    assertThat(room.max("p13", "1-R-R", 500).getReceipt().getLeading()).isTrue();
-  }
-
-  @Test
-  void norOneThatWasLoweredWithItsRaise() {
+  void aCorrectionToTheSamePaddleGivesBackNoLoweredMaximum() {
     correct(slipUnderALoweredRaise(), 11);
     assertThat(room.max("p13", "1-R", 500).getReceipt().getLeading()).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aMaximumIsNotPartedFromTheRaiseWithWhichItWasLowered(boolean carriedFirst) {
-    long other = hand(14, 100);
-    slipUnderALoweredRaise();
-    accepted(room.max("p13", "1", 400));
-    if (carriedFirst) {
-      strike(other);
-    }
-    String lot = carriedFirst ? "1-R" : "1";
-    var slip = room.history(lot).stream().filter(it -> it.getBidder().equals("p11")).findFirst();
-    long sequence = slip.orElseThrow().getSequence();
-    var reoffer = Reoffer.newBuilder().setLot(lot).setCarryBids(true).setBidsAStep(bidsAStep);
-    reoffer.addPaddlesBuilder().setSequence(sequence).setPaddle(12);
-    assertThat(room.send(room.staff().setReoffer(reoffer)).getRefusal().getDetail())
-        .contains("lowered along with a later raise", "strike it");
-    assertThat(standing(lot)).isEqualTo("OPEN p13 320");
+  private List<Long> bidsOf(String bidder, String lot) {
+    return room.history(lot).stream()
+        .filter(it -> it.getType() == Event.Type.BID_ACCEPTED && it.getBidder().equals(bidder))
+        .map(Event::getSequence)
+        .toList();
+  }
 
-    replay(lot, Reoffer.newBuilder().addStrike(sequence));
-    accepted(room.max("p12", lot + "-R", 900));
-    assertThat(standing(lot + "-R")).isEqualTo("OPEN p12 420");
+  private static Reoffer.Builder giving(int paddle, List<Long> bids) {
+    var reoffer = Reoffer.newBuilder();
+    bids.forEach(bid -> reoffer.addPaddlesBuilder().setSequence(bid).setPaddle(paddle));
+    return reoffer;
+  }
+
+  private String conflict(String lot, Reoffer.Builder reoffer) {
+    String before = standing(lot);
+    reoffer.setLot(lot).setCarryBids(true).setBidsAStep(bidsAStep);
+    var refusal = room.send(room.staff().setReoffer(reoffer)).getRefusal();
+    assertThat(refusal.getCode()).isEqualTo("lot_conflict");
+    assertThat(standing(lot)).isEqualTo(before);
+    return refusal.getDetail();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norIsTheRaisePartedFromThatMaximum(boolean carriedFirst) {
+  void aBiddersLoweredMaximumsCanOnlyBeStruckTogether(boolean carriedFirst) {
     long other = hand(14, 100);
-    accepted(room.max("p11", "1", 900));
+    commission(11, 900);
     commission(11, 1000);
     lowerTo(300);
     if (carriedFirst) {
       strike(other);
     }
     String lot = carriedFirst ? "1-R" : "1";
-    var both =
-        room.history(lot).stream()
-            .filter(it -> it.getType() == Event.Type.BID_ACCEPTED && it.getBidder().equals("p11"))
-            .map(Event::getSequence)
-            .toList();
-    var reoffer = Reoffer.newBuilder().setLot(lot).setCarryBids(true).setBidsAStep(bidsAStep);
-    reoffer.addPaddlesBuilder().setSequence(both.get(1)).setPaddle(12);
-    assertThat(room.send(room.staff().setReoffer(reoffer)).getRefusal().getDetail())
-        .contains("lowered along with a later raise", "strike both");
+    List<Long> both = bidsOf("p11", lot);
+    String remedy = "strike bids %d, %d together".formatted(both.get(0), both.get(1));
+    for (long one : both) {
+      assertThat(conflict(lot, Reoffer.newBuilder().addStrike(one))).contains(remedy);
+      assertThat(conflict(lot, giving(12, List.of(one)))).contains(remedy);
+    }
+    assertThat(conflict(lot, giving(12, both))).contains(remedy);
 
     replay(lot, Reoffer.newBuilder().addAllStrike(both));
     accepted(room.max("p11", lot + "-R", 900));
-    accepted(room.max("p12", lot + "-R", 300));
-    assertThat(standing(lot + "-R")).isEqualTo("OPEN p11 320");
+    accepted(room.max("p12", lot + "-R", 400));
+    assertThat(standing(lot + "-R")).isEqualTo("OPEN p11 420");
   }
 
   @Test
-  void aRaiseThatWasLoweredAloneMayBeCorrected() {
+  void aMaximumThatWasLoweredAloneIsStruckAndNotCorrected() {
     accepted(room.max("p11", "1", 200));
     long slip = commission(11, 1000);
     lowerTo(300);
-    assertThat(correct(slip, 12)).isEqualTo("OPEN p12 220");
+    assertThat(conflict("1", giving(12, List.of(slip)))).contains("strike bid " + slip + ",");
+    assertThat(strike(slip)).isEqualTo("OPEN p11 100");
   }
 
   @Test
-  void aMaximumAndItsLoweredRaiseMayBeCorrectedTogether() {
-    var both = Reoffer.newBuilder();
-    both.addPaddlesBuilder().setSequence(commission(11, 900)).setPaddle(12);
-    both.addPaddlesBuilder().setSequence(commission(11, 1000)).setPaddle(12);
+  void aLoweringAlsoBindsItsBiddersEarlierMaximumThatWasCut() {
+    long slip = commission(11, 900);
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(200))));
+    accepted(room.max("p13", "1", 240));
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(5000))));
+    accepted(room.max("p11", "1", 500));
     lowerTo(300);
-    assertThat(replay(both)).isEqualTo("OPEN p12 100");
-    accepted(room.max("p13", "1-R", 500));
-    assertThat(standing()).isEqualTo("OPEN p13 320");
+    assertThat(conflict("1", giving(12, List.of(slip)))).contains("together");
+  }
+
+  @Test
+  void anotherBiddersLoweredMaximumNeedNotBeStruck() {
+    long first = commission(11, 900);
+    lowerTo(300);
+    commission(12, 900);
+    lowerTo(500);
+    assertThat(strike(first)).isEqualTo("OPEN p12 100");
+  }
+
+  @Test
+  void aLoweringFromFormat5StillBarsPartingAMaximumFromItsRaise() {
+    room = live(Saleroom.inFormat(5), 0);
+    long slip = slipUnderALoweredRaise();
+    room.upgrade();
+    assertThat(conflict("1", giving(12, List.of(slip)))).contains("along with a later raise");
+  }
+
+  @Test
+  void aLoweringAfterTheUpgradeBindsBidsFromBeforeIt() {
+    room = live(Saleroom.inFormat(5), 0);
+    commission(11, 900);
+    long raise = commission(11, 1000);
+    room.upgrade();
+    lowerTo(300);
+    assertThat(conflict("1", Reoffer.newBuilder().addStrike(raise))).contains("together");
   }
 
   private void lowerTo(long pounds) {
@@ -347,7 +364,7 @@ class RoomReplayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"APPROVED,500,550", "APPROVED,250,260", "APPROVED,50,110", "DECLINED,500,110"})
+  @CsvSource({"APPROVED,500,550", "APPROVED,250,260", "APPROVED,50,100", "DECLINED,500,100"})
   void aReopeningChecksTheUnderbiddersMaximumToo(
       RegistrationStatus status, long limit, long price) {
     long slip = commission(11, 500);
@@ -359,26 +376,29 @@ class RoomReplayTest {
     assertThat(reopen("1-R")).isEqualTo("1-R-R OPEN p11 " + price);
   }
 
-  /** An open bug: both are cut to the hammer price, and the earlier bid wins the tie. */
   @Test
-  @Tag("known-limit")
-  void aDeclinedUnderbidderStillWinsATieAtAReopening() {
+  void aDeclinedUnderbidderWinsNoTieAtAReopening() {
     correctTheUnderbidderUnderTheHammer();
     accepted(
         room.put(BidderSpec.newBuilder().setBidder("p12").setStatus(RegistrationStatus.DECLINED)));
     accepted(room.put(BidderSpec.newBuilder().setBidder("p11").setLimit(pounds(100))));
-    assertThat(reopen("1-R")).isEqualTo("1-R-R OPEN p12 100");
+    assertThat(reopen("1-R")).isEqualTo("1-R-R OPEN p11 100");
+    assertThat(room.view("1-R").getDroppedBids(0).getCode()).isEqualTo("not_approved");
   }
 
-  /** An open bug: a file of bids cannot know of this cut, and so undoes it. */
   @Test
-  @Tag("known-limit")
-  void aReopeningStillLeavesAnUnderbiddersCutUnrecorded() {
+  void aReopeningRecordsItsCutSoThatAnOldRowCannotUndoIt() {
     correctTheUnderbidderUnderTheHammer();
     accepted(room.put(BidderSpec.newBuilder().setBidder("p12").setLimit(pounds(250))));
     assertThat(reopen("1-R")).isEqualTo("1-R-R OPEN p11 260");
-    assertThat(room.history("1-R")).noneMatch(it -> it.getType() == Event.Type.MAXIMUM_CUT);
-    assertThat(room.history("1-R-R")).noneMatch(it -> it.getType() == Event.Type.MAXIMUM_CUT);
+    assertThat(room.history("1-R-R")).anyMatch(it -> it.getCode().equals("over_limit"));
+
+    accepted(room.put(BidderSpec.newBuilder().setBidder("p12").setLimit(pounds(5000))));
+    var file = room.staff();
+    var row = file.getClientBidsBuilder().addBidsBuilder().setLot("1").setBidder("p12");
+    row.setAmount(pounds(500)).setKind(BidKind.MAX);
+    assertThat(room.send(file).getPlaced().getRefused(0).getCode()).isEqualTo("edited_meanwhile");
+    assertThat(standing("1-R-R")).isEqualTo("OPEN p11 260");
   }
 
   private void correctTheUnderbidderUnderTheHammer() {
@@ -388,48 +408,56 @@ class RoomReplayTest {
     correct(slip, 12);
   }
 
-  /** An open bug: the lowering may have been meant for the struck raise alone. */
   @Test
-  @Tag("known-limit")
-  void aStrikeOfALoweredRaiseStillLeavesTheEarlierMaximumLowered() {
-    accepted(room.max("p11", "1", 900));
-    long slip = commission(11, 1000);
-    lowerTo(300);
-    strike(slip);
-    accepted(room.max("p12", "1-R", 400));
-    assertThat(standing("1-R")).isEqualTo("OPEN p12 320");
-  }
-
-  /** An open bug: neither of these bids was lowered. */
-  @Test
-  @Tag("known-limit")
-  void twoPaddlesOnEitherSideOfALoweringAreStillRefusedTogether() {
+  void twoPaddlesOnEitherSideOfALoweringAreCorrectedTogether() {
     long before = commission(14, 120);
     accepted(room.max("p11", "1", 900));
     accepted(room.max("p11", "1", 1000));
     lowerTo(300);
     long after = commission(11, 2000);
-    var reoffer = Reoffer.newBuilder().setLot("1").setCarryBids(true);
-    reoffer.addPaddlesBuilder().setSequence(before).setPaddle(13);
-    reoffer.addPaddlesBuilder().setSequence(after).setPaddle(12);
-    assertThat(room.send(room.staff().setReoffer(reoffer)).getRefusal().getCode())
-        .isEqualTo("lot_conflict");
+    var both = giving(13, List.of(before)).mergeFrom(giving(12, List.of(after)).build());
+    assertThat(replay(both)).isEqualTo("OPEN p12 320");
   }
 
-  /** An open bug: the lot should reopen. */
   @Test
-  @Tag("known-limit")
-  void aReopeningIsRefusedIfItsNewIdIsTaken() {
-    long slip = commission(11, 500);
-    accepted(room.max("p11", "1", 800));
-    clerk("1", act(HAMMER, 0));
-    correct(slip, 12);
+  void aReopeningTakesTheFirstFreeId() {
+    correctTheUnderbidderUnderTheHammer();
     accepted(
         room.send(room.staff().setReoffer(Reoffer.newBuilder().setLot("2").setNewLot("1-R-R"))));
-    var reopen = act(REOPEN, 0).setLot("1-R").setVersion(room.view("1-R").getVersion());
-    assertThat(room.send(room.staff().setRostrum(reopen)).getRefusal().getCode())
-        .isEqualTo("lot_exists");
-    assertThat(standing()).isEqualTo("HAMMERED p11 100");
+    assertThat(reopen("1-R")).isEqualTo("1-R-R-R OPEN p11 550");
+    assertThat(room.view("1-R-R-R").getNumber()).isEqualTo("1");
+  }
+
+  /** What a program that follows the feed tells bidders about the new lot. */
+  private List<String> outbidNotices() {
+    var feed = room.ask(Saleroom.query(Query.Kind.EVENTS).setLimit(1000)).getFeed();
+    return feed.getEventsList().stream()
+        .filter(it -> it.getLot().equals("1-R") && it.getEvent().getLeading())
+        .filter(it -> !List.of("", it.getEvent().getBidder()).contains(it.getPreviousLeader()))
+        .map(it -> it.getEvent().getBidder() + " beat " + it.getPreviousLeader())
+        .toList();
+  }
+
+  @Test
+  void theFeedDoesNotTellOldChangesOfLeaderAgain() {
+    commission(11, 150);
+    commission(12, 300);
+    commission(11, 500);
+    assertThat(strike(commission(14, 5000))).isEqualTo("OPEN p11 320");
+    assertThat(outbidNotices()).isEmpty();
+    accepted(room.max("p13", "1-R", 600));
+    assertThat(outbidNotices()).containsExactly("p13 beat p11");
+  }
+
+  @Test
+  void butItTellsOfALeaderWhomTheReplayBeats() {
+    commission(12, 150);
+    commission(11, 200);
+    long slip = commission(11, 900);
+    commission(13, 300);
+    commission(14, 500);
+    assertThat(strike(slip)).isEqualTo("OPEN p14 320");
+    assertThat(outbidNotices()).containsExactly("p14 beat p11");
   }
 
   @Test
