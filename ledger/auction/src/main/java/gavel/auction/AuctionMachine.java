@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.bidders.Registry;
 import gavel.auction.bidding.FlatBids;
-import gavel.auction.bidding.OnlineBids;
 import gavel.auction.bidding.Outcome;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Installer;
@@ -14,9 +13,12 @@ import gavel.auction.settlement.DeliveryHolds;
 import gavel.auction.settlement.PendingSettlements;
 import gavel.auction.settlement.Reconciliation;
 import gavel.auction.settlement.Settlements;
+import gavel.auction.state.Answer;
+import gavel.auction.state.Answer.Decided;
 import gavel.auction.state.BidRequest;
 import gavel.auction.state.Cache;
 import gavel.auction.state.Code;
+import gavel.auction.state.Description;
 import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.Listings;
 import gavel.auction.state.Records;
@@ -26,6 +28,7 @@ import gavel.auction.state.SaleTimes;
 import gavel.auction.state.Shard;
 import gavel.auction.state.Strikes;
 import gavel.auction.state.Timers;
+import gavel.auction.state.Wait;
 import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
 import gavel.auction.view.Views;
@@ -39,7 +42,6 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.bids.FlatBid;
 import gavel.protocol.disk.Batch;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,8 +70,7 @@ public final class AuctionMachine implements StateMachine {
           .toByteString();
 
   /** The answer to staff whose entry's answers are too long already. */
-  public static final ByteString BUSY =
-      Code.OUTCOME_UNKNOWN.result("the shard is busy; retry with the same key").toByteString();
+  public static final ByteString BUSY = Wait.FULL_ENTRY.bytes();
 
   /** Told what an entry changed, at the end of {@link #apply}. It may read from the machine. */
   public interface Listener extends SaleListener {
@@ -94,8 +95,8 @@ public final class AuctionMachine implements StateMachine {
    */
   private static final long ROUTINE_WATERMARK_LAG_MILLIS = 500;
 
-  private static final ByteString UNDECODABLE =
-      Code.INVALID.result("the command cannot be decoded").toByteString();
+  private static final Answer UNDECODABLE =
+      new Decided(Code.INVALID.result("the command cannot be decoded"));
 
   private final FlatBids flat = new FlatBids();
   private final Listener listener;
@@ -129,8 +130,8 @@ public final class AuctionMachine implements StateMachine {
     var catalogue = new CatalogueEdits(workingSet, timers, views, reconciliation);
     var installer = new Installer(workingSet, catalogue, registry);
     commands = new Commands(workingSet, timers, registry, settlements, views, catalogue, installer);
-    queries = new Queries(workingSet, settlements, views, commands::answered);
-    houses = new HouseDesk(workingSet);
+    houses = new HouseDesk(workingSet, commands::describe);
+    queries = new Queries(workingSet, settlements, views, houses, commands::answered);
     ownerDuties =
         new OwnerDuties(
             workingSet,
@@ -145,7 +146,7 @@ public final class AuctionMachine implements StateMachine {
 
   /** An entry with no commands is a tick. */
   @Override
-  public List<ByteString> apply(long fencingToken, Batch batch) {
+  public Results apply(long fencingToken, Batch batch) {
     long stamp = batch.getStamp();
     List<ByteString> entry = batch.getCommandsList();
     shard.salesWithGaps.clear();
@@ -153,11 +154,11 @@ public final class AuctionMachine implements StateMachine {
     boolean newEpoch = shard.followToken(fencingToken);
     shard.state.setUncommittedMs(batch.getUncommittedMs());
     shard.beginEntry(stamp, heardBy(batch));
-    List<ByteString> results = new ArrayList<>(entry.size());
+    var results = new Results(entry.size());
     long answerBytes = 0;
     for (ByteString command : entry) {
       long waited = batch.getWaitedMsCount() == 0 ? 0 : batch.getWaitedMs(results.size());
-      results.add(apply(command, stamp - waited, answerBytes >= ANSWER_BYTES_AN_ENTRY));
+      apply(command, stamp - waited, answerBytes >= ANSWER_BYTES_AN_ENTRY, results);
       answerBytes += results.getLast().size();
     }
     commands.endEntry();
@@ -223,6 +224,10 @@ public final class AuctionMachine implements StateMachine {
     }
   }
 
+  public Description describe(Command command) {
+    return commands.describe(command);
+  }
+
   public Work newWork() {
     return new Work(workingSet);
   }
@@ -246,12 +251,12 @@ public final class AuctionMachine implements StateMachine {
    * the bid again once {@link #heard} has passed that end, or after a gap.
    */
   public static boolean isUndecided(ByteString result) {
-    return OnlineBids.UNDECIDED.equals(result);
+    return Wait.OPEN_END.bytes().equals(result);
   }
 
   /** The answer for which {@link #isUndecided} holds. */
   public static ByteString undecided() {
-    return OnlineBids.UNDECIDED;
+    return Wait.OPEN_END.bytes();
   }
 
   private boolean awaitsBooksFor(Query query) {
@@ -500,11 +505,25 @@ public final class AuctionMachine implements StateMachine {
     return shard.now();
   }
 
-  private ByteString apply(ByteString bytes, long readAt, boolean entryFull) {
-    if (FlatBid.is(bytes) && shard.features().logsFlatBids()) {
-      BidRequest bid = flat.read(bytes, readAt);
-      return bid == null ? UNDECODABLE : flat.encode(commands.bid(bid));
+  private void apply(ByteString bytes, long readAt, boolean entryFull, Results results) {
+    if (!FlatBid.is(bytes) || !shard.features().logsFlatBids()) {
+      results.append(apply(bytes, readAt, entryFull));
+      return;
     }
+    BidRequest bid = flat.read(bytes, readAt);
+    if (bid == null) {
+      results.append(UNDECODABLE);
+      return;
+    }
+    Outcome outcome = commands.bid(bid);
+    if (outcome.wait == null) {
+      results.append(flat.encode(outcome));
+    } else {
+      results.append(outcome.wait);
+    }
+  }
+
+  private Answer apply(ByteString bytes, long readAt, boolean entryFull) {
     Command command;
     try {
       command = Formats.read(bytes, format());
@@ -513,15 +532,15 @@ public final class AuctionMachine implements StateMachine {
     }
     if (entryFull && !command.hasOwner() && !command.hasBid()) {
       // Its key is not looked up, so an earlier copy may have been applied.
-      return BUSY;
+      return Wait.FULL_ENTRY;
     }
     if (!command.hasOwner()) {
       Result refusal = reconciliation.check(command);
-      return refusal == null ? commands.apply(command, readAt) : refusal.toByteString();
+      return refusal == null ? commands.apply(command, readAt) : new Decided(refusal);
     }
-    if (command.hasActor()) {
-      return Code.FORBIDDEN.result("only the shard's owner may send this").toByteString();
-    }
-    return ownerDuties.apply(command.getOwner()).toByteString();
+    return new Decided(
+        command.hasActor()
+            ? Code.FORBIDDEN.result("only the shard's owner may send this")
+            : ownerDuties.apply(command.getOwner()));
   }
 }

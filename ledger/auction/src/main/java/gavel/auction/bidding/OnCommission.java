@@ -3,8 +3,9 @@ package gavel.auction.bidding;
 import gavel.auction.bidders.Consent;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidders.Registry;
-import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.catalogue.Respellings;
+import gavel.auction.state.Answer;
+import gavel.auction.state.Answer.Decided;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
@@ -12,6 +13,7 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.Problems;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
+import gavel.auction.state.Wait;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.AmountBasis;
 import gavel.protocol.auction.BidKind;
@@ -45,7 +47,13 @@ public final class OnCommission {
     eligibility = new Eligibility(workingSet);
   }
 
-  public Result one(Sale sale, Lot lot, Command command, long readAt) {
+  public Answer one(Sale sale, Command command, long readAt) {
+    String id = command.getClientBid().getLot();
+    Lot lot = workingSet.findLot(sale, id);
+    return new Decided(lot == null ? Code.noSuchLot(id) : one(sale, lot, command, readAt));
+  }
+
+  private Result one(Sale sale, Lot lot, Command command, long readAt) {
     ClientBid bid = command.getClientBid();
     var problems = new Problems();
     checkForm(bid, problems);
@@ -91,27 +99,29 @@ public final class OnCommission {
     return Result.newBuilder().setReceipt(receipt).build();
   }
 
-  public Result list(Sale sale, Command command, long readAt) {
+  public Answer list(Sale sale, Command command, long readAt) {
     ClientBids given = command.getClientBids();
     if (given.getBidsCount() > SizeLimits.MAX_CLIENT_BIDS) {
-      return Code.TOO_LARGE.result("a list may have " + SizeLimits.MAX_CLIENT_BIDS + " bids");
+      return new Decided(
+          Code.TOO_LARGE.result("a list may have " + SizeLimits.MAX_CLIENT_BIDS + " bids"));
     }
     List<ClientBid> rows = new Respellings(workingSet).asStored(sale, given);
     ClientBids list = given.toBuilder().clearBids().addAllBids(rows).build();
     Problems problems = check(sale, list);
     if (problems.any()) {
-      return problems.refusal();
+      return new Decided(problems.refusal());
     }
     if (workingSet.shard.features().boundsWork()
         && workingSet.groups.extendTooMuch(
             sale, list.getBidsList().stream().map(ClientBid::getLot).toList())) {
-      return Code.TOO_LARGE.result(
-          "these bids would extend too many linked lots at once; send them in shorter lists");
+      return new Decided(
+          Code.TOO_LARGE.result(
+              "these bids would extend too many linked lots at once; send them in shorter lists"));
     }
     var placed = PlacedBids.newBuilder().setDryRun(list.getDryRun()).setReading(list.getReading());
     var lowerings = new OlderLowerings(workingSet, sale);
     if (workingSet.shard.features().weighsCells() && !readHistories(sale, list, lowerings)) {
-      return ImportSteps.WAITING;
+      return Wait.IMPORT;
     }
     for (ClientBid bid : list.getBidsList()) {
       Lot lot = lotOfRow(sale, workingSet.lot(sale, bid.getLot()));
@@ -130,7 +140,7 @@ public final class OnCommission {
             .setDetail(refusal.getDetail());
       }
     }
-    return Result.newBuilder().setPlaced(placed).build();
+    return new Decided(Result.newBuilder().setPlaced(placed).build());
   }
 
   /** If this is too much for one entry, the list's sender repeats it, and the reading goes on. */

@@ -15,6 +15,7 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
+import gavel.auction.state.Wait;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
@@ -30,11 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class OnlineBids {
   public static final ByteString KEY_REUSED =
       Code.KEY_REUSED.result("the key was used for another request").toByteString();
-
-  public static final ByteString UNDECIDED =
-      Code.OUTCOME_UNKNOWN
-          .result("the lot's end may yet move; retry with the same key")
-          .toByteString();
 
   private static final ByteString ANOTHER_BID =
       Code.KEY_REUSED.result("the key was used for another amount, kind or lot").toByteString();
@@ -76,7 +72,7 @@ public final class OnlineBids {
       return outcome.whole(Code.noSuchLot(bid.lot));
     }
     if (workingSet.groups.awaitsAnEnd(sale, lot, bid.amount, bid.readAt)) {
-      return outcome.whole(UNDECIDED);
+      return outcome.waiting(Wait.OPEN_END);
     }
     long end = lot.state.getEndsAt();
     if (!lot.isEnding(sale, workingSet.shard)) {
@@ -84,7 +80,7 @@ public final class OnlineBids {
     } else if (bid.readAt < end) {
       workingSet.shard.asOf(end - 1, () -> record(sale, lot, bidder, bid));
     } else {
-      return outcome.whole(UNDECIDED);
+      return outcome.waiting(Wait.OPEN_END);
     }
     if (lot.state.getEndsAt() != end) {
       workingSet.groups.extendWith(sale, lot, bid.readAt);

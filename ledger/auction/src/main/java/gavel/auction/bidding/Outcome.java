@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.state.BidRequest;
 import gavel.auction.state.Code;
 import gavel.auction.state.Money;
+import gavel.auction.state.Wait;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Refusal;
@@ -22,6 +23,9 @@ public final class Outcome {
    * If set, this Result is the whole answer: a refusal that is not recorded, or one stored whole.
    */
   public @Nullable ByteString encoded;
+
+  /** Set if that answer tells the bid to wait. */
+  public @Nullable Wait wait;
 
   /** The refusal's code, or "" if the bid was accepted. */
   public String code = "";
@@ -53,6 +57,7 @@ public final class Outcome {
   Outcome of(LoggedEventOrBuilder record, String currency) {
     Event event = record.getEvent();
     encoded = null;
+    wait = null;
     code = event.getCode();
     at = event.getAt();
     version = event.getVersion();
@@ -72,6 +77,13 @@ public final class Outcome {
 
   public Outcome whole(ByteString result) {
     encoded = result;
+    wait = null;
+    return this;
+  }
+
+  public Outcome waiting(Wait why) {
+    encoded = why.bytes();
+    wait = why;
     return this;
   }
 

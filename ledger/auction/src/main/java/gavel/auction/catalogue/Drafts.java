@@ -1,6 +1,7 @@
 package gavel.auction.catalogue;
 
 import gavel.auction.state.Code;
+import gavel.auction.state.Description;
 import gavel.auction.state.FirstLot;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
@@ -33,21 +34,16 @@ public final class Drafts {
   }
 
   /** Refuses a command that is only for a draft, or only for a published sale. */
-  public static @Nullable Result check(Sale sale, Command command) {
-    return switch (command.getBodyCase()) {
-      case ROSTRUM, PAUSE, WITHDRAW, REOFFER, CLIENT_BID, CLIENT_BIDS, END_SALE ->
+  public static @Nullable Result check(Sale sale, Description.Stage needed) {
+    return switch (needed) {
+      case PUBLISHED ->
           sale.isDraft() ? Code.DRAFT.result("the sale is a draft; publish it first") : null;
-      case DELETE_LOT, RENUMBER_LOT ->
+      case DRAFT ->
           sale.isDraft()
               ? null
               : Code.NOT_DRAFT.result("the sale has been published; withdraw the lot instead");
-      default -> null;
+      case ANY -> null;
     };
-  }
-
-  /** An import's rows were checked against the lots as they are, so none may vanish meanwhile. */
-  public static boolean mustWait(Sale sale, Command command) {
-    return sale.isStaging() && (command.hasDeleteLot() || command.hasRenumberLot());
   }
 
   public Result delete(Sale sale, Lot lot, Command command) {

@@ -89,8 +89,19 @@ public final class Installer implements Installation {
     }
   }
 
+  /**
+   * A committed list may have declined the bidder whose maximum is about to answer, or linked lots.
+   */
+  public void prepareOthers(Sale sale, String id) {
+    Lot lot = workingSet.findLot(sale, id);
+    if (lot != null) {
+      prepareForBid(sale, id, lot.state.getLeader());
+      prepareGroup(sale, lot);
+    }
+  }
+
   /** Likewise the rows of the lots that a bid on this one may extend. */
-  public void prepareGroup(Sale sale, Lot lot) {
+  private void prepareGroup(Sale sale, Lot lot) {
     if (sale.isInstalling() && sale.state.getImport().getOfLots()) {
       Command origin = origin(sale);
       workingSet

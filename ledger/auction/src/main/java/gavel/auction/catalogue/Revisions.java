@@ -2,6 +2,7 @@ package gavel.auction.catalogue;
 
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
+import gavel.auction.state.Description;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
@@ -10,7 +11,6 @@ import gavel.protocol.Epoch;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
-import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
@@ -59,7 +59,7 @@ public final class Revisions {
   }
 
   /** Refuses a command that may not run. The rows of a list in steps are {@link Staging}'s. */
-  public @Nullable Result check(Sale sale, Command command) {
+  public @Nullable Result check(Sale sale, Command command, Description description) {
     if (command.hasImportStep() && sale.isStaging()) {
       return null;
     }
@@ -67,18 +67,19 @@ public final class Revisions {
       return Code.SALE_CHANGED.result(
           "the sale's currency, kind or time zone changed meanwhile; nothing was saved");
     }
-    String overtaken = command.hasBasedOn() ? overtaken(sale, command) : null;
+    String overtaken = command.hasBasedOn() ? overtaken(sale, command, description) : null;
     return overtaken == null
         ? null
         : Code.EDITED_MEANWHILE.result(overtaken + "; nothing was saved");
   }
 
   /** Numbers a command that has been carried out. */
-  public void note(Sale sale, Command command, SaleTerms before, Result result) {
+  public void note(
+      Sale sale, Command command, Description description, SaleTerms before, Result result) {
     boolean wrote =
-        switch (command.getBodyCase()) {
-          case BID, REGISTER, WATCH, USE_LINK, MAKE_LINK, ROSTRUM, CLIENT_BID, CLIENT_BIDS -> false;
-          default -> !result.hasRefusal() && !result.hasProgress();
+        switch (description.revision()) {
+          case NONE, READS_LOTS -> false;
+          case WRITES_SALE, WRITES_LOTS -> !result.hasRefusal() && !result.hasProgress();
         };
     if (!wrote
         || result.getImported().getDryRun()
@@ -101,9 +102,9 @@ public final class Revisions {
       stamp(sale, workingSet.lot(sale, result.getLot().getView().getLot()), edit);
     }
     if (!command.hasDeleteLot() && !command.hasRenumberLot()) {
-      lots(sale, command).forEach(id -> stamp(sale, workingSet.lot(sale, id), edit));
+      lots(sale, command, description).forEach(id -> stamp(sale, workingSet.lot(sale, id), edit));
     } else if (workingSet.shard.features().remembersRemovedLots()) {
-      workingSet.stampDeletedLot(sale, lots(sale, command).getFirst(), edit);
+      workingSet.stampDeletedLot(sale, lots(sale, command, description).getFirst(), edit);
     }
     for (String id : bidders(command)) {
       Bidder bidder = workingSet.bidder(sale, id);
@@ -150,7 +151,7 @@ public final class Revisions {
   }
 
   /** Says what has happened since the command's basis that its sender should know, or null. */
-  private @Nullable String overtaken(Sale sale, Command command) {
+  private @Nullable String overtaken(Sale sale, Command command, Description description) {
     long seen = command.getBasedOn();
     Edits edits = sale.state.getEdits();
     if (seen == 0) {
@@ -170,7 +171,7 @@ public final class Revisions {
     if (isAfter(command.hasPutSale() ? edits.getTerms() : edits.getUnits(), seen)) {
       return "the terms were saved by another request meanwhile";
     }
-    List<String> lots = lots(sale, command);
+    List<String> lots = lots(sale, command, description);
     List<String> bidders = bidders(command);
     if ((command.getImportStep().hasLots() || !lots.isEmpty()) && isAfter(edits.getLots(), seen)) {
       return "a catalogue was imported meanwhile";
@@ -217,22 +218,14 @@ public final class Revisions {
     return workingSet.shard.version(edit + 1);
   }
 
-  private List<String> lots(Sale sale, Command command) {
-    return switch (command.getBodyCase()) {
-      case PUT_LOT -> List.of(command.getPutLot().getLot());
-      case PUT_LOTS -> command.getPutLots().getLotsList().stream().map(LotSpec::getLot).toList();
-      case WITHDRAW -> List.of(command.getWithdraw().getLot());
-      case REOFFER -> List.of(command.getReoffer().getLot());
-      case LOWER_MAXIMUM -> List.of(command.getLowerMaximum().getLot());
-      case LOWER_RESERVE -> List.of(command.getLowerReserve().getLot());
-      case CLIENT_BID -> List.of(command.getClientBid().getLot());
-      case CLIENT_BIDS ->
-          new Respellings(workingSet)
-              .asStored(sale, command.getClientBids()).stream().map(ClientBid::getLot).toList();
-      case DELETE_LOT -> List.of(command.getDeleteLot().getLot());
-      case RENUMBER_LOT -> List.of(command.getRenumberLot().getLot());
-      case ADJUST -> List.of(command.getAdjust().getLot());
-      default -> List.of();
+  private List<String> lots(Sale sale, Command command, Description description) {
+    if (command.hasClientBids()) {
+      return new Respellings(workingSet)
+          .asStored(sale, command.getClientBids()).stream().map(ClientBid::getLot).toList();
+    }
+    return switch (description.revision()) {
+      case NONE, WRITES_SALE -> List.of();
+      case READS_LOTS, WRITES_LOTS -> description.lots();
     };
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.state.Access;
 import gavel.auction.state.Code;
+import gavel.auction.state.Description;
 import gavel.auction.state.Houses;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Sale;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The commands and reads that concern a whole house, and not one of its sales. */
@@ -45,8 +47,10 @@ public final class HouseDesk {
   private final Houses houses;
   private final Erasures erasures;
   private final EventFeed feed;
+  private final Function<Command, Description> describe;
 
-  public HouseDesk(WorkingSet workingSet) {
+  public HouseDesk(WorkingSet workingSet, Function<Command, Description> describe) {
+    this.describe = describe;
     this.workingSet = workingSet;
     houses = workingSet.houses;
     erasures = new Erasures(workingSet);
@@ -76,14 +80,9 @@ public final class HouseDesk {
     } catch (InvalidProtocolBufferException _) {
       return false;
     }
-    boolean adds =
-        switch (command.getBodyCase()) {
-          case PUT_SALE, PUT_LOT, PUT_LOTS, PUT_BIDDERS, RENUMBER_LOT -> true;
-          case IMPORT_STEP ->
-              command.getImportStep().hasLots() || command.getImportStep().hasBidders();
-          default -> false;
-        };
-    return adds && these.contains(command.getActor().getHouse()) && !isAnswered(command);
+    return these.contains(command.getActor().getHouse())
+        && describe.apply(command).takesRoom()
+        && !isAnswered(command);
   }
 
   /** Whether the key of a command, other than a bidder's bid, has a stored answer. */

@@ -60,6 +60,7 @@ public final class Queries {
   private final Records records;
   private final Settlements settlements;
   private final Views views;
+  private final HouseDesk houses;
   private final Invoices invoices;
   private final Maximums maximums;
   private final Eligibility eligibility;
@@ -71,12 +72,14 @@ public final class Queries {
       WorkingSet workingSet,
       Settlements settlements,
       Views views,
+      HouseDesk houses,
       Function<BidRequest, @Nullable Outcome> answered) {
     this.answered = answered;
     this.workingSet = workingSet;
     this.records = workingSet.records;
     this.settlements = settlements;
     this.views = views;
+    this.houses = houses;
     invoices = new Invoices(workingSet, settlements);
     maximums = new Maximums(workingSet);
     eligibility = new Eligibility(workingSet);
@@ -92,7 +95,7 @@ public final class Queries {
       return sales(query);
     }
     if (query.getKind() == Query.Kind.HOUSE) {
-      return new HouseDesk(workingSet).progress(query);
+      return houses.progress(query);
     }
     Sale sale = workingSet.findSale(query.getSale());
     if (sale == null) {

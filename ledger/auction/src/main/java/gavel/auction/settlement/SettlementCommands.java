@@ -1,7 +1,6 @@
 package gavel.auction.settlement;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.OwnerCommands;
 import gavel.auction.state.AccountsAddresses;
 import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.Command;
@@ -21,7 +20,7 @@ public final class SettlementCommands {
 
   private SettlementCommands() {}
 
-  /** {@link OwnerCommands#settled}, with where the books stood. */
+  /** {@code OwnerCommands.settled}, with where the books stood. */
   public static ByteString settled(
       HouseReceiver at,
       List<Long> sequences,

@@ -15,7 +15,6 @@ import gavel.protocol.Epoch;
 import gavel.protocol.Outcomes;
 import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.Amounts;
-import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
@@ -121,16 +120,8 @@ public final class Settlements {
         .setOverruled(workingSet.shard.features().overrulesFully());
   }
 
-  /** Whether a command's first answer told of a close or adjustment that has since been undone. */
-  public boolean wasOverruled(Sale sale, Command command, ByteString answer) {
-    String id =
-        switch (command.getBodyCase()) {
-          case ROSTRUM -> command.getRostrum().getLot();
-          case WITHDRAW -> command.getWithdraw().getLot();
-          case REOFFER -> command.getReoffer().getLot();
-          case ADJUST -> command.getAdjust().getLot();
-          default -> "";
-        };
+  /** Whether a first answer told of a lot's close or adjustment that has since been undone. */
+  public boolean wasOverruled(Sale sale, String id, ByteString answer) {
     Lot lot =
         workingSet.shard.features().overrulesFully() && !id.isEmpty()
             ? workingSet.findLot(sale, id)

@@ -16,10 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Strikes {
   /** The owner keeps a command that gets this, and logs it again once the replay has ended. */
-  public static final ByteString WAIT =
-      Code.OUTCOME_UNKNOWN
-          .result("a lot's bids are being carried over; retry with the same key")
-          .toByteString();
+  public static final ByteString WAIT = Wait.STRIKE.bytes();
 
   /** How long the owner has, after a strike, to log again the commands that waited for it. */
   private static final long RELOG_MS = 250;
