@@ -2,6 +2,18 @@ apiVersion: v1
 kind: Service
 metadata:
   name: gavel-gateway
+  # The balancer must check each pod's port 8081 itself, or the gateways cannot tell that it has died.
+  # These say so to the AWS Load Balancer Controller. See docs/deploying.md for others.
+  annotations:
+    service.beta.kubernetes.io/aws-load-balancer-type: external
+    service.beta.kubernetes.io/aws-load-balancer-scheme: internet-facing
+    service.beta.kubernetes.io/aws-load-balancer-nlb-target-type: ip
+    service.beta.kubernetes.io/aws-load-balancer-target-group-attributes: preserve_client_ip.enabled=true
+    service.beta.kubernetes.io/aws-load-balancer-healthcheck-protocol: http
+    service.beta.kubernetes.io/aws-load-balancer-healthcheck-port: "8081"
+    service.beta.kubernetes.io/aws-load-balancer-healthcheck-path: /readyz
+    service.beta.kubernetes.io/aws-load-balancer-healthcheck-interval: "5"
+    service.beta.kubernetes.io/aws-load-balancer-healthcheck-timeout: "3"
 spec:
   type: LoadBalancer
   # Keeps each client's address, by which visitors are limited.
@@ -55,6 +67,7 @@ spec:
             - gateway
             - --listen=0.0.0.0:8080
             - --checks=0.0.0.0:8081
+            - --probes=0.0.0.0:8082
             - --lanes=2
             - --drain-seconds=30
             - --ledger=gavel-ledger-0.gavel-ledger:8180,gavel-ledger-1.gavel-ledger:8180,gavel-ledger-2.gavel-ledger:8180
@@ -71,16 +84,17 @@ spec:
           ports:
             - {name: https, containerPort: 8080}
             - {name: checks, containerPort: 8081}
+            - {name: probes, containerPort: 8082}
           startupProbe:
-            httpGet: {port: 8081, path: /healthz}
+            httpGet: {port: 8082, path: /healthz}
             periodSeconds: 1
             failureThreshold: 120
           livenessProbe:
-            httpGet: {port: 8081, path: /healthz}
+            httpGet: {port: 8082, path: /healthz}
             timeoutSeconds: 3
             failureThreshold: 6
           readinessProbe:
-            httpGet: {port: 8081, path: /readyz}
+            httpGet: {port: 8082, path: /readyz}
             periodSeconds: 1
             failureThreshold: 2
           securityContext:

@@ -146,8 +146,16 @@ final class GatewayCommand implements Callable<Integer> {
   @Option(
       names = "--checks",
       paramLabel = "HOST:PORT",
-      description = "Also serve /healthz and /readyz here, in plain HTTP, ahead of any crowd.")
+      description =
+          "Also serve /healthz and /readyz here, for the balancer, in plain HTTP and ahead of any crowd.")
   @Nullable InetSocketAddress checks;
+
+  @Option(
+      names = "--probes",
+      paramLabel = "HOST:PORT",
+      description =
+          "And here, for a kubelet, whose probes must not pass for the balancer's checks.")
+  @Nullable InetSocketAddress probes;
 
   static final class Tls {
     @Option(
@@ -232,7 +240,7 @@ final class GatewayCommand implements Callable<Integer> {
     Balancer usual =
         noBalancer ? Balancer.NONE : Balancer.drainingFor(Duration.ofSeconds(drainSeconds));
     try {
-      return (balancers.isEmpty() ? usual : usual.at(balancers)).checking(checks);
+      return (balancers.isEmpty() ? usual : usual.at(balancers)).checking(checks).probing(probes);
     } catch (IllegalArgumentException e) {
       throw new CommandFailure("--balancer: " + e.getMessage());
     }

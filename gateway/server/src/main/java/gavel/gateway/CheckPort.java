@@ -20,9 +20,11 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.EventExecutor;
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Answers one health check on each connection, in plain HTTP. On the clients' port a check queues
@@ -40,7 +42,9 @@ final class CheckPort extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   static ServerBootstrap bootstrap(
-      EventLoopGroup loops, Map<EventExecutor, Lane> lanes, WayIn wayIn) {
+      EventLoopGroup loops,
+      Map<EventExecutor, Lane> lanes,
+      Consumer<InetSocketAddress> checkedFrom) {
     return new ServerBootstrap()
         .group(loops)
         .channelFactory(Sockets.servers(loops))
@@ -50,7 +54,7 @@ final class CheckPort extends SimpleChannelInboundHandler<FullHttpRequest> {
             new ChannelInitializer<SocketChannel>() {
               @Override
               protected void initChannel(SocketChannel channel) {
-                wayIn.checkedFrom(channel.remoteAddress());
+                checkedFrom.accept(channel.remoteAddress());
                 Lane lane = Objects.requireNonNull(lanes.get(channel.eventLoop()));
                 channel
                     .eventLoop()

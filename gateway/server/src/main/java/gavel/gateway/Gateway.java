@@ -178,7 +178,10 @@ public final class Gateway implements AutoCloseable {
     var accepting = new AcceptBatches(tls != null, System::nanoTime);
     listener = listen(bootstrap(accepting), config.listen());
     if (balancer.checks() != null) {
-      listen(CheckPort.bootstrap(loops, lanes, wayIn), balancer.checks());
+      listen(CheckPort.bootstrap(loops, lanes, wayIn::checkedFrom), balancer.checks());
+    }
+    if (balancer.probes() != null) {
+      listen(CheckPort.bootstrap(loops, lanes, _ -> {}), balancer.probes());
     }
     address = (InetSocketAddress) listener.localAddress();
     lanes.forEach(

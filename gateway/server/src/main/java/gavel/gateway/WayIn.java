@@ -50,6 +50,8 @@ final class WayIn {
   private long opensAt = Long.MAX_VALUE;
   private int failedReviews;
   private boolean wasOpen;
+  private boolean wasChecked;
+  private boolean warnedUnchecked;
 
   WayIn(Balancer balancer) {
     this.balancer = balancer;
@@ -86,7 +88,11 @@ final class WayIn {
   void checkedFrom(InetSocketAddress peer) {
     if (mayBeBalancer(peer)) {
       Loop loop = lanes.getFirst().loop();
-      loop.execute(() -> checks.checked(loop.millis()));
+      loop.execute(
+          () -> {
+            wasChecked = true;
+            checks.checked(loop.millis());
+          });
     }
   }
 
@@ -113,7 +119,7 @@ final class WayIn {
     return stage.get() == Stage.DRAINING;
   }
 
-  /** With no client it opens once the balancer has had time, so that unvisited lots close. */
+  /** With no client it opens once a live balancer has had time, so that unvisited lots close. */
   private void review(Api.Lane lane) {
     long now = lane.loop().millis();
     Router router = lane.router();
@@ -128,8 +134,11 @@ final class WayIn {
     } else if (++failedReviews >= NOTICED_REVIEWS) {
       shut();
     }
-    if (now >= opensAt) {
+    if (now >= opensAt && (wasChecked || balancer.checks() == null)) {
       move(Stage.JOINING, Stage.OPEN);
+    } else if (now >= opensAt && !warnedUnchecked) {
+      warnedUnchecked = true;
+      log.warn("No balancer has checked the --checks port, so only a client shows a way in here");
     }
     wasOpen |= stage.get() == Stage.OPEN;
   }

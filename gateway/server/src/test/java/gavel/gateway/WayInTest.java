@@ -134,6 +134,39 @@ class WayInTest extends GatewayFixture {
     awaitWayIn(true);
   }
 
+  @Test
+  void aKubeletsProbesDoNotHideADeadBalancer() throws Exception {
+    InetSocketAddress probes = probesAddress();
+    balancer = balancer.probing(probes);
+    loseTheBalancer();
+
+    for (int step = 0; step < 70; step++) {
+      checkAfterASecond(probes);
+      assertThat(owner.hasAWayIn()).isFalse();
+    }
+  }
+
+  @Test
+  void oneThatStartsBehindADeadBalancerWaitsForItsFirstCheck() throws Exception {
+    time.drained.complete(null);
+    InetSocketAddress checks = gateway.address();
+    InetSocketAddress probes = probesAddress();
+    balancer = balancer.checking(checks).probing(probes);
+    restart(config(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null));
+
+    for (int step = 0; step < 70; step++) {
+      checkAfterASecond(probes);
+      assertThat(owner.hasAWayIn()).isFalse();
+    }
+    do {
+      checkAfterASecond(checks);
+    } while (!owner.hasAWayIn());
+  }
+
+  private InetSocketAddress probesAddress() {
+    return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.3"), gateway.address().getPort());
+  }
+
   private void getAsABidder() throws IOException {
     String bidder = TOKENS.issue("h", "ann", Role.BIDDER, Duration.ofHours(1));
     get(socket(), "/v1/gateways", "Authorization: Bearer " + bidder + "\r\n");

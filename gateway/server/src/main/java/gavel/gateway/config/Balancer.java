@@ -16,30 +16,37 @@ import org.jspecify.annotations.Nullable;
  * @param draining until it sends no more to one that is stopping
  * @param networks where it is, so that its word on who a client is can be taken
  * @param checks where it asks for {@code /readyz}, if not on the clients' port
+ * @param probes where a supervisor such as a kubelet does, whose checks say nothing of the balancer
  */
 public record Balancer(
     Duration joining,
     Duration draining,
     List<IpSubnetFilterRule> networks,
-    @Nullable InetSocketAddress checks) {
+    @Nullable InetSocketAddress checks,
+    @Nullable InetSocketAddress probes) {
   public static final int DRAIN_SECONDS = (int) (Deadlines.DRAIN / 1000);
 
   /** Clients connect directly. */
-  public static final Balancer NONE = new Balancer(Duration.ZERO, Duration.ZERO, List.of(), null);
+  public static final Balancer NONE =
+      new Balancer(Duration.ZERO, Duration.ZERO, List.of(), null, null);
 
   /** One whose word on its clients is not taken until it is given its addresses. */
   public static Balancer drainingFor(Duration draining) {
-    return new Balancer(Duration.ofSeconds(60), draining, List.of(), null);
+    return new Balancer(Duration.ofSeconds(60), draining, List.of(), null, null);
   }
 
   /** Each is an address, with or without the length of a prefix. */
   public Balancer at(List<String> addresses) {
     return new Balancer(
-        joining, draining, addresses.stream().map(Balancer::network).toList(), checks);
+        joining, draining, addresses.stream().map(Balancer::network).toList(), checks, probes);
   }
 
   public Balancer checking(@Nullable InetSocketAddress address) {
-    return new Balancer(joining, draining, networks, address);
+    return new Balancer(joining, draining, networks, address, probes);
+  }
+
+  public Balancer probing(@Nullable InetSocketAddress address) {
+    return new Balancer(joining, draining, networks, checks, address);
   }
 
   private static IpSubnetFilterRule network(String text) {
