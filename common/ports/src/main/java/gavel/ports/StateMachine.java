@@ -24,10 +24,10 @@ public interface StateMachine {
    * @param batch its stamp is never less than the last entry's
    * @return one result for each command, in order
    */
-  List<ByteString> apply(long fencingToken, Batch batch);
+  Results apply(long fencingToken, Batch batch);
 
   /** Applies an entry for which nothing was delayed. */
-  default List<ByteString> apply(long fencingToken, long stamp, List<ByteString> commands) {
+  default Results apply(long fencingToken, long stamp, List<ByteString> commands) {
     return apply(fencingToken, Batch.newBuilder().setStamp(stamp).addAllCommands(commands).build());
   }
 

@@ -32,6 +32,7 @@ import gavel.auction.state.Wait;
 import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
 import gavel.auction.view.Views;
+import gavel.ports.Results;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
 import gavel.protocol.auction.BooksGiven;
@@ -68,9 +69,6 @@ public final class AuctionMachine implements StateMachine {
       Code.OUTCOME_UNKNOWN
           .result("this is in force, but the archive does not have it yet; retry with the same key")
           .toByteString();
-
-  /** The answer to staff whose entry's answers are too long already. */
-  public static final ByteString BUSY = Wait.FULL_ENTRY.bytes();
 
   /** Told what an entry changed, at the end of {@link #apply}. It may read from the machine. */
   public interface Listener extends SaleListener {
@@ -246,19 +244,6 @@ public final class AuctionMachine implements StateMachine {
     return result.toByteString();
   }
 
-  /**
-   * Whether this answers a bid that came after an end which may yet move. Nothing was recorded: log
-   * the bid again once {@link #heard} has passed that end, or after a gap.
-   */
-  public static boolean isUndecided(ByteString result) {
-    return Wait.OPEN_END.bytes().equals(result);
-  }
-
-  /** The answer for which {@link #isUndecided} holds. */
-  public static ByteString undecided() {
-    return Wait.OPEN_END.bytes();
-  }
-
   private boolean awaitsBooksFor(Query query) {
     return shard.awaitsBooksOf(query.getActor().getHouse())
         || holdsSale(query.getSale())
@@ -360,6 +345,10 @@ public final class AuctionMachine implements StateMachine {
   @Override
   public int formatToRead(ByteString command) {
     return Formats.stepOf(command);
+  }
+
+  public FormatFeatures features() {
+    return shard.features();
   }
 
   /** False in format 1, whose ends are final as soon as they pass. */
@@ -471,7 +460,7 @@ public final class AuctionMachine implements StateMachine {
     return found;
   }
 
-  /** Whether commands that got {@link Strikes#WAIT} in this sale would get it again. */
+  /** Whether commands that got {@link Wait#STRIKE} in this sale would get it again. */
   public boolean isStriking(String id) {
     Sale sale = workingSet.findSale(id);
     workingSet.trim();
@@ -507,19 +496,24 @@ public final class AuctionMachine implements StateMachine {
 
   private void apply(ByteString bytes, long readAt, boolean entryFull, Results results) {
     if (!FlatBid.is(bytes) || !shard.features().logsFlatBids()) {
-      results.append(apply(bytes, readAt, entryFull));
+      Answer answer = apply(bytes, readAt, entryFull);
+      if (answer instanceof Wait wait) {
+        results.defer(wait);
+      } else {
+        results.append(answer.bytes());
+      }
       return;
     }
     BidRequest bid = flat.read(bytes, readAt);
     if (bid == null) {
-      results.append(UNDECODABLE);
+      results.append(UNDECODABLE.bytes());
       return;
     }
     Outcome outcome = commands.bid(bid);
     if (outcome.wait == null) {
       results.append(flat.encode(outcome));
     } else {
-      results.append(outcome.wait);
+      results.defer(outcome.wait);
     }
   }
 

@@ -2,6 +2,7 @@ package gavel.directory;
 
 import com.google.protobuf.ByteString;
 import gavel.ports.Release;
+import gavel.ports.Results;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
 import gavel.protocol.directory.ArchivePolicy;
@@ -21,7 +22,6 @@ import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.ShardRecord.State;
 import gavel.protocol.disk.Batch;
 import gavel.protocol.house.HouseChange;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -42,7 +42,7 @@ public final class DirectoryMachine implements StateMachine {
   }
 
   @Override
-  public List<ByteString> apply(long fencingToken, Batch batch) {
+  public Results apply(long fencingToken, Batch batch) {
     long stamp = batch.getStamp();
     List<ByteString> commands = batch.getCommandsList();
     for (ByteString command : commands) {
@@ -82,7 +82,9 @@ public final class DirectoryMachine implements StateMachine {
     }
     // Replicas must store the same rows, so none can put this off.
     records.sweep(Integer.MAX_VALUE);
-    return Collections.nCopies(commands.size(), ByteString.EMPTY);
+    var results = new Results(commands.size());
+    commands.forEach(_ -> results.append(ByteString.EMPTY));
+    return results;
   }
 
   @Override

@@ -5,6 +5,7 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.bidding.FlatBids;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.state.Records;
+import gavel.auction.state.Wait;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -155,7 +156,7 @@ final class Clients {
             request,
             outcome -> {
               if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)
-                  && !bytes.equals(ImportSteps.WAIT)
+                  && !bytes.equals(Wait.IMPORT.bytes())
                   && !bytes.equals(AuctionMachine.UNARCHIVED)
                   && !bytes.equals(AuctionMachine.AWAITING_BOOKS)) {
                 done.accept(bytes);

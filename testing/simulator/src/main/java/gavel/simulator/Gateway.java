@@ -1,7 +1,7 @@
 package gavel.simulator;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.AuctionMachine;
+import gavel.auction.state.Wait;
 import gavel.ports.Canvass;
 import gavel.ports.Deadlines;
 import gavel.ports.Link;
@@ -222,7 +222,8 @@ final class Gateway {
 
   /** An owner's "try again" for an undecided bid is a 503 like any other. */
   private static <T> Outcome<T> asClientsSeeIt(Outcome<T> outcome) {
-    return outcome instanceof Outcome.Done<T>(ByteString bytes) && AuctionMachine.isUndecided(bytes)
+    return outcome instanceof Outcome.Done<T>(ByteString bytes)
+            && bytes.equals(Wait.OPEN_END.bytes())
         ? new Outcome.Failed<>(Failure.OUTCOME_UNKNOWN)
         : outcome;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.catalogue.ImportSteps;
+import gavel.auction.state.Wait;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Result;
@@ -89,7 +90,7 @@ class ClientBidInTimeTest extends ClosingLot {
     at(-150, () -> sendUntilJudged(file.build().toByteString(), answers));
 
     assertThat(closed().getView().getLeader()).isEqualTo("ada");
-    assertThat(answers).startsWith(ImportSteps.WAIT);
+    assertThat(answers).startsWith(Wait.IMPORT.bytes());
   }
 
   private void sendInTurn(List<ByteString> steps) {
@@ -111,7 +112,7 @@ class ClientBidInTimeTest extends ClosingLot {
             (router, done) -> router.bid(LOT.sale(), file, done),
             outcome -> {
               answers.add(((Outcome.Done<ByteString>) outcome).value());
-              if (answers.getLast().equals(ImportSteps.WAIT)) {
+              if (answers.getLast().equals(Wait.IMPORT.bytes())) {
                 world.after(200, () -> sendUntilJudged(file, answers));
               }
             });

@@ -1,7 +1,7 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.catalogue.ImportSteps;
+import gavel.auction.state.Wait;
 import gavel.ports.Loop;
 import gavel.routing.Outcome;
 import java.util.function.Consumer;
@@ -32,7 +32,7 @@ final class ImportWait {
         outcome -> {
           long waited = loop.millis() - start;
           if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)
-              && bytes.equals(ImportSteps.WAIT)
+              && bytes.equals(Wait.IMPORT.bytes())
               && waited < TIMEOUT_MILLIS) {
             onWait.run();
             long pause = Math.clamp(waited / 10, MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS);

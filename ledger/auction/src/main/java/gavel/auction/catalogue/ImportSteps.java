@@ -5,11 +5,9 @@ import com.google.protobuf.MessageLite;
 import gavel.auction.state.CommandDigest;
 import gavel.auction.state.Records;
 import gavel.auction.state.SizeLimits;
-import gavel.auction.state.Wait;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.ImportStep;
 import gavel.protocol.auction.Reading;
-import gavel.protocol.auction.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -20,10 +18,6 @@ import java.util.function.BiConsumer;
  * answer to the whole list. Any of them may be sent again at any time.
  */
 public final class ImportSteps {
-  public static final Result WAITING = Wait.IMPORT.result();
-
-  /** The answer to a command or query that must wait for an import. Nothing was recorded. */
-  public static final ByteString WAIT = Wait.IMPORT.bytes();
 
   private static final int PART_BYTES = 64 << 10;
 

@@ -4,7 +4,6 @@ import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidders.Registry;
 import gavel.auction.bidding.Outcome;
 import gavel.auction.bidding.WatchLists;
-import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.catalogue.Revisions;
 import gavel.auction.catalogue.Staging;
 import gavel.auction.house.HouseDesk;
@@ -22,6 +21,7 @@ import gavel.auction.state.Sale;
 import gavel.auction.state.SaleViews;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Timeline;
+import gavel.auction.state.Wait;
 import gavel.auction.state.WorkingSet;
 import gavel.auction.view.EventFeed;
 import gavel.auction.view.Maximums;
@@ -107,7 +107,7 @@ public final class Queries {
     if ((showsRowsOnTheirWay(sale, query) || sale.isBeingEnded() || sale.isStriking())
         && query.getKind() != Query.Kind.IMPORT
         && query.getKind() != Query.Kind.BID_ANSWER) {
-      return ImportSteps.WAITING;
+      return Wait.IMPORT.result();
     }
     if (!query.getAfter().isEmpty() && !SizeLimits.isId(query.getAfter())) {
       return badCursor();

@@ -1,6 +1,5 @@
 package gavel.auction.state;
 
-import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
@@ -15,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * is shown as it was before, and whatever could see or change the outcome waits. Other bids go on.
  */
 public final class Strikes {
-  /** The owner keeps a command that gets this, and logs it again once the replay has ended. */
-  public static final ByteString WAIT = Wait.STRIKE.bytes();
 
   /** How long the owner has, after a strike, to log again the commands that waited for it. */
   private static final long RELOG_MS = 250;

@@ -1,10 +1,11 @@
 package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Results;
 import gavel.protocol.auction.Result;
 
 /** Why a command cannot be decided yet. Nothing is stored under its key, so a copy may succeed. */
-public enum Wait implements Answer {
+public enum Wait implements Answer, Results.Deferral {
   /** An end has passed but may yet move. The owner logs the command again once it knows. */
   OPEN_END(Code.OUTCOME_UNKNOWN.result("the lot's end may yet move; retry with the same key")),
 

@@ -11,11 +11,11 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.AuctionMachine;
 import gavel.auction.LeaseCommands;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.catalogue.ImportSteps;
+import gavel.auction.state.Wait;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.ClientBid;
@@ -54,8 +54,8 @@ class DelayedBidsTest {
     var rows = ClientBids.newBuilder().addBids(forPaddle(2, 300));
     ByteString file = room.staff().setClientBids(rows).build().toByteString();
 
-    assertThat(AuctionMachine.isUndecided(apply(END + 100, HEARD, one, END))).isTrue();
-    assertThat(AuctionMachine.isUndecided(apply(END + 100, HEARD, file, END))).isTrue();
+    assertThat(apply(END + 100, HEARD, one, END)).isEqualTo(Wait.OPEN_END.bytes());
+    assertThat(apply(END + 100, HEARD, file, END)).isEqualTo(Wait.OPEN_END.bytes());
     Result answer = accepted(parse(apply(END + 300, HEARD, one, END - 150)));
     assertThat(answer.getReceipt().getAt()).isEqualTo(END - 1);
     assertThat(parse(apply(END + 300, HEARD, file, END - 150)).getPlaced().getAccepted()).isOne();
@@ -90,7 +90,7 @@ class DelayedBidsTest {
   @Test
   void aLateBidIsNotRecordedUntilTheEndIsFinal() {
     ByteString late = bid("A", 200);
-    assertThat(AuctionMachine.isUndecided(apply(END + 300, HEARD, late, END))).isTrue();
+    assertThat(apply(END + 300, HEARD, late, END)).isEqualTo(Wait.OPEN_END.bytes());
     assertThat(room.history("1")).noneMatch(event -> event.getBidder().equals("A"));
 
     Result answer = parse(apply(END + 400, END, late, END));
@@ -193,14 +193,14 @@ class DelayedBidsTest {
   void staffAreToldThatALotHasClosedOnlyOnceItsEndIsFinal() {
     var lower = LowerReserve.newBuilder().setLot("1");
     ByteString command = room.staff().setLowerReserve(lower).build().toByteString();
-    assertThat(AuctionMachine.isUndecided(apply(END + 100, HEARD, command, END + 100))).isTrue();
+    assertThat(apply(END + 100, HEARD, command, END + 100)).isEqualTo(Wait.OPEN_END.bytes());
     assertThat(code(parse(apply(END + 200, END, command, END + 100)))).isEqualTo("closed");
   }
 
   @Test
   void aPauseThatCameAfterAnEndWaitsUntilThatIsFinal() {
     ByteString pause = room.staff().setPause(Pause.getDefaultInstance()).build().toByteString();
-    assertThat(AuctionMachine.isUndecided(apply(END + 100, HEARD, pause, END + 100))).isTrue();
+    assertThat(apply(END + 100, HEARD, pause, END + 100)).isEqualTo(Wait.OPEN_END.bytes());
     assertThat(parse(apply(END + 200, END, pause, END + 100)).hasSale()).isTrue();
     room.runUntil(END + 10 * SECOND);
     room.resume();

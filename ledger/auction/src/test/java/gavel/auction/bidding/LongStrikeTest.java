@@ -18,7 +18,7 @@ import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.state.Moves;
 import gavel.auction.state.Records;
-import gavel.auction.state.Strikes;
+import gavel.auction.state.Wait;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.CatalogueFile;
@@ -83,7 +83,7 @@ class LongStrikeTest {
     List<LotView> before = List.of(room.view("1"), room.view(""));
     Command.Builder strike = strike(2, BIDS + 1);
     int entries = 0;
-    while (room.send(strike).toByteString().equals(Strikes.WAIT)) {
+    while (room.send(strike).toByteString().equals(Wait.STRIKE.bytes())) {
       assertThat(List.of(room.view("1"), room.view(""))).isEqualTo(before);
       assertThat(room.machine.view(Saleroom.SALE, "1-R")).isNull();
       room.entry(OwnerCommands.closeDue(200));
@@ -111,7 +111,7 @@ class LongStrikeTest {
                 room.exact("free", "1-R", 900),
                 room.exact("limited", "2", 200),
                 room.pause()))
-        .allMatch(result -> result.toByteString().equals(Strikes.WAIT));
+        .allMatch(result -> result.toByteString().equals(Wait.STRIKE.bytes()));
     assertThat(code(room.ask(query(Query.Kind.LOT).setLot("1-R")))).isEqualTo("importing");
     room.closeDue();
     accepted(room.exact("limited", "2", 200));
@@ -126,7 +126,7 @@ class LongStrikeTest {
     bid(1, 2000);
     accepted(room.send(room.bid("limited", "2", pounds(950), BidKind.MAX)));
     room.send(strike());
-    assertThat(room.exact("free", "2", 940).toByteString()).isEqualTo(Strikes.WAIT);
+    assertThat(room.exact("free", "2", 940).toByteString()).isEqualTo(Wait.STRIKE.bytes());
     room.closeDue();
     accepted(room.exact("free", "2", 940));
     assertThat(room.view("2").getPrice()).isEqualTo(pounds(940) + 1);
@@ -143,7 +143,7 @@ class LongStrikeTest {
     accepted(room.exact("limited", "1", 400));
     accepted(room.exact("rival", "1", 450));
     room.send(strike(struck));
-    assertThat(room.exact("limited", "2", 400).toByteString()).isEqualTo(Strikes.WAIT);
+    assertThat(room.exact("limited", "2", 400).toByteString()).isEqualTo(Wait.STRIKE.bytes());
     room.closeDue();
     assertThat(room.exact("limited", "2", 400).getRefusal().getCode()).isEqualTo(refusal);
   }
@@ -222,7 +222,7 @@ class LongStrikeTest {
     room.send(strike());
     room.tickUntil(end - 1);
     Command.Builder pause = pause();
-    assertThat(room.send(pause).toByteString()).isEqualTo(Strikes.WAIT);
+    assertThat(room.send(pause).toByteString()).isEqualTo(Wait.STRIKE.bytes());
     room.tickUntil(end + 500);
     accepted(room.exact("ben", "4", 100));
     room.tickUntil(end + 1000);
@@ -260,7 +260,7 @@ class LongStrikeTest {
     room.runUntil(end - 1);
     room.send(strike());
     var reoffer = room.staff().setReoffer(Reoffer.newBuilder().setLot("2").setCarryBids(true));
-    assertThat(room.send(reoffer).toByteString()).isEqualTo(Strikes.WAIT);
+    assertThat(room.send(reoffer).toByteString()).isEqualTo(Wait.STRIKE.bytes());
     room.tickUntil(end + 1000);
     finishStrike();
     accepted(room.sendReadAt(end - 1, reoffer));
@@ -295,7 +295,7 @@ class LongStrikeTest {
           case VOID -> room.staff().setReoffer(Reoffer.newBuilder().setLot("2"));
           default -> room.staff().setPutLot(lot("2").setEndsAt(end + Saleroom.MINUTE));
         };
-    assertThat(room.send(command).toByteString()).isEqualTo(Strikes.WAIT);
+    assertThat(room.send(command).toByteString()).isEqualTo(Wait.STRIKE.bytes());
     room.tickUntil(end + 1);
     finishStrike();
     var late = room.staff().setWithdraw(Withdraw.newBuilder().setLot("2"));
@@ -313,9 +313,9 @@ class LongStrikeTest {
     room.send(later);
     room.tickUntil(end + 1);
     var bid = room.bid("ada", "2", pounds(100), BidKind.EXACT);
-    assertThat(room.send(bid).toByteString()).isEqualTo(Strikes.WAIT);
+    assertThat(room.send(bid).toByteString()).isEqualTo(Wait.STRIKE.bytes());
     finishStrike();
-    assertThat(room.send(bid).toByteString()).isEqualTo(Strikes.WAIT);
+    assertThat(room.send(bid).toByteString()).isEqualTo(Wait.STRIKE.bytes());
     if (commandsAreSlow) {
       room.tickUntil(room.now + 1000);
       assertThat(code(room.send(bid))).isEqualTo("closed");
@@ -348,7 +348,7 @@ class LongStrikeTest {
     room.runUntil(end - 500);
     steps.subList(0, held).forEach(room::send);
     room.send(strike());
-    assertThat(room.send(steps.get(held)).toByteString()).isEqualTo(Strikes.WAIT);
+    assertThat(room.send(steps.get(held)).toByteString()).isEqualTo(Wait.STRIKE.bytes());
     room.tickUntil(end + 1000);
     finishStrike();
     accepted(room.sendReadAt(end - 500, steps.get(held)));
@@ -368,7 +368,7 @@ class LongStrikeTest {
     var bid = room.bid("ada", "2", pounds(100), BidKind.EXACT);
     for (Command.Builder step : steps.subList(held + 1, steps.size())) {
       closeAfter(200);
-      assertThat(room.send(bid).toByteString()).isEqualTo(Strikes.WAIT);
+      assertThat(room.send(bid).toByteString()).isEqualTo(Wait.STRIKE.bytes());
       accepted(room.send(step));
     }
     room.closeDue();
@@ -412,7 +412,7 @@ class LongStrikeTest {
     room.send(pause());
     room.tickUntil(end + 1);
     finishStrike();
-    assertThat(room.exact("ada", "2", 100).toByteString()).isEqualTo(Strikes.WAIT);
+    assertThat(room.exact("ada", "2", 100).toByteString()).isEqualTo(Wait.STRIKE.bytes());
     room.entry(OwnerCommands.closeDue(10));
     assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.PASSED);
   }

@@ -9,7 +9,7 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.CountingStore;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
-import gavel.auction.state.Strikes;
+import gavel.auction.state.Wait;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OwnerCommand;
@@ -46,7 +46,7 @@ class WaitingPauseTest {
     var strike = Reoffer.newBuilder().setLot("1").setCarryBids(true).setBidsAStep(1);
     room.send(room.staff().setReoffer(strike));
     room.tickUntil(end - 200);
-    assertThat(room.send(pause).toByteString()).isEqualTo(Strikes.WAIT);
+    assertThat(room.send(pause).toByteString()).isEqualTo(Wait.STRIKE.bytes());
   }
 
   private void finishStrike() {

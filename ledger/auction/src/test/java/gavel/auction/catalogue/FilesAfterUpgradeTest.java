@@ -13,6 +13,7 @@ import gavel.auction.Saleroom;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.Moves;
+import gavel.auction.state.Wait;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.CatalogueFile;
@@ -74,7 +75,7 @@ class FilesAfterUpgradeTest {
           .setAmount(pounds(amount));
     }
     Result answer = room.send(list);
-    for (int tries = 0; tries < 3 && answer.equals(ImportSteps.WAITING); tries++) {
+    for (int tries = 0; tries < 3 && answer.equals(Wait.IMPORT.result()); tries++) {
       answer = room.send(list);
     }
     return accepted(answer).getPlaced().getAccepted();

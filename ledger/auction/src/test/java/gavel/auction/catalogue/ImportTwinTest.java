@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Replicas;
 import gavel.auction.Saleroom;
+import gavel.auction.state.Wait;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.PutLots;
@@ -100,7 +101,7 @@ class ImportTwinTest {
           next = result.getProgress().getNext();
           continue;
         }
-        if (result.equals(ImportSteps.WAITING)) {
+        if (result.equals(Wait.IMPORT.result())) {
           whole.entry();
           both(OwnerCommands.closeDue(100));
           continue;

@@ -2,7 +2,7 @@ package gavel.ledger.closing;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import gavel.auction.AuctionMachine;
+import gavel.auction.state.Wait;
 import gavel.ledger.leases.LaneReport;
 import gavel.ledger.proposing.CommandQueue;
 import gavel.ledger.proposing.Completion;
@@ -138,7 +138,7 @@ public final class HammerQueue {
       held.add(
           new Held(attempt.sale, attempt.command, NOBODY, attempt.firstCameAt, attempt.cameAt));
     }
-    attempt.answer.give(Status.OK, AuctionMachine.undecided());
+    attempt.answer.give(Status.OK, Wait.OPEN_END.bytes());
   }
 
   public void abandon() {

@@ -3,9 +3,8 @@ package gavel.ledger.closing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
-import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.state.SaleTimes;
-import gavel.auction.state.Strikes;
+import gavel.auction.state.Wait;
 import gavel.ledger.clocks.ShardClock;
 import gavel.ledger.clocks.Ticker;
 import gavel.ledger.proposing.CommandQueue;
@@ -50,7 +49,7 @@ public final class Undecided {
     }
   }
 
-  private record Held(CommandQueue.Waiting waiting, ByteString tryAgain) {}
+  private record Held(CommandQueue.Waiting waiting, Wait why) {}
 
   private final AuctionMachine auction;
   private final Finality finality;
@@ -82,7 +81,17 @@ public final class Undecided {
     expiredAt = loop.millis();
   }
 
-  public void add(CommandQueue.Waiting command, ByteString result) {
+  /** Takes a command that was applied and must wait. */
+  public void add(CommandQueue.Waiting command, Wait why) {
+    switch (why) {
+      case OPEN_END -> addAtOpenEnd(command);
+      case STRIKE -> addBehindStrike(command);
+      case IMPORT -> sendBack(command, why, Deadlines.GAP / 2);
+      case FULL_ENTRY -> sendBack(command, why, Deadlines.GAP);
+    }
+  }
+
+  private void addAtOpenEnd(CommandQueue.Waiting command) {
     // Its end came before it was read. The timers may have lost that end, to a pause in the same
     // entry, and no later time can become final while a bid holds back its lane's watermark.
     long lateness = clock.lateness(command.readAt());
@@ -106,7 +115,7 @@ public final class Undecided {
         && endsAfter(command, command.readAt())) {
       // Likewise if this node's clock lost time. The watermark's slack covers a smaller loss.
       finality.oweShortGap(sale);
-    } else if (auction.format() < 5
+    } else if (!auction.features().datesClientBids()
         && isForAClient(command)
         && !command.sender().barred()
         && endsAfter(command, command.readAt())) {
@@ -114,9 +123,9 @@ public final class Undecided {
       finality.oweShortGap(sale);
     }
     if (held.size() < MAX_HELD) {
-      held.add(new Held(command, result));
+      held.add(new Held(command, Wait.OPEN_END));
     } else {
-      giveUp(new Held(command, result));
+      giveUp(new Held(command, Wait.OPEN_END));
     }
   }
 
@@ -124,14 +133,12 @@ public final class Undecided {
    * Keeps a lot open for the retry of a clerk's bid, or a file of them, that was not judged. Its
    * gateway soon repeats one that waits for an import, and a client takes longer.
    */
-  public void sentBack(CommandQueue.Waiting waiting, ByteString result) {
-    boolean waits = ImportSteps.WAIT.equals(result);
-    if ((waits || AuctionMachine.BUSY.equals(result)) && !waiting.sender().barred()) {
-      long retryBy = loop.millis() + (waits ? Deadlines.GAP / 2 : Deadlines.GAP);
-      if (endsBetween(waiting, waiting.readAt(), retryBy)) {
-        finality.oweShortGap(commandOf(waiting).getSale());
-      }
+  private void sendBack(CommandQueue.Waiting waiting, Wait why, long retryMillis) {
+    if (!waiting.sender().barred()
+        && endsBetween(waiting, waiting.readAt(), loop.millis() + retryMillis)) {
+      finality.oweShortGap(commandOf(waiting).getSale());
     }
+    waiting.answer().give(Status.OK, why.bytes());
   }
 
   /**
@@ -147,14 +154,14 @@ public final class Undecided {
     }
   }
 
-  public void addBehindStrike(CommandQueue.Waiting command) {
+  private void addBehindStrike(CommandQueue.Waiting command) {
     String sale = commandOf(command).getSale();
     if (!auction.isStriking(sale)) {
-      requeue(new Held(command, Strikes.WAIT));
+      requeue(new Held(command, Wait.STRIKE));
     } else if (behindStrikes.getOrDefault(sale, List.of()).size() < MAX_HELD) {
       behindStrikes.computeIfAbsent(sale, _ -> new ArrayList<>()).add(command);
     } else {
-      turnAway(new Held(command, Strikes.WAIT), ByteString.EMPTY);
+      turnAway(new Held(command, Wait.STRIKE), ByteString.EMPTY);
     }
   }
 
@@ -175,7 +182,7 @@ public final class Undecided {
     for (var sales = behindStrikes.entrySet().iterator(); sales.hasNext(); ) {
       var sale = sales.next();
       if (!auction.isStriking(sale.getKey())) {
-        sale.getValue().forEach(command -> requeue(new Held(command, Strikes.WAIT)));
+        sale.getValue().forEach(command -> requeue(new Held(command, Wait.STRIKE)));
         sales.remove();
       }
     }
@@ -208,7 +215,7 @@ public final class Undecided {
     if (isNowInTime(each)) {
       requeue(each);
     } else {
-      each.waiting.answer().give(Status.OK, each.tryAgain);
+      each.waiting.answer().give(Status.OK, each.why.bytes());
     }
   }
 
@@ -218,7 +225,7 @@ public final class Undecided {
         (status, result) -> {
           if (status == Status.OVERLOADED) {
             turnAway(each, result);
-          } else if (status != Status.OK && each.tryAgain.equals(Strikes.WAIT)) {
+          } else if (status != Status.OK && each.why == Wait.STRIKE) {
             // It may be the strike itself, which has been applied.
             answer.fail(Status.UNKNOWN);
           } else {
@@ -230,7 +237,7 @@ public final class Undecided {
         each.waiting.command(),
         each.waiting.readAt(),
         new CommandQueue.Sender(null, Deadlines.QUEUE, each.waiting.sender().barred()),
-        answer instanceof Vague vague && each.tryAgain.equals(Strikes.WAIT)
+        answer instanceof Vague vague && each.why == Wait.STRIKE
             ? new Vague(again, vague.from(), vague.lane())
             : again);
   }
@@ -240,7 +247,7 @@ public final class Undecided {
     if (isNowInTime(each)) {
       each.waiting.answer().give(Status.OVERLOADED, result);
     } else {
-      each.waiting.answer().give(Status.OK, each.tryAgain);
+      each.waiting.answer().give(Status.OK, each.why.bytes());
     }
   }
 

@@ -6,7 +6,7 @@ import gavel.auction.Formats;
 import gavel.auction.OwnerCommands;
 import gavel.auction.settlement.SettlementCommands;
 import gavel.auction.state.SaleTimes;
-import gavel.auction.state.Strikes;
+import gavel.auction.state.Wait;
 import gavel.auction.state.Work;
 import gavel.ledger.closing.Closer;
 import gavel.ledger.closing.Finality;
@@ -294,14 +294,10 @@ public final class AuctionOwner implements Owner {
     undecided.release();
     for (int i = 0; i < entry.results().size(); i++) {
       CommandQueue.Waiting command = entry.commands().get(i);
-      ByteString result = entry.results().get(i);
-      if (AuctionMachine.isUndecided(result)) {
-        undecided.add(command, result);
-      } else if (Strikes.WAIT.equals(result)) {
-        undecided.addBehindStrike(command);
+      if (entry.results().deferralOf(i) instanceof Wait wait) {
+        undecided.add(command, wait);
       } else {
-        undecided.sentBack(command, result);
-        command.answer().give(Status.OK, result);
+        command.answer().give(Status.OK, entry.results().get(i));
       }
     }
   }

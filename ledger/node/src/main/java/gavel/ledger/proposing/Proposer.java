@@ -6,13 +6,13 @@ import gavel.consensus.RaftRole;
 import gavel.ledger.clocks.ShardClock;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import gavel.ports.Results;
 import gavel.protocol.disk.Batch;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +36,7 @@ public final class Proposer {
    *
    * @param proposedAt on the loop's clock
    */
-  public record Committed(
-      List<CommandQueue.Waiting> commands, List<ByteString> results, long proposedAt) {}
+  public record Committed(List<CommandQueue.Waiting> commands, Results results, long proposedAt) {}
 
   /**
    * An entry, and the commands that its commit answers.
@@ -245,15 +244,21 @@ public final class Proposer {
   }
 
   /** Pairs an applied entry's results with their commands. It is null if another logged it. */
-  public @Nullable Committed applied(Entry entry, List<ByteString> logged) {
+  public @Nullable Committed applied(Entry entry, Results logged) {
     Proposal oldest = inFlight.peek();
     if (oldest == null || oldest.index() != entry.getIndex() || entry.getTerm() != fencingToken) {
       return null;
     }
     inFlight.remove();
-    Iterator<ByteString> fresh = logged.iterator();
-    List<ByteString> results = new ArrayList<>(oldest.known().size());
-    oldest.known().forEach(known -> results.add(known == null ? fresh.next() : known));
+    var results = new Results(oldest.known().size());
+    int fresh = 0;
+    for (ByteString known : oldest.known()) {
+      if (known == null) {
+        results.copy(logged, fresh++);
+      } else {
+        results.append(known);
+      }
+    }
     if (oldest.endsBatch()) {
       batchesInFlight--;
     }

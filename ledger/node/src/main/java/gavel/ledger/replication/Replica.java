@@ -1,6 +1,5 @@
 package gavel.ledger.replication;
 
-import com.google.protobuf.ByteString;
 import gavel.consensus.Raft;
 import gavel.consensus.RaftRole;
 import gavel.consensus.RaftSettings;
@@ -13,6 +12,7 @@ import gavel.ledger.disk.Recovered;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.DiskHealth;
 import gavel.ledger.proposing.Proposer;
+import gavel.ports.Results;
 import gavel.protocol.Epoch;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.raft.Entry;
@@ -335,7 +335,7 @@ public final class Replica {
       owed = false;
       services.expectEntry().accept(entry.getCommand().size());
       long start = services.loop().nanos();
-      List<ByteString> results = state.apply(entry);
+      Results results = state.apply(entry);
       services
           .proposers()
           .inFlightLimit()
@@ -364,7 +364,7 @@ public final class Replica {
     }
   }
 
-  private void answer(Owner owner, Entry entry, List<ByteString> results) {
+  private void answer(Owner owner, Entry entry, Results results) {
     Proposer.Committed own = owner.proposer().applied(entry, results);
     if (own != null) {
       owner.answer(own);

@@ -1,14 +1,13 @@
 package gavel.ledger.replication;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.ledger.disk.Keyspace;
+import gavel.ports.Results;
 import gavel.ports.StateMachine;
 import gavel.protocol.archive.ArchiveNote;
 import gavel.protocol.disk.Applied;
 import gavel.protocol.disk.Batch;
 import gavel.protocol.raft.Entry;
-import java.util.List;
 
 /** What one replica has applied: a state machine over a keyspace, and how far it has got. */
 public final class ShardState {
@@ -45,11 +44,11 @@ public final class ShardState {
   }
 
   /** Applies the next entry, and returns its commands' results. */
-  public List<ByteString> apply(Entry entry) {
+  public Results apply(Entry entry) {
     if (entry.getIndex() != index + 1) {
       throw new IllegalStateException("entry " + entry.getIndex() + " follows " + index);
     }
-    List<ByteString> results = List.of();
+    Results results = Results.NONE;
     if (entry.hasCommand()) {
       Batch batch = batchOf(entry);
       if (batch.getStamp() < stamp) {
