@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.auction.bidding.InTime;
 import gavel.auction.bidding.OnCommission;
 import gavel.auction.catalogue.Respellings;
 import gavel.auction.state.Description;
@@ -63,7 +64,7 @@ final class OpenEnds {
     if (command.hasClientBid()) {
       ClientBid bid = command.getClientBid();
       Lot lot = workingSet.findLot(sale, bid.getLot());
-      return lot != null && mayBeLate(sale, lot, bid, readAt);
+      return lot != null && InTime.mustWait(workingSet, sale, lot, bid.getAmount(), readAt);
     }
     return new Respellings(workingSet)
         .asStored(sale, command.getClientBids()).stream()
@@ -71,13 +72,12 @@ final class OpenEnds {
                 bid -> {
                   Lot lot = workingSet.findLot(sale, bid.getLot());
                   return lot != null
-                      && mayBeLate(sale, onCommission.lotOfRow(sale, lot), bid, readAt);
+                      && InTime.mustWait(
+                          workingSet,
+                          sale,
+                          onCommission.lotOfRow(sale, lot),
+                          bid.getAmount(),
+                          readAt);
                 });
-  }
-
-  /** Whether a bid came after such an end, of its lot or of one that it may extend. */
-  private boolean mayBeLate(Sale sale, Lot lot, ClientBid bid, long readAt) {
-    return (lot.isEnding(sale, workingSet.shard) && readAt >= lot.state.getEndsAt())
-        || workingSet.groups.awaitsAnEnd(sale, lot, bid.getAmount(), readAt);
   }
 }

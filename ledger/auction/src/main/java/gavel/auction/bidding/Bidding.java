@@ -11,7 +11,6 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.OwnBids;
 import gavel.auction.state.Rfc3339;
 import gavel.auction.state.Sale;
-import gavel.auction.state.Shard;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidKind;
@@ -20,7 +19,6 @@ import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.Refusal;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +47,7 @@ public final class Bidding {
    *
    * @param bidder null for a hand in the room whose paddle the clerk does not know
    * @param event the history's event, with the bid's amount, kind and key
-   * @param readAt when a gateway read it. It is in time if that was before an end that may yet
-   *     move.
+   * @param readAt when a gateway read it, which says whether it is {@link InTime}
    * @return the refusal, or null if the bid is accepted
    */
   Refusal.@Nullable Builder place(
@@ -60,19 +57,10 @@ public final class Bidding {
       Event.Builder event,
       Consent consent,
       long readAt) {
-    Shard shard = workingSet.shard;
-    long end = lot.state.getEndsAt();
-    Supplier<Refusal.@Nullable Builder> record =
-        () -> {
-          var decided = decide(sale, lot, bidder, event, consent);
-          workingSet.history.add(sale, lot, event);
-          return decided;
-        };
-    var refusal =
-        readAt < end && lot.isEnding(sale, shard) ? shard.asOf(end - 1, record) : record.get();
-    if (lot.state.getEndsAt() != end) {
-      workingSet.groups.extendWith(sale, lot, readAt);
-    }
+    long end = InTime.begin(workingSet.shard, sale, lot, readAt);
+    var refusal = decide(sale, lot, bidder, event, consent);
+    workingSet.history.add(sale, lot, event);
+    InTime.finish(workingSet, sale, lot, end, readAt);
     return worded(sale, lot, refusal);
   }
 

@@ -71,20 +71,12 @@ public final class OnlineBids {
     if (lot == null) {
       return outcome.whole(Code.noSuchLot(bid.lot));
     }
-    if (workingSet.groups.awaitsAnEnd(sale, lot, bid.amount, bid.readAt)) {
+    if (InTime.mustWait(workingSet, sale, lot, bid.amount, bid.readAt)) {
       return outcome.waiting(Wait.OPEN_END);
     }
-    long end = lot.state.getEndsAt();
-    if (!lot.isEnding(sale, workingSet.shard)) {
-      record(sale, lot, bidder, bid);
-    } else if (bid.readAt < end) {
-      workingSet.shard.asOf(end - 1, () -> record(sale, lot, bidder, bid));
-    } else {
-      return outcome.waiting(Wait.OPEN_END);
-    }
-    if (lot.state.getEndsAt() != end) {
-      workingSet.groups.extendWith(sale, lot, bid.readAt);
-    }
+    long end = InTime.begin(workingSet.shard, sale, lot, bid.readAt);
+    record(sale, lot, bidder, bid);
+    InTime.finish(workingSet, sale, lot, end, bid.readAt);
     return outcome;
   }
 

@@ -219,7 +219,7 @@ public final class PendingSettlements {
   boolean hasCloseOf(String saleId, String id) {
     Sale sale = workingSet.findSale(saleId);
     Lot lot = sale == null ? null : workingSet.findLot(sale, id);
-    return hasKeptCopy(Settlements.id(saleId, id)) || (lot != null && hasCloseOf(lot));
+    return hasKeptCopy(SettlementIds.of(saleId, id)) || (lot != null && hasCloseOf(lot));
   }
 
   /** Likewise, or whether its cancellation is still to be delivered. */

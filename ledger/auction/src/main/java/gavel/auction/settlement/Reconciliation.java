@@ -160,7 +160,7 @@ public final class Reconciliation {
   }
 
   private static boolean isSound(Settlement booking) {
-    return hasId(booking, Settlements.id(booking.getSale(), booking.getLot())) && addsUp(booking);
+    return hasId(booking, SettlementIds.of(booking.getSale(), booking.getLot())) && addsUp(booking);
   }
 
   private static Result unsound() {

@@ -20,15 +20,12 @@ import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.SettlementView;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Records closes and adjustments, and keeps each buyer's invoice in step. */
 public final class Settlements {
-
-  private static final int ID_BYTES = 16;
 
   private final WorkingSet workingSet;
   private final Charges charges;
@@ -59,7 +56,7 @@ public final class Settlements {
     }
     var settlement =
         Settlement.newBuilder()
-            .setId(id(sale.id, lot.id()))
+            .setId(SettlementIds.of(sale.id, lot.id()))
             .setHouse(sale.record().getHouse())
             .setSale(sale.id)
             .setLot(lot.id())
@@ -235,12 +232,6 @@ public final class Settlements {
     String[] parts = id.split("_", 0);
     long epoch = parts.length > 3 ? Long.parseLong(parts[2]) : 0;
     return Epoch.start(epoch) + Integer.parseInt(parts[parts.length - 1]);
-  }
-
-  /** The same even if a restored backup closes the lot again, so it cannot be booked twice. */
-  static String id(String sale, String lot) {
-    byte[] digest = Records.sha256(Keys.sale(sale).text(lot).bytes());
-    return "stl_" + HexFormat.of().formatHex(digest, 0, ID_BYTES);
   }
 
   /** A closed lot's settlement and then its adjustments, as they are delivered. */

@@ -126,10 +126,19 @@ public final class Shard {
 
   /** Applies a rule as if the entry had an earlier stamp. */
   public <T extends @Nullable Object> T asOf(long time, Supplier<T> rule) {
-    backdated = state.getStamp() - time;
+    backdateTo(time);
     T result = rule.get();
-    backdated = 0;
+    endBackdating();
     return result;
+  }
+
+  /** The same for all that follows, until {@link #endBackdating}. */
+  public void backdateTo(long time) {
+    backdated = state.getStamp() - time;
+  }
+
+  public void endBackdating() {
+    backdated = 0;
   }
 
   /** Applies a command of staff that reached the owner at this time. */

@@ -350,7 +350,8 @@ class LostHistoryTest {
     restore(copy);
     for (int lot = 100; lot < 550; lot++) {
       var lost = booked.getFirst().toBuilder().setLot("" + lot);
-      copy.entry(OwnerCommands.booked(lost.setId(Settlements.id(Saleroom.SALE, "" + lot)).build()));
+      copy.entry(
+          OwnerCommands.booked(lost.setId(SettlementIds.of(Saleroom.SALE, "" + lot)).build()));
     }
 
     String after = "";

@@ -208,7 +208,7 @@ class ReconciliationTest {
     long unsettled = restored.machine.unsettledLots();
     assertThat(
             Stream.of(
-                    first.toBuilder().setLot("9").setId(Settlements.id(Saleroom.SALE, "9")),
+                    first.toBuilder().setLot("9").setId(SettlementIds.of(Saleroom.SALE, "9")),
                     first.toBuilder().setLot("8"),
                     first.toBuilder().setLot("2"),
                     first.toBuilder().setTotal(1),
