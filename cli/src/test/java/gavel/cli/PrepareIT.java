@@ -43,7 +43,7 @@ class PrepareIT {
     assertThat(Files.readAllLines(cache.resolve("ledger.classes")))
         .contains("gavel.auction.bidding.Bidding", "gavel.auction.settlement.Settlements");
     assertThat(Files.readAllLines(cache.resolve("gateway.classes")))
-        .contains("gavel.gateway.stream.Screen", "gavel.catalogue.Amounts");
+        .contains("gavel.gateway.fanout.Screen", "gavel.catalogue.Amounts");
   }
 
   @Test

@@ -10,6 +10,7 @@ import gavel.gateway.admission.InputScheduler;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.admission.Newcomer;
 import gavel.gateway.admission.Places;
+import gavel.gateway.admission.Pressure;
 import gavel.gateway.admission.RollCall;
 import gavel.gateway.admission.SocketLimit;
 import gavel.gateway.api.Api;
@@ -18,8 +19,12 @@ import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.config.Balancer;
 import gavel.gateway.config.GatewayConfig;
-import gavel.gateway.stream.Abreast;
-import gavel.gateway.stream.Streams;
+import gavel.gateway.fanout.Fanout;
+import gavel.gateway.fanout.LaneBalance;
+import gavel.gateway.fanout.Upstream;
+import gavel.gateway.session.Sessions;
+import gavel.gateway.wire.Batch;
+import gavel.gateway.wire.Streams;
 import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
@@ -116,9 +121,9 @@ public final class Gateway implements AutoCloseable {
     loops = timing.lanes(config.lanes());
     ClusterFinder.start(new NettyLoop(loops.next()), self, config.ledgers());
     long id = new SecureRandom().nextLong();
-    var abreast = new Abreast(config.lanes());
+    var balance = new LaneBalance(config.lanes());
     for (EventExecutor executor : loops) {
-      Abreast.Runner runner = abreast.of(lanes.size());
+      LaneBalance.Lane sweep = balance.of(lanes.size());
       var loop = new NettyLoop((EventLoop) executor);
       var lane =
           executor.submit(
@@ -136,26 +141,11 @@ public final class Gateway implements AutoCloseable {
                 scheduler.shutWhile(tokens.revocations()::isInDoubt);
                 scheduler.fullWhile(places::isTrulyFull);
                 router.setStarting(true);
-                var streams =
-                    new Streams(
-                        timing.forStreams(loop),
-                        router,
-                        scheduler,
-                        tokens,
-                        bidRates,
-                        limits,
-                        memory,
-                        runner,
-                        metrics.stream);
+                Api.Lane apiLane = api.lane(router, requests);
+                Streams streams =
+                    streams(timing.forStreams(loop), apiLane, scheduler, sweep, metrics);
                 return new Lane(
-                    limits,
-                    memory,
-                    bodyRoom,
-                    scheduler,
-                    api.lane(router, requests),
-                    streams,
-                    metrics,
-                    wayIn);
+                    limits, memory, bodyRoom, scheduler, apiLane, streams, metrics, wayIn);
               });
       if (!lane.awaitUninterruptibly().isSuccess()) {
         release();
@@ -188,6 +178,25 @@ public final class Gateway implements AutoCloseable {
         (executor, lane) -> executor.submit(() -> open(lane, accepting)).awaitUninterruptibly());
     wayIn.watch();
     Offers.start(lanes.values().iterator().next().api(), wayIn, connections::get, this::offer);
+  }
+
+  private Streams streams(
+      Loop loop, Api.Lane lane, Pressure input, LaneBalance.Lane sweep, Metrics metrics) {
+    Router router = lane.router();
+    var batch = new Batch();
+    var fanout =
+        new Fanout(
+            loop,
+            Upstream.of(router),
+            batch,
+            input,
+            sweep,
+            memory,
+            limits.watches(),
+            metrics.fanout);
+    var sessions =
+        new Sessions(loop, router, lane.tokens(), lane.bids(), fanout, limits, metrics.stream);
+    return new Streams(loop, fanout, sessions, batch, limits, memory, metrics.stream);
   }
 
   private Channel listen(ServerBootstrap server, InetSocketAddress at) throws IOException {

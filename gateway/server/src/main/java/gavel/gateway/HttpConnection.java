@@ -233,7 +233,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     awaitAnswer(true);
     overtaking.awaitingBid(true);
     String sale = bid.sale;
-    lane.place(channel, caller, bid, (status, json) -> respondByShortcut(sale, status, json));
+    lane.handleBid(channel, caller, bid, (status, json) -> respondByShortcut(sale, status, json));
     return true;
   }
 

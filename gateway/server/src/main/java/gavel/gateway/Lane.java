@@ -18,8 +18,8 @@ import gavel.gateway.auth.Role;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.RenderedAnswer;
-import gavel.gateway.stream.Reads;
-import gavel.gateway.stream.Streams;
+import gavel.gateway.session.Reads;
+import gavel.gateway.wire.Streams;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
 import io.netty.channel.Channel;
@@ -91,12 +91,12 @@ final class Lane {
 
   /** How many watchers it can keep up to date. For any thread. */
   int capacity() {
-    return streams.capacity();
+    return streams.fanout().capacity();
   }
 
   /** How many it could if it had nothing else to do. For any thread. */
   int offer() {
-    return streams.offer();
+    return streams.fanout().offer();
   }
 
   InputScheduler scheduler() {
@@ -229,7 +229,7 @@ final class Lane {
   }
 
   /** Does for a plain bid what {@link #handle} would. */
-  void place(SocketChannel channel, Caller caller, BidRequest bid, BidReply reply) {
+  void handleBid(SocketChannel channel, Caller caller, BidRequest bid, BidReply reply) {
     wayIn.visitedFrom(channel.remoteAddress(), () -> true);
     long start = System.nanoTime();
     BidReply timed =
@@ -246,16 +246,10 @@ final class Lane {
       if (router.hasCell()) {
         router.visit(bid.sale);
       }
-      api.bidRates().admit(caller);
+      api.bids().place(caller, bid, null, outcome -> answer(bid, outcome, timed));
     } catch (Problem problem) {
       refuse(problem, timed);
-      return;
     }
-    bid.house = caller.house();
-    bid.bidder = caller.name();
-    Runnable send =
-        () -> router.bid(bid.sale, bid.bidder, Bids.encode(bid), it -> answer(bid, it, timed));
-    api.tokens().revocations().onBehalfOf(caller, router, send);
   }
 
   private void answer(BidRequest bid, Outcome<ByteString> outcome, BidReply reply) {

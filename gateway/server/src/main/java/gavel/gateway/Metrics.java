@@ -7,7 +7,8 @@ import gavel.gateway.api.ProblemResponse;
 import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.json.Problem;
 import gavel.gateway.metrics.AnswerTimes;
-import gavel.gateway.stream.StreamMetrics;
+import gavel.gateway.metrics.FanoutMetrics;
+import gavel.gateway.metrics.StreamMetrics;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -34,6 +35,7 @@ public final class Metrics {
       new AnswerTimes(registry, "http_request_seconds", "an HTTP request");
 
   final StreamMetrics stream = new StreamMetrics(registry);
+  final FanoutMetrics fanout = new FanoutMetrics(registry);
 
   private final @Nullable MetricsToken token;
 

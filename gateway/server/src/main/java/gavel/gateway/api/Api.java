@@ -7,6 +7,7 @@ import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.bids.BidEntry;
 import gavel.gateway.config.GatewayConfig;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.RenderedAnswer;
@@ -121,6 +122,7 @@ public final class Api implements AutoCloseable {
         config,
         tokens,
         bidRates,
+        new BidEntry(router, tokens, bidRates),
         workers,
         fileReaders,
         uploads,
@@ -143,6 +145,7 @@ public final class Api implements AutoCloseable {
       GatewayConfig config,
       Tokens tokens,
       BidRates bidRates,
+      BidEntry bids,
       Executor workers,
       Executor fileReaders,
       Uploads uploads,

@@ -239,15 +239,13 @@ final class ApiCall {
 
   /** Places a bid, if its bidder is within their rate, and replies with its answer. */
   void bid(BidRequest bid) {
-    lane.bidRates().admit(request.caller());
-    Router router = lane.router();
     Consumer<Outcome<ByteString>> done =
         then(
             answer -> {
               var rendered = Bids.body(bid, answer);
               reply(Responses.json(rendered.status(), rendered.json()));
             });
-    request.onItsBehalf(router, () -> router.bid(bid.sale, bid.bidder, Bids.encode(bid), done));
+    lane.bids().place(request.caller(), bid, null, done);
   }
 
   /** As {@link #command}, for a clerk's bid, which no lot closes without. */

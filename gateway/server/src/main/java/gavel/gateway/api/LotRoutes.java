@@ -2,7 +2,7 @@ package gavel.gateway.api;
 
 import gavel.auction.state.BidRequest;
 import gavel.auction.state.SizeLimits;
-import gavel.gateway.json.Bids;
+import gavel.gateway.bids.BidParser;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.LotJson;
 import gavel.gateway.json.Problem;
@@ -41,8 +41,8 @@ final class LotRoutes {
     if (key == null) {
       throw Problem.invalid("a bid needs an Idempotency-Key header");
     }
-    Fields fields = request.fields().only("amount", "kind", "abandon");
-    BidRequest bid = Bids.read(request.caller(), request.sale(), request.lot(), key, fields);
+    Fields fields = BidParser.checkBody(request.fields());
+    BidRequest bid = BidParser.read(request.caller(), request.sale(), request.lot(), key, fields);
     return withConditions(request, bid);
   }
 

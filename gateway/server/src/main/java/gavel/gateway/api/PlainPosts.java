@@ -3,7 +3,7 @@ package gavel.gateway.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import gavel.auction.state.BidRequest;
-import gavel.gateway.json.PlainBids;
+import gavel.gateway.bids.BidParser;
 import gavel.transport.HttpHeads;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -52,7 +52,7 @@ public final class PlainPosts {
   /** The request to read. Zeros follow it, so that no scan needs to look for its end. */
   public final byte[] bytes = new byte[MOST_BYTES + 4 * Long.BYTES];
 
-  private final PlainBids plain = new PlainBids();
+  private final BidParser plain = new BidParser();
   private final Map<Integer, byte[]> heads = new HashMap<>();
   private BidRequest bid = new BidRequest();
   private int at;
@@ -76,7 +76,9 @@ public final class PlainPosts {
     if (at + bodyBytes > length) {
       return Found.PART;
     }
-    return at + bodyBytes == length && plain.body(bytes, at, length, bid) ? Found.BID : Found.OTHER;
+    return at + bodyBytes == length && plain.plainBody(bytes, at, length, bid)
+        ? Found.BID
+        : Found.OTHER;
   }
 
   /** The bid just read, which lacks its house and bidder. */
@@ -177,16 +179,16 @@ public final class PlainPosts {
         yield skip(BEARER) && bytes[tokenFrom] != ' ';
       }
       case KEY -> {
-        bid.key = bytes[from] == '"' ? "" : PlainBids.key(bytes, from, to);
+        bid.key = bytes[from] == '"' ? "" : BidParser.key(bytes, from, to);
         yield !bid.key.isEmpty();
       }
       case LENGTH -> {
-        bodyBytes = PlainBids.number(bytes, from, to);
+        bodyBytes = BidParser.number(bytes, from, to);
         yield bodyBytes > 0;
       }
       case ACCEPT -> takeParameters(to);
       case CONNECTION -> to - from == "keep-alive".length() && names(from, "keep-alive");
-      default -> header != UNUSUAL && takeCondition(header, PlainBids.number(bytes, from, to));
+      default -> header != UNUSUAL && takeCondition(header, BidParser.number(bytes, from, to));
     };
   }
 
@@ -246,7 +248,7 @@ public final class PlainPosts {
   }
 
   private boolean skip(String text) {
-    boolean found = PlainBids.is(text, bytes, at, at + text.length());
+    boolean found = BidParser.is(text, bytes, at, at + text.length());
     at += found ? text.length() : 0;
     return found;
   }

@@ -170,7 +170,7 @@ public final class BidRenderer {
     int chars = text.length();
     for (int i = 0; i < chars; i++) {
       char each = text.charAt(i);
-      if (!PlainBids.isPlain(each)) {
+      if (!JsonWriter.isPlain(each)) {
         plain = false;
         return this;
       }

@@ -33,6 +33,11 @@ public final class JsonWriter {
 
   private JsonWriter() {}
 
+  /** Whether a character stands for itself in a JSON text, and in a header. */
+  public static boolean isPlain(int character) {
+    return character >= ' ' && character <= '~' && character != '"' && character != '\\';
+  }
+
   /** The UTF-8 bytes of an object. */
   public static byte[] object(Consumer<JsonWriter> members) {
     JsonWriter json = KEPT.get();

@@ -10,6 +10,7 @@ import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.bids.BidEntry;
 import gavel.gateway.config.Balancer;
 import gavel.gateway.config.GatewayConfig;
 import gavel.routing.Router;
@@ -104,10 +105,12 @@ class ApiFixture {
             Limits.DEFAULT,
             Balancer.NONE);
     var router = new Router(ledger, ledger, seeds);
+    var bidRates = new BidRates(config.limits().bidsPerSecond(), ledger::nanos);
     return new Api.Lane(
         config,
         tokens,
-        new BidRates(config.limits().bidsPerSecond(), ledger::nanos),
+        bidRates,
+        new BidEntry(router, tokens, bidRates),
         ledger::execute,
         job -> fileReaders.execute(job),
         new Uploads(CLIENT_BYTES, new ClientMemory(CLIENT_BYTES)),

@@ -1,0 +1,342 @@
+package gavel.gateway.fanout;
+
+import gavel.gateway.json.Problem;
+import gavel.protocol.auction.LotView;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one client has yet to be told of its {@link Watches}. States are never queued: they are
+ * worked out from each feed's newest state at the moment of writing. This is where versions are
+ * kept from going back on a connection.
+ */
+public final class Screen extends Recipient {
+  /** Past this, the rest of a screen's lots wait for the next lap. */
+  private static final int BYTES_A_WRITE = 32 << 10;
+
+  /** In place of a count of states, for a watch that has been told that there is no current lot. */
+  private static final long SHOWN_NO_LOT = -1;
+
+  public final Watches watches;
+
+  /** Null until it watches a sale's current lot. Each write looks, so it is kept here. */
+  @Nullable SaleFloors saleFloors;
+
+  private final Fanout lane;
+  private final Outlet outlet;
+
+  // The watches that have news. An emptied list keeps its last watch, because storing references in
+  // every screen on every lap would make each young collection scan them all.
+  private @Nullable Watch firstDue;
+  private @Nullable Watch lastDue;
+  private int dueCount;
+
+  private @Nullable JoinRefusals refusals;
+  private boolean explicit;
+
+  /** The sale that the client has joined, and is therefore told of in short. */
+  private @Nullable String joined;
+
+  /** The id of the last join, until a pong can bear its sale's time. */
+  private @Nullable String joinId;
+
+  /** How often {@link Beats} has come by since the client was last sent the time. */
+  private int quietRounds;
+
+  private boolean ended;
+
+  Screen(Fanout lane, Outlet outlet, BiFunction<Screen, Feed, Watch> newWatch) {
+    this.lane = lane;
+    this.outlet = outlet;
+    watches = new Watches(lane, this, newWatch);
+  }
+
+  /** Queues a frame ahead of any state. */
+  public void send(byte[] frame, Priority priority) {
+    outlet.queue(frame);
+    plan(priority);
+  }
+
+  /** Adds a frame to the write in hand. Only for {@link Watch#tell}. */
+  public void append(byte[] frame) {
+    lane.buffer.add(frame);
+  }
+
+  /** Call when the outlet is no longer blocked. */
+  public void resume(Priority priority) {
+    plan(priority);
+  }
+
+  /** Writes at once, as to a socket that is about to be closed. */
+  public void flush() {
+    write();
+    lane.buffer.flush();
+  }
+
+  /** From now on the client is told what it would otherwise have to infer from silence. */
+  public void beExplicit() {
+    if (!explicit) {
+      explicit = true;
+      watches.forEach(watch -> watch.wake(Priority.IN_ORDER));
+    }
+  }
+
+  public boolean isExplicit() {
+    return explicit;
+  }
+
+  /** From now on the client is told of this sale in short. Returns whether that is new. */
+  public boolean join(String sale) {
+    if (joined == null) {
+      lane.beats.add(this);
+    }
+    beExplicit();
+    boolean isNew = !sale.equals(joined);
+    joined = sale;
+    return isNew;
+  }
+
+  public @Nullable String joinedSale() {
+    return joined;
+  }
+
+  public boolean isJoined() {
+    return joined != null;
+  }
+
+  /** Answers a client's ping with the time. */
+  public void pong(String id) {
+    lane.pongs.send(this, id);
+  }
+
+  /** Whether the sweep is timing a ping to this client. */
+  public boolean isProbed() {
+    return probe != null && probe.isAwaited();
+  }
+
+  /** Call when the client answers such a ping. */
+  public void probeAnswered() {
+    lane.sweeper.ponged(this);
+  }
+
+  /** What waits for a client that does not read. */
+  public int backlogBytes() {
+    return outlet.heldBytes() + (refusals == null ? 0 : refusals.heapBytes());
+  }
+
+  /** Ends its watches for good. What is queued is still written. */
+  public void end() {
+    watches.endAll();
+    refusals = null;
+    probe = null;
+    ended = true;
+  }
+
+  boolean isEnded() {
+    return ended;
+  }
+
+  /** Takes a join's refusals in place of the last one's, which no longer hold. */
+  void refuse(JoinRefusals lots) {
+    refusals = lots.isEmpty() ? null : lots;
+    if (refusals != null) {
+      plan(Priority.FIRST);
+    }
+  }
+
+  /** Answers a join's id, at once or else with the next news of a watch. */
+  void pongJoin(String id, boolean withNews) {
+    if (joinId != null) {
+      pong(joinId);
+    }
+    joinId = withNews ? id : null;
+    if (!withNews) {
+      pong(id);
+    }
+  }
+
+  /** Has a beat sent, and says so, if the client watches and has long gone without the time. */
+  boolean beat() {
+    boolean owed = watches.anyVisible() && ++quietRounds >= Beats.QUIET_ROUNDS;
+    if (owed) {
+      plan(Priority.IN_ORDER);
+    }
+    return owed;
+  }
+
+  void hurryBeat() {
+    if (quietRounds >= Beats.QUIET_ROUNDS) {
+      plan(Priority.FIRST);
+    }
+  }
+
+  /** Has it written. */
+  void plan(Priority priority) {
+    lane.sweeper.add(this, priority);
+  }
+
+  /** Takes a watch that is no longer parked. */
+  void due(Watch watch, Priority priority) {
+    if (dueCount++ > 0) {
+      Objects.requireNonNull(lastDue).nextDue = watch;
+      lastDue = watch;
+    } else if (!watch.equals(lastDue)) {
+      firstDue = watch;
+      lastDue = watch;
+    }
+    plan(priority);
+  }
+
+  int dueCount() {
+    return dueCount;
+  }
+
+  /** A client that does not read is never written, so nothing else would let go of these. */
+  void dropEndedDue() {
+    for (int left = dueCount; left > 0; left--) {
+      Watch watch = nextDue();
+      if (!watch.ended) {
+        due(watch, Priority.IN_ORDER);
+      }
+    }
+  }
+
+  private Watch nextDue() {
+    Watch watch = Objects.requireNonNull(firstDue);
+    if (--dueCount > 0) {
+      firstDue = watch.nextDue;
+      watch.nextDue = null;
+    }
+    return watch;
+  }
+
+  @Override
+  boolean ping(long now) {
+    if (probe == null || outlet.isBlocked() || !probe.ping(now)) {
+      return false;
+    }
+    outlet.queue(Frames.probe());
+    return true;
+  }
+
+  @Override
+  boolean write() {
+    if (!outlet.begin()) {
+      return false;
+    }
+    WriteBuffer buffer = lane.buffer;
+    int queued = buffer.size();
+    if (refusals != null && refusals.tell(buffer, queued + BYTES_A_WRITE)) {
+      refusals = null;
+    }
+    while (dueCount > 0 && buffer.size() < queued + BYTES_A_WRITE) {
+      Watch watch = nextDue();
+      if (!watch.ended) {
+        catchUp(watch);
+      }
+    }
+    if (dueCount > 0 || refusals != null) {
+      plan(Priority.IN_ORDER);
+    }
+    if (joined != null) {
+      endJoinedWrite(queued);
+    }
+    return outlet.end();
+  }
+
+  private void endJoinedWrite(int queued) {
+    if (!lane.unchanged.isEmpty()) {
+      append(PublicMessages.same(lane.unchanged));
+      lane.unchanged.clear();
+    }
+    if (joinId != null && lane.buffer.size() > queued) {
+      if (lane.suspends.isSureOfTime()) {
+        append(lane.pongs.frame(joinId, watches.sales()));
+      } else {
+        pong(joinId);
+      }
+      joinId = null;
+    }
+    if (quietRounds >= Beats.QUIET_ROUNDS && !ended && lane.suspends.isSureOfTime()) {
+      append(PublicMessages.beat(lane.pongs.timeFor(watches.sales())));
+      quietRounds = 0;
+    }
+  }
+
+  private void catchUp(Watch watch) {
+    Feed feed = watch.feed;
+    Problem absence = feed.absenceFor(watch);
+    if (absence != null) {
+      append(PublicMessages.error(absence, feed.topic));
+      watches.end(watch);
+      return;
+    }
+    boolean stale = feed.isStaleFor(watch);
+    if (watch.toldStale && !stale) {
+      watch.toldStale = false;
+      watch.shown = 0;
+      watch.shape = 0;
+    }
+    LotView view = feed.view();
+    if (view != null && feed.isConfirmedFor(watch) && view.getVersion() >= floor(watch, view)) {
+      watch.expectant = false;
+      watch.tell(view, stale);
+    } else if (view == null && feed.followsSale() && feed.isConfirmedFor(watch) && !stale) {
+      showNoLot(watch);
+    }
+    if (stale && watch.visible && !watch.toldStale && !feed.followsEditions()) {
+      append(PublicMessages.stale(feed.topic));
+      watch.toldStale = true;
+    }
+    if (watch.expectant || watch.isNeeded()) {
+      feed.park(watch);
+    } else {
+      watches.end(watch);
+    }
+  }
+
+  private long floor(Watch watch, LotView view) {
+    return saleFloors != null && watch.feed.followsSale()
+        ? saleFloors.of(watch, view)
+        : watch.floor;
+  }
+
+  /** Adds a state to the write in hand, in the shortest form that the client can follow. */
+  void show(Watch watch, LotView view, boolean stale) {
+    Renderings state = watch.feed.renderings;
+    if (joined == null || view.hasEdition()) {
+      append(state.whole(view));
+    } else if (watch.shape == state.shape(view) && !watch.toldStale) {
+      append(state.update(view));
+      quietRounds = 0;
+    } else if (watch.held == view.getVersion() && !stale) {
+      lane.unchanged.add(view.getLot());
+    } else {
+      append(state.withRef(view));
+      watch.shape = state.shape(view);
+    }
+    watch.held = 0;
+    watch.shown = watch.feed.states();
+    watch.toldStale = false;
+    if (saleFloors == null) {
+      return;
+    }
+    // The same lot may be on this screen twice, by feeds that are not in step.
+    if (watch.feed.followsSale()) {
+      Watch twin = watches.get(Topics.of(view.getSale(), view.getLot()));
+      if (twin != null) {
+        twin.floor = Math.max(twin.floor, view.getVersion());
+      }
+    } else {
+      saleFloors.raise(view.getSale(), view.getLot(), view.getVersion());
+    }
+  }
+
+  private void showNoLot(Watch watch) {
+    if (explicit && watch.shown != SHOWN_NO_LOT) {
+      append(PublicMessages.noLot(watch.feed.topic));
+      watch.shown = SHOWN_NO_LOT;
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package gavel.gateway.wire;
+
+import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.Limits;
+import gavel.gateway.admission.Places;
+import gavel.gateway.admission.RollCall;
+import gavel.gateway.bids.BidParser;
+import gavel.gateway.fanout.Fanout;
+import gavel.gateway.json.Problem;
+import gavel.gateway.metrics.StreamMetrics;
+import gavel.gateway.session.Reads;
+import gavel.gateway.session.Sessions;
+import gavel.ports.Deadlines;
+import gavel.ports.Loop;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/** Opens one lane's WebSockets, checks them and sends them away. Used only on the lane's loop. */
+public final class Streams {
+  public static final String PATH = "/v1/stream";
+
+  /** A browser that offers its token as a subprotocol must be answered with one. */
+  private static final String PROTOCOL = "gavel";
+
+  static final int CHECKS_A_TIMEOUT = 12;
+
+  private static final long TICK_MILLIS = 50;
+
+  /**
+   * The kernel cannot merge states, so whatever it holds for a slow reader is out of date. A small
+   * send buffer would also limit bytes in flight, and stall a busy bidder on delayed ACKs.
+   */
+  private static final long UNSENT_BYTES = 16 << 10;
+
+  final Loop loop;
+  final Sessions sessions;
+  final Batch batch;
+  final Limits limits;
+  final ClientMemory memory;
+  final StreamMetrics metrics;
+  final BidParser parser = new BidParser();
+  final TextFrames frames = new TextFrames();
+  final QuickRefusal quickRefusal = new QuickRefusal();
+  final WebSocketDecoderConfig decoding;
+
+  private final Fanout fanout;
+
+  /** The one checked longest ago comes first. */
+  private final SequencedSet<Socket> sockets = new LinkedHashSet<>();
+
+  Consumer<InetSocketAddress> onBidder = _ -> {};
+
+  private double checksOwed;
+  private long revocationsTold;
+
+  /**
+   * @param batch is the fan-out's buffer
+   */
+  public Streams(
+      Loop loop,
+      Fanout fanout,
+      Sessions sessions,
+      Batch batch,
+      Limits limits,
+      ClientMemory memory,
+      StreamMetrics metrics) {
+    this.loop = loop;
+    this.fanout = fanout;
+    this.sessions = sessions;
+    this.batch = batch;
+    this.limits = limits;
+    this.memory = memory;
+    this.metrics = metrics;
+    decoding =
+        WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(limits.messageBytes())
+            .closeOnProtocolViolation(false)
+            .build();
+    loop.every(TICK_MILLIS, this::tick);
+    loop.every(Deadlines.REVISIT, () -> sockets.forEach(socket -> socket.session.visitSales()));
+  }
+
+  /** Sets what hears the peer of each stream on which a bidder signs in. */
+  public void onBidder(Consumer<InetSocketAddress> listener) {
+    onBidder = listener;
+  }
+
+  /**
+   * Turns an HTTP connection into a stream, by replacing the last handler of its pipeline.
+   *
+   * @throws Problem if the request is not a WebSocket handshake
+   */
+  public void upgrade(
+      Channel channel, Places.Place place, FullHttpRequest request, Reads.Http http) {
+    String version = request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION);
+    if (!"13".equals(version)) {
+      String detail = PATH + " takes only a WebSocket handshake, of version 13";
+      throw new Problem(version == null ? 400 : 426, "invalid", detail);
+    }
+    ChannelFuture handshake;
+    try {
+      handshake =
+          new WebSocketServerHandshaker13(PATH, PROTOCOL, decoding).handshake(channel, request);
+    } catch (WebSocketHandshakeException e) {
+      throw Problem.invalid("bad WebSocket handshake: " + e.getMessage());
+    }
+    if (!channel.isActive()) {
+      return;
+    }
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES);
+    // A vanished client never fills its socket, and the kernel would resend to it for 15 minutes.
+    int timeout = Math.toIntExact(limits.idleTimeout().toMillis());
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeout);
+    var socket = new Socket(this, channel, place, handshake, http);
+    sockets.add(socket);
+    metrics.streams.inc();
+    channel.pipeline().remove(WebSocketFrameEncoder.class);
+    channel.pipeline().removeLast();
+    channel.pipeline().replace(WebSocketFrameDecoder.class, "frames", socket.decoder);
+    channel.pipeline().addLast("text", new Utf8FrameValidator(false));
+    channel.pipeline().addLast("stream", socket);
+  }
+
+  public Fanout fanout() {
+    return fanout;
+  }
+
+  /** Asks every client to reconnect elsewhere, a few at a time, each once its bids are answered. */
+  public void shed(long overNanos) {
+    List<Socket> all = List.copyOf(sockets);
+    for (int i = 0; i < all.size(); i++) {
+      loop.schedule(overNanos / all.size() * i, all.get(i)::shed);
+    }
+  }
+
+  /** Pings every stream, a few at a time, for a {@link RollCall}. */
+  public void callRoll() {
+    List<Socket> all = List.copyOf(sockets);
+    for (int i = 0; i < all.size(); i++) {
+      loop.schedule(RollCall.ASKING.toNanos() / all.size() * i, all.get(i)::callRoll);
+    }
+  }
+
+  /** Asks the bidders of the shards whose leases are lost to reconnect elsewhere. */
+  public void leaseLost() {
+    List.copyOf(sockets).forEach(socket -> socket.session.shedIfUnleased());
+  }
+
+  void closed(Socket socket) {
+    sockets.remove(socket);
+    metrics.streams.dec();
+  }
+
+  /** Checks a few sockets each time, so that there is no timer for each and no burst. */
+  private void tick() {
+    fanout.evictIfOverdrawn(sockets);
+    long revocations = sessions.revocationsVersion();
+    if (revocations != revocationsTold) {
+      revocationsTold = revocations;
+      List.copyOf(sockets).forEach(socket -> socket.session.tellIfRevoked());
+    }
+    checksOwed +=
+        (double) sockets.size() * CHECKS_A_TIMEOUT * TICK_MILLIS / limits.idleTimeout().toMillis();
+    for (; checksOwed >= 1 && !sockets.isEmpty(); checksOwed--) {
+      Socket socket = sockets.getFirst();
+      sockets.addLast(socket);
+      socket.check();
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package gavel.gateway.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SweepRateTest {
+  private final SweepRate rate = new SweepRate();
+
+  @ParameterizedTest
+  @CsvSource({"10000, 20000", "100000, 2000"})
+  void settlesOnTheWatchersThatAFifthOfASecondReaches(long nanosAWrite, int watchers) {
+    for (int slice = 0; slice < 10_000; slice++) {
+      rate.swept(40, 40 * nanosAWrite);
+    }
+    assertThat(rate.watchersInGoodTime()).isBetween(watchers * 98 / 100, watchers * 102 / 100);
+  }
+
+  @Test
+  void aFreezeOfAnyLengthCostsAFifth() {
+    int before = rate.watchersInGoodTime();
+    rate.swept(20_000, 60_000_000_000L);
+    assertThat(rate.watchersInGoodTime()).isEqualTo(before * 4 / 5);
+  }
+}

@@ -1,0 +1,90 @@
+package gavel.gateway.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.Problem;
+import gavel.gateway.session.Messages;
+import gavel.routing.Failure;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class QuickRefusalTest {
+  private static final byte[] NOISE = "{}[]\":,\\ sbk0-.\né".getBytes(UTF_8);
+
+  private final QuickRefusal quick = new QuickRefusal();
+  private final EmbeddedChannel client = new EmbeddedChannel(new WebSocket13FrameEncoder(true));
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'type':'bid','sale':'s','lot':'12','key':'k-1','amount':100}",
+        "{'amount': 5, 'abandon': true, 'key': 'k', 'lot': 'a b', 'sale': 's', 'type': 'bid'}"
+      })
+  void itSaysWhatTheParserWouldOrLeavesTheMessageAlone(String usual) {
+    byte[] bid = usual.replace('\'', '"').getBytes(UTF_8);
+    var said = new ByteArrayOutputStream();
+    assertThat(quick.refuse(frame(bid), "s", Failure.OVERLOADED, said::writeBytes)).isOne();
+    assertThat(said.toString(UTF_8)).endsWith(":" + Fields.parse(bid).money("amount") + "}");
+    assertThat(quick.refuse(frame(bid), "t", Failure.OVERLOADED, _ -> {})).isZero();
+    var random = new Random(1);
+    for (int i = 0; i < 20_000; i++) {
+      byte[] json = bid.clone();
+      for (int changes = random.nextInt(3); changes > 0; changes--) {
+        json[random.nextInt(json.length)] = NOISE[random.nextInt(NOISE.length)];
+      }
+      quick.refuse(
+          frame(json), "s", Failure.OVERLOADED, refusal -> checkAgainstParser(json, refusal));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void itTakesARunOfBidsAndLeavesAFrameThatIsNotWhole(int keyChars) {
+    String text =
+        "{'type':'bid','sale':'s','lot':'1','key':'" + "k".repeat(keyChars) + "','amount':7}";
+    byte[] bid = text.replace('\'', '"').getBytes(UTF_8);
+    ByteBuf input = Unpooled.buffer();
+    var expected = new ByteArrayOutputStream();
+    for (int i = 0; i < 500; i++) {
+      input.writeBytes(frame(bid));
+      expected.writeBytes(Messages.error(Problem.of(Failure.OVERLOADED), Fields.parse(bid)));
+    }
+    input.writeBytes(frame(bid), 40);
+    var sent = new ByteArrayOutputStream();
+    assertThat(quick.refuse(input, "s", Failure.OVERLOADED, sent::writeBytes)).isEqualTo(500);
+    assertThat(sent.toByteArray()).isEqualTo(expected.toByteArray());
+    assertThat(input.readableBytes()).isEqualTo(40);
+  }
+
+  private ByteBuf frame(byte[] text) {
+    client.writeOutbound(new TextWebSocketFrame(Unpooled.wrappedBuffer(text)));
+    ByteBuf pooled = client.readOutbound();
+    ByteBuf frame = Unpooled.copiedBuffer(pooled);
+    pooled.release();
+    return frame;
+  }
+
+  private static void checkAgainstParser(byte[] json, byte[] refusal) {
+    assertThat(Fields.parse(Arrays.copyOfRange(refusal, 4, refusal.length)).id("sale"))
+        .isEqualTo("s");
+    Fields message;
+    try {
+      message = Fields.parse(json);
+    } catch (Problem badValue) {
+      // Its sender hears of that on a retry.
+      return;
+    }
+    assertThat(message.id("type")).isEqualTo("bid");
+    assertThat(refusal).isEqualTo(Messages.error(Problem.of(Failure.OVERLOADED), message));
+  }
+}
