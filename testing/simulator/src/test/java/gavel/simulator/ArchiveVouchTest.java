@@ -5,6 +5,7 @@ import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.auction.Result;
+import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -47,6 +48,52 @@ class ArchiveVouchTest {
     sale.awaitArchived();
     sale.cluster.requireEqualReplicas();
     ArchiveAudit.of(sale.store).requireCloses(sale.cluster.receiver.export());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 300, 600})
+  void aVouchJustAfterARenewalRestsOnTheOlderGenerationAndFencesIt(int millis) {
+    var sale = new ArchivedSale(1, 3);
+    long price = sale.bid();
+    Lot settled = sale.settleOne();
+    renewAndVouch(sale, millis);
+
+    assertThat(sale.view(LOT).getPrice()).isEqualTo(price);
+    assertThat(Messages.isClosed(sale.view(settled).getStatus())).isTrue();
+    assertThat(sale.store.objects.keySet()).anyMatch(it -> it.contains("/fence-0000000000000001-"));
+    sale.resume();
+    sale.settleOne();
+    sale.awaitArchived();
+    ArchiveAudit.of(sale.store).requireCloses(sale.cluster.receiver.export());
+  }
+
+  /** Between two generations, the cluster may have settled with no archive. */
+  @Test
+  void theOperatorsWordForTheStoreIsNotEnoughAfterARenewal() {
+    var sale = new ArchivedSale(1, 3);
+    sale.cluster.receiver.isBundled = false;
+    sale.settleOne();
+    renewAndVouch(sale, 300);
+    sale.world.run(A_WHILE_MILLIS);
+
+    assertThat(sale.replicas())
+        .filteredOn(it -> it.getOwner() && it.getAwaitsBooks())
+        .isNotEmpty()
+        .map(it -> it.getArchive().getTrouble())
+        .allMatch(it -> it.contains("renewed") && it.endsWith("needs --bookings"));
+  }
+
+  private static void renewAndVouch(ArchivedSale sale, int millis) {
+    sale.awaitArchived();
+    var renew = Ask.newBuilder().setRenewArchive(Ask.Empty.getDefaultInstance());
+    sale.operator.ask(sale.owner().name, renew, _ -> {});
+    sale.world.run(millis);
+    List<Machine> lost = sale.machines.subList(1, 3);
+    lost.forEach(machine -> machine.stop(false));
+    lost.forEach(machine -> machine.seeds = List.of(sale.machines.getFirst().name));
+    lost.forEach(sale::empty);
+    sale.world.run(3000);
+    sale.operator.vouch(lost.stream().map(it -> it.name).toList(), () -> true);
   }
 
   @Test

@@ -228,7 +228,13 @@ public final class Archiver {
     if (!note.getPolicy().equals(policy)) {
       if (mayLog) {
         nextPolicy = loop.millis() + POLICY_MILLIS;
-        var first = ArchiveNote.newBuilder().setCluster(clusterId()).setPolicy(policy).build();
+        // A vouch may yet have to compare the log with the last generation's run.
+        var first =
+            ArchiveNote.newBuilder()
+                .setCluster(clusterId())
+                .setPolicy(policy)
+                .addAllTenures(note.getTenuresList())
+                .build();
         replica.drive(raft -> raft.note(first.toByteString()));
       }
     } else if (archive != null && policy.getId().isEmpty()) {

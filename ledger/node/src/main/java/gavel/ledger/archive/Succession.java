@@ -15,6 +15,7 @@ import gavel.protocol.archive.Run;
 import gavel.protocol.raft.Position;
 import gavel.protocol.wire.Reply.Status;
 import java.io.IOException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,7 @@ final class Succession {
 
   /**
    * @param last the name of the shard's last run, or ""
-   * @param tail where that ends, unless it was given up
+   * @param tail where that ends, unless it was given up and no vouch needs it
    * @param noted the end of the run that this owner's will follow, if a restore can reach it
    */
   private record Found(
@@ -56,6 +57,10 @@ final class Succession {
   private boolean damage;
   private boolean sharesSecret;
   private String unreadable = "";
+
+  /** Why the archive cannot end a vouch's hold, while there is no {@link #vouchEnd}. */
+  private String endless = "";
+
   private long nextAttempt;
 
   Succession(
@@ -98,8 +103,8 @@ final class Succession {
     if (isFenced()) {
       return "a vouch has shut this owner out of the archive; stop the nodes that were named as lost";
     }
-    if (vouchEnd != null && awaitsBooks() && !contradicted) {
-      return vouchEnd.trouble();
+    if (checked && Epoch.isVouched(token()) && awaitsBooks() && !contradicted) {
+      return vouchEnd == null ? endless : vouchEnd.trouble();
     }
     return contradicted
         ? "the archive has a history that this owner lacks, so its nodes are on old disks"
@@ -136,9 +141,9 @@ final class Succession {
             () -> {
               ObjectStore store = stream.archive.store();
               // It comes first, so the tail has all that the lost owners can ever settle.
-              if (mustFence) {
-                Controls.fence(
-                    store, stream.names, stream.policy.getGeneration(), replica.shard(), fence);
+              // They may not have heard of a renewal, and the present generation's comes last.
+              for (int each = 1; mustFence && each <= stream.policy.getGeneration(); each++) {
+                Controls.fence(store, stream.names, each, replica.shard(), fence);
               }
               return find(Controls.read(store, stream.names));
             },
@@ -151,6 +156,7 @@ final class Succession {
                 stream.watch(found.noted().name());
                 stream.watch(found.noted().lastObject());
               }
+              endless = isRenewed(found.last()) ? VouchEnd.RENEWED : VouchEnd.UNSHOWN;
               if (checked && isOwning() && !found.last().isEmpty()) {
                 compare(found);
               }
@@ -199,16 +205,23 @@ final class Succession {
     }
     String last = history.lastRun().orElse("");
     ShardHistory.Tail tail = null;
-    if (!last.isEmpty() && ObjectNames.generationOfRun(last) == stream.policy.getGeneration()) {
+    if (isRenewed(last)
+        ? Epoch.isVouched(token())
+        : !last.isEmpty() && ObjectNames.generationOfRun(last) == stream.policy.getGeneration()) {
       try {
         tail = history.tail(last);
       } catch (ObjectStore.DamagedException e) {
-        if (Epoch.of(token()) <= Epoch.of(ObjectNames.tokenOfRun(last))) {
+        if (!isRenewed(last) && Epoch.of(token()) <= Epoch.of(ObjectNames.tokenOfRun(last))) {
           throw e;
         }
       }
     }
     return new Found(controls, last, tail, logged.getRun().isEmpty() ? null : noted(tail));
+  }
+
+  /** Whether a renewal has come since this run. */
+  private boolean isRenewed(String run) {
+    return !run.isEmpty() && ObjectNames.generationOfRun(run) < stream.policy.getGeneration();
   }
 
   /**
@@ -254,9 +267,12 @@ final class Succession {
             && (!tail.run().getTenured()
                 || tenures.cover(tail.run(), tail.last().getIndex())
                 || (rolledBack && tenures.beginAfter(tail.run())));
-    contradicted = writer >= token() || (!held && epoch == Epoch.of(writer));
+    boolean renewed = isRenewed(found.last());
+    contradicted =
+        renewed ? writer > token() : writer >= token() || (!held && epoch == Epoch.of(writer));
     boolean fenced =
-        Epoch.of(found.controls().fenceOf(stream.policy.getGeneration(), replica.shard())) == epoch;
+        IntStream.rangeClosed(tail.run().getGeneration(), stream.policy.getGeneration())
+            .allMatch(it -> Epoch.of(found.controls().fenceOf(it, replica.shard())) == epoch);
     if (held && !rolledBack && fenced && epoch > Epoch.of(writer) && awaitsBooks()) {
       vouchEnd =
           new VouchEnd(
@@ -264,6 +280,7 @@ final class Succession {
               owner,
               stream.archive.background(),
               services,
+              renewed,
               () -> history.lastStamp(found.last()));
     }
   }

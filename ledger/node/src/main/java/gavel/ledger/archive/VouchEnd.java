@@ -22,10 +22,21 @@ public final class VouchEnd {
       "a receiver cannot say how far it has booked, so the vouch needs --bookings, or"
           + " --whole-archive if the store has lost nothing";
 
+  /** Between two generations, closes may have been settled with no archive. */
+  static final String RENEWED =
+      "the archive was renewed, and has yet to show what was settled since, so the vouch needs --bookings";
+
+  static final String UNSHOWN =
+      "the archive does not show that this shard has every settled close, so the vouch needs --bookings";
+
   private final Replica replica;
   private final Owner owner;
   private final Background background;
   private final Services services;
+
+  /** The trouble if some receiver cannot say how far it has booked. */
+  private final String uncompared;
+
   private final Background.Job<Long> archivesEnd;
   private long nextAttempt = Long.MIN_VALUE;
   private String trouble = "";
@@ -35,7 +46,9 @@ public final class VouchEnd {
       Owner owner,
       Background background,
       Services services,
+      boolean renewed,
       Background.Job<Long> archivesEnd) {
+    uncompared = renewed ? RENEWED : UNCOMPARED;
     this.replica = replica;
     this.owner = owner;
     this.background = background;
@@ -56,7 +69,7 @@ public final class VouchEnd {
     background.run(
         this::compareWithBooks,
         found -> {
-          trouble = found.isEmpty() && housesBook() ? UNCOMPARED : found;
+          trouble = found.isEmpty() && housesBook() ? uncompared : found;
           if (trouble.isEmpty() && owner.equals(replica.owner())) {
             release();
           }
@@ -72,12 +85,12 @@ public final class VouchEnd {
   private String compareWithBooks() throws IOException {
     OptionalLong booked = services.accounts().latestBooking(replica.shard());
     if (booked.isEmpty()) {
-      return UNCOMPARED;
+      return uncompared;
     }
     if (booked.getAsLong() > archivesEnd.run()) {
       return "the books have a close that the archive lacks, so the vouch needs --bookings";
     }
-    return services.accounts().hasHandOvers() ? UNCOMPARED : "";
+    return services.accounts().hasHandOvers() ? uncompared : "";
   }
 
   /** Either the shard or the directory may have lost a house's address. */
