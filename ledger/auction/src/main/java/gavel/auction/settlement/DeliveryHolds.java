@@ -146,13 +146,25 @@ public final class DeliveryHolds {
     if (first.isEmpty() || !pendingSettlements.hasCloseOf(sale, first)) {
       return lostVoids.holdUp(pending);
     }
-    // Charges wait for voids, so a void waits for no charge, and no wait is circular.
+    return mayAwaitACharge(pending) || (isUnsold(sale, first) && !reoffers.isCircular(sale, first));
+  }
+
+  /**
+   * After a recovery or in a dispute, a charge can wait for a later void, so that must not wait.
+   */
+  private boolean mayAwaitACharge(Settlement pending) {
+    String sale = pending.getSale();
     return pending.getOutcome() != LotStatus.VOID
-        || (isUnsold(sale, first) && !reoffers.isCircular(sale, first));
+        || !(lostVoids.hasNoted(sale)
+            || disputes.hold(sale)
+            || reoffers.isCircular(sale, pending.getLot())
+            || reoffers.chain(sale, pending.getLot()).stream()
+                .map(id -> reoffers.find(sale, id))
+                .anyMatch(lot -> lot == null || lot.isRecovered()));
   }
 
   private boolean awaitsACancellation(Settlement pending) {
-    return pending.getOutcome() != LotStatus.VOID
+    return mayAwaitACharge(pending)
         && pending.getAdjusts().isEmpty()
         && reoffers.chain(pending.getSale(), pending.getLot()).stream()
             .takeWhile(id -> !id.equals(pending.getLot()))

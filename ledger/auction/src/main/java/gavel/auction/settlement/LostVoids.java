@@ -74,11 +74,20 @@ public final class LostVoids {
     if (pending.getBuyer().isEmpty() || !mayHaveAny() || !mayHaveReoffers(pending.getSale())) {
       return false;
     }
+    return noted(pending.getSale()).stream()
+        .anyMatch(lot -> pendingVoid(pending.getSale(), lot) != null);
+  }
+
+  boolean hasNoted(String sale) {
+    return !noted(sale).isEmpty();
+  }
+
+  private List<String> noted(String sale) {
     List<String> noted = new ArrayList<>();
-    Keys prefix = Keys.lostVoids(pending.getSale());
+    Keys prefix = Keys.lostVoids(sale);
     records.scan(
         prefix, ByteString.copyFrom(prefix.bytes()), (_, value) -> noted.add(Records.id(value)));
-    return noted.stream().anyMatch(lot -> pendingVoid(pending.getSale(), lot) != null);
+    return noted;
   }
 
   /** A vouch that only reads the books begins no epoch, which format 3 overlooked. */

@@ -26,7 +26,6 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleSummary;
 import gavel.protocol.auction.Settlement;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Cancellations and after-sales, and that the goods never carry two charges. */
@@ -49,19 +48,17 @@ class AfterSaleTest {
         .containsExactly("1 sold", "1 cancelled", "1-R sold");
   }
 
-  /** Pins a limit: charges can wait for a void, so it waits for none. */
   @Test
-  @Tag("known-limit")
-  void aVoidedReofferIsStillSentAheadOfTheOldLotsCancellation() {
+  void aVoidedReofferIsSentAfterTheOldLotsCancellation() {
     Saleroom room = sell(history(), "1", "ann");
     accepted(cancel(room));
     accepted(offerAgain(room));
 
     Histories.reoffer(room, "1-R", "third");
 
-    assertThat(sendable(room))
+    assertThat(books(room))
         .extracting(it -> it.getLot() + " " + Outcomes.word(it))
-        .containsExactly("1 sold", "1-R void");
+        .containsExactly("1 sold", "1 cancelled", "1-R void");
   }
 
   @Test
