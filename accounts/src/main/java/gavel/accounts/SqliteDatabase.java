@@ -117,7 +117,8 @@ final class SqliteDatabase implements AutoCloseable {
     script(Runs.TABLE);
     script(ServedCluster.TABLE);
     // A crash can leave a commit written but not synced, and a repeat would be told it is booked.
-    rows("PRAGMA wal_checkpoint(FULL)", row -> row.getInt(1));
+    // Any commit syncs the whole log. A checkpoint would not, if a backup blocked it.
+    script("PRAGMA user_version = " + FORMAT);
   }
 
   /** Returns only once the work is on disk. */

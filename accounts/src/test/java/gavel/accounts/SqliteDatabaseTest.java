@@ -6,6 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +30,28 @@ class SqliteDatabaseTest {
         }
       }
     }
+  }
+
+  /** No checkpoint can pass a reader of older books, as a backup is. A commit syncs the log too. */
+  @Test
+  void aStartSyncsTheLogThoughABackupIsReading() throws Exception {
+    String url = "jdbc:sqlite:" + folder.resolve(SqliteDatabase.FILE);
+    try (SqliteDatabase earlier = SqliteDatabase.open(folder);
+        Connection backup = DriverManager.getConnection(url);
+        Statement reading = backup.createStatement()) {
+      backup.setAutoCommit(false);
+      reading.execute("SELECT count(*) FROM bookings");
+      earlier.update("INSERT INTO announced VALUES ('since the backup began')");
+      long before = commitsSeenBy(earlier);
+
+      SqliteDatabase.open(folder).close();
+
+      assertThat(commitsSeenBy(earlier)).isGreaterThan(before);
+    }
+  }
+
+  private static long commitsSeenBy(SqliteDatabase database) throws SQLException {
+    return database.rows("PRAGMA data_version", row -> row.getLong(1)).getFirst();
   }
 
   private static String mode(Path path) throws IOException {

@@ -1,5 +1,6 @@
 package gavel.ledger.houses;
 
+import gavel.ledger.settlement.Jitter;
 import gavel.ports.HouseCalls.Delivery;
 import gavel.ports.Loop;
 import gavel.protocol.auction.FeedEvent;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /**
  * Posts one shard's events to one webhook. It holds a single page, with one call open for each of a
@@ -33,6 +35,7 @@ final class Courier {
   }
 
   private final Loop loop;
+  private final RandomGenerator random;
   private final Function<FeedPosition, FeedPage> feed;
   private final Function<FeedEvent, String> idOf;
   private final BooleanSupplier mayCall;
@@ -54,6 +57,7 @@ final class Courier {
 
   Courier(
       Loop loop,
+      RandomGenerator random,
       FeedPosition from,
       Function<FeedPosition, FeedPage> feed,
       Post post,
@@ -62,6 +66,7 @@ final class Courier {
     this.idOf = idOf;
     this.mayCall = mayCall;
     this.loop = loop;
+    this.random = random;
     this.feed = feed;
     this.post = post;
     delivered = from;
@@ -126,8 +131,9 @@ final class Courier {
       long now = loop.millis();
       if (now >= restsUntil) {
         restMillis = Math.clamp(2 * restMillis, SHORTEST_REST_MILLIS, LONGEST_REST_MILLIS);
+        restsUntil = now + Jitter.around(restMillis, random);
       }
-      restsUntil = Math.max(restsUntil, now + Math.max(restMillis, delivery.retryAfterMillis()));
+      restsUntil = Math.max(restsUntil, now + delivery.retryAfterMillis());
     }
     if (!events.isEmpty()) {
       waiting.putLast(sale, events);

@@ -136,6 +136,7 @@ final class Couriers {
         webhook,
         new Courier(
             services.loop(),
+            services.random(),
             from,
             feed,
             post(house, webhook),

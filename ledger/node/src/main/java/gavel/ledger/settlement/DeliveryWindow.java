@@ -9,6 +9,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 
 /**
  * Decides which settlements an owner sends next. One cursor takes new ones from the pending
@@ -61,6 +62,7 @@ final class DeliveryWindow {
     }
   }
 
+  private final RandomGenerator random;
   private final Source source;
   private final Predicate<Settlement> isOwn;
   private final Predicate<Settlement> mustWait;
@@ -88,7 +90,12 @@ final class DeliveryWindow {
    * @param isOwn whether a settlement is for this window's receiver. It passes over the others.
    * @param mustWait true until the delivery of the settlement that one follows is logged
    */
-  DeliveryWindow(Source source, Predicate<Settlement> isOwn, Predicate<Settlement> mustWait) {
+  DeliveryWindow(
+      RandomGenerator random,
+      Source source,
+      Predicate<Settlement> isOwn,
+      Predicate<Settlement> mustWait) {
+    this.random = random;
     this.isOwn = isOwn;
     this.source = source;
     this.mustWait = mustWait;
@@ -149,7 +156,7 @@ final class DeliveryWindow {
       restMillis = Math.clamp(2 * restMillis, SHORTEST_REST_MILLIS, LONGEST_REST_MILLIS);
       restGrowsAt = now + restMillis;
     }
-    rests.add(new Rest(sequence, now + restMillis));
+    rests.add(new Rest(sequence, now + Jitter.around(restMillis, random)));
   }
 
   void conflicted(long sequence, long now) {

@@ -77,6 +77,7 @@ public final class Settler {
   private Destination destination(String house, Endpoint address, BooksWatch watch) {
     var window =
         new DeliveryWindow(
+            services.random(),
             this::archivedSettlements,
             pending -> goesTo(pending, house, address),
             deliveryHolds::mustWait);

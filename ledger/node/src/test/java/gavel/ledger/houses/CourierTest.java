@@ -9,6 +9,8 @@ import gavel.protocol.auction.FeedPage;
 import gavel.protocol.house.FeedPosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +24,7 @@ class CourierTest {
   private final Courier courier =
       new Courier(
           loop,
+          new Random(1),
           FeedPosition.getDefaultInstance(),
           this::read,
           (event, done) -> open.add(new Call(event, done)),
@@ -96,15 +99,20 @@ class CourierTest {
   @Test
   void aReceiverThatIsDownIsCalledEverLessOften() {
     append("a");
-    int calls = 0;
+    List<Long> rests = new ArrayList<>();
+    long last = 0;
     for (; loop.millis < 600_000; loop.millis += 50) {
       courier.drive();
       if (!open.isEmpty()) {
-        calls++;
+        rests.add(loop.millis - last);
+        last = loop.millis;
         answer(1, new Delivery("refused", 0));
       }
     }
-    assertThat(calls).isBetween(60, 70);
+    assertThat(rests).hasSizeBetween(60, 70);
+    assertThat(Set.copyOf(rests.subList(10, 60)))
+        .hasSizeGreaterThan(20)
+        .allMatch(it -> it >= 8000 && it <= 12_000);
   }
 
   private FeedPage read(FeedPosition after) {

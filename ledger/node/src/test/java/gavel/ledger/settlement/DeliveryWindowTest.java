@@ -29,6 +29,7 @@ class DeliveryWindowTest {
   private final Map<Long, Long> adjusted = new HashMap<>();
   private final DeliveryWindow window =
       new DeliveryWindow(
+          new Random(1),
           (after, max) -> pending.tailMap(after, false).values().stream().limit(max).toList(),
           _ -> true,
           settlement -> pending.containsKey(adjusted.getOrDefault(settlement.getSequence(), 0L)));
@@ -48,7 +49,7 @@ class DeliveryWindowTest {
     receiver = sequence -> sequence == 7 && now == 0 ? FAILED : BOOKED;
     close(5000);
     pass(10_000);
-    assertThat(sent.get(7L)).hasSize(2).last().isEqualTo(2500L + 100);
+    assertThat(sent.get(7L)).hasSize(2).last().isIn(2500L + 100, 2500L + 100 + STEP);
     assertThat(pending).isNotEmpty().doesNotContainKey(7L);
   }
 
@@ -63,6 +64,14 @@ class DeliveryWindowTest {
     receiver = _ -> BOOKED;
     pass(4000);
     assertThat(pending).isEmpty();
+  }
+
+  @Test
+  void callsThatFailedTogetherAreNotRetriedTogether() {
+    receiver = _ -> FAILED;
+    close(100);
+    pass(10_000);
+    assertThat(sent.values().stream().map(List::getLast).distinct()).hasSizeGreaterThan(20);
   }
 
   @Test
