@@ -8,7 +8,6 @@ No change was built and then undone, and the proofs are [below](#which-of-these-
 | After `--incomplete-bookings`, a lot that the books lack is sold again | The ledgers and the books are both gone, so "sold after the backup" and "never sold" leave the same bytes. The default refuses, and the option is the operator's word. With an archive, no settled lot depends on the books | `incomplete_bookings_sell_again` |
 | Another receiver loses bookings, or is given books of another history, in which a re-offer is then booked beside a first sale | It answers the same 200 in either case. Sending everything again at intervals would mend a loss without a word, for ever and at a cost that grows with the books, and would come too late for the re-offer. A position in its answers would do, but no existing receiver gives one | `own_receiver_changes_unnoticed` |
 | A receiver that ignores shard 0's token books a lost shard's late webhook | The request is already there, under a shard's number that the backup does not have. [Marks for guessed numbers](bugs/late-booking-after-recovery.md) bound nothing. A probe holds the charges of new sales, so nobody is charged twice | `late_webhook_of_a_lost_shard` |
-| While a house is held, another takes the id of its lost sale | The id is only in an export that has yet to be given. Refusing every new sale meanwhile would let one house's receiver stop all the others, which is what holding a single house is for. The second export reports those bookings | `held_houses_sale_is_taken` |
 | An announced close is replaced by the booked one | Two histories have each told someone a result, and one must give way. With an archive this takes a close that it had not reached. Announcing only archived closes would stop every hammer while the store is down | `OverruledTailTest` |
 
 ## Which of these are proven
@@ -22,8 +21,9 @@ If it can ever be sold, A sells it twice. If not, B can never sell any lot that 
 In run A the lost cluster grew to shard n after the backup, and its first call is still on its way; in run B it did not. Nothing that the recovery reads differs, and the receiver's rule books that call.
 Marks for every number that a cluster could reach would close it, at up to a million rows in the books for each restore.
 
-**A held house's sale id: no fix that keeps houses apart.** North's receiver is down. In run A it has booked a sale `x` that the backup lacks; in run B it has not. South asks for `x`, and gets one answer in both.
+**A held house's sale id: no fix that keeps houses apart, so new sales now wait.** North's receiver is down. In run A it has booked a sale `x` that the backup lacks; in run B it has not. South asks for `x`, and gets one answer in both.
 Since `x` may be any id, being right in A means refusing every new sale until North's receiver is back. Recording each new sale in the cluster's books first would tell the runs apart, but would make every house's sales wait for that receiver, and show them to it.
+Through 0.6.0 I took that cost for a proof, and let South have the id. But only new sales wait, only after a recovery that may have lost some, and `--incomplete-house-bookings` ends the wait. So they now get `recovering` while any house is held, and running sales go on.
 
 **A replaced close: no fix that keeps hammers falling.** A close that was announced and then lost with every disk that had it leaves no trace, so the lot closes again. That is prevented only if no close is announced until something outside the ledgers has it, and then an outage of that thing stops every sale.
 

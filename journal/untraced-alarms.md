@@ -87,4 +87,7 @@ The second came back unproven, since the first had only just started when it wen
 A separately run test of houses' recoveries saw this once, on a starved machine. After a restore and a second vouch, two new sales still got `no_quorum` after 60 tries. That run's record is gone, and two causes fit it.
 
 - **The shards were still being copied.** After a backup's restore they are copied one at a time, in about 1.5 s each, and take no command until a quorum has them. In another separately run test, the slowest of 40 new sales took 17 and 21 s, against 5 s otherwise. Sixty tries last about 18 s. It did not record the errors' code.
-- **The house was still held.** A vouch succeeds once it has released any house. The directory refuses a held house's new sale, but the gateway hears only that it is unavailable, and answers `no_quorum` where `recovering` is due. `HouseLimitsIT` pins that, and no fix has been tried.
+- **The house was still held.** A vouch succeeds once it has released any house. The directory refused a held house's new sale, but the gateway heard only that it was unavailable, and answered `no_quorum`.
+
+The second cause fits all that is known: a second vouch, two sales and not one, and `no_quorum` that outlasts any copying. It gave exactly that answer every time in a test, and [is fixed](bugs/refused-new-sale-told-no-quorum.md).
+Without the record the first cannot be ruled out, but it is only a wait. Neither leaves a sale without an owner, and they now give different codes, so this alarm is closed.

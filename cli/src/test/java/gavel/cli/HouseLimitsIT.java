@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -13,25 +12,6 @@ import org.junit.jupiter.api.Test;
 @Tag("faults")
 @Tag("known-limit")
 class HouseLimitsIT extends TwoHouses {
-  @Test
-  void aHeldHousesNewSaleIsStillToldThatThereIsNoQuorum() throws Exception {
-    settleWith(north, norths);
-    Path backup = temp.resolve("backup");
-    gavel("backup", backup, "--dir", dir).succeeded();
-    Run.discardCluster(dir);
-    Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
-    gavel("restore", backup, "--dir", dir).succeeded();
-    gavel("up", "--dir", dir, "--detach").succeeded();
-    open(south, "s", 1);
-
-    var answer =
-        north.api().sendJson("PUT", "/v1/sales/n", Map.of("title", "T", "currency", "GBP"));
-
-    // A slow gateway blames itself. Neither says "recovering".
-    assertThat(answer.body().get("code").asString()).isIn("no_quorum", "overloaded");
-    gavel("vouch", "--dir", dir, "--incomplete-house-bookings=north").succeeded();
-    open(north, "n", 1);
-  }
 
   @Test
   void aFirstChargeOnANodeWithNoHandOverStillWaitsForTheClustersReceiver() throws Exception {

@@ -53,9 +53,7 @@ class HouseRecoveryIT extends TwoHouses {
     gavel("up", "--dir", dir, "--detach").succeeded();
     assertThat(failure("/v1/house")).contains("lost the address");
     withdraw(south, shared, 1);
-    open(south, "new", 1);
-    withdraw(south, "new", 1);
-    await(() -> clustersLots().size() == 2);
+    await(() -> clustersLots().size() == 1);
     gavel("vouch", "--dir", dir, first, export("north", norths))
         .failedWithOneLine("lost the address");
     assertThat(gavel("status", "--dir", dir).out()).contains("SALES ARE HELD for north only");
@@ -93,7 +91,7 @@ class HouseRecoveryIT extends TwoHouses {
         .hasSize(3);
     assertThat(lotsOf(souths)).containsExactly("1");
     assertThat(lotsOf(norths)).containsExactly("2", "3");
-    assertThat(clustersLots()).containsExactlyInAnyOrder(shared + "/1", "new/1");
+    assertThat(clustersLots()).containsExactlyInAnyOrder(shared + "/1");
 
     await(() -> isSettled("3"));
     norths.loseBooks();
@@ -192,6 +190,36 @@ class HouseRecoveryIT extends TwoHouses {
     Files.move(folder.dataDir("ledger-1"), Files.createTempDirectory(temp, "lost").resolve("data"));
     gavel(Stream.concat(Stream.of("restore", backup, "--dir", dir), Stream.of(options)).toArray())
         .succeeded();
+  }
+
+  @Test
+  void noHouseTakesTheIdOfASaleThatAHeldHouseMayHaveLost() throws Exception {
+    settleWith(north, norths);
+    open(south, "s", 1);
+    open(north, "n", 1);
+    withdraw(north, "n", 1);
+    await(() -> isSettled("1"));
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    String early = export("north", norths);
+    open(north, "lost", 1);
+    withdraw(north, "lost", 1);
+    await(() -> lotsOf(norths).size() == 2);
+    restore(backup, early);
+    gavel("up", "--dir", dir, "--detach").succeeded();
+    assertThat(south.get("/v1/sales/s/lots/1").ok()).isTrue();
+
+    var terms = Map.of("title", "T", "currency", "GBP");
+    for (PatientApi house : List.of(south, north)) {
+      var answer = house.api().sendJson("PUT", "/v1/sales/lost", terms);
+      assertThat(answer.body().get("code").asString()).isEqualTo("recovering");
+    }
+
+    int marks = shards();
+    await(() -> marksOf(norths) >= marks);
+    gavel("vouch", "--dir", dir, export("north", norths)).succeeded();
+    assertThat(south.sendJson("PUT", "/v1/sales/lost", terms).status()).isEqualTo(409);
+    open(south, "new", 1);
   }
 
   @Test

@@ -99,7 +99,7 @@ final class Reconciling {
               .map(survey::settlementTrouble)
               .noneMatch(it -> it.isEmpty() || it.contains(Marks.AWAITS_EXPORT))) {
         out.printf(
-            "The sales of %s are still held: %s. Then vouch again, with no --lost.%n",
+            "The sales of %s are still held: %s. Then vouch again, with no --lost. Until then, new sales of every house may have to wait.%n",
             String.join(" and ", left), obstacle(survey, held));
         return books;
       }

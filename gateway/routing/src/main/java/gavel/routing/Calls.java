@@ -114,9 +114,9 @@ final class Calls implements Locator.Listener {
   }
 
   @Override
-  public void missing(Call call) {
+  public void refused(Call call, Failure why) {
     if (!call.finished) {
-      fail(call, Failure.NO_SUCH_SALE);
+      fail(call, why);
     }
   }
 

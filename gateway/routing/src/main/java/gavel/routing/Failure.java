@@ -8,8 +8,10 @@ public enum Failure {
   NO_QUORUM,
   /** A queue was full, here or at the owner. */
   OVERLOADED,
-  /** A recovery withholds the lot. Only a read or a watch of one lot ends this way. */
+  /** A recovery withholds the lot that is read or watched, or the id of a new sale. */
   RECOVERING,
+  /** A disk is filling, and the house that wants a new sale has had its share. */
+  NO_ROOM,
   /** The owner's release would skip part of the request. */
   UPGRADING,
   /** The call's {@link Permit} turned out to have been revoked. */

@@ -27,7 +27,7 @@ final class Locator {
   interface Listener {
     void found(String sale, int shard, List<Node> replicas, List<Call> waiting);
 
-    void missing(Call call);
+    void refused(Call call, Failure why);
   }
 
   /** One that names a house also places the sale, and has it listed for that house. */
@@ -94,8 +94,14 @@ final class Locator {
         listener.found(
             lookup.question.sale(), answer.getShard(), answer.getReplicasList(), lookup.waiting);
       }
-      case NO_SUCH_SALE -> missing(lookup, answer.getId() & ((1L << ATTEMPT_BITS) - 1));
-      case UNAVAILABLE, UNRECOGNIZED -> lookup.retryAt = Long.MIN_VALUE;
+      case NO_SUCH_SALE -> refused(lookup, answer, Failure.NO_SUCH_SALE);
+      case UNAVAILABLE, UNRECOGNIZED -> {
+        switch (answer.getRefusal()) {
+          case "recovering" -> refused(lookup, answer, Failure.RECOVERING);
+          case "too_large" -> refused(lookup, answer, Failure.NO_ROOM);
+          default -> lookup.retryAt = Long.MIN_VALUE;
+        }
+      }
     }
   }
 
@@ -107,11 +113,12 @@ final class Locator {
     }
   }
 
-  private void missing(Lookup lookup, long attempt) {
+  private void refused(Lookup lookup, Located answer, Failure why) {
+    long attempt = answer.getId() & ((1L << ATTEMPT_BITS) - 1);
     // A copy, because a caller that hears the answer may ask again at once.
     for (Call call : List.copyOf(lookup.waiting)) {
-      if (call.firstLookup <= attempt && call.house == null) {
-        listener.missing(call);
+      if (call.firstLookup <= attempt && (call.house == null || why != Failure.NO_SUCH_SALE)) {
+        listener.refused(call, why);
       }
     }
     if (attempt == lookup.attempts) {

@@ -6,6 +6,7 @@ import gavel.protocol.directory.Change;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HousePrefix;
 import gavel.protocol.directory.Revocation;
+import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.ReadHouse;
 import java.util.function.Consumer;
@@ -93,12 +94,22 @@ final class HouseRequests {
         });
   }
 
-  /** There is always room for a retry, a recovery's word and a webhook's deletion. */
+  /** There is always room for a retry, a recovery's word, a webhook's deletion and a bar's end. */
   private boolean hasRoomFor(HouseChange asked) {
     return !nodeReports.lacksRoomFor(asked.getHouse())
         || records.houses().underKeyOf(asked) != null
         || LostAddress.is(asked.getAccounts())
-        || asked.getWebhook().getDeleted();
+        || asked.getWebhook().getDeleted()
+        || liftsABar(asked);
+  }
+
+  private boolean liftsABar(HouseChange asked) {
+    HouseChange last = records.houses().last(asked);
+    return last != null && isBar(last) && !isBar(asked) && !asked.getBidder().getErases();
+  }
+
+  private static boolean isBar(HouseChange change) {
+    return change.getBidder().getStatus() == HouseBidder.Status.BARRED;
   }
 
   private void record(HouseChange asked, Consumer<Answer> reply) {

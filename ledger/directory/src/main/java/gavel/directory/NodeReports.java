@@ -178,12 +178,9 @@ final class NodeReports {
     return owned != null && !owned.owner.isEmpty() && fresh(owned.at) ? owned : null;
   }
 
-  /** Whether a recovery held this house in any shard, when that was last heard of. */
-  boolean awaitsBooksOf(String house) {
-    return shards.values().stream()
-        .map(shard -> shard.status)
-        .filter(ReplicaStatus::getAwaitsBooks)
-        .anyMatch(it -> it.getHeldHousesCount() == 0 || it.getHeldHousesList().contains(house));
+  /** Whether a recovery held any house in any shard, when that was last heard of. */
+  boolean awaitAnyBooks() {
+    return shards.values().stream().anyMatch(shard -> shard.status.getAwaitsBooks());
   }
 
   /**

@@ -1,6 +1,7 @@
 package gavel.directory;
 
 import gavel.ports.Link;
+import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.SalePlacement;
@@ -49,7 +50,11 @@ final class SaleLocator {
               answer.hasFacts() && answer.getFacts().getFactsCount() == 0
                   ? Located.Status.NO_SUCH_SALE
                   : Located.Status.UNAVAILABLE;
-          reply.accept(found == null ? Located.newBuilder().setStatus(otherwise) : found);
+          String refusal = answer.getStatus() == Answer.Status.REFUSED ? answer.getDetail() : "";
+          reply.accept(
+              found == null
+                  ? Located.newBuilder().setStatus(otherwise).setRefusal(refusal)
+                  : found);
         });
   }
 

@@ -39,13 +39,12 @@ final class SaleRequests {
     }
     boolean isNew = !find.getBooked() && records.sale(find.getSale()) == null;
     if (isNew && nodeReports.lacksRoomFor(find.getHouse())) {
-      reply.accept(
-          ControlAnswers.unavailable("a disk is filling, and this house has had its share"));
+      reply.accept(ControlAnswers.refused("too_large"));
       return;
     }
-    if (isNew && records.mayLackSales() && nodeReports.awaitsBooksOf(find.getHouse())) {
-      // It may be a lost sale, whose bookings must reach its shard first.
-      reply.accept(ControlAnswers.unavailable("an operator has yet to finish a recovery"));
+    if (isNew && records.mayLackSales() && nodeReports.awaitAnyBooks()) {
+      // It may be a lost sale of any house, whose bookings must reach its shard first.
+      reply.accept(ControlAnswers.refused("recovering"));
       return;
     }
     Optional<Integer> shard = planner.placeSale(find.getHouse());

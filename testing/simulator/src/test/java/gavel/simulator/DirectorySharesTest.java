@@ -77,10 +77,8 @@ class DirectorySharesTest {
     }
   }
 
-  /** An open bug: the directory's reason does not reach the gateway. */
   @Test
-  @Tag("known-limit")
-  void aNewSaleBeyondTheShareIsStillToldThatThereIsNoQuorum() {
+  void aNewSaleBeyondTheShareIsToldSo() {
     report(0, FILLING);
     List<Outcome<ByteString>> heard = new ArrayList<>();
 
@@ -91,18 +89,21 @@ class DirectorySharesTest {
             (router, done) -> router.create("new", "big", ByteString.EMPTY, done), heard::add);
     calm.world.run(5_000);
 
-    assertThat(heard).containsExactly(new Outcome.Failed<>(Failure.NO_QUORUM));
+    assertThat(heard).containsExactly(new Outcome.Failed<>(Failure.NO_ROOM));
   }
 
-  /** An open bug: it adds to the house's history like any other change. */
   @Test
-  @Tag("known-limit")
-  void aHouseBeyondItsShareStillCannotLiftABar() {
+  void aHouseBeyondItsShareCanLiftEachBarOnce() {
     report(0, FILLING);
-    var lift = HouseChange.newBuilder().setHouse("big").setBy("sam").setKey("lift");
-    lift.getBidderBuilder().setBidder("b0").setStatus(HouseBidder.Status.NONE);
+    assertThat(lift("b0", "first")).matches(Answer::hasHouse);
+    assertThat(List.of(lift("b0", "again"), lift("stranger", "never barred")))
+        .allMatch(it -> it.getDetail().equals("too_large"));
+  }
 
-    assertThat(ask(Ask.newBuilder().setChangeHouse(lift)).getDetail()).isEqualTo("too_large");
+  private Answer lift(String bidder, String key) {
+    var lift = HouseChange.newBuilder().setHouse("big").setBy("sam").setKey(key);
+    lift.getBidderBuilder().setBidder(bidder).setStatus(HouseBidder.Status.NONE);
+    return ask(Ask.newBuilder().setChangeHouse(lift));
   }
 
   private void report(int machine, Space space) {

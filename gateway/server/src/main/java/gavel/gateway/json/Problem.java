@@ -57,6 +57,7 @@ public final class Problem extends RuntimeException {
               503,
               "upgrading",
               "this request must wait until every ledger node and gateway has been upgraded");
+      case NO_ROOM -> tooLarge("a disk is filling, and this house has had its share of it");
       case RECOVERING ->
           new Problem(
               503, "recovering", "the sale is held until an operator has finished a recovery");
