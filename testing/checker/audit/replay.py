@@ -10,7 +10,13 @@ from .record import ABSENTEE, CLOSED, EPOCH, Json, SaleRecord, Sighting, millis
 from .rules import Lot
 
 
-ROSTRUM = {"opened": "open", "fair_warning": "open", "hammered": "hammered", "reopened": "open"}
+ROSTRUM = {
+    "opened": "open",
+    "put_back": "upcoming",
+    "fair_warning": "open",
+    "hammered": "hammered",
+    "reopened": "open",
+}
 
 
 def _end(stamp: str | None) -> int | None:

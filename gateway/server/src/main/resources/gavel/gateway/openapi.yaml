@@ -1745,7 +1745,7 @@ components:
           enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, consignor, closing_group, ends_at, description, condition, images, status, limit, paddle, name, email]
         from: {type: [integer, string, "null"], description: An integer is an amount in minor units.}
         to: {type: [integer, string, "null"]}
-    EventType: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, lot_deleted, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, charges_released]}
+    EventType: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, lot_deleted, opened, put_back, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, charges_released]}
     Event:
       type: object
       required: [type, sequence, at]
@@ -1815,7 +1815,7 @@ components:
       required: [action, version]
       additionalProperties: false
       properties:
-        action: {enum: [open, bid, ask, fair_warning, hammer, pass, reopen, confirm]}
+        action: {enum: [open, bid, ask, fair_warning, hammer, pass, reopen, confirm, put_back]}
         version: {type: integer, format: int64}
         amount: {$ref: "#/components/schemas/Money"}
         bidder: {$ref: "#/components/schemas/Id"}
@@ -1948,6 +1948,7 @@ components:
         lots: {type: integer, format: int64}
         open_lots: {type: integer, format: int64}
         void_lots: {type: integer, format: int64, description: "In a list of sales: how many of `lots` are void, if any are."}
+        second_offers: {type: integer, format: int64, description: "Likewise: how many offer again a lot that had closed."}
         created_at: {$ref: "#/components/schemas/Time"}
     UnavailableSale:
       type: object
@@ -2172,13 +2173,14 @@ components:
     BidderSpecs: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/BidderSpec"}}
     MyBid:
       type: object
-      description: For a viewer, amount and cut_to are left out of a maximum until its lot is sold.
+      description: For a viewer, amount, lowered_from and cut_to are left out of a maximum until its lot is sold.
       required: [standing, kind, lot]
       additionalProperties: false
       properties:
         standing: {enum: [leading, outbid, won, lost]}
         amount: {$ref: "#/components/schemas/Money"}
         kind: {$ref: "#/components/schemas/BidKind"}
+        lowered_from: {type: integer, format: int64, description: "What the amount was before staff lowered it, if they have."}
         cut_to: {type: integer, format: int64, description: "What is left of the maximum, if it has been cut or would be at the next bid."}
         cut_code: {enum: [not_approved, over_limit, own_lot]}
         dropped: {$ref: "#/components/schemas/DroppedBid"}

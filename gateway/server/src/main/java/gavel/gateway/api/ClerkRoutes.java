@@ -17,16 +17,18 @@ import java.util.List;
 
 /** What a clerk does while a sale runs. */
 final class ClerkRoutes {
-  private static final List<Action> ACTIONS =
-      List.of(
-          Action.OPEN,
-          Action.BID,
-          Action.ASK,
-          Action.FAIR_WARNING,
-          Action.HAMMER,
-          Action.PASS,
-          Action.REOPEN,
-          Action.CONFIRM);
+  /** A logged command cannot gain an action, so putting back is a flag in place of one. */
+  private enum Word {
+    OPEN,
+    BID,
+    ASK,
+    FAIR_WARNING,
+    HAMMER,
+    PASS,
+    REOPEN,
+    CONFIRM,
+    PUT_BACK
+  }
 
   private static final int MAX_NAMED_BIDS = 1_000;
 
@@ -34,7 +36,8 @@ final class ClerkRoutes {
 
   static void rostrum(ApiCall call) {
     Fields fields = call.request().fields();
-    Action action = fields.choice("action", ACTIONS);
+    Word word = fields.choice("action", List.of(Word.values()));
+    Action action = word == Word.PUT_BACK ? Action.UNSPECIFIED : Action.valueOf(word.name());
     switch (action) {
       case OPEN -> fields.only("action", "version", "reason", "last_lot", "last_version");
       case BID ->
@@ -48,6 +51,7 @@ final class ClerkRoutes {
         Rostrum.newBuilder()
             .setLot(call.request().lot())
             .setAction(action)
+            .setPutBack(word == Word.PUT_BACK)
             .setVersion(fields.number("version", 1, Fields.MAX_MONEY))
             .setBidder(fields.optionalId("bidder"))
             .setPaddle(BidderJson.paddle(fields));

@@ -138,6 +138,8 @@ final class Routes {
           Route.of(GET, "/staff", ANYONE, Pages.page("staff")),
           Route.of(GET, "/web/{folder}/{file}", ANYONE, Pages::asset));
 
+  private static final List<String> PAGES = List.of("sales", "houses", "staff");
+
   private Routes() {}
 
   static Route find(HttpMethod method, Target target) {
@@ -146,6 +148,11 @@ final class Routes {
       if (route.method().equals(wanted) && route.matches(target.segments())) {
         return route;
       }
+    }
+    List<String> path = target.segments();
+    // People type a page's address, often with a last slash.
+    if (path.size() > 1 && path.getLast().isEmpty() && PAGES.contains(path.getFirst())) {
+      return find(method, new Target(path.subList(0, path.size() - 1), target.query()));
     }
     String methods = methods(target);
     throw methods.isEmpty()

@@ -86,6 +86,7 @@ public final class BidderJson {
   private static void bid(JsonWriter out, MyBid bid) {
     out.word("standing", bid.getStanding())
         .numberIfAny("amount", bid.getAmount())
+        .numberIfAny("lowered_from", bid.getLoweredFrom())
         .word("kind", bid.getKind())
         .nested("lot", lot -> LotJson.state(lot, bid.getView()));
     if (bid.hasDropped()) {

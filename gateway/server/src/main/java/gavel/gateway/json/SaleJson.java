@@ -184,6 +184,7 @@ public final class SaleJson {
         .number("lots", sale.getLots())
         .number("open_lots", sale.getOpenLots())
         .numberIfAny("void_lots", sale.getVoidLots())
+        .numberIfAny("second_offers", sale.getSecondOffers())
         .time("created_at", sale.getCreatedAt());
   }
 

@@ -89,6 +89,27 @@ class CorrectionsApiTest extends ApiFixture {
   }
 
   @Test
+  void aBiddersListSaysWhatStaffLoweredTheirMaximumFromUntilTheyBidAgain() {
+    bid("ada", "k", "{'amount':90000,'kind':'max'}").is(201);
+    post(LOT + "/maximum", admin, "{'amount':50000}").is(200);
+    post(LOT + "/maximum", admin, "{'amount':20000}").is(200);
+    get(SALE + "/my/bids", bidder("ada")).is(200, "bids/0/lowered_from=90000");
+    assertThat(get(SALE + "/bidders/ada/bids", token("h", "vic", Role.VIEWER)).is(200).text())
+        .doesNotContain("lowered_from");
+    bid("ada", "l", "{'amount':30000,'kind':'max'}").is(201);
+    assertThat(get(SALE + "/my/bids", bidder("ada")).text()).doesNotContain("lowered_from");
+  }
+
+  @Test
+  void aLotThatWasOpenedByMistakeIsPutBackOnceItsRoomBidsAreStruck() {
+    slip();
+    rostrum(LOT, "'action':'put_back'").refuses(409, "lot_conflict", "strike");
+    post(LOT + "/reoffer", admin, "{'carry_bids':true,'strike':[4]}");
+    rostrum(AGAIN, "'action':'put_back'").is(200, "status=upcoming", "leader=ada");
+    assertThat(get(AGAIN + "/history", admin).is(200).text()).contains("put_back");
+  }
+
+  @Test
   void aStruckMaximumIsSecretFromViewers() {
     slip();
     post(LOT + "/reoffer", admin, "{'carry_bids':true,'strike':[2]}").is(200, "leader=ben");

@@ -37,6 +37,14 @@ class SaleListApiTest extends ApiFixture {
   }
 
   @Test
+  void aListSaysHowManyOfASalesLotsAreSecondOffers() {
+    timedSale(",'visibility':'public'");
+    post(SALE + "/lots/1/withdraw", admin, "{}").is(200);
+    post(SALE + "/lots/1/reoffer", admin, "{}");
+    get(PUBLIC, NOBODY).is(200, "sales/0/lots=2", "sales/0/second_offers=1");
+  }
+
+  @Test
   void aPageIsFilledPastSalesThatAreNotWanted() {
     for (int n = 0; n < 700; n++) {
       create("s" + n, n % 300 == 0 ? "public" : "unlisted", admin);

@@ -94,6 +94,14 @@ class SurfaceApiTest extends ApiFixture {
   }
 
   @Test
+  void aPagesAddressMayEndInASlash() {
+    for (String page : List.of("/sales/s", "/sales/s/clerk", "/houses/h", "/staff")) {
+      assertThat(get(page + "/", NOBODY).is(200).text()).isEqualTo(get(page, NOBODY).text());
+    }
+    get("/v1/gateways/", NOBODY).is(404);
+  }
+
+  @Test
   void onlyTheSignOutPageMayBeFramedAndOnlyByAGateway() {
     assertThat(get("/sales/s", NOBODY).headers().get("content-security-policy"))
         .contains("frame-src 'self' https://other.example;")

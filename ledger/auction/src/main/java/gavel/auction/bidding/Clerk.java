@@ -8,10 +8,12 @@ import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Moves;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.auction.view.Views;
+import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
@@ -19,6 +21,8 @@ import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Rostrum;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rostrum of a live sale. Each action returns its refusal, or null once it is done. */
@@ -80,7 +84,8 @@ public final class Clerk {
             case PASS -> pass(sale, lot, command);
             case REOPEN -> reopen(sale, lot, command);
             case CONFIRM -> close(sale, lot, LotStatus.SOLD, command);
-            case UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("unchecked action");
+            case UNSPECIFIED -> putBack(sale, lot, command);
+            case UNRECOGNIZED -> throw new IllegalStateException("unchecked action");
           };
     } else if (rostrum.getAction() == Rostrum.Action.BID) {
       noteRefusedBid(sale, lot, bidder, command, refusal);
@@ -99,7 +104,8 @@ public final class Clerk {
 
   private Refusal.@Nullable Builder check(Sale sale, Lot lot, Rostrum rostrum) {
     Rostrum.Action action = rostrum.getAction();
-    if (action == Rostrum.Action.UNSPECIFIED || action == Rostrum.Action.UNRECOGNIZED) {
+    if ((action == Rostrum.Action.UNSPECIFIED) != rostrum.getPutBack()
+        || action == Rostrum.Action.UNRECOGNIZED) {
       return Code.INVALID.refusal("action is unknown");
     }
     boolean needsAmount = action == Rostrum.Action.BID || action == Rostrum.Action.ASK;
@@ -153,6 +159,27 @@ public final class Clerk {
     sale.state.setStarted(true);
     sale.setCurrentLot(lot.id());
     return move(sale, lot, LotStatus.OPEN, Event.Type.OPENED, command);
+  }
+
+  /** It stays the sale's current lot. It may hold only what an upcoming lot could have taken. */
+  private Refusal.@Nullable Builder putBack(Sale sale, Lot lot, Command command) {
+    List<Event> found = new ArrayList<>(1);
+    long unread =
+        Moves.walk(
+            workingSet.history.of(sale, lot),
+            Moves.newest(lot),
+            Moves.MAX_READ,
+            move -> !(needsTheBlock(move) && found.add(move)));
+    if (unread != 0 || !found.isEmpty()) {
+      return Code.LOT_CONFLICT.refusal(
+          "bidding has begun; strike its bids and asks first, or void the lot and offer it again");
+    }
+    return move(sale, lot, LotStatus.UPCOMING, Event.Type.PUT_BACK, command);
+  }
+
+  private static boolean needsTheBlock(Event move) {
+    return move.getType() == Event.Type.ASK_SET
+        || (move.getType() == Event.Type.BID_ACCEPTED && move.getKind() == BidKind.EXACT);
   }
 
   /** Whether the clerk named the last lot to be offered, and it has changed or is another. */

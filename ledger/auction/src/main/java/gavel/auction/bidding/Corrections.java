@@ -33,6 +33,7 @@ import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.store.OwnBid;
 import gavel.protocol.auction.store.StrikeRecord;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -234,6 +235,9 @@ public final class Corrections {
     lot.state.setReofferedAs(spec.getLot());
     if (lot.isClosed()) {
       sale.state.setHasSecondOffers(true);
+      if (workingSet.shard.features().recordsCorrections()) {
+        sale.state.setSecondOffers(sale.state.getSecondOffers() + 1);
+      }
       lot.newVersion();
       workingSet.history.add(sale, lot, History.byStaff(Event.Type.REOFFERED, command));
     } else {
@@ -275,13 +279,19 @@ public final class Corrections {
       }
       bidding.lead(sale, lot, leader, amount);
       if (leader != null) {
-        OwnBids.amend(
-            workingSet.records, sale, lot, leader, bid -> bid.setAmount(amount).clearCut());
+        OwnBids.amend(workingSet.records, sale, lot, leader, bid -> lowered(bid, amount));
       }
       var event = History.byStaff(Event.Type.MAXIMUM_LOWERED, command);
       workingSet.history.add(sale, lot, event.setBidder(id).setAmount(amount));
     }
     return views.forStaff(sale, lot);
+  }
+
+  private OwnBid.Builder lowered(OwnBid.Builder bid, long amount) {
+    if (workingSet.shard.features().recordsCorrections()) {
+      bid.setLoweredFrom(Math.max(bid.getLoweredFrom(), bid.getAmount()));
+    }
+    return bid.setAmount(amount).clearCut();
   }
 
   private static Refusal.@Nullable Builder checkLowering(Sale sale, Lot lot, LowerMaximum lower) {

@@ -177,7 +177,11 @@ public final class Queries {
     for (String id : query.getSalesList()) {
       Sale sale = workingSet.findSale(id);
       if (sale != null && !isHidden(sale, query)) {
-        page.addSales(revised(sale).getSaleBuilder().setVoidLots(sale.state.getVoided()));
+        page.addSales(
+            revised(sale)
+                .getSaleBuilder()
+                .setVoidLots(sale.state.getVoided())
+                .setSecondOffers(sale.state.getSecondOffers()));
       }
     }
     return Result.newBuilder().setSales(page).build();
@@ -420,6 +424,7 @@ public final class Queries {
     return mine.setView(views.lot(sale, lot))
         .setStanding(standing)
         .setAmount(bid.getAmount())
+        .setLoweredFrom(bid.getLoweredFrom())
         .setKind(bid.getKind())
         .build();
   }

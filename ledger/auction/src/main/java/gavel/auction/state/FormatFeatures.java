@@ -458,6 +458,11 @@ public record FormatFeatures(
     return format >= 6;
   }
 
+  /** A bid keeps what staff lowered it from, and a sale counts its second offers. */
+  public boolean recordsCorrections() {
+    return format >= 6;
+  }
+
   /** A charge whose accounts system is not known waits until an admin names it. */
   public boolean asksWhereCharged() {
     return format >= 6;

@@ -113,7 +113,7 @@ public final class Maximums {
 
   private void withhold(Sale sale, MyBid.Builder bid) {
     if (bid.getKind() == BidKind.MAX && isOnOffer(sale, bid.getView().getLot())) {
-      bid.clearAmount();
+      bid.clearAmount().clearLoweredFrom();
       if (bid.getCut().getCode().equals(Code.OVER_LIMIT.word())) {
         bid.clearCut();
       } else if (bid.hasCut()) {
