@@ -81,3 +81,26 @@ The lot on show stood above the list, so choosing a lot scrolled to the foot of 
 - A screenshot showed a search for "790" opening at lot 116. One card had survived from the search before, and the browser had scrolled to keep it still. Each search now gets new cards.
 - The photographs' swiping and panning are the browser's own scrolling, with no gesture code. They were tried in Chromium's emulation of a phone, and on no real one.
 - The page has a second copy of the saleroom ladder, to stop a maximum before it is confirmed. Asking the ledger would have put a round trip before every maximum.
+
+## One rule for a tap
+
+A slow double tap on Cancel, 450 to 750 ms apart, bought a lot: the second half landed on Bid after the 400 ms guard, and only earlier taps on Bid itself counted as a first half. Bid and Confirm each had their own timers.
+Both now ask one `Offer`. A press takes it if it has stood still for 400 ms, and the page's last press, on anything, was not within a second and 48 px.
+
+| Other way | Why not |
+|---|---|
+| Raise the 400 ms to a second | Most taps on a hot lot would need confirming |
+| Count any press in the last second, wherever it fell | A quick, meant Confirm after "Set maximum" would be refused |
+
+The 48 px is a guess at a finger, and was tried on no real phone. The console's rule is in [its own entry](bound-at-the-first-key.md).
+
+## News without a record on the device
+
+A sign-out erases what the device knew, and must, since that includes maximums. Notices of lost lots and lowered maximums came from comparing with that record, so they never came afterwards.
+News is now worked out from the bidder's list, and the device keeps only what it has said. A lost lot needed nothing new: with no record it is news, as a win already was. The cost is that a new device tells of old losses.
+
+A lowered maximum needed one stored number, `lowered_from`, in format 6. Reading it from the lot's history would walk up to 25,000 moves for each row of a list that leaders read every 3 s. A maximum that was lowered before the upgrade is shown at its new amount, with no notice.
+No stream tells of a lowering, so a bidder who leads a lot that is not on show reads the list every 15 s. A lot has one leader, so that is at most one read for each lot in 15 s.
+
+On a short phone the notices covered the Bid button. They now move to the top while they would. Keeping them there for good would hide the search box and the way back.
+Stars that were pressed while signed out are offered and no longer adopted. Keeping them by tab would not do, since a sign-in link opens a new one.

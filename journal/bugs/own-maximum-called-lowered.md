@@ -14,3 +14,5 @@
 | Mark a lowered bid in the ledger | Exact, but it changes stored state, and the mark must be carried through every re-offer |
 
 **Tests.** `e2e/notices.js`: "a lower maximum of their own is not put down to staff".
+
+**Since.** Format 6 marks a lowered bid after all, and the page names the house only then. See [the bidder's screen](../bidders-screen.md#news-without-a-record-on-the-device).

@@ -10,7 +10,6 @@ import { advance, HANG_MS, linger } from "./timing.js";
 
 const PHONE = { width: 390, height: 844 };
 const LAPTOP = { width: 1280, height: 800 };
-const REACTION_MS = 400;
 const DOUBLE_TAP_MS = 1000;
 
 /** Axe yields between rules. Yielding only to microtasks, it scans a page that cannot change. */
@@ -116,20 +115,21 @@ async function barriers(page) {
  * Places a maximum from the bidder's page.
  * @param {Page} page
  * @param {string} amount
+ * @param {number} [millis] how long the bidder reads the confirmation
  */
-export async function bidUpTo(page, amount) {
+export async function bidUpTo(page, amount, millis) {
   await page.getByLabel("Your maximum").fill(amount);
   await press(page, "Set maximum");
-  await confirm(page);
+  await confirm(page, millis);
 }
 
 /**
- * Confirms a bid as a person would: after long enough to have read it.
+ * Confirms a bid as a person would: after long enough to have read it, and to be no double tap.
  * @param {Page} page
  */
-export async function confirm(page) {
+export async function confirm(page, millis = DOUBLE_TAP_MS) {
   await sees(page, "dialog", "Confirm");
-  await linger(page, REACTION_MS);
+  await linger(page, millis);
   await press(page, "Confirm");
 }
 

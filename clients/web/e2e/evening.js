@@ -182,6 +182,7 @@ async function sellFirstLot(world, { alice, bob, clerk, room }) {
   await cluster.start(owner.node);
 
   await sees(clerk, ".leader", "Alice Arden");
+  await advance(clerk, 400);
   await clerk.keyboard.type("f");
   await sees(room, ".status", "Fair warning");
   await sees(alice, ".clock", "Fair warning");

@@ -49,7 +49,7 @@ export const KEYS = {
     await type("500");
     await clerk.locator(".block h2").click();
     await type("600b");
-    await sees(clerk, "[role=alert]", "Two figures ran together");
+    await sees(clerk, "[role=alert]", "A figure missed its box");
     await look();
     await type("5w");
     await look();

@@ -72,7 +72,7 @@ export const NOTICES = {
   },
 
   async "a bidder is told that staff have lowered their maximum"(world) {
-    const sale = await liveSale(world, "lowered");
+    const sale = await liveSale(world, "lowered-on-show");
     await sale.rostrum(1, "open");
     const page = await sale.open("a");
     await bidUpTo(page, "400");
@@ -81,11 +81,7 @@ export const NOTICES = {
     await world.cluster.staff.write("POST", `${sale.api}/lots/1/maximum`, lower);
     await sale.bidUpTo("b", 1, 200);
     await sees(page, ".standing", "outbid");
-    await sees(
-      page,
-      ".answer",
-      /^Your maximum is now £150, down from £400. If you did not change it, the auction house did.$/,
-    );
+    await sees(page, ".answer", /^The auction house has lowered your maximum from £400 to £150.$/);
   },
 
   async "a lower maximum of their own is not put down to staff"(world) {
@@ -99,7 +95,8 @@ export const NOTICES = {
     await world.cluster.staff.write("PUT", `${sale.api}/bidders/a`, { limit: 100_000 });
     await sale.bidUpTo("a", 1, 300);
     await page.reload();
-    await sees(page, ".answer", /^Your maximum is now £300, down from £400. If you did not/);
+    await sees(page, ".standing", "with a maximum of £300");
+    assert.doesNotMatch(await page.innerText("body"), /lowered|limited/);
   },
 
   async "a watched lot that ends with another has its own reminder"({ cluster, browser }) {

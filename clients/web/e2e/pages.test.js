@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { after, afterEach } from "node:test";
 import { ABSENCES } from "./absences.js";
+import { BIDDER_NEWS } from "./bidder-news.js";
+import { BINDINGS } from "./bindings.js";
 import { bidUpTo, fits, press, sees, startBrowser, tap } from "./browser.js";
 import {
   followAnAdjustment,
@@ -219,6 +221,8 @@ test("an invoice says, on paper too, that lots have yet to close", () =>
 
 for (const group of [
   KEYS,
+  BINDINGS,
+  BIDDER_NEWS,
   UNSEEN,
   SLIPS,
   TRUTHS,

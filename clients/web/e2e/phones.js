@@ -65,7 +65,7 @@ export async function furnitureSale(world, id) {
  * Waits until a finger could reach all of something, without scrolling.
  * @param {Locator} part
  */
-function isInSight(part) {
+export function isInSight(part) {
   return until(() =>
     part.evaluate((it) => {
       const { top, bottom, left, width } = it.getBoundingClientRect();

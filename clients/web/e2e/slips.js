@@ -37,6 +37,35 @@ export const SLIPS = {
     await nothingSent();
   },
 
+  async "a slow double tap bids nothing with its second half, whatever the first fell on"(world) {
+    const { page, nothingSent } = await atTheButton(world, "slow-double");
+    const centre = async (/** @type {string} */ part) => {
+      const { x, y, width, height } = (await page.locator(part).boundingBox()) ?? assert.fail(part);
+      return { x: x + width / 2, y: y + height / 2 };
+    };
+    /** Taps the Bid button's place, where a button of the dialog is put first. @param {string} [part] */
+    const tapThere = async (part) => {
+      const { x, y } = await centre(".tap");
+      if (part) {
+        const from = await centre(part);
+        await page
+          .locator("dialog")
+          .evaluate((it, by) => (it.style.translate = by), `${x - from.x}px ${y - from.y}px`);
+      }
+      await page.mouse.click(x, y);
+      await drawn(page);
+      await advance(page, 750);
+    };
+    await tapThere();
+    await advance(page, 2000);
+    await tapThere("dialog button[type=button]");
+    await tapThere();
+    await nothingSent();
+    await tapThere("dialog .primary");
+    await nothingSent();
+    await sees(page, "dialog .fault", "confirm again");
+  },
+
   async "a double tap is one bid, however soon the first is answered"(world) {
     const { page, bidUpTo, state } = await atTheButton(world, "double-tap");
     await bidUpTo("b", 1, 500);
@@ -65,7 +94,8 @@ export const SLIPS = {
     await setPremium(3600);
     await sees(page, ".toasts", "premium or tax has changed");
     await sees(page, ".total", "£136.00");
-    await page.setViewportSize({ width: 360, height: 300 });
+    // The notice has no room above the button.
+    await page.setViewportSize({ width: 360, height: 140 });
     await page.locator(".tap").evaluate((tap) => tap.scrollIntoView({ block: "end" }));
     // The page's next frame, which notes where the button now is, writes this line again.
     await page.evaluate(() => document.querySelector(".clock")?.replaceChildren());

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { fits, press, sees } from "./browser.js";
 import { adjustToPaddle12, choose, desk, soldLot } from "./desk.js";
 import { liveSale } from "./live-sale.js";
+import { advance } from "./timing.js";
 
 /** @import { World } from "./pages.test.js" */
 
@@ -65,6 +66,7 @@ export const TRAILS = {
     await page.keyboard.press("Enter");
     await sees(page, "dialog .fault", "Lot 1 was passed.");
     await sees(clerk, ".block .badge", "Passed");
+    await advance(clerk, 400);
     await clerk.keyboard.type("f");
     await sees(clerk, "[role=alert]", "Refused. Lot 1 was passed.");
   },

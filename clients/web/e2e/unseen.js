@@ -117,17 +117,20 @@ export const UNSEEN = {
   },
 
   async "Z says that the lot changed, if an internet bid came straight after the clerk's"(world) {
-    const { clerk, type, bidUpTo, answered } = await atTheRostrum(world, "own-then-internet");
+    const { clerk, type, entry, bidUpTo, answered } = await atTheRostrum(
+      world,
+      "own-then-internet",
+    );
     await type("150\t13b");
     await sees(clerk, ".leader", "Paddle 13");
     await answered();
     await bidUpTo("bob", 1, 500);
     await sees(clerk, ".leader", "Paddle 12");
     await type("z");
-    await clerk.locator("dialog, [role=alert]:not(:empty)").first().waitFor();
-    assert.deepEqual(await clerk.locator("[role=alert]:not(:empty)").allInnerTexts(), [
-      "Not done. The lot changed just before. Look again.",
-    ]);
+    await chosen(clerk, "£150, floor, carol, paddle 13");
+    await type("\n");
+    await sees(clerk, "dialog .fault", "The lot has changed. Current bid £160");
+    assert.equal((await entry(1)).status, "open");
   },
 
   async "W does not withdraw a lot that was hammered again while it asked"(world) {
@@ -145,7 +148,11 @@ export const UNSEEN = {
       await until(async () => (await clerk.locator(".log li").count()) >= 2 + presses);
     }
     assert.equal((await entry(1)).status, "hammered");
-    await sees(clerk, "dialog .fault", "The hammer has fallen again meanwhile, to bob at £110");
+    await sees(
+      clerk,
+      "dialog .fault",
+      "The hammer has fallen again meanwhile, to paddle 12 (bob) at £110",
+    );
   },
 
   async "W follows the clerk's own bid that is shown but not yet answered"(world) {
@@ -292,7 +299,7 @@ export const UNSEEN = {
     }
     const { book } = await world.cluster.staff.get(`${api}/book`);
     assert.equal(book[0].maximum, 50_000);
-    await sees(clerk, "dialog .fault", "The lead has passed to bob");
+    await sees(clerk, "dialog .fault", "The lead has passed to paddle 12 (bob)");
   },
 
   async "a second Enter undoes no colleague's hammer"(world) {
@@ -312,17 +319,19 @@ export const UNSEEN = {
       await until(async () => (await clerk.locator(".log li").count()) > presses);
     }
     assert.equal((await entry(1)).status, "hammered");
-    await sees(clerk, "dialog .fault", "The hammer has fallen meanwhile, to alice at £100");
+    await sees(
+      clerk,
+      "dialog .fault",
+      "The hammer has fallen meanwhile, to paddle 11 (alice) at £100",
+    );
   },
 
   async "keys typed on into a dialog that has stayed open are reported"(world) {
     const { clerk, type, answered } = await atTheRostrum(world, "into-dialog");
     await type("\t11b");
     await sees(clerk, ".leader", "Paddle 11");
-    const list = await holdUp(clerk, "bids", "request");
     await answered();
-    await type("z\n320\t11b");
-    await list.release();
+    await type("x\n320\t11b");
     await sees(clerk, "dialog [role=alert]", "Your last keys were not used");
     await sees(clerk, ".log li:first-child", "Floor bid. Not done");
     assert.equal(await clerk.getByLabel("Reason").inputValue(), "Correction");

@@ -99,7 +99,7 @@ export async function realPage(page, tap, link) {
       await advance(page, millis);
       await tick();
     },
-    bid: (pounds) => bidUpTo(page, `${pounds}`),
+    bid: (pounds) => bidUpTo(page, `${pounds}`, BID_MS),
     leave: () => page.close(),
   };
 }

@@ -18,7 +18,10 @@ export const WATCH_LISTS = {
     const page = await sale.open(null);
     await press(page, "Watch lot 12");
     await sale.open("a", page);
+    await press(page, "Watch list");
+    await press(page, "Add to my list");
     await isSaved("12");
+    await press(page, "Open");
     const request = await holdUp(page, "watchlist/30", "request");
     await press(page, "Watch lot 30");
     await request.reached();

@@ -39,8 +39,8 @@ export function lotCard(room, lot) {
     const mine = stream.board.standing(lot) ?? "";
     setText(price, headline(state, money, entry).figure);
     setText(clock, text);
-    setText(standing, mine === "lost" || mine === "unknown" ? "" : mine);
-    clock.dataset.tone = tone;
+    setText(standing, mine === "unknown" ? "" : mine === "lost" ? "not won" : mine);
+    clock.dataset.tone = mine === "lost" ? "plain" : tone;
     standing.dataset.tone = mine;
     watch.draw(lot);
     link.ariaCurrent = `${lot === shown}`;

@@ -1,6 +1,7 @@
-import { ask, fill, h, REACTION_MS } from "../common/dom.js";
+import { ask, fill, h } from "../common/dom.js";
 import { LARGE_JUMP } from "../common/money.js";
 import { count, lotNumber, whole } from "../common/words.js";
+import { Offer } from "./offer.js";
 
 /** @import { Bid, LotEntry, LotState } from "../client/types.js" */
 /** @import { Room } from "./main.js" */
@@ -10,8 +11,7 @@ const heading = (entry) => `Lot ${lotNumber(entry)}: ${entry.title}`;
 
 /**
  * Shows what a bid could come to, and places it if the bidder agrees. If that or the lot's entry
- * changes meanwhile, they are shown the change and must agree again. A press that comes too soon for
- * them to have read it is no agreement.
+ * changes meanwhile, they are shown the change and must agree again.
  * @param {Room} room
  * @param {LotEntry} entry
  * @param {LotState} state
@@ -24,7 +24,7 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
   const isMax = kind === "max";
   const sum = h("dl", { class: "sum" });
   /** @param {LotEntry} entry */
-  const offer = ({ tax_code, title, description, condition, quantity }) => {
+  const drawSum = ({ tax_code, title, description, condition, quantity }) => {
     const owed = money.owed(whole(amount, { quantity }), tax_code);
     const yours = isMax ? "Your maximum" : "Your bid";
     /** @type {[string, number][]} */
@@ -46,15 +46,12 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
     );
     return { total: owed.total, words: JSON.stringify([title, description, condition, quantity]) };
   };
-  let shown = offer(entry);
-  let shownAt = performance.now();
-  /** Assistive devices click with no press. @type {number | undefined} */
-  let pressedAt;
+  let shown = drawSum(entry);
+  const offer = new Offer();
+  offer.show(`${shown.total} ${shown.words}`);
   /** @param {HTMLDialogElement} dialog */
   const confirm = async (dialog) => {
-    const hasty = (pressedAt ?? performance.now()) - shownAt < REACTION_MS;
-    pressedAt = undefined;
-    if (hasty) throw new Error("No bid was sent yet. Check the amount, and confirm again");
+    if (!offer.isTaken) throw new Error("No bid was sent yet. Check the amount, and confirm again");
     // It may be outdated again while it is read.
     while (dialog.open && !catalogue.isCurrent(offering())) await catalogue.load([offering()]);
     if (!dialog.open) return;
@@ -65,10 +62,10 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
       );
     const seen = shown;
     const current = catalogue.entry(offering()) ?? entry;
-    shown = offer(current);
+    shown = drawSum(current);
     dialog.ariaLabel = heading(current);
     dialog.querySelector("h2")?.replaceChildren(heading(current));
-    shownAt = performance.now();
+    offer.show(`${shown.total} ${shown.words}`);
     if (shown.words !== seen.words)
       throw new Error(
         "The lot's entry has just been corrected. Cancel to read it, or confirm again",
@@ -79,7 +76,7 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
   };
   const times = Math.floor(amount / state.ask);
   const warning = `Yes, I mean ${money.short(amount)}, which is ${times} times the next bid of ${money.short(state.ask)}.`;
-  const dialog = ask(
+  ask(
     heading(entry),
     [
       sum,
@@ -101,8 +98,4 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
     confirm,
     { cancellable: true },
   );
-  for (const press of ["pointerdown", "keydown"])
-    dialog.addEventListener(press, () => (pressedAt = performance.now()));
-  // A system may count two clicks as a double one although they are further apart.
-  dialog.addEventListener("click", ({ detail }) => detail > 1 && (pressedAt = shownAt));
 }

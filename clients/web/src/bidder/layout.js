@@ -13,17 +13,6 @@ export function chosenLot() {
   return new URLSearchParams(location.hash.slice(1)).get("lot");
 }
 
-/**
- * Holds notices at the foot of the screen. The page grows by as much, so that its end can be reached.
- * @param {HTMLElement[]} notices
- */
-export function tray(...notices) {
-  const element = h("aside", { class: "tray", "aria-label": "Notices" }, notices);
-  const makeRoom = () => document.body.style.setProperty("--tray", `${element.offsetHeight}px`);
-  new ResizeObserver(makeRoom).observe(element);
-  return element;
-}
-
 /** On a narrow screen a chosen lot takes the list's place, and Back returns to where that was left. */
 export class Layout {
   /** A card, and how far down the screen it was. @type {{card?: Element, top: number, y: number}} */

@@ -46,6 +46,7 @@ export class LotList {
   #tabs = Object.entries(TABS).map(([tab, label]) =>
     h("button", { value: tab, onclick: () => this.#ask(tab) }, label),
   );
+  #offered = h("div", { hidden: true });
   #items = h("ul", {});
   #empty = h("p", { class: "quiet", role: "status" });
   #invoice = h("div", {});
@@ -61,11 +62,16 @@ export class LotList {
     const { box, hint } = this.#search;
     hint.onclick = () => this.#ask(this.#tab === "open" ? "closed" : "open");
     fill(this.bar, box, h("div", { class: "tabs" }, this.#tabs));
-    fill(this.element, hint, this.#items, this.#empty, this.#more, this.#invoice);
+    fill(this.element, hint, this.#offered, this.#items, this.#empty, this.#more, this.#invoice);
     const touch = () => (this.#lingeringSince = undefined);
     for (const type of ["pointerdown", "pointermove", "keydown"])
       this.element.addEventListener(type, touch);
     addEventListener("scroll", touch);
+  }
+
+  /** @param {HTMLElement | null} offer to show above the watch list */
+  offerInWatched(offer) {
+    fill(this.#offered, offer);
   }
 
   load() {
@@ -120,6 +126,7 @@ export class LotList {
    * @param {number} most
    */
   #ask(tab, most = SCREENFUL) {
+    this.#offered.hidden = tab !== "watched";
     if (SEARCHED.includes(tab)) this.#room.catalogue.forgetOrder();
     else {
       this.#room.mine.refresh();

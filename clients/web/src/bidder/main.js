@@ -8,14 +8,17 @@ import { Money } from "../common/money.js";
 import { boot, keepDrawn, masthead, saleId, saleOfPage } from "../common/page.js";
 import { Account } from "./account.js";
 import { Aftermath } from "./aftermath.js";
-import { chosenLot, Layout, tray } from "./layout.js";
+import { chosenLot, Layout } from "./layout.js";
+import { leftStars } from "./left-stars.js";
 import { LotList } from "./list.js";
 import { Memory } from "./memory.js";
 import { MyBids } from "./my-bids.js";
 import { News } from "./news.js";
+import { watchPresses } from "./offer.js";
 import { Panel } from "./panel.js";
 import { reminders } from "./reminders.js";
 import { signInBidder } from "./sign-in.js";
+import { Tray } from "./tray.js";
 import { waitingBids } from "./waiting.js";
 import { WatchList } from "./watch-list.js";
 
@@ -40,8 +43,8 @@ import { WatchList } from "./watch-list.js";
  */
 function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account, news, list }) {
   const { board } = stream;
-  mine.onread = (bids, askedAt) => {
-    news.listed(bids, askedAt);
+  mine.onread = (bids) => {
+    news.listed(bids);
     account.refresh();
   };
   http.onsignedout = stream.onsignedout = () => account.expire();
@@ -114,6 +117,7 @@ boot(async (http, demo) => {
   watchList.onrefused = (lot, error) => news.notWatched(lot, error);
   const panel = new Panel(room, account, news);
   const list = new LotList(room);
+  const tray = new Tray(news.toasts.more, news.toasts.element, waiting);
   const aftermath = new Aftermath();
   const top = masthead(sale.title, account.summary);
   connect(room, { account, news, list });
@@ -148,20 +152,17 @@ boot(async (http, demo) => {
     panel.draw(lot);
     list.draw(lot);
     news.toasts.draw((topic, about) => panel.shows(topic, about));
+    tray.keepClear(panel.tapBox, banner.offsetHeight);
   };
 
   if (me) outbox.resume();
   await list.load();
   if (visitor.hasLeft()) return;
-  if (me) watchList.adopt(new Memory(visitor.storage, sale.sale, ""));
+  if (me) list.offerInWatched(leftStars(watchList, new Memory(visitor.storage, sale.sale, "")));
   watchList.send();
-  fill(
-    document.body,
-    keepDrawn(stream, draw),
-    top,
-    new Layout(panel, list, draw).element,
-    tray(news.toasts.more, news.toasts.element, waiting),
-  );
+  watchPresses();
+  const banner = keepDrawn(stream, draw);
+  fill(document.body, banner, top, new Layout(panel, list, draw).element, tray.element);
   document.addEventListener("visibilitychange", draw);
   draw();
 });

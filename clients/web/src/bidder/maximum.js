@@ -9,8 +9,13 @@ import { rungsAround } from "./ladder.js";
  * @param {{ask: number, opening: number}} lot
  * @param {number} amount
  * @param {boolean} mayLead a leader can raise their maximum to less than an ask that a clerk set
+ * @param {number} own what the bidder leads with, if they do
  */
-export function checkMaximum({ sale, money }, { ask, opening }, amount, mayLead) {
+export function checkMaximum({ sale, money }, { ask, opening }, amount, mayLead, own = 0) {
+  if (own && amount <= own)
+    throw new Error(
+      `You already lead with ${money.short(own)}, which only the auction house can lower`,
+    );
   if (amount < (mayLead ? 1 : ask))
     throw new Error(`The least that can be bid is ${money.short(ask)}`);
   if (sale.increments !== "saleroom") return;

@@ -7,6 +7,7 @@ import { coalesced } from "../common/page.js";
 /** @import { WatchList } from "./watch-list.js" */
 
 const LEAD_POLL_MS = 3000;
+const OTHER_LEAD_POLL_MS = 15_000;
 const LIST_POLL_MS = 30_000;
 
 /** Reads the bidder's own bids and watch list, from whichever device they were made. */
@@ -14,7 +15,7 @@ export class MyBids {
   /** Whether they have been read. Until then, the board's having none means nothing. */
   known = false;
   refresh = coalesced(() => this.read());
-  /** @type {(bids: MyBid[], askedAt: number) => void} */
+  /** @type {(bids: MyBid[]) => void} */
   onread = () => {};
 
   /** The version of each lot for whose standing they were last read. @type {Map<string, unknown>} */
@@ -49,12 +50,14 @@ export class MyBids {
   }
 
   /**
-   * Reads them now and then while the bidder leads this lot: a maximum that is raised on another
-   * device changes nothing that the stream tells.
-   * @param {string} lot
+   * Reads them now and then while the bidder leads a lot: a maximum that is raised on another
+   * device, or lowered by staff, changes nothing that the stream tells.
+   * @param {string} shown the lot on show
    */
-  followLead(lot) {
-    if (this.#board.standing(lot) === "leading") this.#refreshAfter(LEAD_POLL_MS);
+  followLead(shown) {
+    const leads = (/** @type {string} */ lot) => this.#board.standing(lot) === "leading";
+    if (leads(shown)) this.#refreshAfter(LEAD_POLL_MS);
+    else if (this.#board.bidOn.some(leads)) this.#refreshAfter(OTHER_LEAD_POLL_MS);
   }
 
   /** Likewise while they are listed: a bid from another device may never lead a watched lot. */
@@ -72,7 +75,6 @@ export class MyBids {
   async read() {
     if (!this.#http.token) return;
     this.#readAt = performance.now();
-    const askedAt = Date.now();
     const { sold } = this.#board;
     const since = this.#watchList.answered.length;
     const bids = await this.#http.all(this.#target, "bids", ({ watching = [] }) =>
@@ -80,6 +82,6 @@ export class MyBids {
     );
     this.#board.takeMyBids(bids, sold);
     this.known = true;
-    this.onread(bids, askedAt);
+    this.onread(bids);
   }
 }

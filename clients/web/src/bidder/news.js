@@ -1,5 +1,5 @@
 import { explain } from "../common/dom.js";
-import { headline, instant, outcome } from "../common/words.js";
+import { headline, instant, outcome, whole } from "../common/words.js";
 import { Standings } from "./standings.js";
 import { Toasts } from "./toasts.js";
 
@@ -20,11 +20,20 @@ const DROPPED = {
   already_leading: "You already lead with a higher one.",
 };
 
+/** Why a maximum was cut. @type {Record<string, string>} */
+const CUT = {
+  not_approved: "you are no longer approved to bid",
+  over_limit: "it would take you over your spending limit",
+  own_lot: "a seller may not bid on their own lot",
+};
+
 /** Puts what happens to the bidder's bids into words. What they have not read outlasts the visit. */
 export class News {
   /** The last answer to a bid on each lot. @type {Map<string, {text: string, tone: string}>} */
   answers = new Map();
 
+  /** The changes by staff that have been announced, by kind and lot. */
+  #announced;
   #standings;
   #memory;
   #room;
@@ -40,6 +49,7 @@ export class News {
       topic === "standing" ? this.#standings.markRead(lot) : memory.forget(topic, lot),
     );
     this.#standings = new Standings(room.stream.board, memory);
+    this.#announced = memory.recall("change");
     for (const [lot, text] of memory.recall("answer")) this.answer(lot, text, "bad");
     if (memory.recall("terms").size) this.chargesChanged();
   }
@@ -56,38 +66,59 @@ export class News {
    */
   saved(receipt) {
     const { lot } = receipt;
-    this.#noteAmount(lot, receipt.amount);
     this.answer(lot, `Your ${this.label(receipt)} is saved. Receipt ${receipt.receipt}.`, "plain");
   }
 
   /**
-   * Tells of each maximum that is now less than this device knew it to be. A list does not say
-   * who set it, and after a cut the bidder may have done so on another device.
+   * Tells of each maximum that staff have lowered or cut, and that the bidder has not replaced.
    * @param {MyBid[]} bids
-   * @param {number} askedAt by the device's clock. A list says nothing of a later receipt
    */
-  listed(bids, askedAt) {
-    const known = this.#memory.recall("amount");
-    for (const { lot: state, amount, kind } of bids) {
-      const [before, notedAt] = JSON.parse(known.get(state.lot) ?? "[0, 0]");
-      if (kind !== "max" || amount === before || notedAt > askedAt) continue;
-      this.#noteAmount(state.lot, amount);
-      if (amount > before) continue;
-      const [from, to] = [before, amount].map((each) => this.#room.money.each(each, state));
-      this.answer(
-        state.lot,
-        `Your maximum is now ${to}, down from ${from}. If you did not change it, the auction house did.`,
-        "bad",
-      );
+  listed(bids) {
+    const { money, stream } = this.#room;
+    for (const { lot: state, amount, lowered_from, cut_to, cut_code = "", standing } of bids) {
+      const lot = stream.board.latest(state.lot);
+      if (standing === "won" || stream.board.highest(lot) !== amount) continue;
+      const each = (/** @type {number} */ figure) => money.each(figure, state);
+      if (lowered_from) {
+        const figures = `from ${each(lowered_from)} to ${each(amount)}`;
+        this.#announce("lowered", lot, `The auction house has lowered your maximum ${figures}.`);
+      }
+      if (cut_to && cut_to === stream.board.cutTo(lot)) {
+        const figures = `of ${each(amount)} was cut to ${each(cut_to)}`;
+        this.#announce("cut", lot, `Your maximum ${figures}, because ${CUT[cut_code]}.`);
+      }
+    }
+  }
+
+  /** Tells of each lot that the bidder has won at a price which staff have since changed. */
+  #watchPrices() {
+    const { money, stream, catalogue } = this.#room;
+    for (const lot of stream.board.sold) {
+      const state = /** @type {LotState} */ (stream.board.state(lot));
+      if (state.status !== "sold" || stream.board.standing(lot) !== "won") continue;
+      const price = catalogue.entry(lot)?.adjusted_hammer;
+      const wasTold = this.#announced.has(`price ${stream.board.number(lot)}`);
+      if (price && (wasTold || price !== whole(state.price ?? 0, state)))
+        this.#announce(
+          "price",
+          lot,
+          `The auction house has changed its price to ${money.short(price)}.`,
+        );
     }
   }
 
   /**
+   * Says it once on this device. The server keeps the fact, so any other device says it too.
+   * @param {string} kind
    * @param {string} lot
-   * @param {number} amount
+   * @param {string} text
    */
-  #noteAmount(lot, amount) {
-    this.#memory.keep("amount", lot, JSON.stringify([amount, Date.now()]));
+  #announce(kind, lot, text) {
+    const name = `${kind} ${this.#room.stream.board.number(lot)}`;
+    if (this.#announced.get(name) === text) return;
+    this.#announced.set(name, text);
+    this.#memory.keep("change", name, text);
+    this.answer(lot, text, "bad");
   }
 
   /**
@@ -130,12 +161,17 @@ export class News {
   watchStandings() {
     const { board } = this.#room.stream;
     const changes = this.#standings.changes();
+    this.#watchPrices();
     for (const { lot, standing, isNews } of changes) {
-      const cause = standing === "leading" ? "It is offered again, with your bid. " : "";
+      const earlier = board.state(board.state(lot)?.reoffer_of ?? "");
+      const isSecondOffer =
+        standing === "outbid" && earlier?.bids_carried && earlier.status !== "void";
+      const cause =
+        standing === "leading" || isSecondOffer ? "It is offered again, with your bid. " : "";
       const words = () => cause + this.standing(/** @type {LotState} */ (board.state(lot)));
       if (isNews) this.toasts.add("standing", lot, words, standing);
       else if (standing === "leading" || standing === "carried")
-        this.toasts.remove("standing", lot);
+        this.toasts.withdraw("standing", lot);
     }
     return changes.some(({ endsLead }) => endsLead);
   }
@@ -150,8 +186,8 @@ export class News {
     const highest = stream.board.highest(lot) ?? 0;
     const cut = stream.board.cutTo(lot);
     let spare = highest > (price ?? 0) ? `, with a maximum of ${money.each(highest, state)}` : "";
-    if (cut)
-      spare = `, but the auction house has limited your maximum to ${money.each(cut, state)}`;
+    const limited = `limited your maximum to ${money.each(cut ?? 0, state)}`;
+    if (cut) spare = `, but the auction house has ${limited}`;
     /** @type {Record<string, string>} */
     const unsold = {
       passed: reserve_met
@@ -159,19 +195,25 @@ export class News {
         : "This lot was passed: its reserve was not met.",
       withdrawn: "This lot was withdrawn.",
       cancelled: "The sale of this lot was cancelled, and nothing is owed for it.",
-      void: "Bidding on this lot was cancelled, and it is offered again.",
+      void: "Bidding on this lot was cancelled.",
     };
     switch (stream.board.standing(lot)) {
       case "leading":
         return `You are leading${spare}.`;
       case "outbid":
-        return "You have been outbid.";
+        if (cut) return `You have been outbid. The auction house had ${limited}.`;
+        return highest === price
+          ? "You have been outbid. Another bid of the same amount came first."
+          : "You have been outbid.";
       case "reopened":
         return "The auctioneer has reopened this lot, and you are not leading.";
       case "won":
         return `You won this lot for ${headline(state, money, catalogue.entry(lot)).figure}.`;
-      case "lost":
-        return unsold[outcome(state, catalogue.entry(lot))] ?? "This lot went to another bidder.";
+      case "lost": {
+        const fate =
+          unsold[outcome(state, catalogue.entry(lot))] ?? "This lot went to another bidder.";
+        return state.reoffered_as ? `${fate} It is offered again, with no bid of yours.` : fate;
+      }
       case "dropped": {
         const bid = /** @type {DroppedBid} */ (stream.board.dropped(lot));
         return `Your ${this.label(bid)} no longer stands. ${DROPPED[bid.code]}`;

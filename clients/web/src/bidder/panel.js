@@ -1,8 +1,9 @@
 import { isClosed } from "../client/board.js";
-import { explain, fill, h, REACTION_MS, setText } from "../common/dom.js";
+import { explain, fill, h, setText } from "../common/dom.js";
 import { count, estimate, headline, lotNumber, progress, when, whole } from "../common/words.js";
 import { confirmBid } from "./confirm.js";
 import { checkMaximum, MaximumForm } from "./maximum.js";
+import { Offer } from "./offer.js";
 import { cover, thumbnails } from "./photographs.js";
 import { star } from "./star.js";
 import { waitingWords } from "./waiting.js";
@@ -12,9 +13,6 @@ import { waitingWords } from "./waiting.js";
 /** @import { Room } from "./main.js" */
 /** @import { News } from "./news.js" */
 /** @import { Topic } from "./toasts.js" */
-
-/** Two taps this close together may be one double tap, however soon the first is answered. */
-const DOUBLE_TAP_MS = 1000;
 
 /** The lot on show, and the controls to bid on it. */
 export class Panel {
@@ -38,9 +36,8 @@ export class Panel {
   #spoken = h("p", { class: "unseen", "aria-live": "polite", "aria-atomic": "true" });
   #tap = h("button", {
     class: "primary tap",
-    onpointerdown: () => this.#press(),
-    onkeydown: ({ key, repeat }) => ["Enter", " "].includes(key) && !repeat && this.#press(),
-    onclick: ({ detail }) => this.#bidAsk(detail),
+    onpointerdown: () => this.#noteOffer(),
+    onclick: () => this.#bidAsk(),
   });
   #total = h("p", { class: "quiet total" });
   #opening = h("p", { class: "note opening", role: "status" });
@@ -53,11 +50,7 @@ export class Panel {
    * @type {{entry: LotEntry, state: LotState, total: number, edition?: number} | null}
    */
   #shown = null;
-  /** What the button offers, where it is and what lies over it, and since when. */
-  #offer = { what: "", since: 0 };
-  /** What was on offer when the button went down. @type {{offer: object, at: number} | null} */
-  #pressed = null;
-  #tappedAt = -Infinity;
+  #offer = new Offer();
   #room;
   #account;
   #news;
@@ -98,12 +91,18 @@ export class Panel {
       this.#details,
       this.#spoken,
     );
-    // A dialog that leaves the page uncovers the button, and gives it back the focus.
-    new MutationObserver(() => this.#offerAnew()).observe(document.body, { childList: true });
+    // A dialog may come and go between two drawings.
+    new MutationObserver(() => this.#noteOffer()).observe(document.body, { childList: true });
+  }
+
+  /** Where the Bid button is on the screen. */
+  get tapBox() {
+    return this.#tap.getBoundingClientRect();
   }
 
   reveal() {
-    this.#offerAnew();
+    this.#offer = new Offer();
+    this.#noteOffer();
     this.element.scrollTop = 0;
     this.#title.focus({ preventScroll: true });
   }
@@ -166,23 +165,19 @@ export class Panel {
     this.#drawLink(state);
     this.#drawNext(state);
     this.#star.draw(state.lot);
-    if (!before) this.#offerAnew();
     this.#noteOffer();
   }
 
-  #offerAnew(what = this.#offer.what) {
-    this.#offer = { what, since: performance.now() };
-  }
-
+  /** The offer is the lot and its total, the button's place, and whatever lies over it. */
   #noteOffer() {
-    const { top, bottom } = this.#tap.getBoundingClientRect();
+    const { top, bottom } = this.tapBox;
     const covers = [...document.querySelectorAll(".tray :is(.note, .more)")]
       .map((note) => note.getBoundingClientRect())
       .filter((note) => note.top < bottom && top < note.bottom)
       .map((note) => note.top);
     const { entry, total } = this.#shown ?? {};
-    const what = JSON.stringify([entry?.lot, entry?.title, total, this.#tap.offsetTop, covers]);
-    if (what !== this.#offer.what) this.#offerAnew(what);
+    const isModal = Boolean(document.querySelector("dialog"));
+    this.#offer.show([entry?.lot, entry?.title, total, this.#tap.offsetTop, covers, isModal]);
   }
 
   /**
@@ -191,6 +186,7 @@ export class Panel {
    */
   #drawAbsent(lot) {
     this.#shown = null;
+    this.#noteOffer();
     this.element.classList.add("absent");
     const missing = lot !== undefined && this.#room.catalogue.isMissing(lot);
     setText(
@@ -284,28 +280,14 @@ export class Panel {
     setText(this.#next, `Next of your lots: lot ${this.#room.stream.board.number(next)}`);
   }
 
-  #press() {
+  #bidAsk() {
+    if (!this.#shown || this.#tap.ariaDisabled === "true") return;
     this.#noteOffer();
-    this.#pressed = { offer: this.#offer, at: performance.now() };
-  }
-
-  /**
-   * Assistive devices click with no press.
-   * @param {number} clicks how many in a row, as the system counts them
-   */
-  #bidAsk(clicks) {
-    if (!this.#pressed) this.#press();
-    const pressed = this.#pressed;
-    this.#pressed = null;
-    if (!pressed || !this.#shown || this.#tap.ariaDisabled === "true") return;
     const { state, total, edition } = this.#shown;
     const { sale, lot, ask } = state;
-    const hasty = pressed.offer !== this.#offer || pressed.at - this.#offer.since < REACTION_MS;
     const outdated = edition === undefined || !this.#room.catalogue.isCurrent(lot);
-    const double = clicks > 1 || pressed.at - this.#tappedAt < DOUBLE_TAP_MS;
     // A tap must not cost many times the figure on the button.
-    if (hasty || double || outdated || state.quantity) return this.#confirm(ask, "exact");
-    this.#tappedAt = pressed.at;
+    if (!this.#offer.isTaken || outdated || state.quantity) return this.#confirm(ask, "exact");
     try {
       this.#place({ sale, lot, amount: ask, kind: "exact", total, edition });
     } catch (error) {
@@ -320,10 +302,11 @@ export class Panel {
   #confirm(amount, kind) {
     if (!this.#shown) return;
     const { entry, state } = this.#shown;
-    const mayLead = ["leading", "unknown"].includes(
-      `${this.#room.stream.board.standing(state.lot)}`,
-    );
-    if (kind === "max") checkMaximum(this.#room, { ...entry, ...state }, amount, mayLead);
+    const { board } = this.#room.stream;
+    const standing = board.standing(state.lot);
+    const mayLead = standing === "leading" || standing === "unknown";
+    const own = standing === "leading" ? (board.cutTo(state.lot) ?? board.highest(state.lot)) : 0;
+    if (kind === "max") checkMaximum(this.#room, { ...entry, ...state }, amount, mayLead, own);
     const bid = { sale: state.sale, lot: state.lot, amount, kind };
     confirmBid(this.#room, entry, state, bid, (shown) => this.#place({ ...bid, ...shown }));
   }

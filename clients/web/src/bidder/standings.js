@@ -49,12 +49,15 @@ export class Standings {
       this.markRead(lot);
       return [{ lot, standing, isNews: false, endsLead: true }];
     }
-    // Being outbid on a further bid is news again.
-    const now = standing === "outbid" ? `outbid ${this.#board.highest(lot)}` : standing;
+    // Being outbid on a further bid is news again, and so is a second chance at a lost lot.
+    const isOfferedAgain = standing === "lost" && Boolean(this.#board.state(lot)?.reoffered_as);
+    const detail = standing === "outbid" ? this.#board.highest(lot) : isOfferedAgain && "again";
+    const now = detail === false ? standing : `${standing} ${detail}`;
     if (now === before) return [];
     this.#told.set(lot, now);
     const endsLead = before === "leading";
-    const isNews = standing === "lost" ? endsLead || before === "won" : standing !== "leading";
+    const wasBehind = /^(outbid|reopened)/.test(before ?? "");
+    const isNews = standing === "lost" ? isOfferedAgain || !wasBehind : standing !== "leading";
     // Any other loss is left unmarked, since the outbid before it may be unread.
     if (standing === "leading") this.markRead(lot);
     return [{ lot, standing, isNews, endsLead }];

@@ -52,8 +52,7 @@ export class Toasts {
    */
   add(topic, lot, words, tone) {
     const onclick = () => this.remove(topic, lot);
-    this.#toasts.get(topic + lot)?.element.remove();
-    this.#toasts.delete(topic + lot);
+    this.withdraw(topic, lot);
     const lines = [h("span"), h("small")];
     const element = h(
       "p",
@@ -80,8 +79,17 @@ export class Toasts {
    * @param {string} lot
    */
   remove(topic, lot) {
+    if (this.withdraw(topic, lot)) this.#onseen(topic, lot);
+  }
+
+  /**
+   * Takes news away without its having been seen to, and returns whether there was any.
+   * @param {Topic} topic
+   * @param {string} lot
+   */
+  withdraw(topic, lot) {
     this.#toasts.get(topic + lot)?.element.remove();
-    if (this.#toasts.delete(topic + lot)) this.#onseen(topic, lot);
+    return this.#toasts.delete(topic + lot);
   }
 
   /**

@@ -91,14 +91,20 @@ export class WatchList {
   }
 
   /**
-   * Takes over what was watched on this device before the sign-in.
+   * What was starred on this device before the sign-in.
    * @param {Memory} anonymous
    */
-  adopt(anonymous) {
-    for (const [number, change] of unsentIn(anonymous)) {
-      if (change.watching) this.#queue(number, change);
-      anonymous.forget(UNSENT, number);
-    }
+  leftIn(anonymous) {
+    return unsentIn(anonymous).flatMap(([number, { watching }]) => (watching ? number : []));
+  }
+
+  /**
+   * @param {Memory} anonymous
+   * @param {boolean} keep whether its stars go on this list
+   */
+  clearLeft(anonymous, keep) {
+    if (keep) for (const number of this.leftIn(anonymous)) this.set(number, true);
+    for (const [number] of unsentIn(anonymous)) anonymous.forget(UNSENT, number);
   }
 
   /**

@@ -1,35 +1,45 @@
 import { field, h } from "../common/dom.js";
 
 /** @import { Money } from "../common/money.js" */
+/** @import { Glances, View } from "./glances.js" */
 
 /** @typedef {{amount?: number, paddle?: number}} Figures */
 
-/** The two boxes. What is typed in them is used by the next command, or has it refused. */
+/**
+ * The command that is being typed: its two boxes, and the screen as it was at its first key. What
+ * is typed in them is used by that command, or has it refused.
+ */
 export class Boxes {
   #amount = h("input", { inputmode: "decimal", autocomplete: "off", placeholder: "The ask" });
   #paddle = h("input", { inputmode: "numeric", autocomplete: "off", placeholder: "None" });
+  /** @type {{view: View | undefined} | undefined} */
+  #begun;
+  /** How many Tabs have come since the last figure. */
+  #tabs = 0;
   /** Why the figures may not be what the clerk meant. */
   #doubt = "";
   #money;
+  #glances;
 
   /**
    * @param {Money} money
    * @param {string} currency
+   * @param {Glances} glances
    */
-  constructor(money, currency) {
+  constructor(money, currency, glances) {
     this.#money = money;
+    this.#glances = glances;
     this.element = h(
       "div",
-      { class: "boxes", oninput: () => this.isEmpty && (this.#doubt = "") },
+      {
+        class: "boxes",
+        // A paste or a tablet's keyboard names no key.
+        onbeforeinput: () => this.begin(),
+        oninput: () => this.isEmpty && (this.#doubt = ""),
+      },
       field(`Amount, in ${currency}`, this.#amount),
       field("Paddle", this.#paddle),
     );
-    this.#paddle.onkeydown = (event) => {
-      if (event.key !== "Tab" || this.isEmpty) return;
-      event.preventDefault();
-      this.#amount.focus();
-      this.#amount.select();
-    };
   }
 
   get isEmpty() {
@@ -40,8 +50,16 @@ export class Boxes {
     return this.element.contains(document.activeElement);
   }
 
+  /** Call at each key of a command. The first binds it to the screen, and this returns that view. */
+  begin() {
+    this.#begun ??= { view: this.#glances.view };
+    return this.#begun.view;
+  }
+
   clear() {
     this.#amount.value = this.#paddle.value = this.#doubt = "";
+    this.#begun = undefined;
+    this.#tabs = 0;
     this.#amount.focus();
   }
 
@@ -53,11 +71,30 @@ export class Boxes {
     this.#doubt ||= why;
   }
 
-  /** Call before a figure is typed. Unless the focus is in a box, it goes to Amount. */
-  catchFigure() {
-    if (this.hasFocus) return;
-    if (this.#amount.value) this.doubt("Two figures ran together");
+  /**
+   * From a paddle it goes back to Amount, and from an empty Paddle on to the buttons.
+   * @param {KeyboardEvent} event
+   */
+  catchTab(event) {
+    this.#catchKey();
+    this.#tabs++;
+    if (document.activeElement !== this.#paddle || !this.#paddle.value) return;
+    event.preventDefault();
     this.#amount.focus();
+    this.#amount.select();
+  }
+
+  /** Call before a figure is typed. */
+  catchFigure() {
+    this.#catchKey();
+    if (!this.hasFocus || this.#tabs > 1) this.doubt("A figure missed its box");
+    this.#tabs = 0;
+  }
+
+  /** A command starts in Amount, unless the clerk has chosen Paddle. */
+  #catchKey() {
+    if (!this.#begun && !this.hasFocus) this.#amount.focus();
+    this.begin();
   }
 
   /**
@@ -65,6 +102,7 @@ export class Boxes {
    * @param {string} figure
    */
   append(figure) {
+    this.begin();
     this.#amount.value += figure;
   }
 

@@ -1,55 +1,44 @@
-import { isPassing, path, Problem } from "../client/http.js";
+import { path } from "../client/http.js";
 import { readByNumber, sayHowItClosed } from "../common/closed-lots.js";
 import { ask, explain, field, h } from "../common/dom.js";
 import { LARGE_JUMP } from "../common/money.js";
 import { lotNumber } from "../common/words.js";
-import { Dropped, Turns } from "./turns.js";
+import { outcomeOf } from "./log.js";
+import { CHANGED, Dropped, Turns } from "./turns.js";
 
 /** @import { Board } from "../client/board.js" */
 /** @import { Http } from "../client/http.js" */
 /** @import { LotEntry, LotState } from "../client/types.js" */
 /** @import { Turn } from "../common/lot-actions.js" */
 /** @import { Money } from "../common/money.js" */
+/** @import { Known, View } from "./glances.js" */
+/** @import { Log } from "./log.js" */
 /** @import { Pauses } from "./pauses.js" */
-/** @import { Known } from "./turns.js" */
 
 /** @typedef {{action: string, amount?: number, paddle?: number, source?: string, override?: boolean}} Command */
 
-const LOG_LINES = 8;
-export const CHANGED = "The lot changed just before. Look again.";
-
-/** @param {unknown} error */
-function outcomeOf(error) {
-  const cause = error instanceof Error && error.cause ? error.cause : error;
-  if (!(cause instanceof Problem)) return "Not done";
-  return isPassing(cause) || cause.body.inDoubt ? "No answer, so check the lot" : "Refused";
-}
-
 /** @param {Known} lot */
-export function checkLeaderKnown({ price, leaderKnown, justChanged }) {
-  if (justChanged) throw new Error(CHANGED);
+export function checkLeaderKnown({ price, leaderKnown }) {
   if (price !== null && !leaderKnown) throw new Error("The screen had yet to say who leads");
 }
 
 /** Sends the clerk's commands, each about the lot as the clerk saw it, and logs what comes of them. */
 export class Commands {
-  log = h("ol", { class: "log" });
   turns = new Turns();
 
-  /** Called when a command has not ended as the clerk would expect. @type {(why: string) => void} */
-  onupset = () => {};
-  /** Called for each command that is dropped for that. */
+  /** Called when a command has failed. @type {(why: string) => void} */
+  onfail = () => {};
+  /** Called when a bid is recorded, but does not lead at its amount. */
+  onbeaten = () => {};
+  /** Called for each command that is dropped after either. */
   ondrop = () => {};
-  /** The lot that this console last asked to open. @type {string | undefined} */
-  opened;
 
-  /** The last ask that the clerk set, and the lot as it was then shown. @type {{seen: Known, amount?: number} | undefined} */
-  #typedAsk;
   #http;
   #api;
   #money;
   #board;
   #pauses;
+  #log;
 
   /**
    * @param {Http} http
@@ -57,205 +46,196 @@ export class Commands {
    * @param {Money} money
    * @param {Board} board
    * @param {Pauses} pauses
+   * @param {Log} log
    */
-  constructor(http, api, money, board, pauses) {
+  constructor(http, api, money, board, pauses, log) {
     this.#http = http;
     this.#api = api;
     this.#money = money;
     this.#board = board;
     this.#pauses = pauses;
+    this.#log = log;
   }
 
   /**
-   * @param {Known} seen
+   * @param {View} view
    * @param {string} what
    * @param {Command} command
    */
-  send(seen, what, command) {
-    const { action, amount, paddle } = command;
-    this.#take(this.#describe(seen, what, command), seen, async (lot) => {
-      if ((action === "hammer" || action === "pass" || command.override) && lot.justChanged)
-        throw new Error(CHANGED);
+  send(view, what, command) {
+    const { action, paddle } = command;
+    this.#take(this.#describe(view.shown, what, command), async () => {
+      const lot = this.turns.unchanged(view);
       if (action === "confirm" || (action === "hammer" && !paddle)) checkLeaderKnown(lot);
       const after = await this.#write(lot, command);
       const leaderKnown = lot.leaderKnown || action === "hammer" || command.override;
-      this.turns.extend(lot, { ...after, leaderKnown });
+      // A reopening may replay the bidding under another id.
+      if (after.lot === lot.lot)
+        this.turns.step(lot, { ...after, leaderKnown, askTyped: action === "ask" });
     });
-    if (action === "ask") this.#typedAsk = { seen, amount };
   }
 
   /**
    * With no amount, it is at the ask that was on the screen, or that the clerk has just set.
-   * @param {Known} seen
+   * @param {View} view
    * @param {string} what
    * @param {Command} command
    */
-  bid(seen, what, command) {
-    const typed = this.#typedAsk;
-    const unshown =
-      typed?.seen.lot === seen.lot && typed.seen.ask === seen.ask && this.turns.isAhead(seen);
-    const { amount = unshown ? typed.amount : seen.ask, paddle } = command;
-    this.#take(this.#describe(seen, what, { amount, paddle }), seen, async (lot) => {
-      if (command.amount === undefined && lot.justChanged) throw new Error(CHANGED);
-      if (command.amount === undefined && amount !== lot.ask)
+  bid(view, what, command) {
+    const { shown } = view;
+    const { amount: typed, paddle } = command;
+    const expected = typed ?? (this.turns.isIdle ? shown.ask : undefined);
+    this.#take(this.#describe(shown, what, { amount: expected, paddle }), async () => {
+      // A typed amount owes nothing to the price, so that needs no time to be noticed.
+      const isNewer = typed && this.turns.bound(view).version < shown.version;
+      const lot = isNewer ? shown : this.turns.unchanged(view);
+      if (!typed && lot.ask !== shown.ask && !lot.askTyped)
         throw new Error(`The ask had moved on to ${this.#money.short(lot.ask)}`);
+      const amount = typed ?? lot.ask;
       const after = await this.#write(lot, { ...command, amount });
-      if (after.price === amount && (await this.#isLedBy(after, paddle)))
-        return this.turns.extend(lot, { ...after, leaderKnown: true });
-      this.turns.breakOff();
-      this.onupset("The bid is recorded, but look at who leads.");
+      if (after.price === amount && (await this.#isLedBy(after, paddle))) {
+        this.turns.step(lot, { ...after, leaderKnown: true });
+      } else {
+        this.turns.breakOff();
+        this.onbeaten();
+      }
+      return this.#describe(lot, what, { amount, paddle });
     });
   }
 
   /**
    * Sends a command, but first asks whether an amount that is far above the ask was meant.
-   * @param {Known} seen
+   * @param {View} view
    * @param {number | undefined} amount
    * @param {() => void} send
    */
-  checkJump(seen, amount, send) {
-    if (!amount || amount <= LARGE_JUMP * seen.ask) return send();
-    const [typed, asked] = [amount, seen.ask].map((each) => this.#money.short(each));
+  checkJump({ shown }, amount, send) {
+    if (!amount || amount <= LARGE_JUMP * shown.ask) return send();
+    const [typed, asked] = [amount, shown.ask].map((each) => this.#money.short(each));
     const notes = [
       `The ask is ${asked}, and you typed ${typed}.`,
       "Enter records it. To type it again, press Escape.",
     ];
-    this.#confirm(seen, "A large jump", notes, `Record ${typed}`, send);
+    this.#confirm(shown, "A large jump", notes, `Record ${typed}`, send);
   }
 
   /**
    * Opening a lot confirms a hammer on the last, so this names them both.
-   * @param {Known | undefined} seen
+   * @param {View | undefined} view
    * @param {LotState} lot
    */
-  open(seen, lot) {
-    this.#take(`Lot ${lotNumber(lot)}: Opened`, seen, async (last) => {
+  open(view, lot) {
+    this.#take(`Lot ${lotNumber(lot)}: Opened`, async () => {
+      const last = view && this.turns.bound(view);
       if (last?.status === "hammered") checkLeaderKnown(last);
       const named = last && this.#pauses.revision !== undefined;
       const guard = named && { last_lot: last.lot, last_version: last.version };
-      this.opened = lot.lot;
-      this.turns.extend(lot, await this.#write(lot, { action: "open", ...guard }));
+      const after = await this.#write(lot, { action: "open", ...guard });
+      if (last) this.turns.step(last, after);
     });
   }
 
   /**
    * With no lot left to open, there may still be a hammer to confirm.
-   * @param {Known | undefined} seen
+   * @param {View | undefined} view
    */
-  finish(seen) {
-    this.#take("Last lot sold", seen, async (last) => {
+  finish(view) {
+    this.#take("Last lot sold", async () => {
+      const last = view && this.turns.unchanged(view);
       if (last?.status !== "hammered") throw new Error("No lots are left to offer");
       checkLeaderKnown(last);
-      this.turns.extend(last, await this.#write(last, { action: "confirm" }));
+      this.turns.step(last, await this.#write(last, { action: "confirm" }));
     });
   }
 
   /**
    * A pass closes the lot, and its key is the one that Pause might have had.
-   * @param {Known} seen
+   * @param {View} view
    */
-  askToPass(seen) {
+  askToPass(view) {
     const notes = [
       "Enter closes the lot unsold.",
       "To pause the sale instead, press Escape and then S.",
     ];
-    this.#confirm(seen, "Pass", notes, "Pass", () => this.send(seen, "Passed", { action: "pass" }));
+    const pass = () => this.send(view, "Passed", { action: "pass" });
+    this.#confirm(view.shown, "Pass", notes, "Pass", pass);
   }
 
   /**
    * Asks a question that Enter answers.
-   * @param {Known} seen
+   * @param {LotState} lot
    * @param {string} title
    * @param {string[]} notes
    * @param {string} verb
    * @param {() => void} send
    */
-  #confirm(seen, title, notes, verb, send) {
-    const turn = this.turns.reserve(seen);
+  #confirm(lot, title, notes, verb, send) {
+    const turn = this.turns.reserve();
     /** @param {HTMLDialogElement} dialog */
     const act = async (dialog) => {
       await turn;
       if (dialog.open) send();
     };
     const body = notes.map((note) => h("p", {}, note));
-    const dialog = ask(`${title}: lot ${lotNumber(seen)}`, body, verb, act, { cancellable: true });
+    const dialog = ask(`${title}: lot ${lotNumber(lot)}`, body, verb, act, { cancellable: true });
     /** @type {HTMLElement} */ (dialog.querySelector(".primary")).focus();
   }
 
   /**
-   * @param {Known | undefined} seen
+   * @param {View | undefined} view
    * @param {(typed: string) => string | undefined} spell gives a number as the catalogue has it
    */
-  chooseLot(seen, spell) {
+  chooseLot(view, spell) {
     const id = h("input", { required: true, autocomplete: "off" });
-    const turn = this.turns.reserve(seen);
+    const turn = this.turns.reserve();
     /** @param {HTMLDialogElement} dialog */
     const open = async (dialog) => {
-      const last = await turn;
+      await turn;
       const typed = id.value.trim();
       const lot = await readByNumber(this.#http, this.#api, spell(typed) ?? typed);
-      if (dialog.open) this.open(last, lot);
+      if (dialog.open) this.open(view, lot);
     };
     ask("Open a lot out of turn", [field("Lot", id)], "Open", open, { cancellable: true });
   }
 
   /** @param {boolean} paused */
   setPaused(paused) {
-    this.#take(paused ? "Sale paused" : "Sale resumed", undefined, this.#pauses.setter(paused));
+    this.#take(paused ? "Sale paused" : "Sale resumed", this.#pauses.setter(paused));
   }
 
   /**
-   * The turn of a correction whose dialog opens now. The dialog shows what goes wrong.
-   * @param {Known} seen
-   * @returns {Turn}
+   * The lot and the turn of a correction whose dialog opens now. The dialog shows what goes wrong.
+   * @param {View} view
+   * @returns {{lot: Known, turn: Turn}}
    */
-  turnFor(seen) {
-    const turn = this.turns.reserve(seen);
-    return (what, send) => {
-      const sent = turn.then(({ justChanged }) => {
-        // A dialog that was opened on the lot as it was before can say what has changed.
-        if (justChanged && !seen.justChanged)
-          throw new Error("The lot changed just before. Cancel, and look again");
-        return send();
-      });
-      return this.#logged(`Lot ${lotNumber(seen)}: ${what}`, sent);
+  correction(view) {
+    // Until its answer comes, the clerk's own command looks like someone else's.
+    const lot = this.turns.isIdle ? this.turns.bound(view) : view.shown;
+    const reserved = this.turns.reserve();
+    /** @param {() => Promise<LotEntry>} send */
+    const act = async (send) => {
+      await reserved;
+      if (this.turns.bound(view).version < lot.version)
+        throw new Error("The lot changed just before. Cancel, and look again");
+      const after = await send();
+      const isAsItWas = after.lot === lot.lot && after.price === lot.price;
+      if (after.bids === 0 || (isAsItWas && after.bids === lot.bids)) this.turns.step(lot, after);
+    };
+    return {
+      lot,
+      turn: (what, send) => this.#log.follow(`Lot ${lotNumber(lot)}: ${what}`, act(send)),
     };
   }
 
   /**
    * @param {string} text
-   * @param {Known | undefined} seen
-   * @param {(lot: Known) => Promise<unknown>} act
+   * @param {() => Promise<string | void>} act
    */
-  #take(text, seen, act) {
-    this.#logged(text, this.turns.take(text, seen, act)).catch((error) => {
-      if (error instanceof Dropped) return this.ondrop();
-      const why = error.code === "stale_version" ? CHANGED : explain(error);
-      this.onupset(`${outcomeOf(error)}. ${why}`);
+  #take(text, act) {
+    this.#log.follow(text, this.turns.take(text, act)).catch((error) => {
+      if (error instanceof Dropped) this.ondrop();
+      else this.onfail(`${outcomeOf(error)}. ${explain(error)}`);
     });
-  }
-
-  /**
-   * @param {string} text
-   * @param {Promise<unknown>} outcome
-   */
-  async #logged(text, outcome) {
-    try {
-      await outcome;
-      this.record(text, "open");
-    } catch (error) {
-      this.record(`${text}. ${outcomeOf(error)}`, "bad");
-      throw error;
-    }
-  }
-
-  /**
-   * @param {string} text
-   * @param {string} tone
-   */
-  record(text, tone) {
-    this.log.prepend(h("li", { "data-tone": tone }, text));
-    this.log.children[LOG_LINES]?.remove();
   }
 
   /**
@@ -273,13 +253,34 @@ export class Commands {
    * @param {Command} command
    * @returns {Promise<LotEntry>}
    */
-  async #write({ sale, lot, version }, command) {
-    const target = this.#api + path`/lots/${lot}/rostrum`;
+  async #write(lot, command) {
+    const target = this.#api + path`/lots/${lot.lot}/rostrum`;
     const after = await this.#http
-      .write("POST", target, { ...command, version })
-      .catch((error) => sayHowItClosed(this.#http, { sale, lot }, error));
+      .write("POST", target, { ...command, version: lot.version })
+      .catch((error) => {
+        const words = this.#reword(error, lot, command);
+        if (words) throw new Error(words, { cause: error });
+        return sayHowItClosed(this.#http, lot, error);
+      });
     this.#board.takeState(after);
     return after;
+  }
+
+  /**
+   * A refusal in the room's terms, where the ledger's has ids or no remedy.
+   * @param {{code?: string, message: string}} refusal
+   * @param {LotState} lot
+   * @param {Command} command
+   */
+  #reword({ code, message }, { price }, { action, amount = 0, paddle }) {
+    if (code === "stale_version") return CHANGED;
+    if (code === "block_occupied")
+      return `Lot ${this.#board.number(this.#board.current ?? "")} is still on the block`;
+    if (code === "buyer_needed" && paddle) return `The leading bid is not paddle ${paddle}'s`;
+    const isSplit = action === "bid" && (code === "too_low" || code === "off_increment");
+    if (isSplit && amount > (price ?? 0))
+      return `${message}. To take ${this.#money.short(amount)}, first set the ask to it with A`;
+    return "";
   }
 
   /**

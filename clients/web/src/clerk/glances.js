@@ -1,21 +1,45 @@
 import { REACTION_MS } from "../common/dom.js";
 
-/** @import { LotState } from "../client/types.js" */
+/** @import { LotEntry } from "../client/types.js" */
 
-/** Remembers what the screen showed when the clerk decided to press a key. */
+/**
+ * A lot as the clerk knows it, from the screen or from the answers to their own commands.
+ * @typedef {LotEntry & Knowledge} Known
+ *
+ * @typedef {object} Knowledge
+ * @property {boolean} [leaderKnown]
+ * @property {boolean} [askTyped] whether its ask is the one that the clerk has just set
+ * @property {number} [basis] the sale's revision from before its entry was read
+ *
+ * What a command is bound to: the screen at its first key.
+ * @typedef {object} View
+ * @property {Known} shown
+ * @property {Known} earlier what was shown long enough before that for the clerk to react
+ */
+
+const BIDDING = /** @type {const} */ (["lot", "status", "price", "ask", "bids"]);
+
+/** Remembers what the screen has lately shown. */
 export class Glances {
-  /** Oldest first. @type {{at: number, state: LotState}[]} */
+  /** Oldest first. @type {{at: number, lot: Known}[]} */
   #drawn = [];
 
-  /** @param {LotState} state as it is being drawn */
-  note(state) {
+  /**
+   * Only a change in the bidding takes time to notice.
+   * @param {Known} lot as it is being drawn
+   */
+  note(lot) {
     this.#forget();
-    if (state !== this.#drawn.at(-1)?.state) this.#drawn.push({ at: performance.now(), state });
+    const last = this.#drawn.at(-1);
+    if (last && BIDDING.every((part) => last.lot[part] === lot[part])) last.lot = lot;
+    else this.#drawn.push({ at: performance.now(), lot });
   }
 
-  get earlier() {
+  /** @returns {View | undefined} */
+  get view() {
     this.#forget();
-    return this.#drawn.at(0)?.state;
+    const last = this.#drawn.at(-1);
+    return last && { shown: last.lot, earlier: this.#drawn[0].lot };
   }
 
   #forget() {

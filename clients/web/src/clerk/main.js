@@ -56,7 +56,7 @@ boot(async (http) => {
   const editions = new Editions(stream, sale, catalogue, { inCrowd: false });
   const next = () => {
     if (editions.behind) throw new Error("The catalogue is changing. Press N again");
-    const lot = running.upcoming(1).at(0)?.lot;
+    const lot = running.upcoming(1).at(0);
     if (!lot && !running.whole) throw new Error("The catalogue is being read. Press N again");
     return lot;
   };
@@ -119,7 +119,7 @@ boot(async (http) => {
   editions.catchUp = async (lots) => {
     refreshEntry();
     await rest;
-    if (!lots?.every((lot) => running.has(lot))) await running.read();
+    await running.catchUp(lots);
   };
 
   /**

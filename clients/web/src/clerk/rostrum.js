@@ -1,37 +1,28 @@
-import { isClosed } from "../client/board.js";
 import { path } from "../client/http.js";
 import { explain, FAULT, h, setText } from "../common/dom.js";
 import { LotActions } from "../common/lot-actions.js";
-import { outcome } from "../common/words.js";
+import { nameOf } from "../common/paddles.js";
 import { Boxes } from "./boxes.js";
-import { CHANGED, checkLeaderKnown, Commands } from "./commands.js";
+import { Commands } from "./commands.js";
+import { listControls } from "./controls.js";
 import { Glances } from "./glances.js";
+import { Log } from "./log.js";
 import { UNANSWERED } from "./turns.js";
-
-const MISSED_TAP = "That tap fell on a warning, and did nothing. Scroll down for what it covers.";
 
 /** @import { Board } from "../client/board.js" */
 /** @import { Http } from "../client/http.js" */
-/** @import { LotEntry, Sale, Status } from "../client/types.js" */
+/** @import { LotEntry, LotState, Sale } from "../client/types.js" */
 /** @import { Catalogue } from "../common/catalogue.js" */
 /** @import { Money } from "../common/money.js" */
-/** @import { Figures } from "./boxes.js" */
+/** @import { Control } from "./controls.js" */
+/** @import { Known, View } from "./glances.js" */
 /** @import { Pauses } from "./pauses.js" */
-/** @import { Known } from "./turns.js" */
 
-/**
- * @typedef {object} Control
- * @property {string} label
- * @property {Status[]} [statuses] those in which it is of use, if it acts on the lot
- * @property {(keyof Figures)[]} [takes]
- * @property {boolean} [takesZero] as its amount
- * @property {(lot: LotEntry & Known, figures: Figures) => void} run
- */
-
+const MISSED_TAP = "That tap fell on a warning, and did nothing. Scroll down for what it covers.";
 const FIGURE = /^[\d.,]$/;
 /** Keys that open a dialog, and so are followed by words. */
 const DIALOG_KEYS = ["G", "L", "M", "V", "W", "X"];
-/** After an upset, keys are dropped until none has been pressed for this long. */
+/** After an upset, keys are dropped until typing pauses for this long. */
 const LOOK_MS = 500;
 /** A key that comes this soon after the console appears may follow some that no script heard. */
 const START_MS = 1000;
@@ -39,12 +30,6 @@ const START_MS = 1000;
 const MEANT = ["struck", "wrong_paddle"];
 const UNSEEN = "That figure was begun before you could see the screen as it is";
 const DIALOG_WAS_OPEN = "Not done. A dialog was open, so your last keys were not used.";
-
-/** @param {LotEntry} lot */
-function checkUnsold(lot) {
-  if (outcome(lot, lot) === "sold")
-    throw new Error("The lot is sold. An admin can adjust or cancel that on its staff page");
-}
 
 /** After a refusal the reason needs no more words, and its box would take commands for some. */
 function leaveReason() {
@@ -56,24 +41,21 @@ function leaveReason() {
  * The clerk's controls. The two boxes take only figures, so wherever the focus is, a letter is a
  * command and a figure goes in a box.
  *
- * A key counts only if the console heard the whole run of keys that it belongs to, and nothing in
- * that run went otherwise than expected. It acts on the lot as the clerk had time to see it. The
- * clerk is told of every key that does not count.
+ * A command is bound to the screen at its first key. It counts only if the console heard the whole
+ * run of keys that it belongs to, and nothing in that run failed. The clerk is told of every
+ * command that does not count.
  */
 export class Rostrum {
   #fault = h("p", { class: "note", role: "alert", "data-tone": "bad" });
   /** Goes into a dialog, which covers the fault. */
   #unused = h("p", { class: "note unused", role: "alert", "data-tone": "bad" });
-  /** The lot as it is drawn. @type {LotEntry & Known | undefined} */
-  #seen;
-  /** The sale's revision from before that was read. @type {number | undefined} */
+  /** The sale's revision, as of the view of the command that is being run. @type {number | undefined} */
   #basis;
-  /** The lot that the clerk's last correction left, which may be a re-offer. */
-  #corrected = "";
   #glances = new Glances();
   /** What last went otherwise than the clerk expected. */
   #upset = "";
   #dropUntil = -Infinity;
+  #lastKey = "";
   /** Whether keys are going astray: words for a dialog that did not open, or commands into one. */
   #locked = false;
   #boxes;
@@ -81,6 +63,7 @@ export class Rostrum {
   #catalogue;
   #commands;
   #controls;
+  #log;
   #pauses;
 
   /**
@@ -90,40 +73,46 @@ export class Rostrum {
    * @param {Board} board
    * @param {Catalogue} catalogue
    * @param {Pauses} pauses
-   * @param {() => string | undefined} next gives the lot to offer next
+   * @param {() => LotState | undefined} next gives the lot to offer next
    */
   constructor(http, sale, money, board, catalogue, pauses, next) {
     const api = path`/v1/sales/${sale.sale}`;
     this.#board = board;
     this.#catalogue = catalogue;
-    this.#boxes = new Boxes(money, sale.currency);
+    this.#boxes = new Boxes(money, sale.currency, this.#glances);
     this.#pauses = pauses;
-    this.#commands = new Commands(http, api, money, board, pauses);
-    this.#commands.onupset = (why) => this.#halt(why);
-    this.#commands.ondrop = () => this.#drop();
-    this.log = this.#commands.log;
+    this.#log = new Log(sale.sale);
+    this.log = this.#log.element;
+    this.#commands = new Commands(http, api, money, board, pauses, this.#log);
+    this.#commands.onfail = (why) => this.#halt(why);
+    this.#commands.onbeaten = () => this.#warn("The bid is recorded, but look at who leads.");
+    this.#commands.ondrop = () => {
+      this.#halt(this.#upset);
+      this.#drop();
+    };
     /** The next correction must find this one on the screen. @param {LotEntry} entry */
     const done = async (entry) => {
-      this.#corrected = entry.lot;
       board.takeState(entry);
-      const fallen = entry.carried?.dropped_bids.filter(({ code }) => !MEANT.includes(code)) ?? [];
-      const names = new Set(
-        fallen.map(({ bidder, code }) => `${bidder} (${code.replace("_", " ")})`),
-      );
-      if (names.size) setText(this.#fault, `These bids no longer stand: ${[...names].join(", ")}.`);
+      this.#nameFallen(http, entry);
       await pauses.read();
       await catalogue.read(entry.lot).catch(console.warn);
       board.onchange();
       if (!document.hidden) await new Promise(requestAnimationFrame);
     };
     const actions = new LotActions(http, money, done, (lot) => {
-      if (!catalogue.entry(lot)) throw new Error(`Lot ${lot} was not yet on the screen`);
+      if (!catalogue.entry(lot))
+        throw new Error(`Lot ${board.number(lot)} was not yet on the screen`);
       return this.#basis;
     });
-    this.#controls = Object.entries(this.#listControls(actions, next)).map(([key, control]) => {
+    const controls = listControls(this.#commands, actions, catalogue, next);
+    this.#controls = Object.entries(controls).map(([key, control]) => {
       const button = h(
         "button",
-        { "aria-keyshortcuts": key, onclick: () => this.#run(control) },
+        {
+          "aria-keyshortcuts": key,
+          onpointerdown: () => this.#boxes.begin(),
+          onclick: () => this.#run(control),
+        },
         h("kbd", { "aria-hidden": "true" }, key),
         control.label,
       );
@@ -134,7 +123,7 @@ export class Rostrum {
     warnings.addEventListener("click", ({ clientX, clientY }) => {
       const under = document.elementsFromPoint(clientX, clientY);
       const meant = this.#controls.find(({ button }) => under.includes(button));
-      if (meant) this.#commands.record(`${meant.label}. Not done`, "bad");
+      if (meant) this.#log.fail(meant.label);
       const said = this.#fault.textContent?.replace(MISSED_TAP, "").trim();
       setText(this.#fault, `${said} ${MISSED_TAP}`.trim());
     });
@@ -149,126 +138,17 @@ export class Rostrum {
   }
 
   /**
-   * @param {LotActions} actions
-   * @param {() => string | undefined} next
-   * @returns {Record<string, Control>} by key
+   * Warns of the bids that a correction has cost without the clerk asking.
+   * @param {Http} http
+   * @param {LotEntry} entry
    */
-  #listControls(actions, next) {
-    const commands = this.#commands;
-    /** @type {(label: string, source: string) => Control} */
-    const bid = (label, source) => ({
-      label,
-      statuses: ["open"],
-      takes: ["amount", "paddle"],
-      run: (lot, figures) =>
-        commands.checkJump(lot, figures.amount, () =>
-          commands.bid(lot, label, { action: "bid", source, ...figures }),
-        ),
-    });
-    /** @type {(label: string, status: Status, action: string, done?: string) => Control} */
-    const plain = (label, status, action, done = label) => ({
-      label,
-      statuses: [status],
-      run: (lot, figures) => commands.send(lot, done, { action, ...figures }),
-    });
-    /** A list of bids must have the clerk's own last one. @param {Known} lot */
-    const turnOnceAnswered = (lot) => {
-      if (commands.turns.isAhead(lot)) throw new Error(lot.justChanged ? CHANGED : UNANSWERED);
-      return commands.turnFor(lot);
-    };
-    /**
-     * It names the version that the clerk had time to see, so the ledger refuses it after a change.
-     * @type {(run: Control["run"]) => Control["run"]}
-     */
-    const correction = (run) => (lot, figures) => {
-      const expected = lot.lot === this.#corrected && lot.earlier?.lot !== lot.lot;
-      if (expected) return run({ ...lot, earlier: undefined }, figures);
-      // Until its answer comes, the clerk's own command looks like someone else's.
-      run(commands.turns.isAhead(lot) ? lot : commands.turns.inSight(lot), figures);
-    };
-    return {
-      B: bid("Floor bid", "floor"),
-      T: bid("Telephone bid", "telephone"),
-      O: {
-        label: "Room takes it",
-        statuses: ["open"],
-        takes: ["paddle"],
-        run: (lot, { paddle }) =>
-          commands.send(lot, "Room takes it", { action: "bid", override: true, paddle }),
-      },
-      Z: {
-        label: "Undo",
-        statuses: ["open", "hammered", "passed", "withdrawn"],
-        run: correction((lot) => {
-          checkUnsold(lot);
-          if (isClosed(lot.status)) actions.offerAgain(lot, commands.turnFor(lot));
-          else actions.strike(lot, turnOnceAnswered(lot));
-        }),
-      },
-      X: {
-        label: "Correct paddle",
-        statuses: ["open", "hammered"],
-        takes: ["paddle"],
-        run: correction((lot, { paddle }) =>
-          actions.correctPaddle(lot, turnOnceAnswered(lot), paddle),
-        ),
-      },
-      A: {
-        label: "Set ask",
-        statuses: ["open"],
-        takes: ["amount"],
-        run(lot, { amount }) {
-          if (amount === undefined) throw new Error("Type the amount first");
-          commands.checkJump(lot, amount, () =>
-            commands.send(lot, "Ask", { action: "ask", amount }),
-          );
-        },
-      },
-      F: plain("Fair warning", "open", "fair_warning"),
-      H: { ...plain("Hammer", "open", "hammer"), takes: ["paddle"] },
-      P: { label: "Pass", statuses: ["open"], run: (lot) => commands.askToPass(lot) },
-      R: plain("Reopen", "hammered", "reopen", "Reopened"),
-      C: plain("Confirm sale", "hammered", "confirm", "Sold"),
-      N: { label: "Next lot", run: (seen) => this.#open(seen, next()) },
-      G: {
-        label: "Go to lot",
-        run: (lot) => commands.chooseLot(lot, (typed) => this.#catalogue.spell(typed)),
-      },
-      L: {
-        label: "Lower reserve",
-        takesZero: true,
-        statuses: ["open"],
-        takes: ["amount"],
-        run: correction((lot, { amount }) =>
-          actions.lowerReserve(lot, commands.turnFor(lot), amount),
-        ),
-      },
-      M: {
-        label: "Lower maximum",
-        statuses: ["open"],
-        takes: ["amount"],
-        run: correction((lot, { amount }) => {
-          checkLeaderKnown(lot);
-          actions.lowerMaximum(lot, commands.turnFor(lot), amount);
-        }),
-      },
-      V: {
-        label: "Void, re-offer",
-        statuses: ["open", "hammered"],
-        takes: ["amount"],
-        run: correction((lot, { amount }) => {
-          checkUnsold(lot);
-          actions.reoffer(lot, commands.turnFor(lot), amount);
-        }),
-      },
-      W: {
-        label: "Withdraw",
-        statuses: ["open", "hammered"],
-        run: correction((lot) => actions.withdraw(lot, commands.turnFor(lot))),
-      },
-      S: { label: "Pause", run: () => commands.setPaused(true) },
-      U: { label: "Resume", run: () => commands.setPaused(false) },
-    };
+  async #nameFallen(http, { sale, carried }) {
+    const fallen = carried?.dropped_bids.filter(({ code }) => !MEANT.includes(code)) ?? [];
+    const reasons = new Map(fallen.map(({ bidder, code }) => [bidder, code.replace("_", " ")]));
+    const names = await Promise.all(
+      [...reasons].map(async ([bidder, why]) => `${await nameOf(http, sale, bidder)}, ${why}`),
+    );
+    if (names.length) setText(this.#fault, `These bids no longer stand: ${names.join("; ")}.`);
   }
 
   /**
@@ -279,6 +159,8 @@ export class Rostrum {
     this.#boxes.clear();
     this.#upset = "Not done. The page had only just been loaded.";
     this.#dropUntil = performance.now() + START_MS;
+    if (this.#log.wasCutShort)
+      this.#warn("The page was reloaded before every command was answered. See “What you did”.");
     for (const event of early) this.#press(event);
     addEventListener("keydown", (event) => this.#press(event));
     for (const type of ["invalid", FAULT]) addEventListener(type, () => this.#balk(), true);
@@ -289,38 +171,27 @@ export class Rostrum {
 
   /** A clerk with a mouse may have meant both clicks. */
   noteDoubleClick() {
-    this.#commands.record("A quick second click. Not done", "bad");
+    this.#log.fail("A quick second click");
   }
 
   /** Returns the state that the page must draw now, and that the next command will name. */
   show() {
     const state = this.#board.state(this.#board.current ?? "");
-    const entry = state && this.#catalogue.entry(state.lot);
-    const moved = this.#seen && state?.lot !== this.#seen.lot;
-    if (moved && state?.lot !== this.#commands.opened && !this.#boxes.isEmpty)
-      this.#boxes.doubt("That figure was begun on another lot");
-    if (state) this.#glances.note(state);
-    const leaderKnown = entry?.version === state?.version;
-    this.#seen = state && /** @type {LotEntry} */ ({ ...entry, ...state, leaderKnown });
-    this.#basis = state && this.#catalogue.basis(state.lot);
+    if (state) {
+      const entry = this.#catalogue.entry(state.lot);
+      const leaderKnown = entry?.version === state.version;
+      const basis = this.#catalogue.basis(state.lot);
+      this.#glances.note(/** @type {Known} */ ({ ...entry, ...state, leaderKnown, basis }));
+    }
     for (const { statuses, button } of this.#controls)
       button.classList.toggle("idle", !!statuses && !(state && statuses.includes(state.status)));
     return state;
   }
 
-  /** @param {string} lot */
+  /** @param {string} lot one that the board has */
   open(lot) {
-    this.#run({ label: "Open", run: (seen) => this.#open(seen, lot) });
-  }
-
-  /**
-   * @param {Known | undefined} seen
-   * @param {string | undefined} lot
-   */
-  #open(seen, lot) {
-    const state = this.#board.state(lot ?? "");
-    if (state) this.#commands.open(seen, state);
-    else this.#commands.finish(seen);
+    const state = /** @type {LotState} */ (this.#board.state(lot));
+    this.#run({ label: "Open", run: (view) => this.#commands.open(view, state) });
   }
 
   get #dropping() {
@@ -335,7 +206,11 @@ export class Rostrum {
     const dialog = document.querySelector("dialog");
     const busy = dialog?.querySelector("[aria-busy=true]");
     if (key === "Escape") return busy ? this.#boxes.clear() : this.#startAfresh();
-    if (this.#dropping) this.#dropUntil = Math.max(this.#dropUntil, performance.now() + LOOK_MS);
+    // A command that is given again is another try, and not the rest of a run.
+    const isRetry = control && key === this.#lastKey;
+    this.#lastKey = key;
+    if (this.#dropping && !isRetry)
+      this.#dropUntil = Math.max(this.#dropUntil, performance.now() + LOOK_MS);
     if (dialog && !busy) return this.#pressInDialog(event, dialog, control);
     if (control) {
       event.preventDefault();
@@ -353,8 +228,9 @@ export class Rostrum {
     } else if (dialog) {
       const edits = key.length === 1 || key === "Tab" || key === "Backspace";
       if (edits) this.#boxes.doubt("A key was missed");
-    } else if (key === "Tab" && this.#dropping) {
-      this.#boxes.doubt(UNSEEN);
+    } else if (key === "Tab") {
+      if (this.#dropping) this.#boxes.doubt(UNSEEN);
+      this.#boxes.catchTab(event);
     } else if (key === "Enter" && this.#boxes.hasFocus && !this.#boxes.isEmpty && !this.#locked) {
       this.#boxes.clear();
       this.#halt("Not done. A figure is followed by a command's letter, not by Enter.");
@@ -377,7 +253,7 @@ export class Rostrum {
       !(event.target instanceof Element && event.target.matches(box));
     if (!astray && !this.#dropping && !this.#locked) return this.#unused.remove();
     event.preventDefault();
-    if (control) this.#commands.record(`${control.label}. Not done`, "bad");
+    if (control) this.#log.fail(control.label);
     this.#locked ||= isCommand;
     this.#upset = DIALOG_WAS_OPEN;
     const advice = this.#locked ? "Press Escape to go on." : "Read this first.";
@@ -408,21 +284,24 @@ export class Rostrum {
   #run(control) {
     const { label, statuses, takes = [], run } = control;
     if (this.#dropping) {
-      this.#commands.record(`${label}. Not done`, "bad");
+      this.#log.fail(label);
       this.#boxes.clear();
       this.#drop();
       return false;
     }
     try {
       if (this.#pauses.signedOut) throw this.#pauses.signedOut;
-      if (statuses && !this.#seen?.opening) throw new Error("No lot is on the block");
       const figures = this.#boxes.read(label, takes);
+      const view = this.#boxes.begin();
+      if (!control.isOfSale && view?.shown.lot !== this.#glances.view?.shown.lot)
+        throw new Error("That was begun on another lot. Type it again");
+      if (statuses && !view?.shown.opening) throw new Error("No lot is on the block");
       if (figures.amount === 0 && !control.takesZero)
         throw new Error("The amount must be more than 0");
       this.#startAfresh();
       setText(this.#fault, "");
-      const seen = this.#seen && { ...this.#seen, earlier: this.#glances.earlier };
-      run(/** @type {LotEntry} */ (seen), figures);
+      this.#basis = view?.shown.basis;
+      run(/** @type {View} */ (view), figures);
       return true;
     } catch (error) {
       this.#refuse(control, error);
@@ -435,7 +314,7 @@ export class Rostrum {
    * @param {unknown} why
    */
   #refuse({ label }, why) {
-    this.#commands.record(`${label}. Not done`, "bad");
+    this.#log.fail(label);
     this.#boxes.clear();
     this.#halt(`Not done. ${explain(why)}`);
   }
@@ -445,9 +324,14 @@ export class Rostrum {
    * @param {string} why
    */
   #halt(why) {
-    this.#upset = why;
     this.#dropUntil = performance.now() + LOOK_MS;
     if (!this.#boxes.isEmpty) this.#boxes.doubt(UNSEEN);
+    this.#warn(why);
+  }
+
+  /** @param {string} why */
+  #warn(why) {
+    this.#upset = why;
     setText(this.#fault, why);
   }
 

@@ -36,24 +36,40 @@ export class RunningOrder {
   }
 
   /**
-   * Moves each re-offer that was given no number of its own to its first offering's place. By id,
-   * 1-R would come after 1-A.
+   * Moves re-offers to their first offering's place. By id, 1-R would come after 1-A.
    * @param {string[]} lots
    */
   #inTurn(lots) {
     const places = new Map(lots.map((lot, place) => [lot, place]));
     /** @type {(lot: string) => number} */
     const placeOf = (lot) => {
-      const earlier = this.#board.state(lot)?.reoffer_of;
-      const follows = earlier && lot.startsWith(`${earlier}-R`) && places.has(earlier);
-      return follows ? placeOf(earlier) : (places.get(lot) ?? 0);
+      const earlier = this.#followed(lot);
+      return earlier && places.has(earlier) ? placeOf(earlier) : (places.get(lot) ?? 0);
     };
     return lots.sort((a, b) => placeOf(a) - placeOf(b));
   }
 
-  /** @param {string} lot */
-  has(lot) {
-    return this.#lots.includes(lot);
+  /**
+   * Takes in new lots. The room is waiting after a correction, so a re-offer is read by itself.
+   * @param {string[] | null} revised null for any
+   */
+  async catchUp(revised) {
+    if (!revised) return this.read();
+    const added = [...new Set(revised)].filter((lot) => !this.#lots.includes(lot));
+    if (!added.every((lot) => lot.endsWith("-R"))) return this.read();
+    await this.#catalogue.load(added);
+    const lots = [...this.#lots, ...added];
+    if (!added.every((lot) => lots.includes(this.#followed(lot) ?? ""))) return this.read();
+    this.#lots = this.#inTurn(lots);
+  }
+
+  /**
+   * The offering whose place a lot takes, if it is a re-offer with no number of its own.
+   * @param {string} lot
+   */
+  #followed(lot) {
+    const earlier = this.#board.state(lot)?.reoffer_of;
+    return lot.startsWith(`${earlier}-R`) ? earlier : undefined;
   }
 
   /**

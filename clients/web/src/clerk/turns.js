@@ -1,20 +1,13 @@
+import { isClosed } from "../client/board.js";
 import { h, setText } from "../common/dom.js";
+import { lotNumber } from "../common/words.js";
 
-/** @import { LotState } from "../client/types.js" */
-
-/**
- * A lot as the clerk knows it, from the screen or from their own commands since.
- * @typedef {LotState & Sight} Known
- *
- * @typedef {object} Sight
- * @property {boolean} [leaderKnown]
- * @property {LotState} [earlier] what the screen showed too short a time ago for anyone to react
- * @property {boolean} [justChanged] whether someone else has changed the bidding since then
- */
+/** @import { Known, View } from "./glances.js" */
 
 const MOST_WAITING = 4;
+const MOST_STEPS = 20;
 export const UNANSWERED = "An earlier command had yet to be answered";
-const BIDDING = /** @type {const} */ (["status", "price", "ask", "bids"]);
+export const CHANGED = "The lot changed just before. Look again.";
 
 /** Says that a command was not sent, because one before it did not end as the clerk expected. */
 export class Dropped extends Error {
@@ -24,8 +17,8 @@ export class Dropped extends Error {
 }
 
 /**
- * Has commands go one at a time, and lists those that wait. A command that is given before earlier
- * ones were answered follows on from them only if nothing else has changed the lot.
+ * Has commands go one at a time, and lists those that wait. Each acts on the lot and version of its
+ * view, moved on by the clerk's own commands and by nothing else.
  */
 export class Turns {
   element = h("p", { class: "note waiting", role: "status", "data-tone": "pending" });
@@ -34,28 +27,27 @@ export class Turns {
   #waiting = [];
   /** @type {Promise<unknown>} */
   #last = Promise.resolve();
-  /**
-   * The latest unbroken run of this clerk's own commands: the version before it, and the lot after.
-   * @type {{from: number, lot: Known} | undefined}
-   */
-  #run;
+  /** What the clerk's commands have done as expected, oldest first. @type {{from: Known, to: Known}[]} */
+  #steps = [];
   #breaks = 0;
 
+  get isIdle() {
+    return this.#waiting.length === 0;
+  }
+
   /**
-   * Waits for a command's turn, and gives it the lot to act on. If it fails, those behind it drop.
+   * Waits for a command's turn. If it fails, those behind it drop.
    * @template T
    * @param {string} name
-   * @param {Known | undefined} seen on the screen, if the command depends on that
-   * @param {(lot: Known) => Promise<T>} act
+   * @param {() => T | Promise<T>} act
    */
-  take(name, seen, act) {
+  take(name, act) {
     if (this.#waiting.length === MOST_WAITING) throw new Error(UNANSWERED);
-    if (!this.#waiting.length && !this.#covers(seen)) this.#run = undefined;
     const breaks = this.#breaks;
     const turn = this.#last.then(async () => {
       if (breaks !== this.#breaks) throw new Dropped();
       try {
-        return await act(/** @type {Known} */ (seen && this.#follow(seen)));
+        return await act();
       } catch (error) {
         this.breakOff();
         throw error;
@@ -67,75 +59,61 @@ export class Turns {
     return turn;
   }
 
-  /**
-   * For a dialog that opens now: the lot to act on, once the commands before it are answered.
-   * @param {Known | undefined} seen
-   */
-  reserve(seen) {
-    const turn = this.take("", seen, async (lot) => lot);
+  /** For a dialog that opens now. Resolves once the commands before it are answered. */
+  reserve() {
+    const turn = this.take("", () => {});
     // A dialog that is cancelled never asks.
     turn.catch(() => {});
     return turn;
   }
 
   /**
-   * Whether the screen has yet to show all that the clerk's commands will have done.
-   * @param {Known} seen
+   * The lot that a command names. Its version is older than the one shown if someone else's change
+   * came too late for the clerk to react.
+   * @param {View} view
+   * @returns {Known}
    */
-  isAhead(seen) {
-    return (
-      this.#waiting.length > 0 || (this.#covers(seen) && seen.version !== this.#run?.lot.version)
-    );
+  bound({ earlier, shown }) {
+    let lot = earlier;
+    for (const { from, to } of this.#steps) {
+      // The screen may have shown a state between the two, such as a sale that the step confirmed.
+      const closedByIt = from.status !== "upcoming" && isClosed(lot.status);
+      const isOnTheWay = to.lot === from.lot ? lot.version < to.version : closedByIt;
+      const follows = lot.version === from.version || (lot.version > from.version && isOnTheWay);
+      if (lot.lot === from.lot && follows) lot = to;
+    }
+    if (lot.lot !== shown.lot)
+      throw new Error(
+        lot.lot === earlier.lot
+          ? `Lot ${lotNumber(shown)} has only just come up`
+          : `Lot ${lotNumber(lot)} was not yet on the screen`,
+      );
+    const isShown = lot.version === shown.version && shown.leaderKnown;
+    return isShown ? { ...shown, askTyped: lot.askTyped } : lot;
+  }
+
+  /**
+   * The same, but it throws if the ledger is sure to refuse that version.
+   * @param {View} view
+   */
+  unchanged(view) {
+    const lot = this.bound(view);
+    if (lot.version < view.shown.version) throw new Error(CHANGED);
+    return lot;
   }
 
   /**
    * Notes that a command has left a lot just as the clerk would expect.
-   * @param {Known} before
-   * @param {Known} after
+   * @param {Known} from
+   * @param {Known} to
    */
-  extend(before, after) {
-    const from = this.#run && this.#covers(before) ? this.#run.from : before.version;
-    this.#run = { from, lot: after };
+  step(from, to) {
+    this.#steps = [...this.#steps, { from, to }].slice(-MOST_STEPS);
   }
 
   /** Drops every command that has yet to have its turn. */
   breakOff() {
     this.#breaks++;
-    this.#run = undefined;
-  }
-
-  /** @param {Known} seen */
-  #follow(seen) {
-    const lot = this.#run?.lot ?? seen;
-    if (lot.lot !== seen.lot) throw new Error(`Lot ${lot.lot} was not yet on the screen`);
-    const own = this.#covers(seen);
-    const { justChanged } = this.inSight(seen);
-    const leaderKnown = seen.leaderKnown || (own && lot.leaderKnown);
-    return { ...(own ? lot : seen), leaderKnown, justChanged };
-  }
-
-  /**
-   * The lot as the clerk had time to see it: without what someone else has only just changed.
-   * @template {Known} Lot
-   * @param {Lot} seen
-   * @returns {Lot}
-   */
-  inSight(seen) {
-    const { earlier = seen } = seen;
-    const own = this.#covers(seen);
-    if (earlier.lot !== seen.lot && !own) throw new Error(`Lot ${seen.lot} has only just come up`);
-    const justChanged =
-      earlier.lot === seen.lot &&
-      BIDDING.some((part) => earlier[part] !== seen[part]) &&
-      !(own && this.#covers(earlier));
-    return justChanged ? { ...seen, ...earlier, justChanged } : seen;
-  }
-
-  /** @param {Known | undefined} seen */
-  #covers(seen) {
-    const run = this.#run;
-    if (!run || seen?.lot !== run.lot.lot) return false;
-    return run.from <= seen.version && seen.version <= run.lot.version;
   }
 
   /** @param {string[]} waiting */

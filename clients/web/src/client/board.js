@@ -143,8 +143,9 @@ export class Board {
    */
   cutTo(lot) {
     const cut = this.#cuts.get(lot);
-    // A maximum that has gone further since was allowed again.
-    return cut !== undefined && cut >= (this.#lots.get(lot)?.price ?? 0) ? cut : undefined;
+    // A maximum that leads at more than that was allowed again.
+    const isPassed = this.#words.get(lot)?.leads && (cut ?? 0) < (this.#lots.get(lot)?.price ?? 0);
+    return isPassed ? undefined : cut;
   }
 
   /**

@@ -66,6 +66,7 @@
  * @property {number} lots
  * @property {number} open_lots
  * @property {number} [void_lots]
+ * @property {number} [second_offers]
  *
  * @typedef {Omit<Sale, "paused" | "current_lot" | "lots" | "open_lots"> &
  *   {revised: string[], read_within_ms: number}} Edition
@@ -78,7 +79,7 @@
  *   version: number, at: string}} Receipt
  * @typedef {"leading" | "outbid" | "reopened" | "won" | "lost" | "carried" | "dropped"} Standing
  * @typedef {{standing: Standing, amount: number, kind: Bid["kind"], lot: LotState,
- *   cut_to?: number, dropped?: DroppedBid}} MyBid
+ *   cut_to?: number, cut_code?: string, lowered_from?: number, dropped?: DroppedBid}} MyBid
  * @typedef {{amount: number, kind: Bid["kind"], code: string}} DroppedBid
  * @typedef {{lot: string, version: number, leads: boolean, adjustments?: number,
  *   reason?: "reopened"}} Word

@@ -16,8 +16,7 @@ const MOST_LISTED = 1000;
 const MOST_NAMED = 12;
 
 /**
- * A list of a lot's latest bids and asks, which has no value until it is read. Its value is their
- * sequences, with commas between. It chooses the last that staff entered on the lot as it was seen,
+ * A list of a lot's latest bids and asks. It chooses the last that staff entered on the lot as it was seen,
  * and never one from the internet, which cannot be a clerk's slip. It chooses no ask that a later
  * bid may stand on, and a bid's ask only if that was a rise.
  * @param {Http} http
@@ -28,7 +27,8 @@ const MOST_NAMED = 12;
 export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
   const { sale, lot } = state;
   const prompt = h("option", { value: "" }, "Loading…");
-  const chooser = h("select", { required: true }, prompt);
+  const chooser = h("select", {}, prompt);
+  let isRead = false;
   /** @type {Map<string | undefined, Promise<number | null>>} */
   const paddles = new Map();
   /**
@@ -70,7 +70,10 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
   /** @param {Move} move */
   const mayBeTheSlip = ({ source, version = 0 }) =>
     version <= state.version && source !== "internet" && !(atRostrum && source === "commission");
-  /** @param {{events: Move[]}} page */
+  /**
+   * Returns whether it chose the lot's last move, which made what the screen showed.
+   * @param {{events: Move[]}} page
+   */
   const list = ({ events }) => {
     const moves = staffOnly
       ? events.filter(({ source }) => source && source !== "internet")
@@ -90,9 +93,18 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
     const rose = (ask?.amount ?? 0) > (stood ?? state.opening);
     if (at === 0 && rose) chooser.value = options[0][0].value;
     else chooser.value = at === 0 || moves[at]?.source ? `${moves[at].sequence}` : "";
+    return moves[at] === events[0];
   };
-  http
+  const choseLast = http
     .page(path`/v1/sales/${sale}/lots/${lot}/bids`, "", MOST_LISTED)
-    .then(list, (error) => (prompt.textContent = explain(error)));
-  return chooser;
+    .then(list, (error) => void (prompt.textContent = explain(error)))
+    .finally(() => (isRead = chooser.required = true));
+  /** The choice. One who confirms before the list has come can mean only the last move. */
+  const read = async () => {
+    if (!isRead && !((await choseLast) && chooser.value))
+      throw new Error("Not done. Check the bid that is chosen, and confirm again");
+    const sequences = chooser.value.split(",").map(Number);
+    return { sequences, words: chooser.selectedOptions[0].text };
+  };
+  return { element: chooser, read };
 }

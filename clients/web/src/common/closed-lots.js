@@ -22,6 +22,8 @@ const FATES = {
 export async function sayHowItClosed(http, { sale, lot }, error) {
   if (!(error instanceof Problem && error.code === "closed")) throw error;
   const entry = await http.get(path`/v1/sales/${sale}/lots/${lot}/entry`).catch(() => ({ lot }));
+  if (entry.status === "void" && entry.bids_carried)
+    throw new Problem({ ...error.body, detail: `Lot ${lotNumber(entry)} has just been corrected` });
   const fate = FATES[outcome(entry, entry)] ?? "has closed";
   const again = entry.reoffered_as ? `, and is offered again as lot ${entry.reoffered_as}` : "";
   throw new Problem({ ...error.body, detail: `Lot ${lotNumber(entry)} ${fate}${again}` });

@@ -1,4 +1,5 @@
 import { isPassing, newKey, path, Problem } from "../client/http.js";
+import { nameOf } from "./paddles.js";
 import { basedOn } from "./revisions.js";
 import { headline } from "./words.js";
 
@@ -68,7 +69,7 @@ export class Correction {
         if (isPassing(error)) this.#inDoubt.set(what, request);
         if (!isStale(error)) throw error;
         const now = await this.readLot();
-        const upset = this.#upset(now);
+        const upset = await this.#upset(now);
         if (upset) throw new Error(`${upset}. Cancel, and look at the lot again`, { cause: error });
         if (!this.#despiteBids || tries === TRIES) {
           this.#despiteBids = true;
@@ -87,21 +88,21 @@ export class Correction {
    * What has happened since the lot was shown that the correction was not meant for, or "".
    * @param {LotEntry} now
    */
-  #upset(now) {
-    const who = now.leader ?? "a bid with no paddle";
+  async #upset(now) {
+    const who = () => nameOf(this.#http, now.sale, now.leader);
     const price = this.#money.each(now.price ?? now.opening, now);
     if (now.status !== this.#shown.status)
       return now.status === "hammered"
-        ? `The hammer has fallen meanwhile, to ${who} at ${price}`
+        ? `The hammer has fallen meanwhile, to ${await who()} at ${price}`
         : `The lot has changed, and is now ${now.status}`;
     const { leader, price: shownPrice, bids } = this.#shown;
     const isSameBid = now.price === shownPrice && now.bids === bids;
     if (now.status === "hammered" && !(isSameBid && now.leader === leader))
       return isSameBid
-        ? `The lot is hammered to ${who} at ${price}`
-        : `The hammer has fallen again meanwhile, to ${who} at ${price}`;
+        ? `The lot is hammered to ${await who()} at ${price}`
+        : `The hammer has fallen again meanwhile, to ${await who()} at ${price}`;
     if (this.#route === "maximum" && now.leader !== this.#shown.leader)
-      return `The lead has passed to ${who}, at ${price}`;
+      return `The lead has passed to ${await who()}, at ${price}`;
     return "";
   }
 }

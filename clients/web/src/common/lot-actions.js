@@ -4,6 +4,7 @@ import { Correction } from "./correction.js";
 import { ask, explain, field, h } from "./dom.js";
 import { amountCells, debt } from "./invoice.js";
 import { holder, limitWarning } from "./limits.js";
+import { nameOf } from "./paddles.js";
 import { isOvertaken } from "./revisions.js";
 import { count, lotNumber, whole } from "./words.js";
 
@@ -13,7 +14,7 @@ import { count, lotNumber, whole } from "./words.js";
 
 /**
  * How a page that queues its commands has a correction take its turn.
- * @typedef {(what: string, send: () => Promise<unknown>) => Promise<unknown>} Turn
+ * @typedef {(what: string, send: () => Promise<LotEntry>) => Promise<unknown>} Turn
  */
 
 /** @type {Turn} */
@@ -97,8 +98,8 @@ export class LotActions {
     this.#carry(
       lot,
       "Strike bid",
-      [field("Bid", bid, "The lot goes on under its number, with all of its other bids.")],
-      () => ({ strike: bid.value.split(",").map(Number) }),
+      [field("Bid", bid.element, "The lot goes on under its number, with all of its other bids.")],
+      () => bid.read().then(({ sequences, words }) => ({ strike: sequences, words })),
       turn,
     ).focus();
   }
@@ -114,8 +115,12 @@ export class LotActions {
     this.#carry(
       lot,
       "Correct paddle",
-      [field("The right paddle", paddle), field("Bid", bid)],
-      () => ({ paddles: [{ sequence: Number(bid.value), paddle: paddle.valueAsNumber }] }),
+      [field("The right paddle", paddle), field("Bid", bid.element)],
+      async () => {
+        const { sequences, words } = await bid.read();
+        const paddles = [{ sequence: sequences[0], paddle: paddle.valueAsNumber }];
+        return { paddles, words: `${words}, to paddle ${paddle.value}` };
+      },
       turn,
     );
   }
@@ -139,11 +144,13 @@ export class LotActions {
    */
   lowerMaximum(lot, turn, typed = lot.price ?? 0) {
     const amount = this.#amount(typed);
+    const label = h("span", {}, "New maximum");
+    nameOf(this.#http, lot.sale, lot.leader).then((who) => label.append(` for ${who}`));
     this.#ask(
       lot,
       "maximum",
       "Lower maximum",
-      [field(`New maximum for ${lot.leader ?? "the leader"}`, amount, "No less than the price.")],
+      [field(label, amount, "No less than the price.")],
       (version) => ({ version, bidder: lot.leader, amount: this.#money.parse(amount.value) }),
       turn,
     );
@@ -234,12 +241,12 @@ export class LotActions {
    * @param {LotEntry} lot
    * @param {string} verb
    * @param {HTMLElement[]} fields
-   * @param {() => object} read
+   * @param {() => object | Promise<object>} read
    * @param {Turn} [turn]
    */
   #carry(lot, verb, fields, read, turn) {
     /** @param {number} version */
-    const body = (version) => ({ version, carry_bids: true, ...read() });
+    const body = async (version) => ({ version, carry_bids: true, ...(await read()) });
     const dialog = this.#ask(lot, "reoffer", verb, fields, body, turn, "Correction");
     return /** @type {HTMLElement} */ (dialog.querySelector(".primary"));
   }
@@ -261,6 +268,7 @@ export class LotActions {
    * @param {string} verb
    * @param {HTMLElement[]} fields
    * @param {(version: number) => Record<string, any> | Promise<Record<string, any>>} read
+   *   gives the body, and any `words` that describe it in a log
    */
   #ask(entry, route, verb, fields, read, turn = atOnce, why = "") {
     const warnOfLimit = limitWarning(this.#http, this.#money, entry);
@@ -271,7 +279,9 @@ export class LotActions {
     const send = async (body) => {
       if (route === "adjustments") await warnOfLimit(body);
       try {
-        await this.#done(await correction.send(body));
+        const after = await correction.send(body);
+        await this.#done(after);
+        return after;
       } catch (error) {
         if (!isOvertaken(error)) return sayHowItClosed(this.#http, entry, error);
         await this.#done(await correction.readLot());
@@ -279,11 +289,11 @@ export class LotActions {
       }
     };
     /** @param {Record<string, any>} values */
-    const confirm = (values) => {
+    const confirm = ({ words, ...values }) => {
       const body = { ...values, reason: reason.value };
       const amount = values.opening ?? values.reserve ?? values.amount;
-      const what = amount === undefined ? verb : `${verb}, ${this.#money.each(amount, entry)}`;
-      return turn(what, () => send(body));
+      const detail = amount === undefined ? words : this.#money.each(amount, entry);
+      return turn(detail ? `${verb}, ${detail}` : verb, () => send(body));
     };
     return ask(
       `${verb}: lot ${lotNumber(entry)}`,

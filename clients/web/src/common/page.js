@@ -157,7 +157,10 @@ export async function useToken(http, storage, name, sale) {
   if (!linked) return "";
   const holder = new Http(http.gateways, linked);
   try {
-    storage.setItem(name, await patiently(() => lastingToken(holder, sale)));
+    const token = await patiently(() => lastingToken(holder, sale));
+    if (sale && (checked?.me.sale ?? sale) !== sale)
+      return "This sign-in link is for another sale.";
+    storage.setItem(name, token);
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
     const ended = ["token_expired", "token_revoked"].includes(error.code);

@@ -11,7 +11,7 @@ const SALES_A_PAGE = 48;
 /** @param {Sale} listed */
 function card(listed) {
   const { sale, title, kind, open_lots, bidding_opens_at: opens, time_zone } = listed;
-  const lots = listed.lots - (listed.void_lots ?? 0);
+  const lots = listed.lots - (listed.void_lots ?? 0) - (listed.second_offers ?? 0);
   const early = opens && Date.parse(opens) > loaded.at;
   const left = open_lots > 0 && open_lots < lots ? `, ${open_lots.toLocaleString()} to go` : "";
   return h(
@@ -35,6 +35,7 @@ async function section(http, house, finished) {
   const more = h("button", {}, "Show more");
   /** @type {string | null} */
   let next = "";
+  let isEmpty = false;
   const read = async () => {
     const page = await http.page(
       path`/v1/houses/${house}/sales`,
@@ -46,6 +47,7 @@ async function section(http, house, finished) {
     next = page.next;
     more.hidden = !next;
     const none = list.children.length || next ? "" : "None are listed.";
+    isEmpty = Boolean(none) && !page.incomplete;
     setText(
       note,
       page.incomplete ? "Some sales cannot be shown just now. Try again shortly." : none,
@@ -57,7 +59,7 @@ async function section(http, house, finished) {
     more.disabled = false;
   };
   await patiently(read);
-  return h(
+  const element = h(
     "section",
     {},
     h("h2", {}, finished ? "Past sales" : "Current sales"),
@@ -65,6 +67,7 @@ async function section(http, house, finished) {
     note,
     h("div", {}, more),
   );
+  return { element, isEmpty };
 }
 
 boot(async (http) => {
@@ -73,9 +76,13 @@ boot(async (http) => {
   const sections = await Promise.all(
     [false, true].map((finished) => section(http, house, finished)),
   );
+  const nothing = `No auction house called “${house}” lists a sale here. Check the address, or ask the house for its sale's link.`;
+  const content = sections.every(({ isEmpty }) => isEmpty)
+    ? h("p", { class: "note" }, nothing)
+    : sections.map(({ element }) => element);
   fill(
     document.body,
     masthead(house, h("a", { href: "/staff" }, "Staff")),
-    h("main", { class: "page front" }, sections),
+    h("main", { class: "page front" }, content),
   );
 });

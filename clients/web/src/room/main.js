@@ -7,7 +7,7 @@ import { Money } from "../common/money.js";
 import { boot, coalesced, keepDrawn, saleOfPage } from "../common/page.js";
 import { estimate, headline, lotNumber, progress } from "../common/words.js";
 
-const PAUSE_POLL_MS = 2000;
+const SALE_POLL_MS = 2000;
 const PAUSED = { text: "The sale is paused", tone: "paused" };
 
 boot(async (http) => {
@@ -35,24 +35,27 @@ boot(async (http) => {
   let pictured;
 
   const current = () => stream.board.state(stream.board.current ?? "");
-  // The stream tells of a pause only on a lot that is open.
-  const isBetweenLots = () => sale.kind === "live" && current()?.status !== "open";
-  let { paused } = sale;
-  const readPause = coalesced(async () => {
-    paused = isBetweenLots() && (await http.get(path`/v1/sales/${sale.sale}`)).paused;
+  // The stream tells of a pause only on a lot that is open, and never of the sale's end.
+  const isBetweenLots = () => current()?.status !== "open";
+  let paused = sale.paused;
+  let ended = false;
+  const readSale = coalesced(async () => {
+    const now = isBetweenLots() && (await http.get(path`/v1/sales/${sale.sale}`));
+    paused = now && now.paused;
+    ended = now && now.lots > 0 && now.open_lots === 0;
   });
-  setInterval(readPause, PAUSE_POLL_MS);
+  setInterval(readSale, SALE_POLL_MS);
 
   const draw = () => {
     setText(heading, sale.title);
     const state = current();
     const { text, tone } =
-      paused && isBetweenLots()
+      paused && !ended && isBetweenLots()
         ? PAUSED
         : state
           ? progress(state, stream.clock, catalogue.entry(state.lot))
           : { text: "", tone: "" };
-    setText(status, text);
+    setText(status, ended && isBetweenLots() ? `${text}. The sale has ended` : text);
     status.dataset.tone = tone;
     if (!state) return;
     const entry = catalogue.entry(state.lot);
