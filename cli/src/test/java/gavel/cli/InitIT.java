@@ -57,6 +57,26 @@ class InitIT extends SingleLedgers {
   }
 
   @Test
+  void beyondLoopbackAClusterNeedsAnArchiveUnlessThatIsDeclined() throws Exception {
+    startBeyondLoopback("bare");
+    operate("init").failedWithOneLine("no --archive on l0");
+    operate("init", "--no-archive").succeeded();
+    stopAll();
+
+    startBeyondLoopback("archived", "--archive=" + temp.resolve("archive"));
+    operate("init").succeeded();
+  }
+
+  private void startBeyondLoopback(String disk, String... more) throws IOException {
+    String everywhere = address(0).replace("127.0.0.1", "0.0.0.0");
+    ProcessBuilder command = ledger(0, disk);
+    command.command().replaceAll(it -> it.startsWith("--listen") ? "--listen=" + everywhere : it);
+    command.command().addAll(List.of("--advertise=" + everywhere, "--replicas=1"));
+    command.command().addAll(List.of(more));
+    launch(command, disk);
+  }
+
+  @Test
   void aWitnessOnADiskIsRefused() throws Exception {
     ProcessBuilder command = ledger(0, "disk");
     command.command().replaceAll(it -> it.startsWith("--witness") ? "--witness=/proc/none" : it);

@@ -77,7 +77,7 @@ public final class InitCommand implements Callable<Integer> {
   }
 
   /** Only a cluster that is all on one machine does without an archive unasked. */
-  static void requireArchive(List<NodeStatus> founders) {
+  private static void requireArchive(List<NodeStatus> founders) {
     List<String> lacking =
         founders.stream()
             .filter(NodeStatus::getNoArchive)

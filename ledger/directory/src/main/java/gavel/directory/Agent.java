@@ -396,7 +396,6 @@ public final class Agent {
         .setLeaving(leaving)
         .setCold(cold)
         .setSuspectDisk(suspectDisk)
-        .setNoArchive(host.lacksArchive())
         .setNotesTrouble(notesTrouble)
         .addAllHousesOverShare(housesOverShare)
         .addAllHousesFillingDirectory(shares.overShare())

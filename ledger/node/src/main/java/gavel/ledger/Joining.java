@@ -341,6 +341,7 @@ public final class Joining {
       NodeStatus.Builder status =
           answer.getInspectionBuilder().setAccountsUrl(accountsUrl).getStatusBuilder();
       status.setFormat(format).setHeld(held).setRestoring(restore.plan());
+      status.setNoArchive(!restore.hasArchive());
       status.setWaiting(restore.isOrdered() && !held ? restore.describe() : waiting);
       status.getNodeBuilder().setName(place.name()).setAddress(place.address());
       status.getNodeBuilder().setZone(place.zone()).setCell(place.cell());

@@ -57,6 +57,10 @@ public final class OrderedRestore {
     }
   }
 
+  public boolean hasArchive() {
+    return loader != null;
+  }
+
   /** Whether the node must neither found a cluster nor join one. */
   public boolean isOrdered() {
     return !plan.isEmpty();
