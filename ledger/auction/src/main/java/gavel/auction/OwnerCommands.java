@@ -25,9 +25,10 @@ public final class OwnerCommands {
   }
 
   private static OwnerCommand.Builder withLaterRules(int format) {
+    var features = FormatFeatures.of(format);
     return OwnerCommand.newBuilder()
-        .setListReserves(format >= 3)
-        .setLevel(format >= 4 ? FormatFeatures.LEVEL : 0);
+        .setListReserves(features.guardsEditsFromFiles())
+        .setLevel(features.hasLevels() ? FormatFeatures.LEVEL : 0);
   }
 
   /** Applies later entries by the rules of the newest format. Every replica must know them. */
@@ -103,7 +104,7 @@ public final class OwnerCommands {
 
   /** The same, but these houses stay held. Before format 4, all others then do too. */
   public static ByteString booksRead(BooksGiven recovery, Collection<String> houses, int format) {
-    if (format < 4) {
+    if (!FormatFeatures.of(format).holdsHousesApart()) {
       return houses.isEmpty() ? booksRead(recovery.getEpoch()) : booksGiven(recovery);
     }
     var hold = recovery.toBuilder().clearHouses().addAllHouses(houses);

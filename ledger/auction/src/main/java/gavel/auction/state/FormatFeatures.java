@@ -1,6 +1,7 @@
 package gavel.auction.state;
 
 import gavel.ports.Release;
+import gavel.protocol.auction.store.ShardRecord;
 import gavel.protocol.auction.store.ShardRecordOrBuilder;
 
 /**
@@ -34,6 +35,16 @@ public record FormatFeatures(
         always || shard.getFollowsLostLots(),
         always || shard.getListsReserves(),
         shard.getLevel());
+  }
+
+  /** What a shard has as soon as it steps to this format. */
+  public static FormatFeatures of(int format) {
+    return of(ShardRecord.newBuilder().setFormat(format));
+  }
+
+  /** Its owner logs the {@link #LEVEL}. */
+  public boolean hasLevels() {
+    return format >= 4;
   }
 
   /** An end is final only once every gateway has been heard, and a gap moves what was due in it. */
@@ -241,6 +252,11 @@ public record FormatFeatures(
     return format >= 4;
   }
 
+  /** An entry may make ends final in some sales and not yet in others. */
+  public boolean hasFinalityBySale() {
+    return format >= 5;
+  }
+
   /** Even a short gap shifts all of a sale's lots equally. */
   boolean keepsSpacing() {
     return format >= 4;
@@ -284,6 +300,21 @@ public record FormatFeatures(
   /** A shard keeps a copy of its houses' bidders, receivers and webhooks. */
   public boolean knowsHouses() {
     return format >= 4;
+  }
+
+  /** A recovery may keep some houses held while the others go on. */
+  public boolean holdsHousesApart() {
+    return format >= 4;
+  }
+
+  /** A house's former accounts addresses are kept, and a booking says which one took it. */
+  public boolean keepsFormerAddresses() {
+    return format >= 5;
+  }
+
+  /** The log records where the books of houses' own receivers stand. */
+  public boolean watchesHousesBooks() {
+    return format >= 5;
   }
 
   /** A lost void is taken to have been re-offered as the lot that has the usual id. */

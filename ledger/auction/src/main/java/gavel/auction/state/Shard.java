@@ -71,7 +71,7 @@ public final class Shard {
   }
 
   public void raiseLevel(int level) {
-    if (state.getFormat() >= 4 && level <= FormatFeatures.LEVEL) {
+    if (features().hasLevels() && level <= FormatFeatures.LEVEL) {
       boolean before = features().movesAllOrNone();
       state.setLevel(Math.max(level, state.getLevel()));
       if (!before && features().movesAllOrNone()) {

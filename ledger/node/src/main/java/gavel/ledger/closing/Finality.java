@@ -297,7 +297,8 @@ public final class Finality implements Leases.Host {
       }
     }
     own = own.combine(new SaleTimes(own.shared(), straggling), Math::min);
-    boolean parts = auction.format() >= 5 && auction.isAnyDueBy(own.map(this::earliestTime));
+    boolean parts =
+        auction.features().hasFinalityBySale() && auction.isAnyDueBy(own.map(this::earliestTime));
     return parts ? own : SaleTimes.all(own.earliest());
   }
 

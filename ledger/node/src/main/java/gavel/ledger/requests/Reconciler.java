@@ -51,7 +51,7 @@ public final class Reconciler {
       return;
     }
     AuctionMachine auction = owner.auction();
-    if (auction.format() < 3) {
+    if (!auction.features().defersToBooks()) {
       reply.accept(unavailable(request, "waits until every ledger node has been upgraded"));
     } else if (request.hasResending()) {
       var to =
@@ -142,7 +142,7 @@ public final class Reconciler {
 
   private Settlement inShardsFormat(Settlement booking) {
     var known = booking.toBuilder();
-    if (auction.format() < 5) {
+    if (!auction.features().keepsFormerAddresses()) {
       known.clearAddressGivenAt();
     }
     return (auction.houses().isOpen() ? known : known.clearBookedByHouse()).build();

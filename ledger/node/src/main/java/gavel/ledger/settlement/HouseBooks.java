@@ -30,7 +30,7 @@ final class HouseBooks {
 
   void logPositions(Owner owner) {
     for (BooksWatch watch : watches.values()) {
-      if (watch.hasNews() && auction.format() >= 5) {
+      if (watch.hasNews() && auction.features().watchesHousesBooks()) {
         owner.enqueue(watch.settled(List.of()), (_, _) -> {});
       }
     }

@@ -130,7 +130,9 @@ final class HouseMarks {
   /** By the directory. Before format 5, no former address is called or can be replaced. */
   private List<HouseChange> changes(String house) {
     List<HouseChange> changes =
-        auction.format() < 5 ? List.of() : directory.get().accountsChanges(house);
+        auction.features().keepsFormerAddresses()
+            ? directory.get().accountsChanges(house)
+            : List.of();
     return changes.stream().map(HandOver::asCopied).toList();
   }
 
