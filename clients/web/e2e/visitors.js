@@ -116,7 +116,7 @@ export async function simulatedPage(tap, run, staffToken) {
   const source = `${ROOT}testing/load/src/test/java/gavel/load/page/SteppedPage.java`;
   const java = spawn(
     `${jdk}/bin/java`,
-    ["-cp", `${ROOT}cli/target/dist/lib/*`, source, "PAGES", run, staffToken, ...tap.urls],
+    ["-cp", `${ROOT}cli/target/dist/lib/*`, source, run, staffToken, ...tap.urls],
     { stdio: ["pipe", "pipe", "inherit"] },
   );
   const violations = createInterface(java.stdout)[Symbol.asyncIterator]();

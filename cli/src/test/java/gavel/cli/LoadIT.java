@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
@@ -71,15 +70,13 @@ class LoadIT {
     assertThat(figures.required("lots").intValue()).isEqualTo(51);
   }
 
-  /** Today's pages bid on their streams and send copies over HTTP. Those of 0.4.0 use only HTTP. */
-  @ParameterizedTest
-  @CsvSource({"pages, evening, 1, 899", "pages-0.4, hot-lot, 900, 900"})
-  void pagesAreAnsweredRightlyWhileAGatewayDies(
-      String clients, String scenario, int leastOverHttp, int mostOverHttp) throws Exception {
+  /** Pages bid on their streams, and send copies over HTTP. */
+  @Test
+  void pagesAreAnsweredRightlyWhileAGatewayDies() throws Exception {
     JsonNode figures =
-        figures(loadOf(clients, List.of(scenario, "--sales", 2, "--fault", "kill-gateway")));
-    assertThat(figures.required("clients").asString()).isEqualTo(clients);
-    assertThat(figures.required("over_http").intValue()).isBetween(leastOverHttp, mostOverHttp);
+        figures(loadOf("pages", List.of("evening", "--sales", 2, "--fault", "kill-gateway")));
+    assertThat(figures.required("clients").asString()).isEqualTo("pages");
+    assertThat(figures.required("over_http").intValue()).isBetween(1, 899);
     assertThat(figures.required("watchers_cut_off").intValue()).isPositive();
     assertThat(figures.required("current_again_max_ms").isNumber()).isTrue();
     assertThat(figures.required("reads").intValue()).isPositive();

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a page's stream open, as {@code client/dialler.js} and {@code client/scout.js} do. */
 final class Dialler {
   private static final long HEAD_START_MICROS = LotStream.HEAD_START.toNanos() / 1000;
-  private static final long OPEN_MICROS = LotStream.DIAL_TIMEOUT.toNanos() / 1000;
   private static final long FIRST_BACKOFF_MICROS = 200_000;
   private static final long LONGEST_BACKOFF_MICROS = 5_000_000;
   private static final int MOST_DIALS = 3;
@@ -24,7 +23,6 @@ final class Dialler {
   private final Pages pages;
   private final Network network;
   private final Browser browser;
-  private final Release release;
   private final int receiveBuffer;
   private final List<Dial> opening = new ArrayList<>(1);
   private @Nullable Dial inUse;
@@ -46,7 +44,6 @@ final class Dialler {
     this.pages = pages;
     this.network = pages.network;
     this.browser = browser;
-    this.release = pages.release;
     this.receiveBuffer = receiveBuffer;
   }
 
@@ -61,16 +58,13 @@ final class Dialler {
 
   /** Dials the next gateway, and goes on to further ones until a stream opens. */
   void dial() {
-    long wait = OPEN_MICROS;
-    if (release.limitsItsDials()) {
-      if (opening.size() >= Math.min(browser.knownGateways(), MOST_DIALS)) {
-        return;
-      }
-      while (opening.stream().anyMatch(each -> each.gateway == browser.gatewayAt(turn))) {
-        turn++;
-      }
-      wait = patience(timeouts);
+    if (opening.size() >= Math.min(browser.knownGateways(), MOST_DIALS)) {
+      return;
     }
+    while (opening.stream().anyMatch(each -> each.gateway == browser.gatewayAt(turn))) {
+      turn++;
+    }
+    long wait = patience(timeouts);
     Dial dial = new Dial(browser.gatewayAt(turn++));
     opening.add(dial);
     network.reactor().at(network.reactor().now() + wait, dial::timeOut);
@@ -251,7 +245,7 @@ final class Dialler {
         page.lost();
         dialAfter(0);
       } else if (opening.remove(this)) {
-        if (release.spreadsOut() && browser.knownGateways() > 2) {
+        if (browser.knownGateways() > 2) {
           turn += network.random().nextInt(Math.min(browser.knownGateways() - 1, NEAR));
         }
         dialAfter(0);

@@ -19,8 +19,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /**
- * The stream of today's page, which joins its sale in one message, takes compact updates and reads
- * on its stream. The times are those of {@code client/liveness.js}.
+ * The page's stream, which joins its sale in one message, takes compact updates and reads on its
+ * stream. The times are those of {@code client/liveness.js}.
  */
 final class JoiningPage extends Page {
   private static final long QUIET_MICROS = 2_500_000;

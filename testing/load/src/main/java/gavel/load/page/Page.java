@@ -5,10 +5,10 @@ import static gavel.load.page.Board.SHOWN;
 import static gavel.load.page.Board.bit;
 
 import gavel.client.Answer;
+import gavel.client.GavelClient;
 import gavel.client.Json;
 import gavel.load.plan.Lot;
 import gavel.load.trace.State;
-import gavel.load.trace.Violation.Promise;
 import gavel.load.wire.Client;
 import gavel.load.wire.Messages;
 import gavel.load.wire.Messages.Message;
@@ -25,13 +25,15 @@ import java.util.function.IntConsumer;
  * The bidder's page as a gateway sees it: what it sends, and on what occasion. {@code
  * clients/web/e2e/traffic.js} holds this class and the real page to one script.
  */
-public abstract sealed class Page implements Client permits JoiningPage, Page04 {
+public abstract sealed class Page implements Client permits JoiningPage {
   static final long NEVER = Long.MAX_VALUE;
 
   static final long SILENCE_MICROS = 3_000_000;
 
   /** The cluster counts as busy for this long after an {@code overloaded}. */
   private static final long BUSY_MICROS = 10_000_000;
+
+  private static final long BUSY_COPY_AFTER_MICROS = 1_500_000;
 
   /** A lot whose watch has had no answer for this long is stale. */
   private static final long ANSWER_MICROS = 2_000_000;
@@ -138,16 +140,12 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
   abstract void setClock(Message pong, long sentAt);
 
   /** Makes a read on the stream, and returns whether it could. */
-  boolean read(String path, Account.Callback callback) {
-    return false;
-  }
+  abstract boolean read(String path, Account.Callback callback);
 
   /** Keeps a whole state, even a scout's, since updates to it may be on their way. */
-  void keepBase(Message state) {}
+  abstract void keepBase(Message state);
 
-  void receive(Update update) {
-    messages.reject(Promise.RIGHT_ANSWERS, visit.bidder() + " did not ask for " + update);
-  }
+  abstract void receive(Update update);
 
   private static long firstLots(int count) {
     return bit(count + 1) - bit(1);
@@ -206,12 +204,10 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
     }
   }
 
-  /** The HTTP request for a bid that was made at this time by the run's clock. */
-  public String bid(int through, Lot lot, String key, long amount, boolean max, long madeAt) {
-    noteBid(lot);
+  /** The HTTP request for a bid. Its Accept header says what its bidder was shown. */
+  public String bid(int through, Lot lot, String key, long amount, boolean max) {
     String conditions =
-        pages.release.conditions(
-            Lot.Sale.total(amount * lot.quantity()), edition, (madeAt + serverAhead) / 1000);
+        "; edition=" + noteBid(lot) + "; max-total=" + Lot.Sale.total(amount * lot.quantity());
     return browser.post(
         through,
         "/v1/sales/" + lot.sale().id() + "/lots/" + lot.id() + "/bids",
@@ -238,9 +234,6 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
 
   /** The gateway through which to try a bid that these have not answered. */
   public int another(List<Integer> tried) {
-    if (!pages.release.spreadsOut()) {
-      return pages.network.another(tried);
-    }
     return browser.gatewayAt(browser.turnOf(tried.getLast()) + 1);
   }
 
@@ -281,7 +274,7 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
 
   /** How long an unanswered bid waits for each copy. */
   public long copyAfterMicros() {
-    return pages.release.copyAfter(isBusy()).toNanos() / 1000;
+    return isBusy() ? BUSY_COPY_AFTER_MICROS : GavelClient.COPY_AFTER.toNanos() / 1000;
   }
 
   void opened(int through, boolean scouted) {
@@ -383,9 +376,9 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
       askAgainAt = NEVER;
       askAgain();
     }
-    boolean mayBeBusy = pages.release != Release.V0_4 && now - askedAt < SLOW_ANSWER_MICROS;
+    boolean mayBeBusy = now - askedAt < SLOW_ANSWER_MICROS;
     long lost = stale & ~refused & ~(mayBeBusy ? unanswered & ~toldStale : 0);
-    if (lost == 0 || !(answering || pages.release == Release.V0_4)) {
+    if (lost == 0 || !answering) {
       dialler.stopScouting();
     } else if (dialler.isScoutDue(now)) {
       dialler.scout(scoutAsks(Long.numberOfTrailingZeros(lost)), gateway);
@@ -458,10 +451,8 @@ public abstract sealed class Page implements Client permits JoiningPage, Page04 
       }
       case "error" -> takeError(lot, message);
       case "reconnect" -> {
-        if (pages.release.bidsOnItsStream()) {
-          leaving = true;
-          dialler.search();
-        }
+        leaving = true;
+        dialler.search();
       }
       default -> board.reject(message);
     }

@@ -2,7 +2,6 @@ package gavel.load.page;
 
 import gavel.client.Answer;
 import gavel.client.Json;
-import gavel.load.plan.Clients;
 import gavel.load.plan.Lot;
 import gavel.load.plan.Target;
 import gavel.load.trace.Trace.Reads;
@@ -28,7 +27,6 @@ public final class Pages {
 
   final Network network;
   final Target target;
-  final Release release;
   final HttpPool http;
 
   private final LineUps lineUps;
@@ -42,10 +40,9 @@ public final class Pages {
   private int reads;
   private int failedReads;
 
-  public Pages(Network network, Target target, Clients clients) {
+  public Pages(Network network, Target target) {
     this.network = network;
     this.target = target;
-    release = Release.of(clients);
     lineUps =
         new LineUps(target.gateways().subList(0, network.gateways().size()), network.random());
     http = new HttpPool(network);
@@ -61,21 +58,18 @@ public final class Pages {
     if (pages.isEmpty()) {
       check(0, network.reactor().now());
     }
-    pages.add(
-        release == Release.V0_4
-            ? new Page04(this, visit, listener)
-            : new JoiningPage(this, visit, listener));
+    pages.add(new JoiningPage(this, visit, listener));
     return pages.getLast();
   }
 
-  /** Has pages that are loaded from now on ask which gateways to use, if their release does. */
+  /** Has pages that are loaded from now on ask which gateways to use. */
   public void followSteering() {
-    steered = release.spreadsOut();
+    steered = true;
   }
 
   /** The order in which a page tries the gateways unless it is steered. */
   List<Integer> lineUp(int home) {
-    return lineUps.unsteered(home, release.spreadsOut());
+    return lineUps.unsteered(home, true);
   }
 
   void steer(Page.Visit visit, Browser browser, Runnable then) {
@@ -133,10 +127,6 @@ public final class Pages {
       lastSame.path("lots").forEach(lot -> lastSameLots |= Board.bit(lot.asInt(Board.CURRENT)));
     }
     return lastSameLots;
-  }
-
-  public boolean bidOnStreams() {
-    return release.bidsOnItsStream();
   }
 
   /** Reads and dials are counted from this time on. */

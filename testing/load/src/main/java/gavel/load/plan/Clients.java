@@ -4,8 +4,6 @@ package gavel.load.plan;
 public enum Clients {
   /** As the bundled bidder's page does. */
   PAGES("pages"),
-  /** As that of release 0.4.0 does. */
-  PAGES_0_4("pages-0.4"),
   /** Watchers say nothing but which lots they want, and most bidders bid on a stream. */
   SILENT("silent");
 

@@ -8,7 +8,6 @@ import gavel.load.plan.Lot;
  */
 public final class Say {
   public static final String PING = "{\"type\":\"ping\",\"id\":1}";
-  public static final String EXPLICIT = "{\"type\":\"explicit\"}";
 
   private Say() {}
 
@@ -29,28 +28,12 @@ public final class Say {
     return "{\"type\":\"read\",\"id\":" + id + ",\"path\":\"" + path + "\"}";
   }
 
-  public static String watch(Lot lot, long since) {
-    return watch(lot.sale(), lot.id(), since);
-  }
-
   /** A negative {@code since} is left out. */
-  public static String watch(Lot.Sale sale, String lot, long since) {
+  public static String watch(Lot lot, long since) {
     return "{\"type\":\"watch\","
-        + names(sale, lot)
+        + names(lot.sale(), lot.id())
         + (since < 0 ? "" : ",\"since\":" + since)
         + "}";
-  }
-
-  public static String unwatch(Lot.Sale sale, String lot) {
-    return "{\"type\":\"unwatch\"," + names(sale, lot) + "}";
-  }
-
-  public static String watchCurrent(Lot.Sale sale) {
-    return "{\"type\":\"watch\",\"sale\":\"" + sale.id() + "\"}";
-  }
-
-  public static String watchSale(Lot.Sale sale) {
-    return "{\"type\":\"watch_sale\",\"sale\":\"" + sale.id() + "\"}";
   }
 
   public static String bid(Lot lot, String key, long amount, boolean max) {

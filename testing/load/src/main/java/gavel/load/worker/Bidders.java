@@ -72,7 +72,7 @@ final class Bidders implements Crowd {
             assignment.target().addresses(),
             messages,
             new SplittableRandom(~workload.plan().seed() + share.index()));
-    this.pages = new Pages(network, assignment.target(), workload.plan().clients());
+    this.pages = new Pages(network, assignment.target());
     if (assignment.steered()) {
       pages.followSteering();
     }
@@ -128,7 +128,7 @@ final class Bidders implements Crowd {
     int home = network.random().nextInt(network.gateways().size());
     Page page = pages.add(Workload.bidderName(bidder), lots, home, 0, listener);
     ownPages.add(page);
-    senders.put(bidder, new Sender.OnPage(page, () -> start));
+    senders.put(bidder, new Sender.OnPage(page));
     openLines(bidder);
   }
 
@@ -140,9 +140,7 @@ final class Bidders implements Crowd {
     lines.put(
         bidder,
         List.of(
-            pages.bidOnStreams()
-                ? new PageLine(sender.page(), copies, this::ended)
-                : new HttpLine(network, own, sender, this::ended),
+            new PageLine(sender.page(), copies, this::ended),
             new HttpLine(network, sender.another(List.of(own)), sender, this::ended)));
     if (start != 0) {
       httpLines(bidder).forEach(HttpLine::connect);

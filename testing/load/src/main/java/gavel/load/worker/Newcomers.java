@@ -36,7 +36,7 @@ final class Newcomers implements Crowd {
     Trace.Share share = assignment.share();
     var random = new SplittableRandom(-workload.plan().seed() - share.index());
     network = new Network(reactor, assignment.target().addresses().subList(0, 1), messages, random);
-    pages = new Pages(network, assignment.target(), workload.plan().clients());
+    pages = new Pages(network, assignment.target());
     List<Lot> lots = workload.lotsOf(workload.lots().getFirst().sale());
     for (int id = share.index(); id < workload.plan().arrivals().newcomers(); id += share.count()) {
       newcomers.add(new Newcomer("n" + id, lots));

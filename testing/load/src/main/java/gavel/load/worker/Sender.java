@@ -4,7 +4,6 @@ import gavel.client.GavelClient;
 import gavel.load.page.Page;
 import gavel.load.wire.Network;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** What sends one bidder's bids over HTTP. */
 sealed interface Sender {
@@ -42,13 +41,11 @@ sealed interface Sender {
     }
   }
 
-  /** A page in a browser. {@code start} gives the run's start. */
-  record OnPage(Page page, LongSupplier start) implements Sender {
+  /** A page in a browser. */
+  record OnPage(Page page) implements Sender {
     @Override
     public String request(Sending sending, int gateway) {
-      long madeAt = start.getAsLong() + sending.bid().due();
-      return page.bid(
-          gateway, sending.lot, sending.key, sending.amount(), sending.bid().max(), madeAt);
+      return page.bid(gateway, sending.lot, sending.key, sending.amount(), sending.bid().max());
     }
 
     @Override

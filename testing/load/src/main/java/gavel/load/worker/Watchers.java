@@ -62,7 +62,7 @@ final class Watchers implements Crowd {
             messages,
             new SplittableRandom(workload.plan().seed() + share.index()));
     this.liveness = new GatewayLiveness(network, silent);
-    this.pages = new Pages(network, assignment.target(), workload.plan().clients());
+    this.pages = new Pages(network, assignment.target());
     if (assignment.steered()) {
       pages.followSteering();
     }

@@ -69,7 +69,7 @@ class PageTest implements Client.Listener {
   private final Messages messages = new Messages(workload, reactor);
   private final Network network =
       new Network(reactor, target.addresses(), messages, new SplittableRandom(1));
-  private final Page page = pageOf(new Pages(network, target, Clients.PAGES));
+  private final Page page = pageOf(new Pages(network, target));
   private final List<String> told = new ArrayList<>();
 
   PageTest() throws IOException {}
@@ -111,7 +111,7 @@ class PageTest implements Client.Listener {
   @Test
   void learnsFromAStateThatALeadCameAndWentWithNoNotice() {
     hear(standing(1, false));
-    page.bid(0, lot, "k", 10_000, false, 0);
+    page.bid(0, lot, "k", 10_000, false);
     page.answered(lot, 201, "receipt", "{\"standing\":\"leading\",\"version\":3}");
     hear(state(1, 2, 10_000));
     assertThat(told).isEmpty();
@@ -122,7 +122,7 @@ class PageTest implements Client.Listener {
 
   @Test
   void anUpdateIsCheckedAndShownAsTheStateThatItStandsFor() {
-    page.bid(0, lot, "k", 10_000, false, 0);
+    page.bid(0, lot, "k", 10_000, false);
     hear("{'type':'signed_in','bidder':'ann'}");
     hear(standing(1, true));
     hear(state(1, 2, 10_000).replace("}", ",'ref':7}"));
@@ -167,23 +167,14 @@ class PageTest implements Client.Listener {
   }
 
   @Test
-  void aBidOfRelease04IsDated() {
-    Page old = pageOf(new Pages(network, target, Clients.PAGES_0_4));
-    assertThat(old.bid(0, lot, "k", 10_000, false, 7_000))
-        .contains("accept: application/json; max-total=12940; made-at=7\r\n");
-  }
-
-  @Test
-  void onlyAPageOfRelease04GoesOnDiallingASlowGateway() {
+  void aPageDoesNotGoOnDiallingASlowGateway() {
     // Waits of 2 to 4 s and then 4 to 8 s. Without the doubling, some would dial four times.
-    assertThat(Stream.generate(() -> dialsInNineSeconds(Clients.PAGES)).limit(20))
-        .containsOnly(2, 3);
-    assertThat(dialsInNineSeconds(Clients.PAGES_0_4)).isGreaterThanOrEqualTo(5);
+    assertThat(Stream.generate(this::dialsInNineSeconds).limit(20)).containsOnly(2, 3);
   }
 
-  private int dialsInNineSeconds(Clients clients) {
+  private int dialsInNineSeconds() {
     now = 0;
-    Pages pages = new Pages(network, target, clients);
+    Pages pages = new Pages(network, target);
     new Dialler(pageOf(pages), pages, new Browser(target.gateways(), 0, List.of(0)), 0).dial();
     for (; now < 9_000_000; now += 10_000) {
       reactor.runDue();

@@ -27,7 +27,7 @@ import java.util.concurrent.FutureTask;
  * One of the load tool's pages, for {@code clients/web/e2e/traffic.js}, on a clock that moves only
  * when it is told to. It answers each line of input with the violations that it has found so far.
  *
- * <p>Its arguments are the kind of clients, the run's name, a staff token and the gateways.
+ * <p>Its arguments are the run's name, a staff token and the gateways.
  */
 public final class SteppedPage {
   private final Reactor reactor;
@@ -36,12 +36,12 @@ public final class SteppedPage {
   private final Page page;
   private long now;
 
-  private SteppedPage(Clients clients, String run, Target target) throws IOException {
+  private SteppedPage(String run, Target target) throws IOException {
     Workload workload =
         new Workload(
             new Plan(
                 Scenario.HOT_LOT,
-                clients,
+                Clients.PAGES,
                 1,
                 run,
                 1,
@@ -62,16 +62,16 @@ public final class SteppedPage {
     messages = new Messages(workload, reactor);
     Network network = new Network(reactor, target.addresses(), messages, new SplittableRandom(1));
     page =
-        new Pages(network, target, clients)
+        new Pages(network, target)
             .add(new Page.Visit("visitor", workload.lots(), 0, 0, 0), new Client.Listener() {});
     page.begin();
     page.connect();
   }
 
   public static void main(String[] args) throws Exception {
-    List<URI> gateways = Arrays.stream(args).skip(3).map(URI::create).toList();
-    Target target = new Target(gateways, args[2], gateways.getFirst(), "");
-    new SteppedPage(Clients.valueOf(args[0]), args[1], target).serve();
+    List<URI> gateways = Arrays.stream(args).skip(2).map(URI::create).toList();
+    Target target = new Target(gateways, args[1], gateways.getFirst(), "");
+    new SteppedPage(args[0], target).serve();
   }
 
   private void serve() throws Exception {
