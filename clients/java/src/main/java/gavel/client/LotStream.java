@@ -208,7 +208,6 @@ public final class LotStream implements AutoCloseable {
     lots.signingIn();
     if (token != null) {
       connection.send(Map.of("type", "auth", "token", token));
-      connection.send(Map.of("type", "explicit"));
     }
   }
 

@@ -5,15 +5,19 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Spells out what a gateway says in short to a connection that has joined: a state for each update,
- * and the standings that it leaves unsaid. A gateway of 0.4.0 cannot join, and says it all itself.
+ * and the standings that it leaves unsaid.
  */
 final class Shorthand {
+  /** A join of any other sale would be refused, and leave the connection without standings. */
+  private static final Pattern ID = Pattern.compile("(?!\\.\\.?\\z)[^\\p{Cc}\\p{Cs}]{1,128}");
+
   /** The last whole state of each watched lot. */
   private final Map<Long, ObjectNode> byRef = new HashMap<>();
 
@@ -21,7 +25,6 @@ final class Shorthand {
   private final Map<List<String>, Boolean> stated = new HashMap<>();
 
   private boolean joined;
-  private boolean awaitsJoin;
   private boolean signedIn;
   private String bidder = "";
 
@@ -39,11 +42,10 @@ final class Shorthand {
     if ("unwatch".equals(type)) {
       byRef.values().removeIf(state -> lotOf(state).equals(lot));
     }
-    if (joined) {
+    if (joined || !ID.matcher(lot.get(0)).matches()) {
       return List.of(message);
     }
     joined = true;
-    awaitsJoin = true;
     return List.of(Map.of("type", "join", "sale", lot.get(0)), message);
   }
 
@@ -51,7 +53,6 @@ final class Shorthand {
     JsonNode message = Json.MAPPER.readTree(json);
     switch (message.path("type").asString("")) {
       case "lot" -> {
-        awaitsJoin = false;
         if (message.has("ref")) {
           byRef.put(((ObjectNode) message).remove("ref").asLong(), (ObjectNode) message);
         }
@@ -68,10 +69,6 @@ final class Shorthand {
       case "error" -> {
         int status = message.path("status").asInt(0);
         signedIn &= status != 401 && !message.path("code").asString("").equals("keys_unavailable");
-        if (awaitsJoin && status == 400 && message.has("sale") && !message.has("lot")) {
-          awaitsJoin = false;
-          return List.of();
-        }
       }
       default -> {}
     }

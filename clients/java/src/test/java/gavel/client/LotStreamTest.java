@@ -139,16 +139,6 @@ class LotStreamTest extends LotStreamFixture {
   }
 
   @Test
-  void goesOnWithAGatewayThatCannotJoin() throws Exception {
-    try (Socket second = upgrade(acceptAfter(Backoff.DEFAULT.first()))) {
-      assertThat(next(second, "type")).isEqualTo("join");
-      send(second, json("{'type':'error','status':400,'code':'invalid','sale':'s'}"));
-      send(second, 2);
-      assertThat(heard.take()).isEqualTo("version 2");
-    }
-  }
-
-  @Test
   void leavesAGatewayThatHasLostTheLotOnlyForOneThatHasIt() throws Exception {
     // Each state of lot 2 shows that the gateway is alive, and ends no warning about lot 1.
     stream.watch("s", "2");
