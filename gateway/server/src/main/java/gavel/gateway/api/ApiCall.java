@@ -391,19 +391,11 @@ final class ApiCall {
 
   /** Throws a query's refusal. */
   static Result unrefused(Result result) {
-    requireKnownQuery(result);
     if (result.hasRefusal()) {
       var refusal = result.getRefusal();
       throw new Problem(refusal.getStatus(), refusal.getCode(), Problem.detailOf(refusal));
     }
     return result;
-  }
-
-  /** A ledger of 0.4.0 calls a newer query invalid, but its sender should try again. */
-  private static void requireKnownQuery(Result result) {
-    if (result.getRefusal().getDetail().equals("the kind of query is unknown")) {
-      throw notUpgraded();
-    }
   }
 
   private static Problem notUpgraded() {
@@ -459,7 +451,6 @@ final class ApiCall {
 
   /** The refusal, or else what {@code render} makes. */
   static FullHttpResponse respond(Result result, Function<Result, FullHttpResponse> render) {
-    requireKnownQuery(result);
     return result.hasRefusal()
         ? Responses.of(RenderedAnswer.of(result.getRefusal()))
         : render.apply(result);

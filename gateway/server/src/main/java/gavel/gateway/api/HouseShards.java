@@ -88,11 +88,10 @@ final class HouseShards {
                 outcome ->
                     call.step(
                         () -> {
-                          if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
+                          if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))
+                              || answer.getStatus() != Answer.Status.OK) {
                             throw Problem.of(Failure.OUTCOME_UNKNOWN);
                           }
-                          // A directory of 0.4.0 refuses the question, and no house has said
-                          // anything.
                           long revision = answer.getHouse().getRevision();
                           List<String> sale =
                               revision == 0 ? List.of() : List.of(call.request().sale());
@@ -115,7 +114,8 @@ final class HouseShards {
     return Ask.newBuilder().setReadHouse(read.setHouse(call.request().caller().house())).build();
   }
 
-  private static Result resultOf(Outcome<ByteString> outcome) {
+  /** Empty if there was no answer. */
+  static Result resultOf(Outcome<ByteString> outcome) {
     return outcome instanceof Outcome.Done<ByteString>(ByteString bytes)
         ? Bids.result(bytes)
         : Result.getDefaultInstance();

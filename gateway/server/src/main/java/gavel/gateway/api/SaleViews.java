@@ -1,13 +1,10 @@
 package gavel.gateway.api;
 
-import com.google.protobuf.ByteString;
-import gavel.gateway.json.Bids;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
 import gavel.protocol.directory.SalePlacement;
-import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,27 +61,14 @@ final class SaleViews {
     call.fetch(
         query.build(),
         outcome -> {
-          if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)) {
-            take(ids, Bids.result(bytes));
+          Result result = HouseShards.resultOf(outcome);
+          if (result.hasSales()) {
+            result.getSales().getSalesList().forEach(sale -> found.put(sale.getSale(), sale));
           } else {
             unavailable.addAll(ids);
           }
           call.step(this::countOne);
         });
-  }
-
-  private void take(List<String> ids, Result result) {
-    if (result.hasSales()) {
-      result.getSales().getSalesList().forEach(sale -> found.put(sale.getSale(), sale));
-      return;
-    }
-    // An owner of 0.4.0 answers only for the first.
-    if (result.hasSale()) {
-      found.put(ids.getFirst(), result.getSale());
-    } else if (result.getRefusal().getStatus() != 404) {
-      unavailable.add(ids.getFirst());
-    }
-    ids.stream().skip(1).forEach(id -> read(List.of(id)));
   }
 
   private void countOne() {

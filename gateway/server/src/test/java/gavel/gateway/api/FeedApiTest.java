@@ -25,8 +25,8 @@ class FeedApiTest extends ApiFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {EVENTS, "/v1/events", "/v1/webhooks", SALE + "/book"})
-  void aReaderIsToldToWaitForALedgerThatHasNotBeenUpgraded(String path) {
+  @ValueSource(strings = {"/v1/events", "/v1/webhooks"})
+  void aReaderIsToldToWaitForADirectoryThatHasNotBeenUpgraded(String path) {
     ledger.isOld = true;
     get(path, admin).is(503, "code=upgrading");
   }

@@ -7,7 +7,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
 import gavel.auction.house.HouseDesk;
-import gavel.auction.state.Code;
 import gavel.directory.DirectoryMachine;
 import gavel.directory.HouseEdit;
 import gavel.gateway.auth.Role;
@@ -223,9 +222,6 @@ final class InMemoryLedger implements Loop, Network {
   }
 
   private ByteString result(Request request) {
-    if (isOld) {
-      return Code.INVALID.result("the kind of query is unknown").toByteString();
-    }
     return switch (request.getBodyCase()) {
       case COMMAND -> {
         ByteString result =
