@@ -1,5 +1,6 @@
 package gavel.accounts;
 
+import gavel.transport.HttpDate;
 import gavel.transport.HttpHeads;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
@@ -227,6 +228,7 @@ public final class HttpPort implements AutoCloseable {
 
     private void send(ChannelHandlerContext context, FullHttpResponse response) {
       HttpUtil.setContentLength(response, response.content().readableBytes());
+      HttpDate.stamp(response);
       context
           .writeAndFlush(response)
           .addListener(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import gavel.gateway.api.Api;
 import gavel.gateway.api.PlainPosts;
+import gavel.transport.HttpDate;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -22,6 +23,7 @@ final class BidShortcut extends ChannelInboundHandlerAdapter {
   private static final byte[] STAYS = "\r\n\r\n".getBytes(US_ASCII);
   private static final byte[] CLOSES = "\r\nconnection: close\r\n\r\n".getBytes(US_ASCII);
   private static final byte[] RECONNECT = ("\r\n" + Api.RECONNECT + ": true").getBytes(US_ASCII);
+  private static final byte[] DATE = "\r\ndate: ".getBytes(US_ASCII);
   private static final byte[] NOTHING = {};
 
   private final HttpConnection connection;
@@ -105,8 +107,10 @@ final class BidShortcut extends ChannelInboundHandlerAdapter {
     byte[] length = Integer.toString(json.length).getBytes(US_ASCII);
     byte[] mark = reconnect ? RECONNECT : NOTHING;
     byte[] end = keepAlive ? STAYS : CLOSES;
-    byte[] all = new byte[head.length + length.length + mark.length + end.length + json.length];
-    ByteBuffer.wrap(all).put(head).put(length).put(mark).put(end).put(json);
+    byte[] date = HttpDate.now().array();
+    int headBytes = head.length + length.length + DATE.length + date.length + mark.length;
+    byte[] all = new byte[headBytes + end.length + json.length];
+    ByteBuffer.wrap(all).put(head).put(length).put(DATE).put(date).put(mark).put(end).put(json);
     return here.writeAndFlush(here.alloc().ioBuffer(all.length).writeBytes(all));
   }
 }

@@ -4,6 +4,7 @@ import gavel.gateway.admission.ConnectionErrors;
 import gavel.gateway.admission.SocketLimit;
 import gavel.gateway.api.Api;
 import gavel.gateway.json.Problem;
+import gavel.transport.HttpDate;
 import gavel.transport.HttpHeads;
 import gavel.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
@@ -83,6 +84,7 @@ final class CheckPort extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private static void answer(ChannelHandlerContext context, FullHttpResponse response) {
     HttpUtil.setKeepAlive(response, false);
+    HttpDate.stamp(response);
     context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
   }
 

@@ -13,6 +13,7 @@ import gavel.gateway.admission.ServerHello;
 import gavel.gateway.api.Api;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.json.Problem;
+import gavel.transport.HttpDate;
 import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -405,6 +406,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     }
     boolean stay = decideToStay(keepAlive);
     HttpUtil.setKeepAlive(response, stay);
+    HttpDate.stamp(response);
     carryOnAfter(channel.writeAndFlush(response), stay);
   }
 

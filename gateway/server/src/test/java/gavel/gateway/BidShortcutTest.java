@@ -9,8 +9,12 @@ import gavel.protocol.auction.Result;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BidShortcutTest extends GatewayFixture {
   private static final String BODY = "{\"amount\":20}";
 
+  private final Instant began = Instant.now();
+
+  /** Its head leaves out the date, which is checked as it is read. */
   private record Answer(Set<String> head, String body) {}
 
   @ParameterizedTest
@@ -110,7 +117,7 @@ class BidShortcutTest extends GatewayFixture {
     socket.getOutputStream().write(text.getBytes(UTF_8));
   }
 
-  private static Answer answerOn(Socket socket) throws IOException {
+  private Answer answerOn(Socket socket) throws IOException {
     var head = new StringBuilder();
     while (head.indexOf("\r\n\r\n") < 0) {
       int next = socket.getInputStream().read();
@@ -119,8 +126,12 @@ class BidShortcutTest extends GatewayFixture {
     }
     int length =
         Integer.parseInt(head.toString().replaceAll("(?s).*content-length: (\\d+).*", "$1"));
+    Matcher date = Pattern.compile("\r\ndate: (.*)").matcher(head);
+    assertThat(date.find()).as("a Date in %s", head).isTrue();
+    assertThat(DateTimeFormatter.RFC_1123_DATE_TIME.parse(date.group(1), Instant::from))
+        .isBetween(began.minusSeconds(1), Instant.now());
     return new Answer(
-        Set.of(head.toString().strip().split("\r\n", -1)),
+        Set.of(date.replaceFirst("").strip().split("\r\n", -1)),
         new String(socket.getInputStream().readNBytes(length), UTF_8));
   }
 }
