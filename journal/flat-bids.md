@@ -57,7 +57,7 @@ It is kept because a retry no longer adds to the log, and so to every replica's 
 
 ## Fast paths at the gateway
 
-An [earlier entry](bid-json.md) chose one JSON reader, so that validity has one definition. It still has. `PlainBids` and `PlainPosts` accept only a valid bid in plain ASCII, and hand everything else,
+An [earlier entry](bid-json.md) chose one JSON reader, so that validity has one definition. It still has. `BidParser` and `PlainPosts` accept only a valid bid in plain ASCII, and hand everything else,
 errors included, to the general parsers. `BidRenderer` writes only the receipt and `too_low`. Each is fuzzed against its general twin.
 
 - **On the stream,** plain bids are taken from the socket's buffer between frames, before Netty's decoder.

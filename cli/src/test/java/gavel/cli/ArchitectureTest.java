@@ -146,6 +146,18 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  @ParameterizedTest(name = "{0} does not use {1}")
+  @CsvSource({"gateway.fanout, io.netty..", "gateway.session, io.netty.channel.."})
+  void onlyTheWireKnowsAStreamsSocket(String part, String netty) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages(part))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(netty)
+        .check(CLASSES);
+  }
+
   @Test
   void modulesFormNoCycle() {
     slices().matching("gavel.(*)..").should().beFreeOfCycles().check(CLASSES);
