@@ -24,3 +24,17 @@ A long invoice is no longer one moment's view: a lot that closes or is adjusted 
 totals are always the sum of its lines.
 
 The staff page drew every invoice at once. It now draws 100, and fetches the rest when asked to show or print them.
+
+## A reference that stays
+
+The page made a reference from the sale and the buyer's present paddle. When staff changed paddles after a sale, one buyer's reference passed to another, while the export kept the old paddle.
+
+| Option | Verdict |
+|---|---|
+| The bidder's id, or their place in the order of registration | Every reference that 0.6.0 printed would change |
+| The paddle in their first settlement | It changes those of buyers whose paddle changed under 0.6.0, and two buyers can share it |
+| Refuse to change a buyer's paddle | Paddles are lost and mistyped during sales |
+| **The paddle, frozen when a buyer gives it up** | Chosen. The upgrade changes nothing, and no close does more work |
+
+A paddle that is given out after that may be the frozen one, so its holder's reference gains their number, as in `spring/12-57`. An index of frozen paddles would spare most of those suffixes, at a read for each registration.
+The export now has the present paddle, as the invoice does, with the name and the reference. That costs results one look at the buyer for each sold lot, which was not timed.

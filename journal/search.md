@@ -74,3 +74,9 @@ The index was never stale. Two other things were wrong:
 | "mahogany" missed a title with a soft hyphen in that word, and "1/2" missed "½". So it went with a zero-width space, Hebrew and Arabic vowel marks, ð, ħ, ʻ and German quotes | Folding took out only Latin accents | Those are folded too. Taking out every combining mark would be shorter, but Thai and Indic vowels are such marks |
 
 `FilterTest` has both, and a second run of the script, with other changes, then found nothing.
+
+## Plurals and codes
+
+"clocks" missed "clock", "1881S" missed "1881-S", and "no. 79" missed lot 79. Cutting the "s" off a typed word would find "clockwork" too, since parts of words match, so a singular must end a word.
+That is up to two more passes over a block's titles, which count towards a request's work. Only regular English plurals are known.
+The index drops a hyphen only between a letter and a figure: dropping all would find "2019" in "1920-1930".

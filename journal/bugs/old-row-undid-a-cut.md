@@ -22,16 +22,11 @@ Cuts from before format 5 left no such record. They are found in the lot's histo
 
 A separately run test of that raised a file's 1,500 to 2,000 online, had it cut, and bid 900 online. Every new amount was then refused, since the 1,500 looked as if staff had lowered it.
 The cells now record every cut that they meet. One that they lack came after all their amounts, so the lower ones count as cut with it.
-Counting all amounts under any cut would have hidden a later lowering. `aCutOfARaisedRowPutsNoNewAmountInDoubtThoughALaterLoweringDoes` checks both.
+Counting all amounts under any cut would have hidden a later lowering.
 
-**Open.** If 1,500 is entered by hand, raised to 2,000 and cut to 700, a row of 1,500 is placed. Only the lot's history has that amount.
-No fix was built. Recording each bid by hand in the cells would add a read and a write to it, and change which rows are doubted after a strike. Extending the walk through the history to format 5's cuts looks safer.
-`FilesAndEditsApiTest.anAmountEnteredByHandBeforeTheOneThatWasCutStillComesBack` pins it.
+**Two faults remained.** If 1,500 was entered by hand, raised to 2,000 and cut to 700, a row of 1,500 was placed, since only the lot's history has that amount.
+And a second cut of the same amount was missed, so that a new row was refused. Format 6 [drops the guess](../refusing-doubtful-rows.md): after a cut a higher row is doubtful, as after a lowering.
 
-**Also open,** from a separately run test of the last fix. A bid of 2,000 is cut, a row gives 1,500, 2,000 is bid and cut again, and the client bids 1,200. A new row of 3,000 is then refused.
-`BidCells.cutAmounts` knows a cut by its amount, so it misses the second, and the 1,500 looks as if staff had lowered it. No fix was tried.
-`FilesAndEditsApiTest.aSecondCutOfTheSameAmountStillPutsANewOneInDoubt` pins it.
+The simulator's check had the old rule, that a cut outdates no row. It now allows that for an amount above what a cut left of one of the client's bids.
 
-The simulator's check had the old rule, that a cut outdates no row. It now allows that only for an amount which the client bid before a cut to less.
-
-**Tests.** `OldBookPropertyTest`, `FilesAndEditsApiTest.aCutIsFinalButANewAmountIsANewBid` and `aCutOutlastsTheClientsLaterBidsOnline`, and `FilesAfterUpgradeTest.aCutFromFormat4OutlastsTheClientsNextBidOnline`.
+**Tests.** `OldBookPropertyTest`, `FilesAndEditsApiTest.aCutIsFinalAndPutsANewAmountInDoubt`, `anAmountEnteredByHandBeforeTheOneThatWasCutDoesNotComeBack` and `aCutOutlastsTheClientsLaterBidsOnline`, and `FilesAfterUpgradeTest.aCutFromFormat4OutlastsTheClientsNextBidOnline`.

@@ -13,4 +13,4 @@ With `Yes` and `No` in that column, a real seller could bid on their own lot.
 
 **Tests.** `BidderListTest.aPlaceholderNamesNoConsignor` and `aConsignorThatMayBeAYesOrNoIsRefused`.
 
-A later test added `n.a.`, `nil`, `Not applicable` and `?`. Other words, such as `TBC`, cannot be told from a code.
+A later test added `n.a.`, `nil`, `Not applicable` and `?`. 0.7.0 refuses `TBC`, `Unknown` and their like in both kinds of file. An apostrophe keeps one that is a real code.

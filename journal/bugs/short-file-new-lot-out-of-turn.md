@@ -23,7 +23,7 @@ A separately run test of that fix found three faults. Each has a test in `Timeta
 
 | Fault | Fix | Test |
 |---|---|---|
-| Lots 101 and 102 had their own times, a day before lots 1 to 3. A file of 102 and a new 103 was refused, though 0.5.0 takes it. | The search does not count if the new lot follows one whose time a row gave, and closes before the sale's first lot. | `aShortFileMayAddToAPartThatClosesBeforeTheSalesFirstLot` |
+| Lots 101 and 102 had their own times, a day before lots 1 to 3. A file of 102 and a new 103 was refused, though 0.5.0 takes it. | The search does not count if the new lot follows one whose time a row gave, and closes before the sale's first lot. | Undone in format 6 |
 | Lots with their own times count as out of turn, so a new lot could follow a group past them. | Lots that the last row's group spans now count, unless staff moved them. | `aShortFilesNewLotDoesNotFollowAGroupPastLotsWithTheirOwnTimes` |
 | So do the lots that an earlier short file added after a group's lot. | The same. | `norPastThoseOfAnEarlierShortFile` |
 
@@ -31,19 +31,21 @@ So that adding the named lot helps, a group whose first lot has no row no longer
 The first attempt excused every new lot that closed before the sale's first. The property test then had one follow a lot that staff had moved early, so a lot's cells now say where its time came from.
 That costs one more look at the previous row for each new lot.
 
-**Open.** A short file is still refused if it adds to a part with its own times that closes between two others. Giving the new lot a time works.
+A short file was still refused if it adds to a part with its own times that closes between two others. Giving the new lot a time works.
 Excusing every lot that follows a time of its own was rejected on paper: `theLotsBeforeAShortFileAreSearchedInSteps` has one that would close in the midst of 5,000 earlier lots.
-`aShortFileIsStillRefusedForAPartThatClosesBetweenTwoOthers` pins it.
 
 ## What a third test found
 
-A separately run test of the last fix found two faults. Both are open, and no fix was tried. Their pins are in `TimetableApiTest`.
+A separately run test of the last fix found two faults.
 
 **A new lot follows one that staff moved early.** Lots 1 to 3 close from 19:00. A row gave lot 4 its time, and staff move it to 18:00 in the draft. A file of 4 and a new 5 is taken, and 5 closes before lots 1 to 3.
 This came with the last fix: the build before it refuses the file. `Turns.followsOwnTime` does not ask whether staff have moved the lot.
 And `own_time` is never cleared, so the same happens if a first close and a gap have since replaced the row's time.
-`aNewLotStillFollowsAMovedOneThatHadItsOwnTime` and `aNewLotStillFollowsAMovedOneWhoseOwnTimeWasReplaced` pin it.
 
 **Moving the first lot brings back a wrong refusal.** Lots 101 and 102 close a day before lots 1 to 3, and staff move lot 1 by ten seconds. A file of 102 and a new 103 is refused.
 `SkippedLots.isInEarlierPart` compares only with the sale's first lot, and excuses nothing if staff have moved that one.
-`aShortFileIsStillRefusedForAnEarlierPartOnceTheFirstLotIsMoved` pins it.
+
+## The end of it
+
+All three came from the exception for an earlier part, so format 6 [drops it](../refusing-doubtful-rows.md), and `own_time` with it. Both early closes are now refused.
+The wrong refusals became the rule: such a lot needs a time. `TimetableApiTest` has all four cases, from `aNewLotOfAPartThatClosesBeforeTheSalesFirstLotNeedsATime` on.

@@ -345,6 +345,11 @@ final class ImportCommand implements Callable<Integer> {
           "%,d stay declined, whatever the file says. Approve them one by one.%n",
           result.path("still_declined").asLong());
     }
+    if (result.has("still_erased")) {
+      System.out.printf(
+          "%,d get no name or email from the file, since those were erased. Enter them by hand if that is meant.%n",
+          result.path("still_erased").asLong());
+    }
     if (result.has("kept_edits")) {
       System.out.printf(
           "Edits by hand that stay, though the file says otherwise: %,d.%n",

@@ -72,7 +72,8 @@ public final class BidList {
         .addAllBids(bids)
         .setOnEdits(hints.edits())
         .setBasis(list.amounts.basis());
-    return new Listing<>(table, table.rows(), bids, command, read -> Preview.ofBids(read, sale));
+    return new Listing<>(
+        table, table.rows(), bids, command, (read, _) -> Preview.ofBids(read, sale));
   }
 
   private ClientBid bid(Row row) {

@@ -109,7 +109,7 @@ public final class BidderList {
         table.rows(),
         bidders,
         Command.newBuilder().setPutBidders(put),
-        read -> Preview.ofBidders(read, sale));
+        (read, _) -> Preview.ofBidders(read, sale));
   }
 
   /** True of "Approved (Y/N)", and not of "Status (blocked?)". */
@@ -183,7 +183,7 @@ public final class BidderList {
           "may be a yes or no; give the catalogue's code for this seller, clear this, or skip"
               + " the column");
     }
-    return Placeholders.saysNone(cell) ? bidder : bidder.setConsignor(codes.code(cell));
+    return Placeholders.saysNone(cell) ? bidder : bidder.setConsignor(codes.seller(cell));
   }
 
   private boolean isHalfName(Row row) {

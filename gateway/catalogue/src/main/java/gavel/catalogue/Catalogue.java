@@ -173,7 +173,7 @@ public final class Catalogue {
         rows,
         lots,
         Command.newBuilder().setPutLots(put),
-        read -> Preview.ofLots(read, sale, zone, firstClose));
+        (read, ends) -> Preview.ofLots(read, sale, zone, firstClose, ends));
   }
 
   /** A lot has an amount, and a number too if the file's lots are numbered. */
@@ -262,7 +262,7 @@ public final class Catalogue {
             .setReserve(amount(row, RESERVE, amounts::optional))
             .setDescription(table.text(row, DESCRIPTION))
             .setCondition(table.text(row, CONDITION))
-            .setConsignor(Objects.requireNonNullElse(table.value(row, seller, codes::code), ""))
+            .setConsignor(Objects.requireNonNullElse(table.value(row, seller, codes::seller), ""))
             .setTaxCode(table.text(row, TAX_CODE))
             .setQuantity(
                 Objects.requireNonNullElse(table.value(row, QUANTITY, Catalogue::quantity), 0))

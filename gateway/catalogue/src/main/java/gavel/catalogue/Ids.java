@@ -81,8 +81,17 @@ final class Ids {
     return id == null ? "" : id;
   }
 
-  /** A consignor's code, which a spreadsheet changes as it does an id. Many rows may share one. */
-  String code(SheetCell cell) throws Unreadable {
+  /** A placeholder that lots and a bidder shared would make the bidder their seller. */
+  String seller(SheetCell cell) throws Unreadable {
+    if (Placeholders.saysUndecided(cell.text()) && !table.isExport()) {
+      throw new Unreadable(
+          "names no seller; clear it or skip the column, or put an apostrophe first if it is a code");
+    }
+    return code(cell);
+  }
+
+  /** An id or code that many rows may share, and that a spreadsheet may have changed. */
+  private String code(SheetCell cell) throws Unreadable {
     if (table.isExport()) {
       return unchanged(cell, cell.text());
     }
@@ -103,7 +112,9 @@ final class Ids {
     String text = cell.text();
     return text.length() > 1
         && text.charAt(0) == '\''
-        && (allGuarded || !Character.isLetter(text.codePointAt(1)));
+        && (allGuarded
+            || !Character.isLetter(text.codePointAt(1))
+            || Placeholders.saysUndecided(text.substring(1)));
   }
 
   /** Whether the row's id is a number that a spreadsheet may have written in its own way. */

@@ -1,11 +1,12 @@
 package gavel.catalogue;
 
+import gavel.protocol.auction.Change;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Reading;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.SaleView;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** What a file lists, one item for each row, and the way back from an item to its cells. */
 public final class Listing<T> {
@@ -16,14 +17,14 @@ public final class Listing<T> {
   private final List<T> items;
   private final Command command;
   private final long heapBytes;
-  private final Function<Preview<T>, List<Preview.Line>> preview;
+  private final BiFunction<Preview<T>, List<Change>, List<Preview.Line>> preview;
 
   Listing(
       Table table,
       List<Row> rows,
       List<T> items,
       Command.Builder command,
-      Function<Preview<T>, List<Preview.Line>> preview)
+      BiFunction<Preview<T>, List<Change>, List<Preview.Line>> preview)
       throws BadFile {
     table.requireNoFaults();
     this.table = table;
@@ -66,8 +67,9 @@ public final class Listing<T> {
     return sale.getWeighsCells() ? reading() : reading().toBuilder().clearIgnoredSheets().build();
   }
 
-  public List<Preview.Line> preview() {
-    return preview.apply(new Preview<>(table, rows, items));
+  /** {@code newEnds} are those that the sale would give the file's new lots. */
+  public List<Preview.Line> preview(List<Change> newEnds) {
+    return preview.apply(new Preview<>(table, rows, items), newEnds);
   }
 
   /** About how much heap this needs, with the two encodings of its command that sending makes. */

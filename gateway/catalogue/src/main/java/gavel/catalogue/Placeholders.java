@@ -10,10 +10,20 @@ final class Placeholders {
   private static final Pattern YES_OR_NO =
       Pattern.compile("(?i)y(es)?|no?|na|true|false|x|0([.,]0+)?");
 
+  private static final Pattern UNDECIDED =
+      Pattern.compile(
+          "(?i)[(\\[]?(t[./]?b[./]?[acd]|to be (advised|announced|confirmed|decided|determined)"
+              + "|unknown|not known|unassigned|pending)[.?)\\]]*");
+
   private Placeholders() {}
 
   static boolean saysNone(SheetCell cell) {
     return NONE.matcher(cell.text()).matches();
+  }
+
+  /** Whether it says that there is one, which has yet to be given. */
+  static boolean saysUndecided(String text) {
+    return UNDECIDED.matcher(text).matches();
   }
 
   /** Whether it may say that there is a code or none, and not which. */

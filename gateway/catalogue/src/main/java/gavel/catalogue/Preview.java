@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Change;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.RegistrationStatus;
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
  */
 public final class Preview<T> {
   private static final int MAX_SELLERS = 20;
+  private static final int ENDS_EACH_SIDE = 5;
   private static final int IDS_OF_A_SELLER = 3;
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("d MMMM uuuu HH:mm:ss z", Locale.UK);
@@ -72,7 +74,8 @@ public final class Preview<T> {
   }
 
   /** {@code firstClose} is 0 if none was given. */
-  static List<Line> ofLots(Preview<LotSpec> lots, SaleView sale, ZoneId zone, long firstClose) {
+  static List<Line> ofLots(
+      Preview<LotSpec> lots, SaleView sale, ZoneId zone, long firstClose, List<Change> newEnds) {
     LongFunction<String> localTime = time -> TIME.format(Instant.ofEpochMilli(time).atZone(zone));
     lots.showRows(
         lot -> "lot " + lot.getLot() + ", " + Faults.quote(lot.getTitle()),
@@ -99,8 +102,43 @@ public final class Preview<T> {
       lots.lines.add(
           new Line(lots.rows.getFirst().number(), "first close", localTime.apply(firstClose)));
     }
+    showEnds(lots, newEnds, localTime);
+    showUnusableImage(lots);
     lots.showSellers(LotSpec::getConsignor, LotSpec::getLot, "sells lot");
     return lots.lines;
+  }
+
+  private static void showEnds(
+      Preview<LotSpec> lots, List<Change> ends, LongFunction<String> localTime) {
+    int hidden = ends.size() - 2 * ENDS_EACH_SIDE;
+    for (int i = 0; i < ends.size(); i++) {
+      Change end = ends.get(i);
+      int row = lots.rows.get(end.getIndex()).number();
+      if (hidden <= 1 || i < ENDS_EACH_SIDE || i >= ENDS_EACH_SIDE + hidden) {
+        String lot = lots.items.get(end.getIndex()).getLot();
+        String time = localTime.apply(end.getTo().getTime());
+        lots.lines.add(new Line(row, "closes", "lot " + lot + ", " + time));
+      } else if (i == ENDS_EACH_SIDE) {
+        lots.lines.add(new Line(row, "other new lots", hidden + " not shown"));
+      }
+    }
+  }
+
+  /** A house's own pages may know what to do with a file's name, so it is kept. */
+  private static void showUnusableImage(Preview<LotSpec> lots) {
+    Function<Integer, Stream<String>> unusable =
+        i -> lots.items.get(i).getImagesList().stream().filter(it -> !it.startsWith("https://"));
+    long all = lots.indexes().flatMap(unusable).count();
+    String rest = (all > 1 ? " and " + (all - 1) + " more" : "") + "; give an https:// address";
+    String about = "image that bidders will not see";
+    lots.indexes()
+        .flatMap(
+            i ->
+                unusable
+                    .apply(i)
+                    .map(it -> new Line(lots.rows.get(i).number(), about, Faults.quote(it) + rest)))
+        .findFirst()
+        .ifPresent(lots.lines::add);
   }
 
   static List<Line> ofBidders(Preview<BidderSpec> bidders, SaleView sale) {

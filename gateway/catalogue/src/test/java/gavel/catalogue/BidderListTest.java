@@ -34,6 +34,27 @@ class BidderListTest {
         .startsWith("B2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TBC", "t.b.a.", "tbd", "To be confirmed", "Unknown", "(TBC)", "TBC?"})
+  void aSellerWhoIsYetToBeNamedIsRefusedHereAndInACatalogue(String mark) {
+    byte[] lots = ("Lot,Title,Opening,Consignor\n1,a,5," + mark + "\n").getBytes(UTF_8);
+    assertThat(faults(() -> Catalogue.read(lots, Samples.LIVE, Samples.hints())))
+        .singleElement()
+        .asString()
+        .contains("D2", "names no seller");
+    assertThat(faults(() -> read("Bidder,Consignor\na," + mark + "\n")))
+        .singleElement()
+        .asString()
+        .contains("B2", "names no seller");
+  }
+
+  @Test
+  void anApostropheKeepsSuchACode() throws BadFile {
+    assertThat(read("Bidder,Consignor\na,'TBC\nb,V12\n"))
+        .map(BidderSpec::getConsignor)
+        .containsExactly("TBC", "V12");
+  }
+
   @Test
   void readsEveryColumn() throws BadFile {
     String file =

@@ -20,7 +20,7 @@ class PreviewTest {
   }
 
   private static List<String> lines(Listing<?> listing) {
-    return listing.preview().stream()
+    return listing.preview(List.of()).stream()
         .map(line -> line.row() + " " + line.about() + ": " + line.text())
         .toList();
   }
@@ -70,16 +70,25 @@ class PreviewTest {
   void showsWhoBecomesASeller() throws BadFile {
     String rows =
         IntStream.rangeClosed(1, 35)
-            .mapToObj(lot -> lot + ",a,5," + (lot > 30 ? "TBC" : "V" + lot))
+            .mapToObj(lot -> lot + ",a,5," + (lot > 30 ? "House" : "V" + lot))
             .collect(joining("\n"));
     assertThat(lots("Lot,Title,Opening,Consignor\n" + rows, LIVE))
         .contains(
-            "32 seller: \"TBC\" sells lots 31, 32, 33 and 2 more",
+            "32 seller: \"House\" sells lots 31, 32, 33 and 2 more",
             "21 other sellers: 11 not shown");
-    byte[] bidders = "Bidder,Limit,Consignor\nann,0,TBC\n".getBytes(UTF_8);
+    byte[] bidders = "Bidder,Limit,Consignor\nann,0,House\n".getBytes(UTF_8);
     assertThat(lines(BidderList.read(bidders, LIVE, hints())))
         .containsExactly(
             "2 first, last, lowest limit, highest limit: bidder ann, approved if new, limit 0.00 GBP",
-            "2 seller: \"TBC\" is bidder ann");
+            "2 seller: \"House\" is bidder ann");
+  }
+
+  @Test
+  void namesImagesThatNoPageCanShow() throws BadFile {
+    String file = "Lot,Title,Opening,ImageFile.1\n1,a,5,https://example.com/1.png\n";
+    assertThat(lots(file, LIVE)).hasSize(1);
+    assertThat(lots(file + "2,b,5,1a.png\n3,c,5,http://example.com/3.png\n", LIVE))
+        .contains(
+            "3 image that bidders will not see: \"1a.png\" and 1 more; give an https:// address");
   }
 }

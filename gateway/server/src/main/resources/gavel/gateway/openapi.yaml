@@ -669,7 +669,8 @@ paths:
       summary: One row a lot, with amounts in major units
       description: >-
         The file is UTF-8, and shows who owed what when it was begun. Open and unsold lots have rows
-        too, each with its consignor, quantity and closing group. Amounts and status follow
+        too, each with its consignor, quantity and closing group. A sold one has its buyer's present
+        paddle and name, and the invoice's reference. Amounts and status follow
         adjustments, so a status may be cancelled. Text that a spreadsheet would run as a formula
         gets a leading apostrophe, also after a semicolon, tab or line break. Other control
         characters are dropped. After a 413, page through the results instead.
@@ -1444,8 +1445,8 @@ components:
       name: search
       in: query
       description: >-
-        Finds lots whose title has every word, whole or in part and in any order. A number, such as
-        "412", "#412" or "lot 412", also finds that lot and puts it first. Its re-offer comes in its
+        Finds lots whose title has every word or its singular, whole or in part and in any order. A number, such as
+        "412", "#412", "no. 412" or "lot 412", also finds that lot and puts it first. Its re-offer comes in its
         place if that has kept the number, or with closed=false. Case, accents and apostrophes do
         not matter.
       schema: {type: string, maxLength: 1000}
@@ -1603,7 +1604,7 @@ components:
         errors: {type: array, items: {$ref: "#/components/schemas/FileError"}}
         questions: {type: array, items: {$ref: "#/components/schemas/FileQuestion"}}
         encoding: {type: string, description: "What a refused file was read as, if that was assumed."}
-        needs_same_goods: {type: boolean, description: A refused file needs same_goods for a lot with bids.}
+        needs_same_goods: {type: boolean, description: A refused file needs same_goods for a lot with bids or edits.}
     ItemProblem:
       type: object
       required: [index, id, field, detail]
@@ -1684,6 +1685,8 @@ components:
         consignor: {type: string}
         adjusted_hammer: {type: integer, format: int64, description: "What the lot sold for, if an adjustment has replaced its price, or 0 if its sale was cancelled."}
         leader: {$ref: "#/components/schemas/Id"}
+        buyer_name: {type: string, description: Only in results.}
+        buyer_paddle: {type: integer, format: int64, description: Only in results. The settlement keeps the paddle that the buyer had at the close.}
         carried: {$ref: "#/components/schemas/Carried"}
         settlement: {$ref: "#/components/schemas/Settlement"}
     LotSpec:
@@ -1722,13 +1725,14 @@ components:
         rows: {type: integer, format: int64}
         approved: {type: integer, format: int64}
         still_declined: {type: integer, format: int64, description: "Bidders who stay declined whatever the file says, because no file is known to have declined them."}
+        still_erased: {type: integer, format: int64, description: "Bidders who get no name or email from the file, because the house has erased those."}
         kept_edits: {type: integer, format: int64, description: "Cells that were left out, because staff have since edited what they say."}
         ignored_columns: {type: array, items: {type: string}}
         ignored_sheets: {type: array, items: {type: string}}
         encoding: {type: string, description: "What the file was read as, if that was assumed."}
         preview:
           type: array
-          description: In a file's dry run, its first, last and extreme rows as they were read, and its sellers.
+          description: In a file's dry run, its first, last and extreme rows as they were read, when its new lots would close, an image that no page can show, and its sellers.
           items: {$ref: "#/components/schemas/PreviewLine"}
         changes:
           type: array
@@ -2103,6 +2107,7 @@ components:
       additionalProperties: false
       properties:
         sale: {$ref: "#/components/schemas/Id"}
+        reference: {type: string, description: "Such as spring/12. It stays with its buyer, whatever becomes of their paddle."}
         currency: {type: string}
         buyer: {$ref: "#/components/schemas/Registration"}
         lines: {type: array, items: {$ref: "#/components/schemas/InvoiceLine"}}

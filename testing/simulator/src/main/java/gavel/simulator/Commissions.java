@@ -99,7 +99,7 @@ final class Commissions {
       for (PlacedBids.Refused row : told.outdated()) {
         Lot lot = new Lot(told.lot().sale(), row.getLot());
         Check.RECEIPT_KEPT.require(
-            wasCorrected(row.getBidder(), lot, histories) || repeatsACutBid(row, lot, histories),
+            wasCorrected(row.getBidder(), lot, histories) || isAboveACut(row, lot, histories),
             () -> told + ", but nothing had lessened a bid of " + row.getBidder() + "'s");
       }
     }
@@ -132,12 +132,11 @@ final class Commissions {
     return there;
   }
 
-  /** A cut outdates only an amount that the client had bid, and that is more than it left. */
-  private static boolean repeatsACutBid(
+  /** A cut puts in doubt only its own client's amounts, and those above what it left. */
+  private static boolean isAboveACut(
       PlacedBids.Refused row, Lot lot, Map<Lot, List<Event>> histories) {
     return sinceFirstOffering(lot, histories)
         .filter(it -> it.getBidder().equals(row.getBidder()))
-        .dropWhile(it -> it.getAmount() != row.getAmount())
         .anyMatch(it -> it.getType() == Event.Type.MAXIMUM_CUT && it.getAmount() < row.getAmount());
   }
 

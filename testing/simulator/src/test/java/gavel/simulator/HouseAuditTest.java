@@ -3,14 +3,17 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.EndSale;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ListSales;
+import gavel.protocol.house.HouseChange;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
 import java.util.ArrayList;
@@ -73,6 +76,28 @@ class HouseAuditTest {
       world.run(2_000);
       assertThat(running()).isZero();
     }
+  }
+
+  @Test
+  void aShardThatGetsItsFirstSaleAfterAnErasureTakesNoNameForItFromAFile() {
+    world.run(10_000);
+    var erasure = HouseChange.newBuilder().setHouse(Messages.HOUSE).setKey("k");
+    erasure.getBidderBuilder().setBidder("ann").setErases(true);
+    Ask ask = Ask.newBuilder().setChangeHouse(erasure).build();
+    this.<Answer>call((router, done) -> router.ask(ask, done));
+    world.run(2_000);
+    ByteString create =
+        command("create").setPutSale(PlainSale.terms("s", true)).build().toByteString();
+    this.<ByteString>call((router, done) -> router.create("s", Messages.HOUSE, create, done));
+    world.run(2_000);
+
+    var file = command("file");
+    file.getPutBiddersBuilder().setFromFile(true).addBiddersBuilder().setBidder("ann").setName("A");
+    ByteString answer = ByteString.EMPTY;
+    for (ByteString step : ImportSteps.of(file.build())) {
+      answer = call((router, done) -> router.command("s", "staff", step, done));
+    }
+    assertThat(Messages.parse(Result.parser(), answer).getImported().getStillErased()).isOne();
   }
 
   private int running() {

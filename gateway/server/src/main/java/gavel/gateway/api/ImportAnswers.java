@@ -38,6 +38,7 @@ final class ImportAnswers {
     }
     Imported.Builder imported = ApiCall.unrefused(result).getImported().toBuilder();
     if (imported.getDryRun()) {
+      List<Change> newEnds = changes.stream().filter(Change::getOfNewLot).toList();
       return Responses.ok(
           out ->
               summary(
@@ -45,7 +46,7 @@ final class ImportAnswers {
                       imported.setReading(listing.reading()).build(),
                       ofOwnRows(listing, changes),
                       listing::row)
-                  .objects("preview", listing.preview(), ImportAnswers::line));
+                  .objects("preview", listing.preview(newEnds), ImportAnswers::line));
     }
     if (!imported.hasReading()) {
       // Before format 4 the sale kept no reading, and the answer named no encoding.
@@ -74,7 +75,7 @@ final class ImportAnswers {
               .texts("ignored_columns", placed.getReading().getIgnoredColumnsList());
           reading(out, placed.getReading());
           if (placed.getDryRun() && listing != null) {
-            out.objects("preview", listing.preview(), ImportAnswers::line);
+            out.objects("preview", listing.preview(List.of()), ImportAnswers::line);
           }
         });
   }
@@ -110,6 +111,7 @@ final class ImportAnswers {
     SaleJson.imported(out, imported, changes, rows)
         .numberIfAny("approved", imported.getApproved())
         .numberIfAny("still_declined", imported.getStillDeclined())
+        .numberIfAny("still_erased", imported.getStillErased())
         .numberIfAny("kept_edits", imported.getKeptEdits())
         .texts("ignored_columns", imported.getReading().getIgnoredColumnsList());
     reading(out, imported.getReading());
@@ -131,6 +133,7 @@ final class ImportAnswers {
       indexes.put(lots.get(i).getLot(), i);
     }
     return changes.stream()
+        .filter(change -> !change.getOfNewLot())
         .filter(
             change -> indexes.getOrDefault(change.getId(), change.getIndex()) == change.getIndex())
         .toList();
@@ -146,7 +149,7 @@ final class ImportAnswers {
     List<Refusal.Problem> problems = refusal.getProblemsList();
     boolean changesGoods =
         refusal.getCode().equals("lot_conflict")
-            && problems.stream().anyMatch(problem -> NAME_THE_GOODS.contains(problem.getField()));
+            && problems.stream().anyMatch(ImportAnswers::concernsTheGoods);
     return refusal(
         problems.stream().map(listing::locate).sorted(Comparator.comparingInt(Fault::row)).toList(),
         refusal.getUnlistedProblems(),
@@ -159,6 +162,11 @@ final class ImportAnswers {
             out.objects("questions", questions, ImportAnswers::question);
           }
         });
+  }
+
+  private static boolean concernsTheGoods(Refusal.Problem problem) {
+    return NAME_THE_GOODS.contains(problem.getField())
+        || problem.getDetail().contains("(same_goods)");
   }
 
   private static FullHttpResponse refusal(

@@ -33,7 +33,7 @@ final class ResultsExport {
   private static final String HEADER =
       "lot,title,status,buyer,paddle,hammer,premium,tax,total,currency,"
           + "price,bids,opening,reserve,closed_at,settlement,settlement_status,consignor,quantity,"
-          + "closing_group\r\n";
+          + "closing_group,buyer_name,invoice\r\n";
 
   /** A spreadsheet drops these, and runs what follows. */
   private static final Pattern UNSEEN = Pattern.compile("[\\p{Cc}&&[^\\t\\r\\n]]");
@@ -108,12 +108,14 @@ final class ResultsExport {
     LotView view = lot.getView();
     SettlementView owed = lot.getSettlement();
     boolean closed = lot.hasSettlement();
+    // A ledger of 0.6.0 tells only the paddle at the close.
+    int paddle = lot.getBuyerPaddle() == 0 ? owed.getPaddle() : lot.getBuyerPaddle();
     return new Object[] {
       inert(view.getLot()),
       inert(view.getTitle()),
       closed ? Outcomes.word(owed) : view.getStatus().name().toLowerCase(Locale.ROOT),
       inert(owed.getBuyer()),
-      owed.getPaddle() == 0 ? "" : owed.getPaddle(),
+      paddle == 0 ? "" : paddle,
       major(closed, owed.getAmounts().getHammer()),
       major(closed, owed.getAmounts().getPremium()),
       major(closed, owed.getAmounts().getTax()),
@@ -128,7 +130,11 @@ final class ResultsExport {
       closed ? MoneyJson.status(owed.getSettled()) : "",
       inert(lot.getSpec().getConsignor()),
       view.getQuantity() == 0 ? "" : view.getQuantity(),
-      inert(lot.getSpec().getClosingGroup())
+      inert(lot.getSpec().getClosingGroup()),
+      inert(lot.getBuyerName()),
+      owed.getBuyer().isEmpty()
+          ? ""
+          : inert(MoneyJson.reference(sale.getSale(), lot.getReference(), paddle))
     };
   }
 

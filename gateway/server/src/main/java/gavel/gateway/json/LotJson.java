@@ -77,7 +77,9 @@ public final class LotJson {
     entry(out, entry);
     out.numberIfAny("reserve", entry.getSpec().getReserve())
         .textIfAny("consignor", entry.getSpec().getConsignor())
-        .textIfAny("leader", entry.getView().getLeader());
+        .textIfAny("leader", entry.getView().getLeader())
+        .textIfAny("buyer_name", entry.getBuyerName())
+        .numberIfAny("buyer_paddle", entry.getBuyerPaddle());
     if (entry.hasSettlement()) {
       out.nested("settlement", inner -> MoneyJson.settlement(inner, entry.getSettlement()));
     }

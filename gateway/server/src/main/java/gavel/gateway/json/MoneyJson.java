@@ -48,6 +48,9 @@ public final class MoneyJson {
 
   public static void invoice(JsonWriter out, Invoice invoice) {
     out.text("sale", invoice.getSale())
+        .text(
+            "reference",
+            reference(invoice.getSale(), invoice.getReference(), invoice.getBuyer().getPaddle()))
         .text("currency", invoice.getCurrency())
         .nested("buyer", buyer -> BidderJson.registration(buyer, invoice.getBuyer()))
         .objects(
@@ -65,6 +68,11 @@ public final class MoneyJson {
                     .time("closed_at", line.getClosedAt())
                     .flag("adjusted", line.getAdjusted()))
         .nested("totals", totals -> amounts(totals, invoice.getTotals()));
+  }
+
+  /** An invoice's reference. A ledger gives none where the buyer's paddle serves. */
+  public static String reference(String sale, String given, int paddle) {
+    return sale + "/" + (given.isEmpty() ? "" + paddle : given);
   }
 
   /** Whether the accounts system has taken a settlement, in a word. */

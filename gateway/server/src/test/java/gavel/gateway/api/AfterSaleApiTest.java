@@ -41,7 +41,7 @@ class AfterSaleApiTest extends HouseFixture {
     get(SALE + "/summary", admin).is(200, "sold=1", "passed=0", "totals/total=58500");
     assertThat(get(SALE + "/results.csv", admin).text())
         .contains("3,Lot 3,sold,cy,103,450.00,112.50,22.50,585.00")
-        .endsWith(",V7,,\r\n");
+        .endsWith(",V7,,,,s/103\r\n");
     post(lot(3) + "/reoffer", clerk, "{'carry_bids':true}").is(409, "code=closed");
   }
 

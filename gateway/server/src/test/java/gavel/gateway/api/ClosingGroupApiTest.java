@@ -35,7 +35,7 @@ class ClosingGroupApiTest extends HouseFixture {
     post(SALE + "/catalogue", admin, linking + "pair").is(200, "updated=1");
     post(SALE + "/catalogue", admin, "Lot,Title,Opening\n1,Vase,100").is(200, "unchanged=1");
     String export = get(SALE + "/results.csv", admin).text();
-    assertThat(export).endsWith(",pair\r\n");
+    assertThat(export).endsWith(",pair,,\r\n");
     post(SALE + "/catalogue", admin, export).is(200, "unchanged=1");
     post(SALE + "/catalogue", admin, linking + "x".repeat(129)).is(422, "errors/0/cell=D2");
     post(SALE + "/catalogue", admin, linking).is(200, "updated=1");

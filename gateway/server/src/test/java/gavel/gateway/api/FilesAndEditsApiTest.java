@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +97,18 @@ class FilesAndEditsApiTest extends ApiFixture {
     lots("?edits=replace&dry_run=true", swapped.replace("120", "500")).is(200, "changes/0/to=Desk");
     lots("", swapped).is(200, "updated=2");
     get(LOT + "/entry", admin).is(200, "title=Desk", "reserve=50000");
+  }
+
+  @Test
+  void norIsItKeptForThem() {
+    post(LOT + "/reserve", admin, "{'reserve':30000}").is(200);
+    String file = "Lot,Title,Opening,Reserve\n1,Lamp,20,\n3,Vase,100,500\n";
+    assertThat(lots("?edits=keep", file).is(422, "errors/0/cell=D2", "needs_same_goods=").text())
+        .contains("calls lot \\\"3");
+    lots("?edits=keep", file.replace("3,Vase", "3,Urn")).is(422, "needs_same_goods=true");
+    lots("?edits=keep", file.replace("500", "300")).is(200);
+    get(LOT + "/entry", admin).is(200, "title=Lamp", "reserve=");
+    get(SALE + "/lots/3/entry", admin).is(200, "reserve=30000");
   }
 
   @Test
@@ -300,7 +311,7 @@ class FilesAndEditsApiTest extends ApiFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCutIsFinalButANewAmountIsANewBid(boolean byHand) {
+  void aCutIsFinalAndPutsANewAmountInDoubt(boolean byHand) {
     publish();
     if (byHand) {
       post(LOT + "/bids", admin, "{'bidder':'ada','amount':200000,'source':'commission'}").is(201);
@@ -311,8 +322,10 @@ class FilesAndEditsApiTest extends ApiFixture {
     bids("", BIDS + "1,ben,1000").is(200, "accepted=1");
     put(SALE + "/bidders/ada", admin, "{'clear_limit':true}").is(200);
     bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
-    bids("", BIDS + "1,ada,1500\n1,ada,1800").is(200, "accepted=2");
-    bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
+    assertThat(bids("", BIDS + "1,ada,1500\n1,ada,1800").is(200, "accepted=0").text())
+        .contains("cut to 700.00 GBP", "(edits)");
+    bids("?edits=replace", BIDS + "1,ada,1500\n1,ada,1800").is(200, "accepted=2");
+    bids("?edits=replace", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
   }
 
   @ParameterizedTest
@@ -330,47 +343,45 @@ class FilesAndEditsApiTest extends ApiFixture {
       bid("ada", "k" + pounds, "{'amount':%s00,'kind':'max'}".formatted(pounds)).is(201);
       bids("", BIDS + "1,ada,2000").is(200, "refused/0/code=edited_meanwhile");
     }
-    bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
+    assertThat(bids("", BIDS + "1,ada,1500").is(200, "accepted=0").text())
+        .contains("cut, and is now 1200.00 GBP");
+    bids("?edits=replace", BIDS + "1,ada,1500").is(200, "accepted=1");
   }
 
   @Test
-  void aCutOfARaisedRowPutsNoNewAmountInDoubtThoughALaterLoweringDoes() {
+  void noAmountFromBeforeACutComesBackThoughEditsAreReplaced() {
     publish();
     bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
     bid("ada", "k1", "{'amount':200000,'kind':'max'}").is(201);
     cutAda();
     bid("ada", "k2", "{'amount':90000,'kind':'max'}").is(201);
-    bids("", BIDS + "1,ada,1200\n1,ada,1400").is(200, "accepted=2");
-    bids("", BIDS + "1,ada,1500\n1,ada,2000").is(200, "accepted=0");
-    post(LOT + "/maximum", admin, "{'bidder':'ada','amount':120000}").is(200);
-    bids("", BIDS + "1,ada,1300").is(200, "refused/0/code=edited_meanwhile");
+    bids("?edits=replace", BIDS + "1,ada,1200\n1,ada,1400").is(200, "accepted=2");
+    bids("?edits=replace", BIDS + "1,ada,1500\n1,ada,2000").is(200, "accepted=0");
   }
 
-  /** An open bug: the old row should get edited_meanwhile. */
   @Test
-  @Tag("known-limit")
-  void anAmountEnteredByHandBeforeTheOneThatWasCutStillComesBack() {
+  void anAmountEnteredByHandBeforeTheOneThatWasCutDoesNotComeBack() {
     publish();
     post(LOT + "/bids", admin, "{'bidder':'ada','amount':150000,'source':'commission'}").is(201);
     post(LOT + "/bids", admin, "{'bidder':'ada','amount':200000,'source':'commission'}").is(201);
     cutAda();
-    bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
+    bids("", BIDS + "1,ada,1500").is(200, "accepted=0", "refused/0/code=edited_meanwhile");
   }
 
-  /** An open bug: the new amount should be placed. */
   @Test
-  @Tag("known-limit")
-  void aSecondCutOfTheSameAmountStillPutsANewOneInDoubt() {
+  void cutsPutRowsInDoubtUntilTheClientBidsAsMuchAgain() {
     publish();
     bid("ada", "k1", "{'amount':200000,'kind':'max'}").is(201);
     put(SALE + "/bidders/ada", admin, "{'limit':55000}").is(200);
     bids("", BIDS + "1,ben,600").is(200, "accepted=1");
     put(SALE + "/bidders/ada", admin, "{'clear_limit':true}").is(200);
-    bids("", BIDS + "1,ada,1500").is(200, "accepted=1");
+    bids("?edits=replace", BIDS + "1,ada,1500").is(200, "accepted=1");
     bid("ada", "k2", "{'amount':200000,'kind':'max'}").is(201);
     cutAda();
     bid("ada", "k3", "{'amount':120000,'kind':'max'}").is(201);
     bids("", BIDS + "1,ada,3000").is(200, "accepted=0", "refused/0/code=edited_meanwhile");
+    bids("?edits=replace", BIDS + "1,ada,3000").is(200, "accepted=1");
+    bids("", BIDS + "1,ada,4000").is(200, "accepted=1");
   }
 
   private void cutAda() {
@@ -426,6 +437,39 @@ class FilesAndEditsApiTest extends ApiFixture {
     ledger.pass(5_000);
     bidders("", file).is(200, "unchanged=1", "kept_edits=2");
     get(BEN, admin).is(200, "name=null", "email=null");
+  }
+
+  @Test
+  void norDoesItGiveThatNameToAnotherSale() {
+    put("/v1/bidders/ben", admin, "{'status':'barred'}");
+    post("/v1/bidders/ben/erase", admin, "").is(200);
+    ledger.pass(5_000);
+    String other = "/v1/sales/other";
+    put(other, admin, TERMS.formatted("")).is(201);
+    String file = "Bidder,Name,Email\nben,Ben,b@example.com\ncy,Cy,";
+    post(other + "/bidders/import", admin, file).is(200, "created=2", "still_erased=1");
+    get(other + "/bidders/ben", admin).is(200, "name=null", "email=null", "house_status=barred");
+    get(other + "/bidders/cy", admin).is(200, "name=Cy");
+    assertThat(ledger.stored()).doesNotContain("b@example.com");
+    put(other + "/bidders/ben", admin, "{'name':'Ben'}").is(200, "name=Ben");
+  }
+
+  @Test
+  void aBarredBidderIsNotAmongThoseWhoCanBid() {
+    put("/v1/bidders/ben", admin, "{'status':'barred'}");
+    ledger.pass(5_000);
+    bidders("", "Bidder\nada\nben").is(200, "approved=1");
+  }
+
+  @Test
+  void aNameOfOnlySpacesIsRefused() {
+    publish();
+    for (String name : List.of("  ", "\u00a0\u200b")) {
+      String body = "{'name':'" + name + "'}";
+      put(SALE + "/my/registration", bidder("cy"), body).is(400, "code=invalid");
+      put(BEN, admin, body).is(400, "code=invalid");
+    }
+    put(SALE + "/my/registration", bidder("cy"), "{'name':'Cy Lee'}").is(201);
   }
 
   @Test

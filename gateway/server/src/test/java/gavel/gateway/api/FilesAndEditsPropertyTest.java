@@ -78,7 +78,8 @@ class FilesAndEditsPropertyTest extends ApiFixture {
         fields.stream()
             .filter(field -> random.nextInt(4) > 0 || OF_LOTS.subList(0, 2).contains(field))
             .toList();
-    String choice = random.nextInt(3) == 0 ? "edits=keep" : "edits=";
+    String keep = ofLots ? "edits=keep&same_goods=true" : "edits=keep";
+    String choice = random.nextInt(3) == 0 ? keep : "edits=";
     Map<String, String> before = state();
     Reply dry = send(file, columns, choice + "&dry_run=true");
     Reply real = send(file, columns, choice);

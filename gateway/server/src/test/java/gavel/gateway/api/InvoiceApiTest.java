@@ -35,4 +35,49 @@ class InvoiceApiTest extends ApiFixture {
       assertThat(second.json().get("invoices")).hasSize(51);
     }
   }
+
+  @Test
+  void aReferenceStaysWithItsBuyerWhoeverTakesThePaddle() {
+    sellALotEachToAdaAndBen();
+    get(SALE + "/invoices/ada", admin).is(200, "reference=s/1");
+    put(SALE + "/bidders/ada", admin, "{'paddle':9,'name':'Ada Lee'}").is(200);
+    put(SALE + "/bidders/ben", admin, "{'paddle':1}").is(200);
+    put(SALE + "/bidders/ada", admin, "{'paddle':8}").is(200);
+    put(SALE + "/bidders/cy", admin, "{'paddle':2}").is(201);
+    post(SALE + "/lots/3/adjustments", admin, "{'paddle':2,'hammer':100,'reason':'After'}").is(200);
+
+    get(SALE + "/my/invoice", bidder("ada")).is(200, "reference=s/1", "buyer/paddle=8");
+    get(SALE + "/invoices", admin)
+        .is(200, "invoices/1/reference=s/2", "invoices/2/reference=s/2-3");
+    get(SALE + "/results", admin).is(200, "lots/0/buyer_name=Ada Lee", "lots/0/buyer_paddle=8");
+    assertThat(get(SALE + "/results.csv", admin).text().lines().toList().get(1))
+        .startsWith("1,Vase,sold,ada,8,")
+        .endsWith(",Ada Lee,s/1");
+  }
+
+  @Test
+  void aPaddleThatChangesBeforeAnyPurchaseIsTheReference() {
+    put(SALE, admin, "{'title':'T','currency':'GBP'}");
+    put(SALE + "/bidders/ada", admin, "{'paddle':5}").is(201);
+    put(SALE + "/bidders/ada", admin, "{'paddle':6}").is(200);
+    sellALotEachToAdaAndBen();
+    get(SALE + "/invoices/ada", admin).is(200, "reference=s/6");
+  }
+
+  @Test
+  void offeringASoldLotAgainIsRefusedWithTheRemedy() {
+    sellALotEachToAdaAndBen();
+    assertThat(post(LOT + "/reoffer", admin, "{}").is(409, "code=closed").text())
+        .contains("cancel its sale");
+  }
+
+  private void sellALotEachToAdaAndBen() {
+    put(SALE, admin, "{'title':'T','currency':'GBP','registration':'open','soft_close_ms':0}");
+    String lot = "{'title':'Vase','opening':100,'ends_at':'" + IN_A_MINUTE + "'}";
+    List.of(1, 2, 3).forEach(n -> put(SALE + "/lots/" + n, admin, lot).is(201));
+    bid("ada", "k", "{'amount':100}").is(201);
+    send("POST", SALE + "/lots/2/bids", bidder("ben"), "{\"amount\":100}", "Idempotency-Key", "k")
+        .is(201);
+    ledger.pass(61_000);
+  }
 }

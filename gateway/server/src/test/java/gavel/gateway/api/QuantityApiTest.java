@@ -29,7 +29,7 @@ class QuantityApiTest extends HouseFixture {
         .is(200, "lines/0/quantity=12", "totals/total=31200", "buyer/committed=24000");
     assertThat(get(SALE + "/results.csv", admin).text())
         .contains("30,Folding chair,sold,ben,102,240.00,60.00,12.00,312.00,GBP,20.00,")
-        .endsWith(",12,\r\n");
+        .endsWith(",12,,,s/102\r\n");
 
     post(CHAIRS + "/adjustments", admin, "{'paddle':103,'hammer':12000}")
         .is(200, "adjustments/0/total=15600");

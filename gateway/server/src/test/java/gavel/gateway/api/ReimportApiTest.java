@@ -117,7 +117,8 @@ class ReimportApiTest extends ApiFixture {
     assertThat(ends())
         .containsExactly(
             "1 19:00:05", "2 19:00:15", "2A 19:00:20", "10 19:00:25", "11 19:00:35", "12 19:00:45");
-    lots(AT_SEVEN + "&gap=1m", THREE + "2A,Jug,5").is(200);
+    lots(AT_SEVEN + "&gap=1m", THREE + "2A,Jug,5").is(422);
+    lots(AT_SEVEN + "&gap=1m", THREE + "2A,Jug,5\n11,Mug,5\n12,Cup,5").is(200);
     assertThat(ends()).contains("1 19:00:05", "2 19:01:05", "2A 19:02:05", "10 19:03:05");
     lots("", HEADER + "13,Pot,5")
         .is(
@@ -153,7 +154,7 @@ class ReimportApiTest extends ApiFixture {
     lots(AT_SEVEN, HEADER + "1.1,Vase,5\n10,Vase,5").is(200);
     lots(
             AT_SEVEN + "&gap=30s",
-            HEADER + "1,Vase,5\n1.01,Vase,5\n1.1,Vase,5\n1.10,Vase,5\n100,Vase,5")
+            HEADER + "1,Vase,5\n1.01,Vase,5\n1.1,Vase,5\n1.10,Vase,5\n10,Vase,5\n100,Vase,5")
         .is(200, "created=4");
   }
 

@@ -135,7 +135,7 @@ class StaffApiTest extends ApiFixture {
     assertThat(rows.get(0)).startsWith("lot,title,status,buyer,paddle,hammer,premium,tax,total,");
     assertThat(rows.get(1)).startsWith("1,Vase,sold,'@a,1,110.00,13.48,0.00,123.48,GBP,");
     assertThat(rows.get(2)).startsWith("2,\"' =cmd(\"\"a,b\"\")\",passed,,,0.00,");
-    assertThat(rows.get(3)).endsWith(",open,,,,,,,GBP,,0,1.00,5.00,,,,,,");
+    assertThat(rows.get(3)).endsWith(",open,,,,,,,GBP,,0,1.00,5.00,,,,,,,,");
     assertThat(get(SALE + "/results.csv?bom=true", admin).text()).startsWith("\uFEFFlot,");
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -135,47 +134,47 @@ class TimetableApiTest extends ApiFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "101,d,5,\n"})
-  void aShortFileMayAddToAPartThatClosesBeforeTheSalesFirstLot(String otherRow) {
+  void aNewLotOfAPartThatClosesBeforeTheSalesFirstLotNeedsATime(String otherRow) {
     lots(PUT_OFF, THREE).is(200);
-    lots("", "Lot,Title,Opening,Ends At\n101,d,5,2030-07-01T10:00Z\n102,e,5,2030-07-01T10:01Z")
-        .is(200);
-    lots("", HEADER + otherRow + "102,e,5,\n103,f,5,").is(200);
-    assertThat(ends().getLast()).startsWith("103 1T10:0");
-    lots("", HEADER + "103,f,5,\n104,g,5,\n105,h,5,").is(200);
-    assertThat(ends().getLast()).startsWith("105 1T10:0");
+    needsATimeForLot103("2030-07-01", otherRow, "3");
   }
 
-  /** An open bug: lot 103 should follow lot 102. */
   @Test
-  @Tag("known-limit")
-  void aShortFileIsStillRefusedForAPartThatClosesBetweenTwoOthers() {
+  void soDoesOneOfAPartThatClosesBetweenTwoOthers() {
     lots(FIRST, THREE).is(200);
     lots(PUT_OFF, HEADER + "4,g,5,").is(200);
-    lots("", "Lot,Title,Opening,Ends At\n101,d,5,2030-07-04T10:00Z\n102,e,5,2030-07-04T10:01Z")
-        .is(200);
-    lots("", HEADER + "102,e,5,\n103,f,5,").is(422, "errors/0/row=3");
+    needsATimeForLot103("2030-07-04", "", "4");
   }
 
-  /** An open bug: the file should be refused, since lot 5 closes before lots 1 to 3. */
   @Test
-  @Tag("known-limit")
-  void aNewLotStillFollowsAMovedOneThatHadItsOwnTime() {
+  void evenOnceTheFirstLotIsMoved() {
+    lots(PUT_OFF, THREE).is(200);
+    put(LOT, admin, "{'title':'a','opening':500,'ends_at':'2030-07-08T19:00:10Z'}").is(200);
+    needsATimeForLot103("2030-07-01", "", "3");
+  }
+
+  private void needsATimeForLot103(String day, String otherRow, String later) {
+    String timed = "Lot,Title,Opening,Ends At\n%s,d,5," + day + "T10:0%sZ\n";
+    lots("", timed.formatted(101, 0) + "102,e,5," + day + "T10:01Z").is(200);
+    assertThat(lots("", HEADER + otherRow + "102,e,5,\n103,f,5,").is(422, "errors/1=").text())
+        .contains("after that of lot \\\"" + later, "or give a time");
+    lots("", timed.formatted(103, 2)).is(200, "created=1");
+  }
+
+  @Test
+  void aNewLotDoesNotFollowAMovedOneThatHadItsOwnTime() {
     createDraft();
     draftLots(FIRST, "Lot,Title,Opening,Ends At\n1,a,5,\n2,b,5,\n3,c,5,\n4,d,5,2030-07-01T19:30Z")
         .is(200);
-    addAfterMovingLotFourEarly().is(200);
-    assertThat(ends(DRAFT_SALE)).contains("3 1T19:02", "5 1T18:00");
+    addAfterMovingLotFourEarly().is(422, "errors/0/row=3");
   }
 
-  /** An open bug: the file should be refused, as if no row had ever given a time. */
   @Test
-  @Tag("known-limit")
-  void aNewLotStillFollowsAMovedOneWhoseOwnTimeWasReplaced() {
+  void aNewLotDoesNotFollowAMovedOneWhoseOwnTimeWasReplaced() {
     createDraft();
     draftLots("", TIMED + "4,d,5,2030-07-08T19:03Z").is(200);
     draftLots(FIRST, THREE + "4,d,5,").is(200);
-    addAfterMovingLotFourEarly().is(200);
-    assertThat(ends(DRAFT_SALE)).contains("3 1T19:02", "5 1T18:00");
+    addAfterMovingLotFourEarly().is(422, "errors/0/row=3");
   }
 
   @Test
@@ -202,16 +201,56 @@ class TimetableApiTest extends ApiFixture {
     return post(DRAFT_SALE + "/catalogue" + query, admin, file);
   }
 
-  /** An open bug: lot 103 should follow lot 102. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "?gap=1m|1 1A 1B|2",
+        FIRST + "|1 1A|2",
+        "?gap=1m|1 1A 2|3",
+        "?gap=1m|1 1A 1B 3|2",
+        "?gap=5m|1 2|3"
+      })
+  void aGapTakesNoLotPastALaterOneThatTheFileLeavesOut(String options, String ids, String passed) {
+    lots(FIRST, THREE).is(200);
+    String file = HEADER + ids.replace(" ", ",a,5,\n") + ",a,5,\n";
+    assertThat(lots(options, file).is(422, "errors/1=").text())
+        .contains("before that of lot \\\"" + passed);
+    assertThat(ends()).containsExactly("1 1T19:00", "2 1T19:01", "3 1T19:02");
+  }
+
   @Test
-  @Tag("known-limit")
-  void aShortFileIsStillRefusedForAnEarlierPartOnceTheFirstLotIsMoved() {
-    lots(PUT_OFF, THREE).is(200);
-    lots("", "Lot,Title,Opening,Ends At\n101,d,5,2030-07-01T10:00Z\n102,e,5,2030-07-01T10:01Z")
-        .is(200);
-    put(LOT, admin, "{'title':'a','opening':500,'ends_at':'2030-07-08T19:00:10Z'}").is(200);
-    Reply refused = lots("", HEADER + "102,e,5,\n103,f,5,").is(422, "errors/0/row=3");
-    assertThat(refused.json().at("/errors/0").toString()).contains("after that of lot \\\"3");
+  void itMayFitLotsInBeforeThatOneOrMoveItToo() {
+    lots(FIRST, THREE).is(200);
+    lots("?gap=20s", HEADER + "2,b,5,\n2A,d,5,\n2B,e,5,").is(200, "created=2");
+    lots("?gap=1m", THREE + "2A,d,5,\n2B,e,5,\n2C,f,5,").is(200, "created=1");
+    assertThat(ends()).endsWith("2C 1T19:04", "3 1T19:05");
+  }
+
+  @Test
+  void aPartThatOverlapsTheNextCanBeImportedAgain() {
+    lots(FIRST, THREE).is(200);
+    lots("?first_close=2030-07-01T19:01Z&gap=1m", HEADER + "101,d,5,").is(200);
+    lots(FIRST, THREE).is(200, "unchanged=3");
+  }
+
+  @Test
+  void aFileWithNoGapOfItsOwnKeepsTheSales() {
+    lots(FIRST.replace("1m", "5m"), THREE).is(200);
+    lots("?gap=9m&dry_run=true", THREE).is(200);
+    lots("", HEADER + "3,c,5,\n4,d,5,").is(200);
+    lots(PUT_OFF, HEADER + "5,e,5,\n6,f,5,").is(200);
+    assertThat(ends()).endsWith("4 1T19:15", "5 8T19:00", "6 8T19:05");
+  }
+
+  @Test
+  void aDryRunShowsWhenNewLotsWouldClose() {
+    lots(FIRST, THREE).is(200);
+    Reply checked = lots("?dry_run=true", THREE + "4,d,5,\n1A,e,5,").is(200, "changes/0=");
+    assertThat(checked.json().get("preview").valueStream())
+        .filteredOn(line -> line.get("about").asString().equals("closes"))
+        .map(line -> line.get("row") + " " + line.get("text").asString())
+        .containsExactly("6 lot 1A, 1 July 2030 19:00:30 UTC", "5 lot 4, 1 July 2030 19:03:00 UTC");
   }
 
   @Test

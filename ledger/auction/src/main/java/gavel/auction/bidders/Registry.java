@@ -1,5 +1,6 @@
 package gavel.auction.bidders;
 
+import com.google.protobuf.ByteString;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
@@ -28,11 +29,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Who may bid in a sale: registrations, paddles and limits. */
 public final class Registry {
   private static final int PADDLE_STRIDE = 1_000;
+  private static final Pattern ONLY_SPACES = Pattern.compile("[\\s\\p{Z}\\p{Cf}]+");
 
   private final WorkingSet workingSet;
 
@@ -99,7 +102,7 @@ public final class Registry {
   /** A bidder's own request. It fills in what is missing, and never overrides staff. */
   public Result register(Sale sale, String id, Register request) {
     var problems = new Problems();
-    problems.line("name", request.getName());
+    checkName(request.getName(), problems);
     problems.line("email", request.getEmail());
     Bidder bidder = workingSet.bidder(sale, id);
     if (workingSet.shard.features().guardsBiddersDetails()) {
@@ -127,6 +130,13 @@ public final class Registry {
           sale, event.setCode(bidder.state.getStatus().name().toLowerCase(Locale.ROOT)));
     }
     return result(sale, bidder, created);
+  }
+
+  private void checkName(String name, Problems problems) {
+    problems.line("name", name);
+    if (workingSet.shard.features().refusesDoubtfulRows()) {
+      problems.require(!ONLY_SPACES.matcher(name).matches(), "name", "has nothing but spaces");
+    }
   }
 
   private static void requireSame(String field, String present, String given, Problems problems) {
@@ -183,7 +193,7 @@ public final class Registry {
       problems.conflict(Code.BIDDER_EXISTS, "bidder", "is already registered for this sale");
     }
     refuseTwin(sale, spec.getBidder(), problems);
-    problems.line("name", spec.getName());
+    checkName(spec.getName(), problems);
     problems.line("email", spec.getEmail());
     problems.line("consignor", spec.getConsignor());
     problems.require(spec.getStatus() != RegistrationStatus.UNRECOGNIZED, "status", "is unknown");
@@ -224,13 +234,18 @@ public final class Registry {
     Bidder bidder = workingSet.bidder(sale, spec.getBidder());
     BidderRecord present = bidder.state.build();
     BidderRecord wanted = merge(present, spec);
-    if (wanted.getStatus() == RegistrationStatus.APPROVED) {
+    if (wanted.getStatus() == RegistrationStatus.APPROVED && !countsAsBarred(sale, bidder)) {
       counts.setApproved(counts.getApproved() + 1);
     }
     Effect change = bidder.isRegistered() ? Effect.UPDATE : Effect.CREATE;
     Effect effect = wanted.equals(present) ? Effect.NONE : change;
     ImportRows.count(effect, counts);
     return effect;
+  }
+
+  public boolean countsAsBarred(Sale sale, Bidder bidder) {
+    return workingSet.shard.features().refusesDoubtfulRows()
+        && workingSet.houses.statusOf(sale, bidder) == HouseBidder.Status.BARRED;
   }
 
   /** The bidder to whom the sale's import gives this paddle, or "". */
@@ -330,8 +345,32 @@ public final class Registry {
   }
 
   private void givePaddle(Sale sale, Bidder bidder, int paddle) {
+    if (workingSet.shard.features().refusesDoubtfulRows()) {
+      keepReferencesApart(sale, bidder, paddle);
+    }
     bidder.state.setPaddle(paddle);
     workingSet.records.putId(Keys.paddles(sale.id).number(paddle), bidder.id);
+  }
+
+  /**
+   * An invoice is known by the paddle that its buyer had at their first purchase. Once a buyer has
+   * given one up, any paddle that is given out may be that one, so its holder's number is added.
+   */
+  private void keepReferencesApart(Sale sale, Bidder bidder, int newPaddle) {
+    var state = bidder.state;
+    if (state.getPaddle() != 0 && hasBought(sale, bidder)) {
+      if (state.getReference().isEmpty()) {
+        state.setReference("" + state.getPaddle());
+        sale.state.setHasFormerPaddles(true);
+      }
+    } else if (sale.state.getHasFormerPaddles()) {
+      state.setReference(newPaddle + "-" + state.getNumber());
+    }
+  }
+
+  private boolean hasBought(Sale sale, Bidder bidder) {
+    Keys purchases = Keys.purchases(sale.id).text(bidder.id);
+    return workingSet.records.first(purchases, ByteString.copyFrom(purchases.bytes())) != null;
   }
 
   public String holder(Sale sale, int paddle) {

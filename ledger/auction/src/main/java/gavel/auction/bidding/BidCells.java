@@ -101,7 +101,7 @@ final class BidCells {
     if (amount <= standing) {
       return null;
     }
-    String earlier = wasCut(amount) ? "cut, and is now " : "corrected to ";
+    String earlier = wasCut(amount) || isHeldByACut() ? "cut, and is now " : "corrected to ";
     String how = standing < latest ? "cut to " : earlier;
     String since = standing == 0 ? "struck or dropped" : how + sale.money(standing);
     return switch (weigh(amount)) {
@@ -128,9 +128,15 @@ final class BidCells {
     boolean above = known.stream().anyMatch(other -> other > standing && !cut.contains(other));
     boolean corrected =
         standing == 0 ? known.size() == MAX_AMOUNTS : above || wasLoweredUnrecorded();
-    return corrected || (dropped > standing && !known.contains(dropped))
+    return corrected || isHeldByACut() || (dropped > standing && !known.contains(dropped))
         ? cells.doubt()
         : Cells.Verdict.APPLIES;
+  }
+
+  /** Nothing keeps the amounts that were entered by hand before the one that was cut. */
+  private boolean isHeldByACut() {
+    return workingSet.shard.features().refusesDoubtfulRows()
+        && cut.stream().anyMatch(amount -> amount > standing);
   }
 
   private boolean wasCut(long amount) {
@@ -139,7 +145,7 @@ final class BidCells {
             && offers.stream().anyMatch(lot -> lowerings.wasCut(lot, client.id, amount)));
   }
 
-  /** A cut is final, but says nothing of the client's wishes, so it puts no new amount in doubt. */
+  /** These are kept apart from the others, since in format 5 they put no new amount in doubt. */
   private List<Long> cutAmounts() {
     List<Long> cut = new ArrayList<>(cells.all(CUT));
     List<Long> since =

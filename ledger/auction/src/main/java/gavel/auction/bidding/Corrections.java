@@ -89,6 +89,8 @@ public final class Corrections {
         || (lot.isLeftUnsold()
             && (reoffer.getCarryBids() || features.reoffersUnsoldLotsAfresh()))) {
       refusal = checkSecondOffer(lot, reoffer);
+    } else if (lot.isSold() && features.refusesDoubtfulRows()) {
+      refusal = Code.CLOSED.refusal("the lot is sold; to offer it again, first cancel its sale");
     } else if (reoffer.getCarryBids()) {
       refusal = check(sale, lot, reoffer.getVersion());
     } else {

@@ -85,6 +85,11 @@ public final class BidderCells {
     cells.record().setErased(cells.doubt() != Verdict.APPLIES);
   }
 
+  /** Call if the house has erased the bidder, perhaps before this sale knew them. */
+  void noteErasure() {
+    cells.record().setErased(true);
+  }
+
   /** The row without a name or email that has been erased, and not given by hand since. */
   BidderSpec withoutErased(BidderSpec row) {
     BidderSpec.Builder rest = row.toBuilder();

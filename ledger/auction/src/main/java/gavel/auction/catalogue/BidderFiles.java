@@ -37,10 +37,17 @@ final class BidderFiles {
         workingSet.shard.features().weighsCells()
             ? new BidderCells(workingSet.records, sale, workingSet.bidder(sale, id), told)
             : null;
+    boolean knowsErasures = workingSet.shard.features().refusesDoubtfulRows();
+    if (cells != null && knowsErasures && workingSet.houses.hasErased(sale, id)) {
+      cells.noteErasure();
+    }
     if (cells != null && workingSet.houses.of(sale.record().getHouse()).getRevision() > 0) {
       cells.doubtOlderErasure(cellsOfRow, problems);
     }
     BidderSpec given = cells == null ? cellsOfRow : cells.withoutErased(cellsOfRow);
+    if (knowsErasures && !given.equals(cellsOfRow)) {
+      open.getCountsBuilder().setStillErased(open.getCounts().getStillErased() + 1);
+    }
     BidderSpec last = last(sale, id);
     BidderSpec written = keepWholeName(sale, given.toBuilder().setBidder(id), last, problems);
     var present = workingSet.bidder(sale, id).state;

@@ -88,6 +88,11 @@ final class CatalogueFiles {
       return spec.build();
     }
     boolean takenOut = before != null && turns.isTakenOut(sale, id);
+    if (file.hasGapMs() && sale.isTimed() && workingSet.shard.features().refusesDoubtfulRows()) {
+      boolean moves = before == null || spec.getEndsAt() != before.getEndsAt();
+      boolean laid = moves && !takenOut && !cells.record().getOutOfTurn();
+      new SkippedLots(workingSet, sale).watchLaterLots(row.getIndex(), before, spec, laid);
+    }
     if (before != null && sale.isTimed() && movesLater(sale, before, spec.getEndsAt())) {
       new LeftBehind(workingSet, sale).putOff(spec.getEndsAt());
       long later = spec.getEndsAt() - turns.planned(sale, before);
@@ -116,9 +121,10 @@ final class CatalogueFiles {
       Problems problems) {
     long layout = layout(sale, file, row.getIndex(), before, spec);
     FileCells.Builder record = cells.record();
-    if (spec.getEndsAt() == 0
-        ? before == null && turns.followsOwnTime(sale)
-        : before == null || spec.getEndsAt() != before.getEndsAt()) {
+    if (!workingSet.shard.features().refusesDoubtfulRows()
+        && (spec.getEndsAt() == 0
+            ? before == null && turns.followsOwnTime(sale)
+            : before == null || spec.getEndsAt() != before.getEndsAt())) {
       record.setOwnTime(true);
     }
     if (before == null) {
@@ -303,9 +309,9 @@ final class CatalogueFiles {
       table.setLastRow(spec.getLot());
       // Where lots are being laid out its turn passes unused, as that of a lot with a time does.
       if (table.hasNext() && (file.hasGapMs() || table.getLastEnd() == 0)) {
-        table.setNext(table.getNext() + gap(file, table));
+        table.setNext(table.getNext() + gap(sale, file, table));
       } else if (table.getOutOfTurn() && table.getLastTurn() != 0) {
-        table.setNext(table.getLastTurn() + gap(file, table)).clearLastLot().clearOutOfTurn();
+        table.setNext(table.getLastTurn() + gap(sale, file, table)).clearLastLot().clearOutOfTurn();
       }
       return true;
     }
@@ -320,7 +326,7 @@ final class CatalogueFiles {
       if (afterNewLotsOnly && file.hasFirstClose() && !file.hasGapMs()) {
         checkAfterNewFirstLot(sale, file, before, problems);
       }
-      long reached = table.getNext() - gap(file, table);
+      long reached = table.getNext() - gap(sale, file, table);
       spec.setEndsAt(reschedule(sale, file, before, table));
       // A group whose first lot has no row takes the timetable no further back than if it had one.
       if (outOfTurn
@@ -333,10 +339,10 @@ final class CatalogueFiles {
       if (!file.hasGapMs() && !table.getLastLot().isEmpty()) {
         // A pause or a gap may have moved that lot on from the end that staff gave it.
         long end = workingSet.lot(sale, table.getLastLot()).state.getEndsAt();
-        table.setNext(Math.max(table.getNext(), end + gap(file, table))).clearLastLot();
+        table.setNext(Math.max(table.getNext(), end + gap(sale, file, table))).clearLastLot();
       }
       if (shifts && !file.hasGapMs() && (table.getBegun() || !file.hasFirstClose())) {
-        row.setSlippedIn(slipIn(sale, spec.getLot(), gap(file, table), table, problems));
+        row.setSlippedIn(slipIn(sale, spec.getLot(), gap(sale, file, table), table, problems));
       }
       if (file.getGuardsTurn() && row.getIndex() == 0) {
         checkNewFirstLot(sale, file, spec.getLot(), problems);
@@ -362,7 +368,7 @@ final class CatalogueFiles {
       }
     }
     if (table.hasNext()) {
-      table.setNext(table.getNext() + gap(file, table));
+      table.setNext(table.getNext() + gap(sale, file, table));
     }
     return outOfTurn;
   }
@@ -444,7 +450,10 @@ final class CatalogueFiles {
         "ends_at",
         "has no room before lot "
             + SizeLimits.quote(next.getLot())
-            + "; give a time, or a gap to space the lots afresh");
+            + "; give a time, or a gap to space the lots afresh"
+            + (workingSet.shard.features().refusesDoubtfulRows()
+                ? ", with all the later ones in the file"
+                : ""));
     table.setNext(previous + half);
     return true;
   }
@@ -498,11 +507,14 @@ final class CatalogueFiles {
     table.setLastEnd(end);
   }
 
-  private static long gap(CatalogueFile file, Timetable.Builder table) {
+  private static long gap(Sale sale, CatalogueFile file, Timetable.Builder table) {
     if (file.hasGapMs()) {
       return file.getGapMs();
     }
-    return table.getGap() > 0 ? table.getGap() : DEFAULT_GAP_MS;
+    if (table.getGap() > 0) {
+      return table.getGap();
+    }
+    return sale.state.getGapMs() > 0 ? sale.state.getGapMs() : DEFAULT_GAP_MS;
   }
 
   private static ByteString digest(LotSpec spec) {

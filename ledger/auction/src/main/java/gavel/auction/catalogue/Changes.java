@@ -46,6 +46,17 @@ final class Changes {
     }
   }
 
+  /** Call for a file's row that gives no time of its own. */
+  void noteNewEnd(ImportRowOrBuilder row) {
+    if (wanted
+        && row.getEffect() == ImportRow.Effect.CREATE
+        && sale.isTimed()
+        && workingSet.shard.features().refusesDoubtfulRows()) {
+      var change = Change.newBuilder().setOfNewLot(true).setIndex(row.getIndex());
+      noted.add(change.setTo(time(row.getLot().getEndsAt())).build());
+    }
+  }
+
   List<Change> noted() {
     return noted;
   }

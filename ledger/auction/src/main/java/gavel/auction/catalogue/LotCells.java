@@ -178,6 +178,11 @@ final class LotCells {
         verdict = verdict == Verdict.AGREES ? verdict : Verdict.APPLIES;
       } else if (verdict == Verdict.AGREES && otherGoods && number != TITLE && contested) {
         refuseEditLeftBehind(field, present, moved);
+      } else if (otherGoods
+          && contested
+          && isOfTheGoods(number, lot)
+          && mayHaveLeft(present, spec, moved)) {
+        verdict = withoutEditOfOtherGoods(field, present, moved);
       } else if (verdict == Verdict.OUTDATED
           && ((otherGoods && number != TITLE) || (number == RESERVE && isReserveLeftOut(lot)))) {
         verdict = cells.doubt();
@@ -265,12 +270,7 @@ final class LotCells {
       return;
     }
     if (!moved.isEmpty()) {
-      problems.conflict(
-          Code.LOT_CONFLICT,
-          field.getName(),
-          ("was set to %s by hand for the goods that this file calls lot %s; correct their row,"
-                  + " or say to replace edits by hand (edits)")
-              .formatted(shown(field, present), SizeLimits.quote(moved.getFirst().getLot())));
+      refuseMove(field, present, moved.getFirst());
     } else if (hasUnseenRows()) {
       problems.conflict(
           Code.LOT_CONFLICT,
@@ -279,6 +279,47 @@ final class LotCells {
                   + " goods (same_goods), or to replace edits by hand (edits)")
               .formatted(field.getName()));
     }
+  }
+
+  /** Whether an edit of this field was made for the lot's goods, and can still be changed. */
+  private boolean isOfTheGoods(int field, Lot lot) {
+    return workingSet.shard.features().refusesDoubtfulRows()
+        && field != TITLE
+        && field != ENDS_AT
+        && !lot.isClosed();
+  }
+
+  /** False if the goods keep their title, and the whole file is seen to move them nowhere. */
+  private boolean mayHaveLeft(LotSpec present, LotSpec.Builder spec, List<LotSpec> moved) {
+    return !spec.getTitle().equals(present.getTitle()) || !moved.isEmpty() || hasUnseenRows();
+  }
+
+  /** Refuses the file unless it replaces edits, since a kept one would pass to other goods. */
+  private Verdict withoutEditOfOtherGoods(
+      FieldDescriptor field, LotSpec present, List<LotSpec> moved) {
+    if (cells.doubt() == Verdict.APPLIES) {
+      return Verdict.APPLIES;
+    }
+    if (moved.isEmpty()) {
+      problems.conflict(
+          Code.LOT_CONFLICT,
+          field.getName(),
+          ("was set to %s by hand, and this row may be of other goods; say that they are the same"
+                  + " goods (same_goods), or to replace edits by hand (edits)")
+              .formatted(shown(field, present)));
+    } else {
+      refuseMove(field, present, moved.getFirst());
+    }
+    return Verdict.OUTDATED;
+  }
+
+  private void refuseMove(FieldDescriptor field, LotSpec present, LotSpec moved) {
+    problems.conflict(
+        Code.LOT_CONFLICT,
+        field.getName(),
+        ("was set to %s by hand for the goods that this file calls lot %s; correct their row,"
+                + " or say to replace edits by hand (edits)")
+            .formatted(shown(field, present), SizeLimits.quote(moved.getLot())));
   }
 
   /** The rows that give the lot's goods another number. */

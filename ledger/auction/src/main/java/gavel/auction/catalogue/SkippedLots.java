@@ -1,6 +1,7 @@
 package gavel.auction.catalogue;
 
 import gavel.auction.state.Keys;
+import gavel.auction.state.LotOrder;
 import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
@@ -8,18 +9,21 @@ import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotSpecOrBuilder;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.Timetable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a new lot from closing before an earlier one that its file leaves out. */
+/** Keeps a file's lots in order with those that it leaves out. */
 final class SkippedLots {
   /** Bounds the look at the lots just after the last row, which count even if out of turn. */
   private static final int MAX_NEAR = 8;
+
+  /** Bounds the look past later lots that have closed, or are out of turn. */
+  private static final int MAX_LATER = 64;
 
   private final WorkingSet workingSet;
   private final Sale sale;
@@ -81,6 +85,56 @@ final class SkippedLots {
     }
   }
 
+  /**
+   * Call for each row of a file that gives a gap. It notes a later lot that the gap has reached,
+   * which then needs a row of its own. A file that begins after that lot is meant to pass it.
+   *
+   * @param laid whether the gap has given the row's lot a new end
+   */
+  void watchLaterLots(int index, @Nullable LotSpec before, LotSpecOrBuilder spec, boolean laid) {
+    Timetable.Builder table = table();
+    if (before != null) {
+      table.setFormerTurn(turns.planned(sale, before));
+    }
+    if (laid) {
+      table.getLastLaidBuilder().setIndex(index).setLot(spec.getLot()).setAt(spec.getEndsAt());
+    }
+    if (table.getPassed().equals(spec.getLot())) {
+      table.clearPassed();
+    }
+    long from = Math.max(table.getFormerTurn(), table.getOrigin());
+    long reached = table.getLastLaid().getAt();
+    if (!table.getPassed().isEmpty() || table.getFormerTurn() == 0 || reached <= from) {
+      return;
+    }
+    int[] seen = {0};
+    walk(
+        spec.getLot(),
+        lot -> {
+          LotSpec given = isLeftOut(lot.getLot()) ? entry(lot.getLot()) : null;
+          long end = given == null ? 0 : turns.planned(sale, given);
+          if (end > from && end <= reached) {
+            table.setPassed(lot.getLot()).setPassing(table.getLastLaid());
+            return false;
+          }
+          return ++seen[0] < MAX_LATER && (given == null || turns.isOutOfTurn(sale, given));
+        });
+  }
+
+  /** Call once all rows are staged. */
+  void refusePassedLot(Problems problems) {
+    Timetable table = sale.state.getImport().getTimetable();
+    if (!table.getPassed().isEmpty() && !problems.any()) {
+      problems.at(table.getPassing().getIndex(), table.getPassing().getLot());
+      problems.require(
+          false,
+          "ends_at",
+          ("would not come before that of lot %s; put that lot and the later ones in the file too,"
+                  + " or give a shorter gap, or a time")
+              .formatted(SizeLimits.quote(table.getPassed())));
+    }
+  }
+
   private boolean visit(LotRecord lot, String group) {
     String id = lot.getLot();
     table().setSearched(id);
@@ -94,9 +148,9 @@ final class SkippedLots {
     return bytes < Work.STEP_BYTES;
   }
 
-  /** Whether a new lot joins some that files have given times before the sale's first lot. */
+  /** Format 5 excused a new lot that joins some with their own times before the sale's first. */
   private boolean isInEarlierPart(LotSpec.Builder spec) {
-    if (!turns.followsOwnTime(sale)) {
+    if (workingSet.shard.features().refusesDoubtfulRows() || !turns.followsOwnTime(sale)) {
       return false;
     }
     List<String> first = new ArrayList<>();
@@ -131,13 +185,15 @@ final class SkippedLots {
   }
 
   private void walk(String after, String before, Predicate<LotRecord> goesOn) {
-    byte[] end = Keys.lots(sale.id).lot(before).bytes();
+    var end = new LotOrder(before);
+    walk(after, lot -> new LotOrder(lot.getLot()).compareTo(end) < 0 && goesOn.test(lot));
+  }
+
+  private void walk(String after, Predicate<LotRecord> goesOn) {
     workingSet.records.scanAfter(
         Keys.lots(sale.id),
         Keys.lots(sale.id).lot(after),
-        (key, value) ->
-            Arrays.compareUnsigned(key, end) < 0
-                && goesOn.test(Records.parse(value, LotRecord.parser())));
+        (_, value) -> goesOn.test(Records.parse(value, LotRecord.parser())));
   }
 
   private Timetable.Builder table() {

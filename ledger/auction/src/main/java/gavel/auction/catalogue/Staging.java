@@ -213,6 +213,9 @@ public final class Staging {
           part.addEnds(row.getLot().getEndsAt());
         }
         changes.note(row);
+        if (step.getLots().hasFile() && step.getLots().getLots(i).getEndsAt() == 0) {
+          changes.noteNewEnd(row);
+        }
         if (catalogue.checkGroup(sale, row.getLot(), 0, problems)) {
           workingSet.groups.admit(sale, row.getLot());
         }
@@ -370,17 +373,18 @@ public final class Staging {
       problems.at(own.getIndex(), bidder.id);
       checkUnedited(sale, bidder.id, problems);
       if (own.getEffect() == Effect.CREATE && bidder.isRegistered()) {
-        recount(sale, own);
+        recount(sale, bidder, own);
       }
     }
   }
 
   /** Counts a new bidder's row again, since they have registered themselves. */
-  private void recount(Sale sale, ImportRow row) {
+  private void recount(Sale sale, Bidder bidder, ImportRow row) {
     Imported.Builder counts = sale.state.getImportBuilder().getCountsBuilder();
     RegistrationStatus status = row.getBidder().getStatus();
     boolean approved =
-        status == RegistrationStatus.UNREGISTERED || status == RegistrationStatus.APPROVED;
+        (status == RegistrationStatus.UNREGISTERED || status == RegistrationStatus.APPROVED)
+            && !registry.countsAsBarred(sale, bidder);
     counts
         .setCreated(counts.getCreated() - 1)
         .setApproved(counts.getApproved() - (approved ? 1 : 0));
@@ -395,6 +399,7 @@ public final class Staging {
     if (open.hasPostponement() && !new LeftBehind(workingSet, sale).search(problems)) {
       return progress(sale);
     }
+    new SkippedLots(workingSet, sale).refusePassedLot(problems);
     Import.Due due = open.getFirstDue();
     if (!problems.any() && isOverdue(sale)) {
       problems.at(due.getIndex(), due.getLot());
@@ -411,6 +416,12 @@ public final class Staging {
     Imported.Builder counts = open.getCounts().toBuilder().setDryRun(isDryRun(step));
     if (workingSet.shard.features().keepsReadings() && step.hasReading()) {
       counts.setReading(step.getReading());
+    }
+    CatalogueFile file = step.getLots().getFile();
+    if (!counts.getDryRun()
+        && file.hasGapMs()
+        && workingSet.shard.features().refusesDoubtfulRows()) {
+      sale.state.setGapMs(file.getGapMs());
     }
     if (!counts.getDryRun() && (counts.getUnchanged() < open.getRows() || open.getRelists())) {
       open.setPhase(Import.Phase.INSTALLING)

@@ -107,7 +107,7 @@ public final class Turns {
                     other != null && planned(sale, other) == end && isMovedByHand(sale, other));
   }
 
-  /** Whether the file's last row is for a lot whose time some row gave, and no timetable. */
+  /** For format 5: whether the file's last row is for a lot whose time some row gave. */
   boolean followsOwnTime(Sale sale) {
     String last = sale.state.getImportOrBuilder().getTimetable().getLastRow();
     if (last.isEmpty() || sale.state.getLots() == 0) {

@@ -86,6 +86,7 @@ final class Invoices {
             .setSale(sale.id)
             .setCurrency(sale.terms().getCurrency())
             .setBuyer(Registry.registration(workingSet.houses, sale, buyer))
+            .setReference(buyer.state.getReference())
             .setTotals(Amounts.getDefaultInstance());
     String[] last = {""};
     workingSet.records.scanAfter(

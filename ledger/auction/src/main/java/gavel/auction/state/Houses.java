@@ -90,11 +90,21 @@ public final class Houses {
     String house = sale.record().getHouse();
     HouseState state = of(house);
     if (state.getHasBidders() && bidder.houseRevision != state.getRevision()) {
-      HouseBidder word = records.find(Keys.houseBidder(house, bidder.id), HouseBidder.parser());
-      bidder.houseStatus = word == null ? HouseBidder.Status.NONE : word.getStatus();
+      bidder.houseStatus = wordOn(house, bidder.id).getStatus();
       bidder.houseRevision = state.getRevision();
     }
     return bidder.houseStatus;
+  }
+
+  /** Whether the sale's house has ever erased this bidder's name and email. */
+  public boolean hasErased(Sale sale, String bidder) {
+    String house = sale.record().getHouse();
+    return of(house).getHasBidders() && wordOn(house, bidder).getErasedAt() != 0;
+  }
+
+  private HouseBidder wordOn(String house, String bidder) {
+    HouseBidder word = records.find(Keys.houseBidder(house, bidder), HouseBidder.parser());
+    return word == null ? HouseBidder.getDefaultInstance() : word;
   }
 
   /**
@@ -373,6 +383,13 @@ public final class Houses {
       var erasure = Erasure.newBuilder().setHouse(house).setBidder(bidder.getBidder());
       records.put(Keys.erasures().text(house).text(bidder.getBidder()), erasure.build());
       shard.state.setErasing(true);
+      if (shard.features().refusesDoubtfulRows()) {
+        var word = wordOn(house, bidder.getBidder()).toBuilder().setBidder(bidder.getBidder());
+        records.put(
+            Keys.houseBidder(house, bidder.getBidder()),
+            word.setErasedAt(bidder.getErasedAt()).build());
+        state.setHasBidders(true);
+      }
     } else {
       records.put(Keys.houseBidder(house, bidder.getBidder()), bidder);
       state.setHasBidders(true);

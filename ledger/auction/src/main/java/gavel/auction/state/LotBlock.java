@@ -19,11 +19,11 @@ final class LotBlock {
     /** Hashes of its runs of three letters, which show most words to be absent at a glance. */
     final BitSet trigrams = new BitSet(1 << TRIGRAM_BITS);
 
-    Column(List<Lot> lots, Function<Lot, String> cell) {
+    Column(List<Lot> lots, Function<Lot, String> folded) {
       var all = new StringBuilder();
       ends = new int[lots.size()];
       for (int i = 0; i < ends.length; i++) {
-        ends[i] = all.append(SearchTerms.fold(cell.apply(lots.get(i)))).append('\n').length();
+        ends[i] = all.append(folded.apply(lots.get(i))).append('\n').length();
       }
       text = all.toString();
       for (int at = 0; at + 3 <= text.length(); at++) {
@@ -45,9 +45,13 @@ final class LotBlock {
       return (letters * 0x9E3779B1) >>> (Integer.SIZE - TRIGRAM_BITS);
     }
 
-    BitSet containing(String part) {
+    BitSet containing(String part, boolean endsWord) {
       var found = new BitSet();
       for (int at = text.indexOf(part); at >= 0; ) {
+        if (endsWord && Character.isLetter(text.charAt(at + part.length()))) {
+          at = text.indexOf(part, at + 1);
+          continue;
+        }
         int row = Math.abs(Arrays.binarySearch(ends, at) + 1);
         found.set(row);
         at = text.indexOf(part, ends[row]);
@@ -67,8 +71,9 @@ final class LotBlock {
   LotBlock(List<Lot> lots, byte[] end) {
     this.end = end;
     ids = lots.stream().map(Lot::id).toList();
-    titles = new Column(lots, lot -> lot.state.getTitle());
-    numbers = new Column(lots, lot -> whole(lot.id()) + whole(lot.state.getNumber()));
+    titles = new Column(lots, lot -> SearchTerms.foldTitle(lot.state.getTitle()));
+    numbers =
+        new Column(lots, lot -> SearchTerms.fold(whole(lot.id()) + whole(lot.state.getNumber())));
     for (int i = 0; i < lots.size(); i++) {
       closed.set(i, lots.get(i).isClosed());
     }
@@ -86,17 +91,22 @@ final class LotBlock {
     return rest;
   }
 
-  boolean mayHaveWord(String folded) {
-    return titles.mayContain(folded);
+  boolean mayHaveWord(SearchTerms.Word word) {
+    return titles.mayContain(word.text()) || word.singulars().stream().anyMatch(titles::mayContain);
   }
 
-  BitSet withWord(String folded) {
-    return titles.containing(folded);
+  /** A singular must end a word, so that "clocks" does not find "clockwork". */
+  BitSet withWord(SearchTerms.Word word) {
+    BitSet found = titles.containing(word.text(), false);
+    word.singulars().forEach(singular -> found.or(titles.containing(singular, true)));
+    return found;
   }
 
   BitSet withNumber(String folded) {
     String cell = whole(folded);
-    return !cell.isEmpty() && numbers.mayContain(cell) ? numbers.containing(cell) : new BitSet();
+    return !cell.isEmpty() && numbers.mayContain(cell)
+        ? numbers.containing(cell, false)
+        : new BitSet();
   }
 
   int chars() {

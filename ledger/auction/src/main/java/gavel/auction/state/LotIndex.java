@@ -52,11 +52,12 @@ public final class LotIndex extends Cached {
       SearchTerms terms, @Nullable Boolean closed, String after, Predicate<String> goOn) {
     List<String> numbers =
         Stream.of(terms.number(), terms.bareNumber()).map(SearchTerms::fold).distinct().toList();
+    List<SearchTerms.Word> words = terms.wordsOfTitles();
     byte[] end = Keys.lots(sale).end();
     work = 0;
     LotBlock block = blockAt(Keys.lots(sale).lot(after).end());
     for (BitSet rest = block.after(after); ; rest = null) {
-      BitSet found = matches(block, terms.words(), numbers, closed);
+      BitSet found = matches(block, words, numbers, closed);
       if (rest != null) {
         found.and(rest);
       }
@@ -72,7 +73,10 @@ public final class LotIndex extends Cached {
   }
 
   private BitSet matches(
-      LotBlock block, List<String> words, List<String> numbers, @Nullable Boolean closed) {
+      LotBlock block,
+      List<SearchTerms.Word> words,
+      List<String> numbers,
+      @Nullable Boolean closed) {
     work += WORK_TO_VISIT;
     var wanted = new BitSet();
     wanted.set(0, block.ids.size());
@@ -87,8 +91,10 @@ public final class LotIndex extends Cached {
     boolean possible = words.stream().allMatch(block::mayHaveWord);
     BitSet found = possible ? (BitSet) wanted.clone() : new BitSet();
     for (int i = 0; i < words.size() && !found.isEmpty(); i++) {
-      BitSet having = block.withWord(words.get(i));
-      work += (long) block.chars() * (1 + words.get(i).length() / 16) + 100L * having.cardinality();
+      SearchTerms.Word word = words.get(i);
+      BitSet having = block.withWord(word);
+      long passes = (1L + word.singulars().size()) * (1 + word.text().length() / 16);
+      work += block.chars() * passes + 100L * having.cardinality();
       found.and(having);
     }
     numbers.forEach(number -> found.or(block.withNumber(number)));

@@ -15,7 +15,15 @@ import org.jspecify.annotations.Nullable;
 public record SearchTerms(List<String> words, String number) {
   private static final Pattern SEPARATORS = Pattern.compile("[\\s,;:\"“”„«»()\\p{Pd}]+");
   private static final Pattern LOT =
-      Pattern.compile("(?i)^(lot( no\\.?)?(?=[\\s#\\d]))?\\s*#?\\s*");
+      Pattern.compile(
+          "(?i)^(lot(?=[\\s#\\d]))?\\s*((no\\.?|nr\\.?|number|№)(?=[\\s#\\d]))?\\s*#?\\s*");
+
+  /** As in 1881-S and SR-71. */
+  private static final Pattern HYPHEN_IN_A_CODE =
+      Pattern.compile("\\p{Pd}((?<=\\d.)(?=\\p{L})|(?<=\\p{L}.)(?=\\d))");
+
+  private static final Pattern PLURAL = Pattern.compile("\\p{L}{2,}[\\p{L}&&[^s]]s");
+  private static final Pattern PLURAL_IN_ES = Pattern.compile(".+(s|x|z|ch|sh|o)es");
 
   /** Accents, the vowel marks of Hebrew and Arabic, and invisible marks such as a soft hyphen. */
   private static final Pattern UNTYPED =
@@ -36,9 +44,34 @@ public record SearchTerms(List<String> words, String number) {
     return new SearchTerms(words, typed.strip());
   }
 
-  /** The number without any "Lot" or "#" before it. */
+  /** The number without any "Lot", "No." or "#" before it. */
   public String bareNumber() {
     return LOT.matcher(number).replaceFirst("");
+  }
+
+  /** A folded word, and what it may be the regular English plural of. */
+  record Word(String text, List<String> singulars) {}
+
+  List<Word> wordsOfTitles() {
+    return words.stream().map(word -> new Word(word, singulars(word))).toList();
+  }
+
+  private static List<String> singulars(String word) {
+    if (!PLURAL.matcher(word).matches()) {
+      return List.of();
+    }
+    String stem = word.substring(0, word.length() - 1);
+    if (word.endsWith("ies")) {
+      return List.of(stem, word.substring(0, word.length() - 3) + "y");
+    }
+    return PLURAL_IN_ES.matcher(word).matches()
+        ? List.of(stem, word.substring(0, word.length() - 2))
+        : List.of(stem);
+  }
+
+  /** A title as it is searched. Typed words are split at hyphens, so they match either way. */
+  static String foldTitle(String title) {
+    return HYPHEN_IN_A_CODE.matcher(fold(title)).replaceAll("");
   }
 
   /**

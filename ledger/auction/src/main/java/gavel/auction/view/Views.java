@@ -129,6 +129,13 @@ public final class Views {
         entry.setAdjustedHammer(owed.getAmounts().getHammer());
       }
       entry.setSettlement(owed);
+      if (!owed.getBuyer().isEmpty()) {
+        var buyer = workingSet.bidder(sale, owed.getBuyer()).state;
+        entry
+            .setBuyerName(buyer.getName())
+            .setBuyerPaddle(buyer.getPaddle())
+            .setReference(buyer.getReference());
+      }
     } else if (lot.isClosed()) {
       entry.clearSettlement().getViewBuilder().setStatus(LotStatus.OPEN);
     }

@@ -117,8 +117,32 @@ class FilterTest {
     accepted(room.send(room.staff().setPutLots(lots)));
     assertThat(found("790")).containsExactly("790", "2", "800");
     assertThat(found("#790")).containsExactly("790", "800");
-    assertThat(List.of("lot 2", "Lot2", "LOT #2", "lot no. 2", "002"))
+    assertThat(List.of("lot 2", "Lot2", "LOT #2", "lot no. 2", "no. 2", "No2", "№ 2", "002"))
         .allSatisfy(words -> assertThat(found(words)).containsExactly("2"));
+  }
+
+  @Test
+  void aPluralFindsItsSingular() {
+    var lots =
+        list(
+            lot("2").setTitle("A clockwork train"),
+            lot("3").setTitle("Clockwork for a clock, and a watch"),
+            lot("4").setTitle("Two clocks, and a tea caddy"));
+    accepted(room.send(room.staff().setPutLots(lots)));
+    assertThat(found("clocks")).containsExactly("3", "4");
+    assertThat(found("watches clocks")).containsExactly("3");
+    assertThat(found("caddies")).containsExactly("4");
+  }
+
+  @Test
+  void aHyphenBetweenAFigureAndALetterNeedNotBeTyped() {
+    var lots =
+        list(lot("2").setTitle("1881-S dollar"), lot("3").setTitle("An SR–71 of 1881, 1920-1930"));
+    accepted(room.send(room.staff().setPutLots(lots)));
+    assertThat(found("1881S")).containsExactly("2");
+    assertThat(found("1881-S")).contains("2");
+    assertThat(found("sr71")).containsExactly("3");
+    assertThat(found("2019")).isEmpty();
   }
 
   @Test

@@ -117,7 +117,11 @@ final class HouseCopier {
         && !directory.hasSaleIn(change.getHouse(), owner.shard())) {
       copy.getWebhookBuilder().setOwedLoss(true);
     }
-    return isEarlierErasure(change, directory) ? copy.clearBidder() : copy;
+    if (isEarlierErasure(change, directory)) {
+      // Its date still keeps files from giving the name again.
+      copy.getBidderBuilder().clearErases();
+    }
+    return copy;
   }
 
   /**
