@@ -27,6 +27,7 @@ import { runEvening } from "./evening.js";
 import { releaseHeldCharges } from "./holds.js";
 import { IDENTITIES } from "./identities.js";
 import { NOTICES } from "./notices.js";
+import { OFFICE } from "./office.js";
 import { test } from "./part.js";
 import {
   askWhatTheFileHolds,
@@ -234,6 +235,7 @@ for (const group of [
   IDENTITIES,
   CORRECTIONS,
   COMMISSIONS,
+  OFFICE,
   PIECES,
   PHONES,
   WATCH_LISTS,

@@ -1,3 +1,5 @@
+import { inPlainWords } from "./plain-words.js";
+
 /** @typedef {Node | string | number | false | null | undefined} Child */
 
 /**
@@ -137,7 +139,7 @@ export function badge(text, tone = text) {
  * @param {unknown} error
  */
 export function explain(error) {
-  const text = error instanceof Error ? error.message : `${error}`;
+  const text = inPlainWords(error instanceof Error ? error.message : `${error}`);
   return text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
 }
 

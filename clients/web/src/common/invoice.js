@@ -60,12 +60,14 @@ export function caveatNote(caveat) {
 
 /**
  * One buyer's invoice. Each prints on a sheet of its own.
- * @param {Invoice} invoice
+ * @param {Invoice & {reference?: string}} invoice
  * @param {Sale} sale
  * @param {Money} money
  * @param {string} caveat
  */
-export function invoiceSheet({ buyer, lines, totals }, sale, money, caveat) {
+export function invoiceSheet({ reference, buyer, lines, totals }, sale, money, caveat) {
+  // A gateway of 0.6.0 gives none.
+  reference ??= `${sale.sale}/${buyer.paddle}`;
   const rows = lines.map((line) => [
     lotNumber(line),
     line.title + pieces(line, money) + (line.adjusted ? " (adjusted)" : ""),
@@ -93,7 +95,7 @@ export function invoiceSheet({ buyer, lines, totals }, sale, money, caveat) {
         h("p", { class: "eyebrow" }, sale.house),
         h("p", {}, sale.title),
         h("p", { class: "quiet" }, new Date(lastClose).toLocaleDateString(undefined, style)),
-        h("p", { class: "quiet" }, `Reference ${sale.sale}/${buyer.paddle ?? buyer.bidder}`),
+        h("p", { class: "quiet" }, `Reference ${reference}`),
       ),
     ),
     caveatNote(caveat),

@@ -135,7 +135,16 @@ export class LotActions {
       {},
       `The lot is offered again under its number, with its bids${lot.adjusted_hammer === 0 ? ", except those of its former buyer" : ""}.`,
     );
-    this.#carry(lot, "Offer again", [note], () => ({}), turn).focus();
+    const timing = lot.ends_at
+      ? [
+          h(
+            "p",
+            {},
+            "It closes in two minutes, or in its own turn if that is later, and may then sell on those bids.",
+          ),
+        ]
+      : [];
+    this.#carry(lot, "Offer again", [note, ...timing], () => ({}), turn).focus();
   }
 
   /**

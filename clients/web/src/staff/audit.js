@@ -83,9 +83,14 @@ function adjustments({ money }, { settlement }) {
  * @param {Desk} desk
  * @param {LotEntry} lot
  */
-function corrections({ http, money, redraw, summary, may }, lot) {
+function corrections({ http, money, home, redraw, summary, may }, lot) {
   if (!may("clerk")) return [];
-  const actions = new LotActions(http, money, redraw, () => summary.revision);
+  /** The goods may now be under a new id. @param {{lot?: string, reoffer_of?: string}} answer */
+  const show = (answer) => {
+    if (answer.reoffer_of !== lot.lot) return redraw();
+    location.hash = home + path`/lots/${answer.lot ?? ""}`;
+  };
+  const actions = new LotActions(http, money, show, () => summary.revision);
   const status = outcome(lot, lot);
   if (isClosed(lot.status)) {
     const sold = status === "sold" && may("admin");

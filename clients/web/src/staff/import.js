@@ -21,7 +21,7 @@ export function importView(desk) {
       firstClose,
       `In ${zone}. Empty to keep the lots' times, or if the file gives them.`,
     ),
-    field("Gap between lots", gap, "Such as 2m. Empty to keep it; 30s in a new sale."),
+    field("Gap between lots", gap, "Such as 2m. Empty to keep it; 30s if none was ever given."),
   ];
   const timed = sale.kind === "timed";
   const schedule = () => (timed ? { zone, first_close: firstClose.value, gap: gap.value } : {});
@@ -110,7 +110,7 @@ function importer(desk, title, noun, route, fields, options) {
   const summary = (answer) => [
     h(
       "p",
-      { class: "note", "data-tone": answer.dry_run ? "plain" : "good" },
+      { class: "note", "data-tone": toneOf(answer) },
       answer.refused ? bidsOutcome(answer) : outcome(answer, noun),
     ),
     answer.refused?.length > 0 && refusedBids(desk, answer.refused),
@@ -139,6 +139,8 @@ function importer(desk, title, noun, route, fields, options) {
       await redrawHeading();
     }
     fill(report, ...(ok ? summary(answer) : faults(answer)));
+    // What was imported may have lengthened the page above.
+    report.firstElementChild?.scrollIntoView({ block: "center" });
     if (ok && edits !== editsAtStart) {
       const late = "The form changed during the import. That change is not imported.";
       report.append(h("p", { class: "note", "data-tone": "pending" }, late));
@@ -176,7 +178,12 @@ function importer(desk, title, noun, route, fields, options) {
     const unused = answer.ignored_columns ?? [];
     if (unused.some((name) => /^quantity ?\*?$/i.test(name))) pricing.hidden = false;
     if (!ok) return fill(report, faults(answer), encodings);
-    const onclick = () => commit(basedOn(target(false), revision), content, keep);
+    const onImported = () => {
+      keep();
+      // This file's times would move the next one's lots. What was typed since is for that one.
+      if (edits === editsAtStart) for (const box of boxesOf(fields)) box.value = "";
+    };
+    const onclick = () => commit(basedOn(target(false), revision), content, onImported);
     const label = `Import ${count(answer.rows, noun)}`;
     const button = h("button", { type: "button", class: "primary", onclick }, label);
     fill(report, ...summary(answer), encodings, h("div", {}, button));
@@ -223,6 +230,17 @@ function importer(desk, title, noun, route, fields, options) {
   return h("section", { class: "card" }, element);
 }
 
+/** @param {HTMLElement[]} fields */
+function boxesOf(fields) {
+  return fields.flatMap((each) => [...each.querySelectorAll("input")]);
+}
+
+/** @param {{dry_run: boolean, refused?: unknown[]}} answer */
+function toneOf({ dry_run, refused }) {
+  if (refused?.length) return dry_run ? "pending" : "bad";
+  return dry_run ? "plain" : "good";
+}
+
 /**
  * The chosen file as it is now. A browser cannot read one that has been saved since it was chosen.
  * @param {HTMLInputElement} input
@@ -241,8 +259,9 @@ async function copyOf(input) {
  * @param {any} answer
  * @param {string} noun
  */
-function outcome({ rows, created, updated, unchanged, approved, still_declined, dry_run }, noun) {
-  const start = dry_run
+function outcome(answer, noun) {
+  const { rows, created, updated, unchanged, approved, still_declined, still_erased } = answer;
+  const start = answer.dry_run
     ? `Nothing is saved yet. The file has ${count(rows, noun)}`
     : `Imported ${count(rows, noun)}`;
   const [made, changed, same] = [created, updated, unchanged].map((n) => n.toLocaleString());
@@ -250,14 +269,19 @@ function outcome({ rows, created, updated, unchanged, approved, still_declined, 
   const barred = still_declined
     ? ` The file does not lift the decline of ${count(still_declined, noun)}.`
     : "";
-  return `${start}: ${made} new, ${changed} changed, ${same} unchanged.${able}${barred}`;
+  const nameless = still_erased
+    ? ` It gives no name or email to ${count(still_erased, noun)}, since those were erased.`
+    : "";
+  return `${start}: ${made} new, ${changed} changed, ${same} unchanged.${able}${barred}${nameless}`;
 }
 
 /** @param {{rows: number, accepted: number, dry_run: boolean}} answer */
 function bidsOutcome({ rows, accepted, dry_run }) {
   const refused = (rows - accepted).toLocaleString();
+  const caveat =
+    accepted > 1 ? " More may be, once earlier rows have raised a price or used up a limit." : "";
   return dry_run
-    ? `Nothing is saved yet. The file has ${count(rows, "bid")}, of which ${refused} would be refused as the sale stands.`
+    ? `Nothing is saved yet. The file has ${count(rows, "bid")}, of which ${refused} would be refused as the sale stands.${caveat}`
     : `Placed ${count(accepted, "bid")}, and refused ${refused}.`;
 }
 
@@ -285,7 +309,7 @@ function preview(lines) {
 /** @param {{code: string, detail: string, errors?: {row: number, column: string, message: string}[]}} problem */
 function faults({ code, detail, errors = [] }) {
   const advice = code === "edited_meanwhile" && " Check the file again.";
-  const rows = errors.map(({ row, column, message }) => [row || "", column, message]);
+  const rows = errors.map(({ row, column, message }) => [row || "", column, explain(message)]);
   return [
     h("p", { class: "note", "data-tone": "bad" }, explain(detail), advice),
     rows.length > 0 && table("Errors", ["Row", "Column", "What is wrong"], rows),

@@ -2,7 +2,7 @@ import { path } from "../client/http.js";
 import { badge, form, h, table } from "../common/dom.js";
 import { AMOUNT_HEADINGS, amountCells, debt } from "../common/invoice.js";
 import { headline, outcome, when } from "../common/words.js";
-import { searchable, tiles } from "./parts.js";
+import { aliases, searchable, tiles } from "./parts.js";
 
 /** @import { LotEntry } from "../client/types.js" */
 /** @import { Desk } from "./main.js" */
@@ -55,13 +55,15 @@ export async function lotsView(desk) {
 /** @param {Desk} desk */
 export async function resultsView(desk) {
   const { http, sale, summary, money, api } = desk;
-  /** @param {LotEntry} lot */
+  /** @param {LotEntry & {buyer_name?: string, buyer_paddle?: number}} lot */
   const row = (lot) => {
-    const { settlement } = lot;
+    const { settlement, buyer_name: name, buyer_paddle: paddle } = lot;
     const owed = debt(lot);
     const amounts = owed?.buyer ? amountCells(owed, money) : AMOUNT_HEADINGS.map(() => "–");
-    const buyer =
-      owed?.buyer && h("a", { href: desk.home + path`/invoices/${owed.buyer}` }, owed.buyer);
+    const buyer = owed?.buyer && [
+      h("a", { href: desk.home + path`/invoices/${owed.buyer}` }, name ?? owed.buyer),
+      aliases({ bidder: owed.buyer, name, paddle }),
+    ];
     return [...naming(desk, lot), buyer, ...amounts, settlement && badge(settlement.status)];
   };
   const download = async () => {

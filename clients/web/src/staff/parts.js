@@ -91,6 +91,15 @@ export async function searchable(list, parameter, choices, action) {
 }
 
 /**
+ * The line under a bidder's name, or under their id if they have none.
+ * @param {{bidder?: string, name?: string, paddle?: number}} who
+ */
+export function aliases({ bidder, name, paddle }) {
+  const known = [name && bidder, paddle && `paddle ${paddle}`].filter(Boolean).join(", ");
+  return known && h("div", { class: "quiet" }, known);
+}
+
+/**
  * A row of headline figures.
  * @param {Record<string, string | number>} figures by label
  */

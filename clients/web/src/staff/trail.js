@@ -1,6 +1,7 @@
 import { path } from "../client/http.js";
 import { badge, h, table } from "../common/dom.js";
 import { countdown, instant, when } from "../common/words.js";
+import { aliases } from "./parts.js";
 
 /** @import { Desk } from "./main.js" */
 
@@ -37,7 +38,7 @@ export function trail(desk, events, label = "Audit trail") {
           h("div", { class: "quiet" }, changeInWords(desk, change)),
         ),
       ],
-      bidder(event),
+      [event.name ?? event.bidder, aliases(event)],
       [event.kind === "max" && "max ", event.amount && money.short(event.amount)],
       event.price && money.short(event.price),
       [event.by, event.reason].filter(Boolean).join(": "),
@@ -54,12 +55,6 @@ export function trail(desk, events, label = "Audit trail") {
  */
 export function offeringLink({ home }, words, lot) {
   return lot && h("a", { href: home + path`/lots/${lot}` }, `${words} as lot ${lot}`);
-}
-
-/** @param {{bidder?: string, name?: string, paddle?: number}} event */
-function bidder({ bidder, name, paddle }) {
-  const known = [name && bidder, paddle && `paddle ${paddle}`].filter(Boolean).join(", ");
-  return [name ?? bidder, known && h("div", { class: "quiet" }, known)];
 }
 
 /**
