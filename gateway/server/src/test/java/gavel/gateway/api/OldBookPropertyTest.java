@@ -111,9 +111,21 @@ class OldBookPropertyTest extends ApiFixture {
     if (bids.isEmpty()) {
       return lot;
     }
-    JsonNode sequence = bids.get(random.nextInt(bids.size())).get("sequence");
-    String body = "{'carry_bids':true,'strike':[%s]}".formatted(sequence);
-    return SALE + "/lots/" + act("POST", lot + "/reoffer", body).get("lot").asString();
+    JsonNode slip = bids.get(random.nextInt(bids.size()));
+    JsonNode answer = strike(lot, List.of(slip));
+    if (answer.path("code").asString("").equals("lot_conflict")) {
+      // Maximums that staff have lowered can only be struck together.
+      answer =
+          strike(
+              lot,
+              bids.stream().filter(it -> it.get("bidder").equals(slip.get("bidder"))).toList());
+    }
+    return SALE + "/lots/" + answer.get("lot").asString();
+  }
+
+  private JsonNode strike(String lot, List<JsonNode> bids) {
+    List<JsonNode> sequences = bids.stream().map(bid -> bid.get("sequence")).toList();
+    return act("POST", lot + "/reoffer", "{'carry_bids':true,'strike':%s}".formatted(sequences));
   }
 
   private JsonNode act(String method, String path, String body) {
