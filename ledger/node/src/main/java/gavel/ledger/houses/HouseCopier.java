@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.settlement.SettlementCommands;
 import gavel.auction.state.AccountsAddresses;
+import gavel.auction.state.FormatFeatures;
 import gavel.directory.HouseRecords;
 import gavel.directory.Shards;
 import gavel.ledger.owning.AuctionOwner;
@@ -64,7 +65,7 @@ final class HouseCopier {
     HouseRecords directory = services.houseRecords().get();
     for (var house : directory.revisions().entrySet()) {
       long copied = desk.of(house.getKey()).getRevision();
-      if (owner.format() >= 5
+      if (FormatFeatures.of(owner.format()).keepsFormerAddresses()
           && copied <= house.getValue()
           && AccountsAddresses.lacksFormers(desk.of(house.getKey()))) {
         List<HouseChange> earlier =
