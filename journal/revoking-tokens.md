@@ -43,7 +43,7 @@ list: a lease would stop all bidding whenever the directory could not be read.
 
 A vouch can lose revocations. Running gateways would then refuse tokens that restarted ones took. So a gateway that sees
 a new epoch compares the lists, and writes back what is missing. A restore makes a new cluster, which only restarted gateways
-join, so it loses the revocations since its backup unless the bundled receiver, which runs the same feed, gives them back.
+join, so it cannot know the revocations since its backup, and ends every token.
 
 ## Under each fault
 
@@ -58,7 +58,7 @@ join, so it loses the revocations since its backup unless the bundled receiver, 
 | Every ledger node and gateway crashes | Until the directory has a quorum again, gateways know only what the running nodes had saved. Most nodes of each of the house's shards have saved any revocation that was confirmed |
 | An upgrade from 0.4.0 is under way | A revocation gets 503 `upgrading` |
 | A vouch loses revocations | Gateways that go on running write them back |
-| A backup is restored | Its revocations hold. The bundled receiver writes later ones back if it kept running. Repeat any that `GET /v1/revocations` lacks |
+| A backup is restored | [Every earlier token is void](bugs/restore-lost-a-confirmed-revocation.md) |
 
 A provider's `iat` is in whole seconds, so a token from the second of a revocation counts as older. So does any token with no date, such as one from 0.4.0.
 
@@ -136,7 +136,7 @@ In each case Gavel gets the same bytes in two histories that need opposite answe
 
 | Case | The two histories | What a house can do |
 |---|---|---|
-| An admin of 0.4.0 is revoked | The token names no issuer, so it is the same whether she or a colleague issued it. Ending all such tokens would sign out a saleroom, and the house's other admins, whenever a clerk leaves | [Replace the token secret](../docs/security.md#replacing-secrets) |
+| An admin of 0.4.0 is revoked | The token names no issuer, so it is the same whether she or a colleague issued it. Ending all such tokens would sign out a saleroom, and the house's other admins, whenever a clerk leaves | [Revoke everyone](../docs/api.md#revoking-everyone) |
 | An account is closed at a provider | The provider tells Gavel nothing, so a session looks the same either way | Revoke the person too |
 | A name is mistyped | `gavel token` and providers sign without Gavel, so "alcie" may hold a token that she has not yet used. Refusing the name would leave that token alive | Use the staff page, which looks for the name first |
 | [A token from a fast clock](bugs/fast-clock-outlived-a-revocation.md) was never shown | It is the same as a later one from a right clock | Revoke again |
@@ -146,7 +146,7 @@ In each case Gavel gets the same bytes in two histories that need opposite answe
 - A bid costs a hash look-up for its bidder, and one for each issuer, of whom there is usually one. Verified signatures stay cached. Noticing a freeze or an old list adds three readings of the clock, whose cost in a storm was not measured.
 - Each change makes a lane look up the holder of each of its streams once, at most every 50 ms. Calling the usual check of a stream's
   token instead would have verified thousands of signatures in one turn.
-- Revocations are never dropped, because `gavel token` and providers set no longest life.
+- Revocations never expire, because `gavel token` and providers set no longest life. Only [revoking everyone](bugs/revocations-filled-a-disk.md) drops them.
 - A provider that sends no `iat` can never sign a revoked person in again.
 
 **Tests.** `RevocationApiTest`, `RevocationFeedTest`, `StreamRevocationTest`, `RechecksTest`, `RevokingTest`, `SavedRevocationTest` and `RevocationIT`.

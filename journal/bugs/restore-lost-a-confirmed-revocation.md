@@ -11,6 +11,9 @@
 **Cost.** The answer comes about a quarter of a second later, and is 503 `outcome_unknown` while the store is down.
 
 **What is left.** [Bars and erasures](restore-lost-a-confirmed-bar.md) were mended later.
-A backup cannot be mended at all: with every process and disk gone, "revoked after the backup" and "never revoked" leave the same bytes. `restore_loses_revocation` shows that.
 
-**Test.** `ArchiveRestoreTest.aRevocationIsConfirmedOnlyOnceARestoreWouldHaveIt`.
+**A backup.** With every process and disk gone, "revoked after the backup" and "never revoked" leave the same bytes. We first concluded that nothing could be done. But Gavel can refuse both:
+a restore from a backup now [revokes everyone](revocations-filled-a-disk.md), and says so. It records one fact for all houses, because a house that began after the backup is in no list.
+The price is that everybody signs in again, and that each house needs a token from the operator. Its date is the restoring machine's.
+
+**Tests.** `ArchiveRestoreTest.aRevocationIsConfirmedOnlyOnceARestoreWouldHaveIt` and `RevocationIT`.

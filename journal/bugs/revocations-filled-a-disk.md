@@ -1,6 +1,6 @@
-# One house's revocations can fill a ledger's disk
+# One house's revocations filled disks and heaps
 
-**Found by** reading, while [bounding a house's bars](bars-filled-a-disk.md). It was shown in the simulator only.
+**Found by** reading, while [bounding a house's bars](bars-filled-a-disk.md). Each also took 313 bytes in every gateway and receiver. In under 7 minutes one admin took a receiver's heap from 15 to 84 of its 256 MB.
 
 **Cause.** Every node keeps each revocation for ever, and none is refused. With a plain bound, whoever had stolen an admin's token could use up the room for its own revocation.
 
@@ -25,4 +25,19 @@ Revoking a name on one's own token counts apart, so the robbed admin can end it 
 
 A stolen token that cannot be revoked can fill the disk for as long as it likes, so the bound was worse than none.
 
-**Test.** `DirectorySharesTest` pins the open bug.
+**Fix.** That attempt rationed room so that a thief could always be revoked. Instead there is now a revocation that needs none. `{"everyone": true}` is one fact for each house, replaced in place, and says that its
+tokens from before a date are void. It ends its sender's token too, so a thief who sends it has revoked himself. It supersedes the house's revocations up to that date, which the log's state, each copy,
+gateways and receivers then delete. So single revocations can simply stop at 10,000 a house, about 3 MB of heap. The directory's owner checks that before logging, so requests in flight can pass it a little, and no logged command applies differently.
+
+| Question | Answer | Not chosen |
+|---|---|---|
+| How does a copy learn of deletions? | It deletes by the same rule when the fact arrives, and skips superseded ones that come late | Tombstones would take the room that was to be freed |
+| A token from a fast clock? | Gateways raise a single revocation for each holder that they have seen, and those outlast the house's date | Raising the house's date would let one token lock out every admin for a day |
+| A person's date that is ahead of the ledger's clock? | The house's date passes it, up to a minute | With no limit, one wrong clock would lock a house out for good |
+| A provider that sends no `iat`? | Its bidders' own tokens are spared, but not their sessions, and not its staff | Sparing staff would let a thief outlive his own request. Sparing nobody would shut such a house's bidders out for good after a restore |
+| Gateways' own records? | They may take the count to 20,000 | With one limit, a confirmed revocation could not be raised or written back |
+
+**What is left.** A superseded revocation's key is forgotten, so a retry with a new token revokes afresh. A revoked bidder whose provider sends no `iat` is let in again. The sender of a
+revocation of everyone needs a new token to retry after a 503. A house that controls its provider can make the gateways that it calls remember tokens dated over a day ahead, beyond the cap.
+
+**Tests.** `RevokingTest`, `RevocationFeedTest`, `RevocationApiTest`, `SessionApiTest`, `DirectorySharesTest` and `RevocationIT`.

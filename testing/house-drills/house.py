@@ -31,10 +31,15 @@ def wait_for(condition: Callable[[], object]) -> None:
 class Cluster:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self.admins: dict[Api, str] = {}
 
     def run(self, *arguments: object, gavel: str = GAVEL) -> str:
         command = [gavel, *map(str, arguments), "--dir", str(self.folder)]
-        return subprocess.check_output(command, text=True)
+        said = subprocess.check_output(command, text=True)
+        if arguments[0] == "restore" and "--archive" not in arguments:  # That ends every token.
+            for admin, house in self.admins.items():
+                admin.token = self.token(house, gavel)
+        return said
 
     def up(self, *more: object, gavel: str = GAVEL) -> None:
         self.run("up", "--detach", "--no-demo", "--port", PORT, *more, gavel=gavel)
@@ -58,9 +63,19 @@ class Cluster:
         self.run("restore", "--archive", archive, "--whole-archive", "--call-houses")
         self.up()
 
+    def token(self, house: str, gavel: str) -> str:
+        return self.run("token", "ann", "--role=admin", "--house", house, gavel=gavel).strip()
+
     def admin(self, house: str, gavel: str = GAVEL) -> "Api":
-        token = self.run("token", "ann", "--role=admin", "--house", house, gavel=gavel).strip()
-        return Api(self.described()["gateways"], token)
+        admin = Api(self.described()["gateways"], self.token(house, gavel))
+        self.admins[admin] = house
+        return admin
+
+    def books(self, house: str) -> "Api":
+        """The bundled receiver."""
+        admin = self.admin(house)
+        admin.urls = [self.described()["accounts"]]
+        return admin
 
 
 class Api:

@@ -20,7 +20,6 @@ from typing import Any, NamedTuple, NoReturn
 
 ROOT = Path(__file__).resolve().parents[2]
 GAVEL = ROOT / "cli/target/dist/gavel"
-RELEASES = {"0.2.0": "36cf306"}
 SHOWN = "BUG: "
 PORTS = 20
 # Only a hang lasts this long, however slow the machine.
@@ -85,9 +84,13 @@ class Site:
         policy = ("--shards-per-node", "1", "--replicas", str(min(3, len(self.ledgers))))
         self.start(*self.ledgers, more=("--found", founders, *policy))
         self.start("books", "g1")
+        self.sign_in()
+        self.wait_healthy()
+
+    def sign_in(self) -> None:
         staff = ["staff", "--role", "admin", "--house", "north"]
         self.admin = self.run("token", *staff, "--secrets", self.secrets).stdout.strip()
-        self.wait_healthy()
+        self.tokens.clear()
 
     def join(self, *names: str) -> None:
         """Adds up to three ledgers. They are nobody's seeds."""
@@ -96,14 +99,6 @@ class Site:
             self.start(name)
         self.ledgers = [*self.ledgers, *names]
         self.wait_healthy()
-
-    def use(self, version: str) -> None:
-        """Builds an earlier release from the git history. Whatever starts from now on runs it."""
-        home = self.dir / version
-        subprocess.run(["git", "clone", "-qn", ROOT, home], check=True)
-        subprocess.run(["git", "-C", home, "checkout", "-q", RELEASES[version]], check=True)
-        self.gavel = home / "gavel"
-        self.run("--version")
 
     def address(self, name: str) -> str:
         return f"127.0.0.1:{self.ports[name]}"
@@ -176,6 +171,7 @@ class Site:
         """Restores the file `backup` onto l1, as the real cluster."""
         into = ("--name", "l1", "--data", self.dir / "l1", "--take-over")
         self.run("restore", self.dir / "backup", *into, "--secrets", self.secrets, *words)
+        self.sign_in()
 
     def says(self, *words: str) -> bool:
         """Whether the status comes to have all of these."""

@@ -42,9 +42,10 @@ class Record:
         self.links = [http.client.HTTPConnection(urlsplit(it).netloc, timeout=40) for it in urls]
         self.writes: dict[Request, tuple[int, bytes]] = {}
         self.reads: dict[Request, tuple[int, bytes]] = {}
+        self.renewed: dict[str, str] = {}  # The tokens that replace those which a restore ended.
 
     def send(self, request: Request) -> tuple[int, bytes]:
-        headers = {"Authorization": f"Bearer {request.token}"}
+        headers = {"Authorization": f"Bearer {self.renewed.get(request.token, request.token)}"}
         headers |= {"Idempotency-Key": request.key} if request.key else {}
         deadline = time.monotonic() + PATIENCE_S
         while time.monotonic() < deadline:

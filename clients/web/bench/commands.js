@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { PatientHttp } from "../e2e/cluster.js";
 import { csv } from "./files.js";
 import { TERMS } from "./plan.js";
 import { TIMED } from "./running.js";
@@ -15,7 +16,8 @@ export async function timeCommands({ cluster, staff, plan, watch }) {
   /** @type {(name: string, ...more: string[]) => Promise<string>} */
   const time = (name, ...more) =>
     watch.time(`\`gavel ${name}\``, () => cluster.gavel(...name.split(" "), ...more));
-  const results = () => cluster.staff.get(`${TIMED}/results.csv`).then((file) => file.text());
+  const results = (reader = cluster.staff) =>
+    reader.get(`${TIMED}/results.csv`).then((file) => file.text());
 
   assert.match(await time("token", "ann", "--role=bidder"), /^ey\S+\n$/);
   assert.match(await time("status"), /healthy/i);
@@ -38,5 +40,7 @@ export async function timeCommands({ cluster, staff, plan, watch }) {
   for (const n of [1, 2, 3]) rmSync(join(cluster.dir, "data", `ledger-${n}`), { recursive: true });
   await time("restore", backup);
   await watch.time("`gavel up --detach` after that", () => cluster.gavel("up", "--detach"));
-  assert.ok((await results()) === before, "a restore changed the results");
+  const token = cluster.gavel("token", "staff", "--role=admin").trim();
+  const signedInAgain = new PatientHttp(cluster.gateways, token);
+  assert.ok((await results(signedInAgain)) === before, "a restore changed the results");
 }

@@ -12,7 +12,7 @@ const GAVEL = fileURLToPath(new URL("../../../gavel", import.meta.url));
 const PORTS = 200;
 
 /** Waits out a failover or an import, however long it takes. Any lasting answer is final. */
-class PatientHttp extends Http {
+export class PatientHttp extends Http {
   /** @type {Http["get"]} */
   get(target) {
     return answerTo(() => super.get(target));

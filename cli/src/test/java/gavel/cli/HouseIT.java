@@ -62,6 +62,7 @@ class HouseIT extends TwoHouses {
     Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
     String[] early = {export("north", norths), export("south", souths)};
     gavel("restore", backup, "--dir", dir, early[0], early[1]).succeeded();
+    signIn();
     gavel("up", "--dir", dir, "--detach").succeeded();
     gavel("vouch", "--dir", dir, early[0], early[1]).failedWithOneLine("Export them once more");
     assertThat(north.api().get("/v1/sales/n/lots/3").status()).isEqualTo(503);

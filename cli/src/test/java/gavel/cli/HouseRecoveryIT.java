@@ -50,6 +50,7 @@ class HouseRecoveryIT extends TwoHouses {
         .failedWithOneLine(wanted);
 
     gavel("restore", beforeBoth, "--dir", dir, first, export("north", norths)).succeeded();
+    signIn();
     gavel("up", "--dir", dir, "--detach").succeeded();
     assertThat(failure("/v1/house")).contains("lost the address");
     withdraw(south, shared, 1);
@@ -190,6 +191,7 @@ class HouseRecoveryIT extends TwoHouses {
     Files.move(folder.dataDir("ledger-1"), Files.createTempDirectory(temp, "lost").resolve("data"));
     gavel(Stream.concat(Stream.of("restore", backup, "--dir", dir), Stream.of(options)).toArray())
         .succeeded();
+    signIn();
   }
 
   @Test
@@ -232,6 +234,7 @@ class HouseRecoveryIT extends TwoHouses {
     Run.discardCluster(dir);
     Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
     gavel("restore", backup, "--dir", dir).succeeded();
+    signIn();
     norths.refuses = "";
     gavel("up", "--dir", dir, "--detach").succeeded();
     int marks = shards();
@@ -259,6 +262,7 @@ class HouseRecoveryIT extends TwoHouses {
         .failedWithOneLine("--house-bookings south=PATH");
     gavel("restore", backup, "--dir", dir, "--incomplete-bookings", export("south", souths))
         .succeeded();
+    signIn();
     norths.refuses = "";
     souths.refuses = "";
     gavel("up", "--dir", dir, "--detach").succeeded();
@@ -287,6 +291,7 @@ class HouseRecoveryIT extends TwoHouses {
     Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
 
     gavel("restore", backup, "--dir", dir, export("north", norths)).succeeded();
+    signIn();
     norths.refuses = "";
     gavel("up", "--dir", dir, "--detach").succeeded();
     int marks = shards();

@@ -59,8 +59,7 @@ class OperationsIT {
     temp = shared;
     dir = shared.resolve("cluster");
     folder = Run.smallCluster(dir, "--no-archive");
-    cluster = folder.read();
-    staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
+    signIn();
     var terms =
         Map.of("title", "Spring", "currency", "GBP", "registration", "open", "soft_close_ms", 0);
     assertThat(staff.sendJson("PUT", SALE, terms).ok()).isTrue();
@@ -121,6 +120,7 @@ class OperationsIT {
     assertThat(folder.dataDir("ledger-3").resolve("damaged")).doesNotExist();
     Files.move(folder.dataDir("ledger-3"), temp.resolve("ledger-3"));
     gavel("up", "--dir", dir, "--detach").succeeded();
+    signIn();
     await(Survey::healthy);
 
     JsonNode lot = get(SALE + "/lots/1");
@@ -297,6 +297,7 @@ class OperationsIT {
     gavel("restore", backup, "--name=ledger-1", "--data", data, "--bookings", early, "--dir", dir)
         .givesReceiverOf(folder);
     gavel("up", "--dir", dir, "--detach").succeeded();
+    signIn();
 
     await(
         survey ->
@@ -307,6 +308,12 @@ class OperationsIT {
     assertThat(get(SALE + "/lots/1").get("status").asString()).isEqualTo("withdrawn");
     await(Survey::healthy);
     send(cluster.staffToken(), SALE + "/resume", "at last", "{\"reason\": \"x\"}", 200);
+  }
+
+  /** A restore ends the staff token, and 'gavel up' then writes another. */
+  private void signIn() throws Exception {
+    cluster = folder.read();
+    staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
   }
 
   private void await(Predicate<Survey> condition) throws Exception {

@@ -291,6 +291,8 @@ class RecoveryIT {
     delete(folder.dataDir("accounts"));
     Files.move(unmarked, folder.dataDir("accounts"));
     restored.givesReceiverOf(folder);
+    String token = gavel("token", "staff", "--role=admin", "--dir", dir).succeeded();
+    staff = new PatientApi(folder.read().gateways().getFirst(), token.strip());
     gavel("start", "accounts", "--dir", dir).succeeded();
 
     awaitExport(bodies -> bodies.containsAll(marks));

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Revocations on real processes. */
 @Tag("faults")
@@ -36,23 +38,52 @@ class RevocationIT {
     Run.discardCluster(dir);
   }
 
-  @Test
-  void aReceiverThatRunsThroughARestoreGivesLostOnesBackAndHearsNewOnes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreRevivesNoTokenAndTheReceiverHearsNewRevocations(boolean receiverRuns)
+      throws Exception {
     String inBackup = revokedToken("ann");
     Path backup = temp.resolve("backup");
     gavel("backup", backup, "--dir", dir).succeeded();
     String lost = revokedToken("bob");
     awaitRefusal(lost);
+    String newHouses = adminOf("newcomer");
 
     LocalCluster.stop(folder, "gateway-1");
     LocalCluster.stop(folder, "ledger-1");
+    if (!receiverRuns) {
+      LocalCluster.stop(folder, "accounts");
+    }
     Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
-    gavel("restore", backup, "--dir", dir).succeeded();
+    String said = gavel("restore", backup, "--dir", dir).succeeded();
     gavel("up", "--dir", dir, "--detach").succeeded();
+    cluster = folder.read();
 
-    for (String token : List.of(inBackup, revokedToken("cy"), lost)) {
+    for (String token : List.of(lost, inBackup, newHouses, revokedToken("cy"))) {
       awaitRefusal(token);
     }
+    assertThat(said).contains("is void", "gavel token");
+    assertThat(new PatientApi(cluster.accounts(), adminOf("newcomer")).get("/v1/balances?sale=s"))
+        .matches(ApiClient.Answer::ok);
+  }
+
+  @Test
+  void revokingEveryoneHoldsAtTheReceiverTooAndInNoOtherHouse() throws Exception {
+    String thief = adminOf("north");
+    String colleague = adminOf("north");
+    var robbed = new PatientApi(cluster.gateways().getFirst(), thief);
+    assertThat(robbed.sendJson("POST", "/v1/revocations", Map.of("everyone", true)).ok()).isTrue();
+    awaitRefusal(thief);
+    awaitRefusal(colleague);
+    for (String token : List.of(adminOf("north"), cluster.staffToken())) {
+      assertThat(new PatientApi(cluster.gateways().getFirst(), token).get("/v1/me").ok()).isTrue();
+    }
+  }
+
+  private String adminOf(String house) throws Exception {
+    return gavel("token", "dee", "--role=admin", "--house", house, "--dir", dir)
+        .succeeded()
+        .strip();
   }
 
   @Test

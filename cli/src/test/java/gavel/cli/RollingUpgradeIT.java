@@ -108,8 +108,6 @@ class RollingUpgradeIT {
             "title", "Spring", "currency", "GBP", "registration", "open", "increments", increments);
     assertThat(staff.sendJson("PUT", SALE, terms)).matches(ApiClient.Answer::ok);
     assertThat(staff.sendJson("PUT", LOT, lot("Vase"))).matches(ApiClient.Answer::ok);
-    assertThat(staff.sendJson("PUT", SALE + "/lots/2", lot("Jug"))).matches(ApiClient.Answer::ok);
-    assertThat(staff.sendJson("PUT", SALE + "/bidders/cy", Map.of())).matches(ApiClient.Answer::ok);
     edition = staff.get(SALE).body().get("edition").asLong();
     bidders.add(new Bidder("ann", cluster.gateways().getFirst()));
     bidders.add(new Bidder("bob", cluster.gateways().getLast()));
@@ -145,39 +143,37 @@ class RollingUpgradeIT {
     // One gateway goes early, so that gateways of each release meet ledgers of each.
     for (String node : List.of("gateway-1", "ledger-1", "ledger-2", "ledger-3", "accounts")) {
       upgrade(node);
-      assertThat(bidOfFormat5()).as("after %s", node).contains("upgrading");
+      assertThat(revocationOfEveryone()).as("after %s", node).contains("upgrading");
     }
     // These take twice as long as the ledgers wait for gateways to link.
     awaitReceipts(60);
     await(survey -> survey.notUpgraded().equals(List.of("gateway-2")));
     await(survey -> survey.healthy() && survey.format() == Release.PREVIOUS_FORMAT);
-    assertThat(bidOfFormat5()).contains("upgrading");
+    assertThat(revocationOfEveryone()).contains("upgrading");
 
     upgrade("gateway-2");
     await(survey -> survey.format() == Release.FORMAT && survey.notUpgraded().isEmpty());
     upgraded = true;
-    assertThat(bidOfFormat5()).contains("\"receipt\"");
+    assertThat(revocationOfEveryone()).contains("\"everyone\":true");
     aCloseIsArchivedAndSettled("last");
     awaitReceipts(5);
   }
 
   /**
-   * A client's bid with a condition, which only the new format can hold, through the gateway that
-   * goes first. Gives the first answer that is not a passing failure.
+   * A revocation of everyone in another house, which only the new format can hold, through the
+   * gateway that goes first. Gives the first answer that is not a passing failure.
    */
-  private String bidOfFormat5() throws Exception {
-    HttpRequest bid =
-        HttpRequest.newBuilder(URI.create(cluster.gateways().getFirst() + SALE + "/lots/2/bids"))
-            .header("Authorization", "Bearer " + cluster.staffToken())
-            .header("Idempotency-Key", "conditional")
-            .header("Max-Total", "1000000")
-            .POST(
-                BodyPublishers.ofString(
-                    "{\"bidder\":\"cy\",\"source\":\"telephone\",\"amount\":" + STEP + "}"))
+  private String revocationOfEveryone() throws Exception {
+    String admin = gavel("token", "ann", "--role=admin", "--house=other", "--dir", dir).succeeded();
+    HttpRequest revocation =
+        HttpRequest.newBuilder(URI.create(cluster.gateways().getFirst() + "/v1/revocations"))
+            .header("Authorization", "Bearer " + admin.strip())
+            .header("Idempotency-Key", "everyone")
+            .POST(BodyPublishers.ofString("{\"everyone\":true}"))
             .build();
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       return PatientApi.first(
-              () -> http.sendAsync(bid, BodyHandlers.ofString()).join(),
+              () -> http.sendAsync(revocation, BodyHandlers.ofString()).join(),
               answer ->
                   answer.statusCode() != 503 || (!upgraded && answer.body().contains("upgrading")))
           .body();

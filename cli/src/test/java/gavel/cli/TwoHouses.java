@@ -35,8 +35,7 @@ abstract class TwoHouses {
   void up() throws Exception {
     dir = temp.resolve("cluster");
     folder = Run.smallCluster(dir, "--ledgers=1");
-    north = admin("north");
-    south = admin("south");
+    signIn();
     norths = new HouseSystem();
     souths = new HouseSystem();
     crm = new HouseSystem();
@@ -69,6 +68,12 @@ abstract class TwoHouses {
   boolean isSettled(String lot) throws InterruptedException {
     JsonNode settlement = north.get("/v1/sales/n/lots/" + lot + "/settlement").body();
     return settlement.get("status").asString().equals("settled");
+  }
+
+  /** Call it again after a restore from a backup, which ends every token. */
+  final void signIn() throws Exception {
+    north = admin("north");
+    south = admin("south");
   }
 
   PatientApi admin(String house) throws Exception {

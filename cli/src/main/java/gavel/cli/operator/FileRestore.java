@@ -44,6 +44,11 @@ final class FileRestore {
           + " the bookings once more, and give them to 'gavel vouch --bookings'.";
 
   /** {@code signed} is whether one of the given cluster secrets signed it. */
+  private static final String TOKENS_VOID =
+      "Every token and sign-in link so far is void, since a backup lacks later revocations. Give"
+          + " each house a new token with 'gavel token NAME --role admin --house HOUSE', from which"
+          + " it issues the rest. An identity provider's users just sign in again.";
+
   private record Contents(Instant takenAt, List<Fact> facts, BackupPart digest, boolean signed) {}
 
   private final Path file;
@@ -101,6 +106,7 @@ final class FileRestore {
       }
       boolean calls = options.takeOver || options.callHouses || (inPlace && backup.signed);
       backup.facts.replaceAll(fact -> RehearsalGuard.callingAs(calls ? clusterId : "", fact));
+      backup.facts.add(Recoveries.revocationOfAll(Instant.now()));
       digest(() -> restore.begin(epoch, Instant.now(), backup.facts, workspace::breathe));
       int unknown = 0;
       Set<String> said = new HashSet<>();
@@ -128,6 +134,7 @@ final class FileRestore {
           "Restored the backup of %s into %s as epoch %d. Bookings reconciled: %d.%n"
               + "Start the nodes and the receiver, wait until 'gavel status' says healthy, then resume each paused sale.%n",
           backup.takenAt, node, epoch, booked.size() - unknown);
+      out.println(TOKENS_VOID);
       out.printf(
           "It is a new cluster, %s, so restart any gateway that is running. Empty ledgers wait for it if given: --join %s%n%s%n",
           clusterId, clusterId, Secrets.howToPin(clusterId));

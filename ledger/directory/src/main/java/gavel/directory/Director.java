@@ -153,9 +153,9 @@ final class Director {
       case RELIST -> sales.relist(ask.getRelist(), reply);
       case CLAIM_IDS -> houses.claim(ask.getClaimIds(), reply);
       case RELEASE_PREFIX -> houses.release(ask.getReleasePrefix(), reply);
-      case REVOKE -> houses.revoke(ask.getRevoke(), reply);
+      case REVOKE -> houses.revoke(ask, reply);
       case LIST_REVOCATIONS -> houses.listRevocations(ask.getListRevocations().getSince(), reply);
-      case CHANGE_HOUSE -> houses.edit(ask.getChangeHouse(), reply);
+      case CHANGE_HOUSE -> houses.edit(ask, reply);
       case READ_HOUSE -> houses.read(ask.getReadHouse(), reply);
       case DRAIN -> operator.drain(ask.getDrain(), reply);
       case RENEW_ARCHIVE -> operator.renewArchive(reply);

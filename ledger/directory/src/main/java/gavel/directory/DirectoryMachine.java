@@ -288,14 +288,10 @@ public final class DirectoryMachine implements StateMachine {
     records.write(Fact.newBuilder().setIds(IdClaim.without(records, prefix)));
   }
 
-  /** A person's dates rise whatever the clock does, since their tokens are ordered by them. */
   private void revoke(Revocation asked, long stamp) {
-    if (records.underKeyOf(asked) == null) {
-      long at =
-          asked.getAt() != 0
-              ? asked.getAt()
-              : Math.max(stamp, records.lastRevokedAt(asked, stamp) + 1);
-      records.write(Fact.newBuilder().setRevocation(asked.toBuilder().setAt(at)));
+    Revocation dated = records.revocations().dated(asked, stamp);
+    if (dated != null) {
+      records.write(Fact.newBuilder().setRevocation(dated));
     }
   }
 

@@ -13,7 +13,6 @@ import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Pull;
-import gavel.protocol.directory.Revocation;
 import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
 import java.nio.ByteBuffer;
@@ -52,9 +51,6 @@ final class DirectoryRecords {
   private static final byte BY_REVISION = 6;
 
   private static final byte IDS = 8;
-  private static final byte REVOCATION = 9;
-  private static final byte REVOCATIONS_BY_REVISION = 10;
-  private static final byte REVOCATIONS_BY_PERSON = 11;
 
   /** Present from a copy's first fact of an epoch until its last page. */
   private static final byte[] PARTIAL = {1, 3};
@@ -62,6 +58,7 @@ final class DirectoryRecords {
   private final Store rows;
   private final EpochStore store;
   private final HouseRecords houses;
+  private final RevocationRecords revocations;
   private final SaleLists lists;
   private final NavigableMap<String, NodeRecord> nodes = new TreeMap<>();
   private final NavigableMap<Integer, ShardRecord> shards = new TreeMap<>();
@@ -74,6 +71,7 @@ final class DirectoryRecords {
     this.rows = rows;
     store = new EpochStore(rows, this::revision);
     lists = new SaleLists(store);
+    revocations = new RevocationRecords(store);
     houses =
         new HouseRecords(store, lists::forEach, () -> policy == null ? 0 : policy.getRestoredAt());
     byte[] saved = rows.get(new byte[] {REVISION});
@@ -169,28 +167,8 @@ final class DirectoryRecords {
     return value == null ? HouseIds.newBuilder().setHouse(house).build() : fact(value).getIds();
   }
 
-  /** What is recorded under a revocation's key, which may be of another person. */
-  @Nullable Revocation underKeyOf(Revocation revocation) {
-    Fact fact = factUnderKeyOf(revocation);
-    return fact == null ? null : fact.getRevocation();
-  }
-
-  @Nullable Fact factUnderKeyOf(Revocation revocation) {
-    byte[] value = store.get(revocationKey(revocation));
-    return value == null ? null : fact(value);
-  }
-
-  /** The date of the same person's last revocation, or 0 if that is before {@code from}. */
-  long lastRevokedAt(Revocation person, long from) {
-    long[] last = {0};
-    store.scan(
-        personKey(person, from),
-        personKey(person, Long.MAX_VALUE),
-        (_, value) -> {
-          last[0] = fact(value).getRevocation().getAt();
-          return true;
-        });
-    return last[0];
+  RevocationRecords revocations() {
+    return revocations;
   }
 
   static boolean isListed(SalePlacement sale, String house) {
@@ -280,6 +258,7 @@ final class DirectoryRecords {
     shards.clear();
     shardsByHolder.clear();
     houses.forgetAll();
+    revocations.forgetCounts();
     policy = null;
     advance(Epoch.start(epoch));
   }
@@ -317,7 +296,7 @@ final class DirectoryRecords {
 
   /** Likewise for revocations alone. The time that it takes depends only on those returned. */
   Facts revocationsSince(long since) {
-    return since(REVOCATIONS_BY_REVISION, since);
+    return since(RevocationRecords.BY_REVISION, since);
   }
 
   private Facts since(byte index, long since) {
@@ -384,18 +363,20 @@ final class DirectoryRecords {
           case SHARD -> key(SHARD, fact.getShard().getShard());
           case SALE -> key(SALE, fact.getSale().getSale());
           case IDS -> key(IDS, fact.getIds().getHouse());
-          case REVOCATION -> revocationKey(fact.getRevocation());
+          case REVOCATION -> RevocationRecords.key(fact.getRevocation());
           case HOUSE_CHANGE -> HouseRecords.key(fact.getHouseChange());
           case BODY_NOT_SET -> throw new IllegalStateException("a fact from a newer version");
         };
     byte[] old = store.get(key);
+    if ((old != null && fact(old).getRevision() >= fact.getRevision())
+        || (fact.hasRevocation() && revocations.isSuperseded(fact.getRevocation()))) {
+      return;
+    }
     if (old != null) {
-      long replaced = fact(old).getRevision();
-      if (replaced >= fact.getRevision()) {
-        return;
-      }
-      store.delete(key(BY_REVISION, replaced));
-      listings(fact(old)).forEach(store::delete);
+      unlist(fact(old));
+    }
+    if (fact.hasRevocation()) {
+      revocations.adding(fact.getRevocation(), this::unlist);
     }
     byte[] value = fact.toByteArray();
     store.put(key(BY_REVISION, fact.getRevision()), value);
@@ -404,15 +385,18 @@ final class DirectoryRecords {
     remember(fact);
   }
 
+  private void unlist(Fact fact) {
+    store.delete(key(BY_REVISION, fact.getRevision()));
+    listings(fact).forEach(store::delete);
+  }
+
   /** These follow from the newest fact alone, because a copy may never see the earlier ones. */
   private static Stream<byte[]> listings(Fact fact) {
     if (fact.hasHouseChange()) {
       return HouseRecords.listings(fact.getHouseChange());
     }
     if (fact.hasRevocation()) {
-      return Stream.of(
-          key(REVOCATIONS_BY_REVISION, fact.getRevision()),
-          personKey(fact.getRevocation(), fact.getRevocation().getAt()));
+      return RevocationRecords.listings(fact);
     }
     return fact.hasSale()
         ? houses(fact.getSale()).map(house -> SaleLists.key(house, fact))
@@ -457,15 +441,6 @@ final class DirectoryRecords {
     return ByteBuffer.allocate(1 + text.length).put(kind).put(text).array();
   }
 
-  private static byte[] revocationKey(Revocation of) {
-    return key(REVOCATION, List.of(of.getHouse(), of.getBy(), of.getKey()), 0);
-  }
-
-  private static byte[] personKey(Revocation of, long at) {
-    String kind = of.getStaff() ? "staff" : "bidder";
-    return key(REVOCATIONS_BY_PERSON, List.of(of.getHouse(), kind, of.getName()), at);
-  }
-
   static byte[] key(byte kind, List<String> names, long number) {
     List<byte[]> texts = names.stream().map(name -> name.getBytes(StandardCharsets.UTF_8)).toList();
     var key = ByteBuffer.allocate(9 + texts.stream().mapToInt(text -> 4 + text.length).sum());
@@ -474,7 +449,7 @@ final class DirectoryRecords {
     return key.putLong(number).array();
   }
 
-  private static Fact fact(byte[] value) {
+  static Fact fact(byte[] value) {
     return parse(Fact.parser(), ByteString.copyFrom(value));
   }
 

@@ -36,4 +36,9 @@ record DirectoryRules(int format) {
   boolean stagesRecalls() {
     return format >= 5;
   }
+
+  /** A house can revoke everyone, so its other revocations may be refused. */
+  boolean capsRevocations() {
+    return format >= 6;
+  }
 }

@@ -2,13 +2,16 @@ package gavel.directory;
 
 import gavel.protocol.LostAddress;
 import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Change;
+import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HousePrefix;
 import gavel.protocol.directory.Revocation;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.ReadHouse;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -59,15 +62,26 @@ final class HouseRequests {
     }
   }
 
-  void revoke(Revocation asked, Consumer<Answer> reply) {
+  void revoke(Ask ask, Consumer<Answer> reply) {
+    Revocation asked = ask.getRevoke();
+    RevocationRecords revocations = records.revocations();
+    admit(
+        ask,
+        () -> revocations.underKeyOf(asked) != null,
+        () -> !records.rules().capsRevocations() || revocations.hasRoomFor(asked),
+        reply,
+        () -> record(asked, reply));
+  }
+
+  private void record(Revocation asked, Consumer<Answer> reply) {
     log.change(
         Change.newBuilder().setRevoke(asked).build(),
         answer -> spread.await(answer, archived, reply),
         () -> {
-          Revocation first = records.underKeyOf(asked);
+          Fact first = records.revocations().underKeyOf(asked);
           return first == null
               ? ControlAnswers.unavailable("the revocation is not in this copy yet")
-              : Answer.newBuilder().setRevocation(first).build();
+              : Answer.newBuilder().setRevocation(first.getRevocation()).build();
         });
   }
 
@@ -76,28 +90,44 @@ final class HouseRequests {
         DirectoryLog.answer(reply, () -> ControlAnswers.of(records.revocationsSince(since))));
   }
 
-  void edit(HouseChange asked, Consumer<Answer> reply) {
-    if (hasRoomFor(asked)) {
-      record(asked, reply);
+  void edit(Ask ask, Consumer<Answer> reply) {
+    HouseChange asked = ask.getChangeHouse();
+    admit(
+        ask,
+        () -> records.houses().underKeyOf(asked) != null,
+        () -> hasRoomFor(asked),
+        reply,
+        () -> record(asked, reply));
+  }
+
+  /** A retry always passes, and only a current copy can say that a key has no answer. */
+  private void admit(
+      Ask ask,
+      BooleanSupplier isRetry,
+      BooleanSupplier hasRoom,
+      Consumer<Answer> reply,
+      Runnable record) {
+    BooleanSupplier passes =
+        () -> (!ask.getOnlyRetry() && hasRoom.getAsBoolean()) || isRetry.getAsBoolean();
+    if (passes.getAsBoolean()) {
+      record.run();
       return;
     }
-    // Only a current copy can say that the key has no answer.
     log.confirm(
         stillOwner -> {
           if (!stillOwner) {
             reply.accept(ControlAnswers.NOT_OWNER);
-          } else if (hasRoomFor(asked)) {
-            record(asked, reply);
+          } else if (passes.getAsBoolean()) {
+            record.run();
           } else {
-            reply.accept(ControlAnswers.refused("too_large"));
+            reply.accept(ControlAnswers.refused(ask.getOnlyRetry() ? "new_key" : "too_large"));
           }
         });
   }
 
-  /** There is always room for a retry, a recovery's word, a webhook's deletion and a bar's end. */
+  /** There is always room for a recovery's word, a webhook's deletion and a bar's end. */
   private boolean hasRoomFor(HouseChange asked) {
     return !nodeReports.lacksRoomFor(asked.getHouse())
-        || records.houses().underKeyOf(asked) != null
         || LostAddress.is(asked.getAccounts())
         || asked.getWebhook().getDeleted()
         || liftsABar(asked);

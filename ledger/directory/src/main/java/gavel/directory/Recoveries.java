@@ -6,6 +6,7 @@ import gavel.protocol.directory.ArchivePolicy;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.Revocation;
 import gavel.protocol.directory.ShardRecord;
 import java.time.Duration;
 import java.time.Instant;
@@ -76,6 +77,16 @@ public final class Recoveries {
     public static NewCluster on(String node, String id) {
       return new NewCluster(id, List.of(), _ -> List.of(node), ArchivePolicy.getDefaultInstance());
     }
+  }
+
+  /**
+   * Ends every token so far, for a restore that cannot know which were revoked after its backup.
+   */
+  public static Fact revocationOfAll(Instant now) {
+    var all = Revocation.newBuilder().setHouse(RevocationRecords.ALL_HOUSES).setEveryone(true);
+    return Fact.newBuilder()
+        .setRevocation(all.setAt(now.toEpochMilli()).setKey("restore " + now))
+        .build();
   }
 
   /** The changes that give an empty directory these sales and shards. */

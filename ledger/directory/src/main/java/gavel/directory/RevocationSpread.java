@@ -85,7 +85,7 @@ final class RevocationSpread {
 
   private @Nullable Fact awaitedBy(Answer answer) {
     if (answer.hasRevocation()) {
-      return copy.factUnderKeyOf(answer.getRevocation());
+      return copy.revocations().underKeyOf(answer.getRevocation());
     }
     return answer.getHouse().getChangesList().stream()
         .filter(it -> it.hasBidder() && !isApproval(it.getBidder()))

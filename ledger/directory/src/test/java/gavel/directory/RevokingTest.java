@@ -13,8 +13,12 @@ import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.ListRevocations;
 import gavel.protocol.directory.Revocation;
+import gavel.protocol.house.HouseBidder;
+import gavel.protocol.house.HouseChange;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RevokingTest {
@@ -41,8 +45,8 @@ class RevokingTest {
     var records = new DirectoryRecords(new MemoryStore());
     var past = Revocation.newBuilder().setHouse("h").setName("ann").setKey("k").setAt(5).build();
     records.write(Fact.newBuilder().setRevocation(past));
-    assertThat(records.lastRevokedAt(past, 5)).isEqualTo(5);
-    assertThat(records.lastRevokedAt(past, 6)).isZero();
+    assertThat(records.revocations().lastRevokedAt(past, 5)).isEqualTo(5);
+    assertThat(records.revocations().lastRevokedAt(past, 6)).isZero();
   }
 
   @Test
@@ -160,6 +164,104 @@ class RevokingTest {
         .containsExactly(kept);
   }
 
+  @Test
+  void aHouseAtItsCapCanStillRetryAndRevokeEveryoneWhichMakesRoom() {
+    ToyCluster cluster = cluster(Release.FORMAT);
+    Agent owner = cluster.node(cluster.group(0).leader).agent;
+    for (int n = 0; n < RevocationRecords.MOST; n++) {
+      var ask = Ask.newBuilder().setRevoke(alice("k" + n)).setDirect(true);
+      owner.received(
+          new ToyCluster.Wire(Link.Role.GATEWAY, Release.FORMAT, "gateway", _ -> {}),
+          Control.newBuilder().setAsk(ask).build());
+    }
+    cluster.run(5_000);
+    assertThat(revoke(cluster, "more").getDetail()).isEqualTo("too_large");
+    assertThat(revoke(cluster, "k0")).matches(Answer::hasRevocation);
+    Revocation others = revoke(cluster, alice("more").setHouse("rival")).getRevocation();
+    assertThat(revoke(cluster, alice("gateway's").clearBy())).matches(Answer::hasRevocation);
+
+    revoke(cluster, everyone("first"));
+    Revocation all = revoke(cluster, everyone("second")).getRevocation();
+    assertThat(revoke(cluster, everyone("second")).getRevocation()).isEqualTo(all);
+    Revocation later = revoke(cluster, "more").getRevocation();
+    assertThat(later.getAt()).isGreaterThan(all.getAt());
+    cluster.run(5_000);
+    for (ToyNode node : cluster.nodes.values()) {
+      assertThat(revocations(node.agent.revocationsSince(0))).containsExactly(others, all, later);
+    }
+  }
+
+  @Test
+  void revokingEveryoneLeavesNoRowOfWhatItSupersedes() {
+    var store = new MemoryStore();
+    apply(store, 10, changes(everyone("first")));
+    int rows = rows(store);
+    apply(store, 20, changes(alice("one"), alice("two"), alice("three")));
+    Facts late = new DirectoryRecords(store).since(0);
+    apply(store, 20, changes(everyone("second"), alice("written back").clearBy().setAt(21)));
+    new DirectoryRecords(store).merge(late);
+
+    assertThat(rows(store)).isEqualTo(rows);
+    assertThat(revocations(new DirectoryRecords(store).revocationsSince(0)))
+        .containsExactly(everyone("second").setAt(23).build());
+  }
+
+  @Test
+  void thoseThatEndTokensFromAFastClockOutlastItAndDoNotRaiseItsDate() {
+    var store = new MemoryStore();
+    Revocation.Builder raised = alice("from 20 to 500 bidder alice").clearBy().setAt(500);
+    Revocation.Builder far = alice("only 9000 20 bidder alice").clearBy().setAt(20);
+    apply(store, 30, changes(raised, far, everyone("k")));
+    assertThat(revocations(new DirectoryRecords(store).revocationsSince(0)))
+        .containsExactly(raised.build(), far.build(), everyone("k").setAt(30).build());
+  }
+
+  @Test
+  void aRestoresRevocationOfAllSupersedesEveryHouses() {
+    var store = new MemoryStore();
+    apply(store, 10, changes(alice("one"), everyone("k").setHouse("rival")));
+    Revocation all = Recoveries.revocationOfAll(Instant.ofEpochMilli(50)).getRevocation();
+    apply(store, 20, changes(all.toBuilder(), alice("two")));
+    assertThat(revocations(new DirectoryRecords(store).revocationsSince(0)))
+        .containsExactly(all, alice("two").setAt(51).build());
+  }
+
+  @Test
+  void aMereRetryGetsItsKeysAnswerAndRecordsNothingElse() {
+    ToyCluster cluster = cluster(Release.FORMAT);
+    var bar = HouseChange.newBuilder().setHouse("h").setBy("ann").setKey("k");
+    bar.getBidderBuilder().setBidder("ivy ").setStatus(HouseBidder.Status.BARRED);
+    for (Ask.Builder ask :
+        List.of(Ask.newBuilder().setRevoke(alice("k")), Ask.newBuilder().setChangeHouse(bar))) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThat(cluster.ask(0, Link.Role.GATEWAY, ask.setOnlyRetry(true)).getDetail())
+            .isEqualTo("new_key");
+      }
+      Answer first = cluster.ask(0, Link.Role.GATEWAY, ask.setOnlyRetry(false));
+      assertThat(first.getStatus()).isEqualTo(Answer.Status.OK);
+      assertThat(cluster.ask(0, Link.Role.GATEWAY, ask.setOnlyRetry(true))).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void everyoneIsRevokedOnlyOnceTheUpgradeIsComplete() {
+    assertThat(revoke(cluster(5), everyone("k")).getUpgrading()).isTrue();
+  }
+
+  private static int rows(MemoryStore store) {
+    List<byte[]> keys = new ArrayList<>();
+    store.scan(new byte[] {0}, new byte[] {Byte.MAX_VALUE}, (key, _) -> keys.add(key));
+    return keys.size();
+  }
+
+  private static List<Change> changes(Revocation.Builder... revocations) {
+    return Stream.of(revocations).map(it -> Change.newBuilder().setRevoke(it).build()).toList();
+  }
+
+  private static Revocation.Builder everyone(String key) {
+    return alice(key).clearName().setEveryone(true);
+  }
+
   private static void apply(MemoryStore store, long stamp, List<Change> changes) {
     new DirectoryMachine(store)
         .apply(1, stamp, changes.stream().map(Change::toByteString).toList());
@@ -177,7 +279,11 @@ class RevokingTest {
   }
 
   private static Answer revoke(ToyCluster cluster, String key) {
-    return cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setRevoke(alice(key)));
+    return revoke(cluster, alice(key));
+  }
+
+  private static Answer revoke(ToyCluster cluster, Revocation.Builder asked) {
+    return cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setRevoke(asked));
   }
 
   private static Answer list(ToyCluster cluster, long since, boolean confirmed) {

@@ -65,16 +65,14 @@ class DirectorySharesTest {
     assertThat(bar("big", BARS)).matches(Answer::hasHouse);
   }
 
-  /** An open bug. Whoever had stolen a token could otherwise use up the room for its revocation. */
   @Test
-  @Tag("known-limit")
-  void revocationsAreStillTakenHoweverMuchOfADiskTheyFill() {
+  void aFullDiskStopsNoRevocationOfAThief() {
     report(0, new Space(1, 10_000));
-    for (int n = 0; n < 200; n++) {
-      var revocation = Revocation.newBuilder().setHouse("big").setBy("sam").setKey("k" + n);
-      revocation.setName("x".repeat(60) + n);
-      assertThat(ask(Ask.newBuilder().setRevoke(revocation))).matches(Answer::hasRevocation);
-    }
+    var asked = Revocation.newBuilder().setHouse("big").setBy("sam");
+    assertThat(ask(Ask.newBuilder().setRevoke(asked.setKey("one").setName("thief"))))
+        .matches(Answer::hasRevocation);
+    assertThat(ask(Ask.newBuilder().setRevoke(asked.setKey("all").clearName().setEveryone(true))))
+        .matches(Answer::hasRevocation);
   }
 
   @Test

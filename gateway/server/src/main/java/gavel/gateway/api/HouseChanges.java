@@ -51,6 +51,10 @@ final class HouseChanges {
 
   static void commit(
       ApiCall call, HouseChange.Builder asked, Function<HouseChange, FullHttpResponse> render) {
+    commit(call, Ask.newBuilder().setChangeHouse(asked).build(), render);
+  }
+
+  static void commit(ApiCall call, Ask ask, Function<HouseChange, FullHttpResponse> render) {
     if (call.lane().tokens().revocations().isStale()) {
       // The question would wait for a link, and its author may have been revoked meanwhile.
       throw Problem.of(Failure.NO_QUORUM);
@@ -58,14 +62,14 @@ final class HouseChanges {
     call.lane()
         .router()
         .ask(
-            Ask.newBuilder().setChangeHouse(asked).build(),
+            ask,
             outcome ->
                 call.step(
                     () -> {
                       Answer answer = recorded(outcome);
                       HousePage house = answer.getHouse();
                       HouseChange first = house.getChanges(0);
-                      if (!HouseEdit.isCopy(asked.build(), first)) {
+                      if (!HouseEdit.isCopy(ask.getChangeHouse(), first)) {
                         throw new Problem(
                             422, "key_reused", "the key was used for another request");
                       }
@@ -75,18 +79,26 @@ final class HouseChanges {
                       } else if (call.isOverdue()) {
                         throw HouseShards.notEverywhereYet();
                       } else {
-                        commit(call, asked, render);
+                        commit(call, ask, render);
                       }
                     }));
   }
 
-  /** Nothing else would show that an id with a pasted space has matched nobody. */
-  static String personMeant(String id, Fields fields) {
-    if (!fields.flag("exact_id") && !Spellings.stripped(id).equals(id)) {
-      throw Problem.invalid(
-          "the id has spaces or invisible marks around it; remove them, or if they are part of it, add \"exact_id\": true");
+  /**
+   * Begins a question about a person. Nothing else would show that an id with a pasted space has
+   * matched nobody, so that is refused, unless its key has an answer already.
+   */
+  static Ask.Builder about(String id, Request request, Fields fields) {
+    boolean spaced = !fields.flag("exact_id") && !Spellings.stripped(id).equals(id);
+    if (spaced && request.key() == null) {
+      throw spacedId();
     }
-    return id;
+    return Ask.newBuilder().setOnlyRetry(spaced);
+  }
+
+  static Problem spacedId() {
+    return Problem.invalid(
+        "the id has spaces or invisible marks around it; remove them, or if they are part of it, add \"exact_id\": true");
   }
 
   static Problem noSuchWebhook() {
@@ -103,6 +115,7 @@ final class HouseChanges {
     throw switch (answer.getDetail()) {
       case "edited_meanwhile" ->
           new Problem(409, "edited_meanwhile", "it has been changed since; read it again");
+      case "new_key" -> spacedId();
       case "no_such_webhook" -> noSuchWebhook();
       case "too_many_webhooks" ->
           new Problem(

@@ -100,10 +100,11 @@ final class HouseRoutes {
   }
 
   private static void changeBidder(ApiCall call, Fields fields, HouseBidder.Builder bidder) {
-    bidder.setBidder(HouseChanges.personMeant(bidder.getBidder(), fields));
     HouseChanges.commit(
         call,
-        HouseChanges.of(call.request(), fields).setBidder(bidder),
+        HouseChanges.about(bidder.getBidder(), call.request(), fields)
+            .setChangeHouse(HouseChanges.of(call.request(), fields).setBidder(bidder))
+            .build(),
         change -> Responses.ok(out -> HouseJson.bidder(out, change)));
   }
 

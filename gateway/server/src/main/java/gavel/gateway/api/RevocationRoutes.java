@@ -1,5 +1,6 @@
 package gavel.gateway.api;
 
+import gavel.directory.RevocationRecords;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.JsonWriter;
 import gavel.gateway.json.Problem;
@@ -15,18 +16,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 
-/** Revoking a person's tokens, and the history of who did. */
+/** Revoking a person's or a house's tokens, and the history of who did. */
 final class RevocationRoutes {
   private RevocationRoutes() {}
 
   static void revoke(ApiCall call) {
     Request request = call.request();
-    Fields fields = request.fields().only("bidder", "staff", "exact_id");
+    Fields fields = request.fields().only("bidder", "staff", "everyone", "exact_id");
     boolean staff = fields.has("staff");
-    if (fields.has("bidder") == staff) {
-      throw Problem.invalid("give either bidder or staff");
+    boolean everyone = fields.flag("everyone");
+    if (Stream.of(fields.has("bidder"), staff, everyone).filter(given -> given).count() != 1) {
+      throw Problem.invalid("give either bidder or staff, or \"everyone\": true");
     }
+    String name = everyone ? "" : fields.id(staff ? "staff" : "bidder");
+    Ask.Builder ask = HouseChanges.about(name, request, fields);
     if (call.lane().tokens().revocations().isStale()) {
       // The question would wait for a link, and its author may have been revoked meanwhile.
       throw Problem.of(Failure.NO_QUORUM);
@@ -34,31 +39,37 @@ final class RevocationRoutes {
     Revocation asked =
         Revocation.newBuilder()
             .setHouse(request.caller().house())
-            .setName(HouseChanges.personMeant(fields.id(staff ? "staff" : "bidder"), fields))
+            .setName(name)
+            .setEveryone(everyone)
             .setStaff(staff)
             .setBy(request.caller().name())
             .setKey(Objects.requireNonNullElse(request.key(), UUID.randomUUID().toString()))
             .build();
-    ask(call, asked);
+    ask(call, ask.setRevoke(asked).build());
   }
 
-  private static void ask(ApiCall call, Revocation asked) {
-    call.route(
-        router ->
-            router.ask(
-                Ask.newBuilder().setRevoke(asked).build(),
-                outcome -> call.step(() -> revoked(call, asked, outcome))));
+  private static void ask(ApiCall call, Ask ask) {
+    call.route(router -> router.ask(ask, outcome -> call.step(() -> revoked(call, ask, outcome))));
   }
 
-  private static void revoked(ApiCall call, Revocation asked, Outcome<Answer> outcome) {
+  private static void revoked(ApiCall call, Ask ask, Outcome<Answer> outcome) {
     if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
       throw Problem.of(Failure.OUTCOME_UNKNOWN);
     }
     if (!answer.hasRevocation()) {
-      throw new Problem(503, "upgrading", "tokens can be revoked once the upgrade is complete");
+      throw switch (answer.getDetail()) {
+        case "new_key" -> HouseChanges.spacedId();
+        case "too_large" ->
+            new Problem(
+                409,
+                "too_many_revocations",
+                "a house may have %d revocations; send {\"everyone\": true}, which ends all its tokens and clears the list"
+                    .formatted(RevocationRecords.MOST));
+        default -> new Problem(503, "upgrading", "this can be done once the upgrade is complete");
+      };
     }
     Revocation first = answer.getRevocation();
-    if (!first.toBuilder().clearAt().build().equals(asked)) {
+    if (!first.toBuilder().clearAt().build().equals(ask.getRevoke())) {
       throw new Problem(422, "key_reused", "this key was used to revoke another person's tokens");
     }
     call.lane().tokens().revocations().add(first);
@@ -67,7 +78,7 @@ final class RevocationRoutes {
     } else if (call.isOverdue()) {
       throw HouseShards.notEverywhereYet();
     } else {
-      ask(call, asked);
+      ask(call, ask);
     }
   }
 
@@ -80,14 +91,14 @@ final class RevocationRoutes {
   /** The directory lists all houses' revocations together, so a page may take several of its. */
   private static void collect(ApiCall call, long since, List<Fact> found) {
     int limit = call.request().limit();
-    String house = call.request().caller().house();
+    List<String> houses = List.of(call.request().caller().house(), RevocationRecords.ALL_HOUSES);
     var news = ListRevocations.newBuilder().setSince(since).setConfirmed(true);
     call.ask(
         Ask.newBuilder().setListRevocations(news).build(),
         answer -> {
           Facts facts = answer.getFacts();
           facts.getFactsList().stream()
-              .filter(fact -> fact.getRevocation().getHouse().equals(house))
+              .filter(fact -> houses.contains(fact.getRevocation().getHouse()))
               .forEach(found::add);
           if (found.size() > limit) {
             List<Fact> page = found.subList(0, limit);
@@ -107,9 +118,12 @@ final class RevocationRoutes {
   }
 
   private static void revocation(JsonWriter out, Revocation revocation) {
-    out.text(revocation.getStaff() ? "staff" : "bidder", revocation.getName())
-        .textIfAny("by", revocation.getBy())
-        .time("at", revocation.getAt());
+    if (revocation.getEveryone()) {
+      out.flag("everyone", true);
+    } else {
+      out.text(revocation.getStaff() ? "staff" : "bidder", revocation.getName());
+    }
+    out.textIfAny("by", revocation.getBy()).time("at", revocation.getAt());
   }
 
   private static List<String> secrets(ApiCall call) {

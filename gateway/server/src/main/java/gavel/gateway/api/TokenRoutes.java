@@ -165,7 +165,8 @@ final class TokenRoutes {
     }
     String guest = "guest-" + UUID.randomUUID().toString().substring(24);
     long expiresAt = now(call) + DEFAULT_LIFE.toMillis();
-    reply(call, new Caller(DEMO_HOUSE, guest, Role.BIDDER, sale, expiresAt, Lineage.UNDATED));
+    Lineage lineage = call.lane().tokens().revocations().lineageIn(DEMO_HOUSE);
+    reply(call, new Caller(DEMO_HOUSE, guest, Role.BIDDER, sale, expiresAt, lineage));
   }
 
   private static void reply(ApiCall call, Caller holder) {

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import gavel.gateway.auth.Revocations.Person;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -49,6 +49,10 @@ final class DatesAhead {
   /** Or 0. */
   long latestNear(Person person) {
     return latestNear.asMap().getOrDefault(person, 0L);
+  }
+
+  List<Person> nearIn(String house) {
+    return latestNear.asMap().keySet().stream().filter(it -> it.house().equals(house)).toList();
   }
 
   Set<Long> far(Person person) {

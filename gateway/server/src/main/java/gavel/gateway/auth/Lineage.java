@@ -20,6 +20,12 @@ public record Lineage(
     long asOf, Map<String, Long> issuers, @JsonInclude(NON_NULL) @Nullable String provider) {
   public static final Lineage UNDATED = dated(0);
 
+  /**
+   * A bidder's token from a provider that sends no {@code iat}. A revocation of everyone spares it,
+   * or that provider could never sign a bidder in again.
+   */
+  static final Lineage UNDATED_BIDDER = dated(-1);
+
   /** For a token that no member of staff issued. */
   static Lineage dated(long asOf) {
     return new Lineage(asOf, Map.of(), null);

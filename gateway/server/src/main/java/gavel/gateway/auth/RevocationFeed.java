@@ -1,6 +1,5 @@
 package gavel.gateway.auth;
 
-import gavel.gateway.auth.Revocations.Person;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.Epoch;
@@ -145,6 +144,10 @@ final class RevocationFeed {
 
   /** Gives the directory what it lacks, or other gateways would take those tokens. */
   private void returnMissing(boolean goOn) {
+    while (!missing.isEmpty() && list.of(missing.getFirst()).equals(Revoked.NEVER)) {
+      // It has been superseded.
+      missing.removeFirst();
+    }
     returning = goOn && !missing.isEmpty();
     if (!returning) {
       return;
@@ -154,12 +157,14 @@ final class RevocationFeed {
     directory.ask(
         Ask.newBuilder().setRevoke(held.recordFor(person)).build(),
         outcome -> {
-          boolean recorded =
-              outcome instanceof Outcome.Done<Answer>(Answer answer) && answer.hasRevocation();
-          if (recorded && held.equals(list.of(person))) {
+          // A house that has no room must not hold up the others.
+          boolean settled =
+              outcome instanceof Outcome.Done<Answer>(Answer answer)
+                  && (answer.hasRevocation() || answer.getDetail().equals("too_large"));
+          if (settled && held.equals(list.of(person))) {
             missing.remove(person);
           }
-          returnMissing(recorded);
+          returnMissing(settled);
         });
   }
 }

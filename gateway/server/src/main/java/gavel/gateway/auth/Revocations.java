@@ -6,44 +6,17 @@ import gavel.protocol.directory.Revocation;
 import gavel.routing.Failure;
 import gavel.routing.Permit;
 import gavel.routing.Router;
-import java.util.Map;
+import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One process's list of when each person was last revoked. It only grows. Any thread may use it.
- */
+/** One process's list of when each person was last revoked. Any thread may use it. */
 public final class Revocations {
-  /**
-   * A bidder and a member of staff are different people, whatever their names.
-   *
-   * @param onlyDated if not 0, this stands for only those of the person's tokens with that date
-   */
-  record Person(String house, String name, boolean staff, long onlyDated) {
-    Person(String house, String name, boolean staff) {
-      this(house, name, staff, 0);
-    }
-
-    static Person of(Revocation recorded) {
-      return new Person(
-          recorded.getHouse(),
-          recorded.getName(),
-          recorded.getStaff(),
-          Revoked.onlyDated(recorded));
-    }
-
-    Person dated(long date) {
-      return new Person(house, name, staff, date);
-    }
-  }
-
   private record StalePermit(Revocations list, Caller caller) implements Permit {
     @Override
     public boolean isStale() {
@@ -61,7 +34,7 @@ public final class Revocations {
     }
   }
 
-  private final Map<Person, Revoked> dates = new ConcurrentHashMap<>();
+  private final RevokedPeople dates = new RevokedPeople();
   private final DatesAhead shown = new DatesAhead();
 
   /**
@@ -170,9 +143,11 @@ public final class Revocations {
   }
 
   private boolean ends(Person person, long tokensDate) {
-    Revoked revoked = dates.get(person);
-    return revoked != null
-        && (revoked.ends(tokensDate) || dates.containsKey(person.dated(tokensDate)));
+    if (tokensDate == Lineage.UNDATED_BIDDER.asOf()) {
+      return dates.has(person);
+    }
+    return (tokensDate != 0 && dates.has(person.dated(tokensDate)))
+        || dates.of(person).ends(tokensDate);
   }
 
   /**
@@ -180,9 +155,14 @@ public final class Revocations {
    * which the next one exceeds whatever any clock says.
    */
   public Lineage lineageFor(Caller issuer, String name, Role role) {
-    long asOf = of(person(issuer.house(), name, role)).askedAt();
+    long asOf = dates.of(person(issuer.house(), name, role)).askedAt();
     Lineage lineage = issuer.lineage().through(issuer.name(), asOf);
     return role == Role.BIDDER ? lineage.withProvider(null) : lineage;
+  }
+
+  /** For a token that no member of staff issues, and that has no date to go by. */
+  public Lineage lineageIn(String house) {
+    return Lineage.dated(dates.ofEveryoneIn(house).askedAt());
   }
 
   /**
@@ -202,8 +182,8 @@ public final class Revocations {
     if (date > now) {
       shown.note(person, date, now);
     }
-    Revoked revoked = dates.get(person);
-    if (revoked != null && date > revoked.at() && DatesAhead.isFar(date, now)) {
+    Revoked revoked = dates.of(person);
+    if (!revoked.equals(Revoked.NEVER) && date > revoked.at() && DatesAhead.isFar(date, now)) {
       throw new Problem(
           401,
           "token_revoked",
@@ -217,22 +197,35 @@ public final class Revocations {
    */
   public synchronized void add(Revocation revocation) {
     Person person = Person.of(revocation);
-    Revoked before = of(person);
+    Revoked before = dates.own(person);
     Revoked after = before.with(Revoked.of(revocation));
-    boolean isNews = after.askedAt() > before.askedAt() && !revocation.getBy().isEmpty();
-    long near = shown.latestNear(person);
-    boolean raises = isNews && near >= after.at();
-    dates.put(person, raises ? new Revoked(after.askedAt(), near + 1) : after);
-    if (raises) {
-      postdated.add(person);
-    }
-    for (long date : isNews ? shown.far(person) : Set.<Long>of()) {
-      var alone = new Revoked(after.askedAt(), after.askedAt());
-      if (date > after.askedAt() && dates.putIfAbsent(person.dated(date), alone) == null) {
-        postdated.add(person.dated(date));
+    boolean isNews = after.askedAt() > dates.of(person).askedAt() && !revocation.getBy().isEmpty();
+    dates.put(person, after);
+    if (isNews && person.isEveryone()) {
+      // To raise the house's own date would lock everyone out.
+      shown.nearIn(person.house()).forEach(this::raisePastShownDates);
+    } else if (isNews) {
+      raisePastShownDates(person);
+      for (long date : shown.far(person)) {
+        if (date > after.askedAt() && !dates.has(person.dated(date))) {
+          postdate(person.dated(date), new Revoked(after.askedAt(), after.askedAt()));
+        }
       }
     }
     version.incrementAndGet();
+  }
+
+  private void raisePastShownDates(Person person) {
+    Revoked revoked = dates.of(person);
+    long near = shown.latestNear(person);
+    if (near >= revoked.at()) {
+      postdate(person, new Revoked(revoked.askedAt(), near + 1));
+    }
+  }
+
+  private void postdate(Person person, Revoked revoked) {
+    dates.put(person, revoked);
+    postdated.add(person);
   }
 
   /** Hands over those whose revocations have come to cover a later date since the last call. */
@@ -247,12 +240,13 @@ public final class Revocations {
     return version.get();
   }
 
+  /** Of the revocations that name just this person, unless they have been superseded. */
   Revoked of(Person person) {
-    return dates.getOrDefault(person, Revoked.NEVER);
+    return dates.own(person);
   }
 
-  Set<Person> people() {
-    return dates.keySet();
+  List<Person> people() {
+    return dates.all();
   }
 
   private static Person person(String house, String name, Role role) {

@@ -171,7 +171,12 @@ public final class Tokens {
    */
   @SuppressWarnings("JavaUtilDate") // Nimbus takes nothing else.
   public String issue(Caller holder) {
-    Map<String, Long> issuers = holder.lineage().issuers();
+    // A session gets a date, so that the next revocation of everyone ends it.
+    Lineage lineage =
+        holder.lineage().equals(Lineage.UNDATED_BIDDER)
+            ? revocations.lineageIn(holder.house())
+            : holder.lineage();
+    Map<String, Long> issuers = lineage.issuers();
     var claims =
         new JWTClaimsSet.Builder()
             .issuer(ISSUER)
@@ -179,9 +184,9 @@ public final class Tokens {
             .claim("house", holder.house())
             .claim("role", holder.role().label())
             .claim("sale", holder.sale())
-            .claim("as_of", holder.lineage().asOf())
+            .claim("as_of", lineage.asOf())
             .claim("issuers", issuers.isEmpty() ? null : issuers)
-            .claim("provider", holder.lineage().provider())
+            .claim("provider", lineage.provider())
             .expirationTime(new Date(holder.expiresAt()))
             .build();
     var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
@@ -301,7 +306,10 @@ public final class Tokens {
         String role = provider.read(claims).role();
         String sale = provider.read(claims).sale();
         boolean bidder = role.equals(Role.BIDDER.label());
-        Lineage lineage = byClock(claims).withProvider(bidder ? null : provider.settings().name());
+        Lineage lineage =
+            bidder && claims.getIssueTime() == null
+                ? Lineage.UNDATED_BIDDER
+                : byClock(claims).withProvider(bidder ? null : provider.settings().name());
         return new Verified(
             caller(claims, id, provider.house(), role, sale, lineage), provider, withdrawals);
       }

@@ -7,6 +7,8 @@ import gavel.protocol.wire.Reply;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What belongs to a whole house: its bidders, their erasure, and its accounts system. */
 class HouseApiTest extends ApiFixture {
@@ -48,6 +50,24 @@ class HouseApiTest extends ApiFixture {
     post(BEN + "%C2%A0/erase", admin, "").refuses(400, "invalid", "exact_id");
     post("/v1/revocations", admin, "{'bidder':' ben'}").refuses(400, "invalid", "exact_id");
     put(BEN + "%20", admin, "{'status':'barred','exact_id':true}").is(200, "bidder=ben ");
+  }
+
+  /** Version 0.5.0 recorded such ids without being asked to, as exact_id does now. */
+  @ParameterizedTest
+  @CsvSource({
+    "PUT,/v1/bidders/ivy%20,'\"status\":\"barred\"'",
+    "POST,/v1/bidders/ivy%20/erase,'\"reason\":\"asked\"'",
+    "POST,/v1/revocations,'\"bidder\":\"ivy \"'"
+  })
+  void aKeyThatWasAnsweredForASpacedIdGetsThatAnswerAgain(
+      String method, String path, String field) {
+    String plain = "{" + field + "}";
+    send(method, path, admin, plain, "Idempotency-Key", "k").refuses(400, "invalid", "exact_id");
+    String exact = "{" + field + ",\"exact_id\":true}";
+    Reply first = send(method, path, admin, exact, "Idempotency-Key", "k").is(200);
+    ledger.pass(1_000);
+    assertThat(send(method, path, admin, plain, "Idempotency-Key", "k").is(200).text())
+        .isEqualTo(first.text());
   }
 
   @Test

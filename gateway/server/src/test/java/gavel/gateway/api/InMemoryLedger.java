@@ -16,6 +16,7 @@ import gavel.ports.Loop;
 import gavel.ports.MemoryStore;
 import gavel.ports.Network;
 import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Fact;
@@ -94,6 +95,9 @@ final class InMemoryLedger implements Loop, Network {
   private long order;
 
   boolean directoryIsFull;
+
+  /** Those under which the directory has recorded something. */
+  private final Set<String> keys = new HashSet<>();
 
   InMemoryLedger() {
     machine.apply(1, 0, List.of(OwnerCommands.upgrade()));
@@ -248,7 +252,9 @@ final class InMemoryLedger implements Loop, Network {
       answer.setFacts(revocationsSince(control.getAsk().getListRevocations().getSince()));
     } else if (control.getAsk().getSteer().getSale().equals("steered")) {
       answer.getTargetsBuilder().addTargetsBuilder().setUrl("https://home.example").setWeight(7);
-    } else if (control.getAsk().hasChangeHouse() && directoryIsFull) {
+    } else if (control.getAsk().getOnlyRetry() && !keys.contains(keyOf(control.getAsk()))) {
+      answer.setStatus(Answer.Status.REFUSED).setDetail("new_key");
+    } else if (directoryIsFull && !keyOf(control.getAsk()).isEmpty()) {
       answer.setStatus(Answer.Status.REFUSED).setDetail("too_large");
     } else if (control.getAsk().hasChangeHouse()) {
       HouseChange asked = control.getAsk().getChangeHouse();
@@ -271,7 +277,14 @@ final class InMemoryLedger implements Loop, Network {
           .getRecordBuilder()
           .setSoleHouse("h");
     }
+    if (answer.getStatus() == Answer.Status.OK) {
+      keys.add(keyOf(control.getAsk()));
+    }
     return Control.newBuilder().setId(control.getId()).setAnswer(answer);
+  }
+
+  private static String keyOf(Ask ask) {
+    return ask.hasRevoke() ? ask.getRevoke().getKey() : ask.getChangeHouse().getKey();
   }
 
   private void addShard(Answer.Builder answer, String house) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class RevocationApiTest extends ApiFixture {
   private static final String ALICE = "{'bidder':'alice'}";
 
+
   private final Api.Lane ahead = following(Duration.ofMinutes(10));
   private final Api.Lane behind = following(Duration.ofMinutes(-10));
 
@@ -237,8 +238,21 @@ class RevocationApiTest extends ApiFixture {
   }
 
   @Test
+  void aHouseAtItsCapIsToldToRevokeEveryone() {
+    ledger.directoryIsFull = true;
+    revoke(ALICE).refuses(409, "too_many_revocations", "everyone");
+  }
+
+  @Test
   void aRevocationNamesOnePerson() {
-    for (String body : List.of("{}", "{'bidder':'a','staff':'b'}", "{'bidder':''}", "{'x':1}")) {
+    for (String body :
+        List.of(
+            "{}",
+            "{'bidder':'a','staff':'b'}",
+            "{'bidder':''}",
+            "{'x':1}",
+            "{'everyone':false}",
+            "{'everyone':true,'staff':'b'}")) {
       revoke(body).is(400, "code=invalid");
     }
   }

@@ -134,11 +134,15 @@ class SessionApiTest extends ApiFixture {
     return post("/v1/sessions", token, body).is(200).json().get("token").asString();
   }
 
-  /** Returns once the gateway has the key. */
   private String provided(JWTClaimsSet.Builder claims) throws Exception {
+    return signed(claims.claim("iat", ledger.wallMillis() / 1000));
+  }
+
+  /** Returns once the gateway has the key. */
+  private String signed(JWTClaimsSet.Builder claims) throws Exception {
     long issued = ledger.wallMillis() / 1000;
     long expiry = Math.max(issued, Instant.now().getEpochSecond()) + 300;
-    claims.issuer("i").audience("a").subject("ada").claim("iat", issued).claim("exp", expiry);
+    claims.issuer("i").audience("a").subject("ada").claim("exp", expiry);
     var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
     jwt.sign(new ECDSASigner(key));
     while (get("/v1/me", jwt.serialize()).status() == 503) {

@@ -2,6 +2,7 @@ package gavel.gateway.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.directory.RevocationRecords;
 import gavel.gateway.json.Problem;
 import gavel.ports.Deadlines;
 import gavel.protocol.directory.Answer;
@@ -10,6 +11,8 @@ import gavel.protocol.directory.Revocation;
 import gavel.routing.Outcome;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RevocationFeedTest {
   private final ScriptedDirectory directory = new ScriptedDirectory();
@@ -90,6 +93,25 @@ class RevocationFeedTest {
         .extracting(Revocation::getAt)
         .containsExactlyInAnyOrder(7L, 8L);
     assertThat(code(running, "cleo")).isEqualTo("token_revoked");
+    assertThat(code(started(), "cleo")).isEqualTo("token_revoked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"h", RevocationRecords.ALL_HOUSES})
+  void aRevocationOfEveryoneIsAllThatIsKeptOrGivenBackOfEarlierOnes(String house) {
+    directory.revoke("alice", 5);
+    directory.revoke("bob", 6);
+    Revocations running = started();
+    directory.revokeEveryone(house, 7);
+    directory.revoke("late", 6);
+    directory.pass(500);
+    assertThat(running.people()).containsExactly(Person.everyoneIn(house));
+
+    directory.recoverOnlyTheFirst(1);
+    directory.pass(5_000);
+    assertThat(directory.asks.stream().filter(Ask::hasRevoke).map(Ask::getRevoke))
+        .singleElement()
+        .matches(Revocation::getEveryone);
     assertThat(code(started(), "cleo")).isEqualTo("token_revoked");
   }
 

@@ -39,6 +39,10 @@ final class ScriptedDirectory implements Loop {
     revocations.add(Revocation.newBuilder().setHouse("h").setName(bidder).setAt(at).build());
   }
 
+  void revokeEveryone(String house, long at) {
+    revocations.add(Revocation.newBuilder().setHouse(house).setEveryone(true).setAt(at).build());
+  }
+
   void recoverOnlyTheFirst(int kept) {
     revocations.subList(kept, revocations.size()).clear();
     epoch++;

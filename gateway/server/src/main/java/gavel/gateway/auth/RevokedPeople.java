@@ -1,0 +1,61 @@
+package gavel.gateway.auth;
+
+import static gavel.directory.RevocationRecords.ALL_HOUSES;
+
+import gavel.directory.RevocationDates;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Each person's dates, less those that a revocation of everyone has superseded. Any thread may read
+ * it, while one at a time writes.
+ */
+final class RevokedPeople {
+  private final Map<String, Map<Person, Revoked>> byHouse = new ConcurrentHashMap<>();
+
+  /** Of the revocations that name just this person. */
+  Revoked own(Person person) {
+    return byHouse.getOrDefault(person.house(), Map.of()).getOrDefault(person, Revoked.NEVER);
+  }
+
+  /** With those of everyone. They are read last, since they are written before any is dropped. */
+  Revoked of(Person person) {
+    return own(person).with(ofEveryoneIn(person.house()));
+  }
+
+  Revoked ofEveryoneIn(String house) {
+    return own(Person.everyoneIn(house)).with(own(Person.everyoneIn(ALL_HOUSES)));
+  }
+
+  boolean has(Person person) {
+    return !own(person).equals(Revoked.NEVER);
+  }
+
+  List<Person> all() {
+    return byHouse.values().stream().flatMap(people -> people.keySet().stream()).toList();
+  }
+
+  void put(Person person, Revoked revoked) {
+    if (isSuperseded(person, revoked, ofEveryoneIn(person.house()))) {
+      return;
+    }
+    byHouse.computeIfAbsent(person.house(), _ -> new ConcurrentHashMap<>()).put(person, revoked);
+    if (person.isEveryone()) {
+      var houses = person.house().equals(ALL_HOUSES) ? byHouse.keySet() : List.of(person.house());
+      for (String house : houses) {
+        byHouse
+            .getOrDefault(house, Map.of())
+            .entrySet()
+            .removeIf(
+                it ->
+                    !it.getKey().equals(person)
+                        && isSuperseded(it.getKey(), it.getValue(), revoked));
+      }
+    }
+  }
+
+  private static boolean isSuperseded(Person person, Revoked revoked, Revoked everyone) {
+    return RevocationDates.isSuperseded(revoked.at(), person.onlyDated(), everyone.at());
+  }
+}

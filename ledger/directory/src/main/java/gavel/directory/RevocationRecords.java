@@ -1,0 +1,182 @@
+package gavel.directory;
+
+import gavel.ports.Store;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Revocation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The revocations among the directory's facts. A house has at most one of everyone, which
+ * supersedes the earlier ones. See journal/bugs/revocations-filled-a-disk.md.
+ */
+public final class RevocationRecords {
+  /** How many a house may have before it must revoke everyone. */
+  public static final int MOST = 10_000;
+
+  /** As a revocation's house, this stands for all houses. */
+  public static final String ALL_HOUSES = "";
+
+  // The first byte of each key.
+  private static final byte BY_KEY = 9;
+  static final byte BY_REVISION = 10;
+  private static final byte BY_PERSON = 11;
+
+  /** A later date came from a wrong clock. To pass it would lock the whole house out as long. */
+  private static final long MOST_AHEAD_MILLIS = 60_000;
+
+  private final Store store;
+
+  /** By house, for those that have been counted. */
+  private final Map<String, Integer> counts = new HashMap<>();
+
+  RevocationRecords(Store store) {
+    this.store = store;
+  }
+
+  /** What is recorded under a revocation's key, which may be of another person. */
+  @Nullable Fact underKeyOf(Revocation asked) {
+    Fact fact = read(key(asked));
+    return fact != null
+            && fact.getRevocation().getBy().equals(asked.getBy())
+            && fact.getRevocation().getKey().equals(asked.getKey())
+        ? fact
+        : null;
+  }
+
+  /**
+   * What to record, or null if it would add nothing. Dates rise whatever the clock does, since
+   * tokens are ordered by them.
+   */
+  @Nullable Revocation dated(Revocation asked, long stamp) {
+    if (underKeyOf(asked) != null) {
+      return null;
+    }
+    long voidBefore = voidBefore(asked.getHouse());
+    if (asked.getAt() != 0) {
+      return RevocationDates.isSuperseded(asked, voidBefore) ? null : asked;
+    }
+    long last =
+        asked.getEveryone() ? lastAskedAt(asked.getHouse(), stamp) : lastRevokedAt(asked, stamp);
+    return asked.toBuilder().setAt(Math.max(stamp, Math.max(voidBefore, last) + 1)).build();
+  }
+
+  /** The date of the same person's last revocation, or 0 if that is before {@code from}. */
+  long lastRevokedAt(Revocation person, long from) {
+    long[] last = {0};
+    store.scan(
+        personKey(person, from),
+        personKey(person, Long.MAX_VALUE),
+        (_, value) -> {
+          last[0] = DirectoryRecords.fact(value).getRevocation().getAt();
+          return true;
+        });
+    return last[0];
+  }
+
+  /** The latest date that the house's gateways may have put in a token. */
+  private long lastAskedAt(String house, long stamp) {
+    long[] last = {0};
+    scan(
+        house,
+        fact -> {
+          long askedAt = RevocationDates.askedAt(fact.getRevocation());
+          last[0] = askedAt > stamp + MOST_AHEAD_MILLIS ? last[0] : Math.max(last[0], askedAt);
+          return true;
+        });
+    return last[0];
+  }
+
+  /** Gateways' own records get as much room again, since they complete confirmed revocations. */
+  boolean hasRoomFor(Revocation asked) {
+    return asked.getEveryone()
+        || counts.computeIfAbsent(asked.getHouse(), this::count)
+            < (asked.getBy().isEmpty() ? 2 * MOST : MOST);
+  }
+
+  private int count(String house) {
+    int[] count = {0};
+    scan(house, fact -> fact.getRevocation().getEveryone() || ++count[0] < 2 * MOST);
+    return count[0];
+  }
+
+  /** Whether it must not be stored. A copy may get it after the one that superseded it. */
+  boolean isSuperseded(Revocation revocation) {
+    return RevocationDates.isSuperseded(revocation, voidBefore(revocation.getHouse()));
+  }
+
+  /**
+   * Call just before one is stored. It deletes those that it supersedes, but for their listings.
+   */
+  void adding(Revocation revocation, Consumer<Fact> unlist) {
+    if (!revocation.getEveryone()) {
+      counts.computeIfPresent(revocation.getHouse(), (_, count) -> count + 1);
+      return;
+    }
+    List<Fact> superseded = new ArrayList<>();
+    scan(
+        revocation.getHouse(),
+        fact ->
+            !RevocationDates.isSuperseded(fact.getRevocation(), revocation.getAt())
+                || superseded.add(fact));
+    for (Fact fact : superseded) {
+      store.delete(key(fact.getRevocation()));
+      unlist.accept(fact);
+    }
+    forgetCounts();
+  }
+
+  void forgetCounts() {
+    counts.clear();
+  }
+
+  private long voidBefore(String house) {
+    return Math.max(everyoneRevokedAt(house), everyoneRevokedAt(ALL_HOUSES));
+  }
+
+  private long everyoneRevokedAt(String house) {
+    Fact fact = read(houseKey(house, 0));
+    return fact == null ? 0 : fact.getRevocation().getAt();
+  }
+
+  private void scan(String house, Predicate<Fact> visitor) {
+    boolean all = house.equals(ALL_HOUSES);
+    store.scan(
+        houseKey(house, 0),
+        all ? new byte[] {BY_KEY + 1} : houseKey(house, Long.MAX_VALUE),
+        (_, value) -> visitor.test(DirectoryRecords.fact(value)));
+  }
+
+  private @Nullable Fact read(byte[] key) {
+    byte[] value = store.get(key);
+    return value == null ? null : DirectoryRecords.fact(value);
+  }
+
+  static byte[] key(Revocation of) {
+    return of.getEveryone()
+        ? houseKey(of.getHouse(), 0)
+        : DirectoryRecords.key(BY_KEY, List.of(of.getHouse(), of.getBy(), of.getKey()), 0);
+  }
+
+  /** The other keys under which the fact is stored. */
+  static Stream<byte[]> listings(Fact fact) {
+    return Stream.of(
+        DirectoryRecords.key(BY_REVISION, List.of(), fact.getRevision()),
+        personKey(fact.getRevocation(), fact.getRevocation().getAt()));
+  }
+
+  private static byte[] houseKey(String house, long number) {
+    return DirectoryRecords.key(BY_KEY, List.of(house), number);
+  }
+
+  private static byte[] personKey(Revocation of, long at) {
+    String kind = of.getStaff() ? "staff" : "bidder";
+    return DirectoryRecords.key(BY_PERSON, List.of(of.getHouse(), kind, of.getName()), at);
+  }
+}
