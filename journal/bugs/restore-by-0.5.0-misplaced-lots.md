@@ -11,7 +11,8 @@ Such a lot's adjustments also went to A. A restore of the same backup by 0.6.0 i
 
 **Cost.** One more `PUT` before those lots' adjustments or resends go, even if the URL was right.
 
-**What remains.** Both cases need a recovery by 0.5.0 that waived the house's marks, and no fix has been tried for them.
+**What remained in 0.6.0.** Both cases need a recovery by 0.5.0 that waived the house's marks.
 If the admin gives no URL until after the upgrade, it is still taken for the lost one. And a lot that closed between that recovery and the `PUT` counts among the lost system's, though the new URL booked it.
+From format 6 these lots are in doubt, and [the admin is asked](move-before-the-upgrade-charged-twice.md).
 
-**Tests.** `ReceiverSwitchTest.aUrlThatWasTakenForALostOneBeforeFormat5GetsItsLotsOnlyOnAnAdminsWord` failed before the fix. `aUrlIsStillTakenForAnAddressThatStayedLostUntilFormat5` and the test after it pin what remains.
+**Tests.** `ReceiverSwitchTest.aUrlThatWasTakenForALostOneBeforeFormat5GetsItsLotsOnlyOnAnAdminsWord` failed before the fix. `aUrlIsNotTakenForAnAddressThatStayedLostUntilFormat5` and the test after it have the other two.

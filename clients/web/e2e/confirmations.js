@@ -93,6 +93,30 @@ export const CONFIRMATIONS = {
     await sees(await sale.open("barry"), ".obstacle", "not accepting bids from you");
   },
 
+  // A real doubt takes a move under 0.5.0, so the page is given the refusal in the gateway's place.
+  async "an adjustment asks which accounts system has the lot"(world) {
+    await soldLot(world, "doubtful");
+    const page = await desk(world, "sales/doubtful/lots/1");
+    const accounts = ["https://a.example/", "https://b.example/"];
+    /** @type {unknown[]} */
+    const answers = [];
+    await page.route(/\/adjustments/, (route) => {
+      const { charged_in, ...rest } = route.request().postDataJSON();
+      answers.push(charged_in);
+      const json = { status: 409, code: "accounts_unknown", detail: "", accounts };
+      return charged_in ? route.continue({ postData: rest }) : route.fulfill({ status: 409, json });
+    });
+    await press(page, "Adjust");
+    await page.getByLabel("The right hammer price").fill("90");
+    await page.getByLabel("Reason").fill("Misheard");
+    await confirm(page, "Adjust");
+    await sees(page, "dialog", "Say which has this lot");
+    await page.getByLabel("Accounts system").selectOption(accounts[1]);
+    await confirm(page, "Adjust");
+    await sees(page, "tr", /After adjustment 1a£90.00/);
+    assert.deepEqual(answers, [undefined, accounts[1]]);
+  },
+
   async "a second adjustment shows and keeps a waived premium"(world) {
     const { api } = await soldLot(world, "waived");
     await world.cluster.staff.write("POST", `${api}/lots/1/adjustments`, {

@@ -1,4 +1,5 @@
 import { bidChooser } from "./bid-chooser.js";
+import { chargedIn } from "./charged-in.js";
 import { sayHowItClosed } from "./closed-lots.js";
 import { Correction } from "./correction.js";
 import { ask, explain, field, h } from "./dom.js";
@@ -282,6 +283,7 @@ export class LotActions {
   #ask(entry, route, verb, fields, read, turn = atOnce, why = "") {
     const warnOfLimit = limitWarning(this.#http, this.#money, entry);
     const reason = h("input", { name: "reason", required: true, pattern: ".*\\S.*", value: why });
+    const system = chargedIn();
     const revision = this.#revision(entry.lot);
     const correction = new Correction(this.#http, this.#money, entry, route, verb, revision);
     /** @param {object} body */
@@ -292,6 +294,7 @@ export class LotActions {
         await this.#done(after);
         return after;
       } catch (error) {
+        system.askIfUnknown(error);
         if (!isOvertaken(error)) return sayHowItClosed(this.#http, entry, error);
         await this.#done(await correction.readLot());
         throw new Error(`${explain(error)} Cancel, and look at the lot again`, { cause: error });
@@ -299,14 +302,14 @@ export class LotActions {
     };
     /** @param {Record<string, any>} values */
     const confirm = ({ words, ...values }) => {
-      const body = { ...values, reason: reason.value };
+      const body = { ...values, charged_in: system.answer(), reason: reason.value };
       const amount = values.opening ?? values.reserve ?? values.amount;
       const detail = amount === undefined ? words : this.#money.each(amount, entry);
       return turn(detail ? `${verb}, ${detail}` : verb, () => send(body));
     };
     return ask(
       `${verb}: lot ${lotNumber(entry)}`,
-      [...fields, field("Reason", reason)],
+      [...fields, system.place, field("Reason", reason)],
       verb,
       () => {
         // A queued command must take its turn at once.

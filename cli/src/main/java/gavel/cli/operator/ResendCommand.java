@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import gavel.auction.settlement.SettlementCommands;
 import gavel.cli.CommandFailure;
 import gavel.ledger.settlement.HandOver;
+import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Reconcile;
 import gavel.protocol.directory.SalePlacement;
@@ -12,7 +13,9 @@ import gavel.protocol.house.HouseChange;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,14 @@ public final class ResendCommand implements Callable<Integer> {
           "With --house: only what its receivers were given from then on, as in 2030-03-17T18:00:00Z.")
   @Nullable Instant since;
 
+  @Option(
+      names = "--include-doubtful",
+      description =
+          "With --house: also send the lots that were left out, on your word that no other system has their charges.")
+  boolean includeDoubtful;
+
+  private boolean leftOut;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Ledgers ledgers = target.connect()) {
@@ -65,12 +76,19 @@ public final class ResendCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .println("Queued. These are booked once 'gavel status' shows none as unsettled.");
+    if (leftOut) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              "The lots that were left out closed before 0.6.0, and another of the house's systems may have their charges."
+                  + " Have its admin adjust any that one has, with charged_in. Then add --include-doubtful for the rest.");
+    }
     return 0;
   }
 
   private void resendToCluster(Owners owners, int format) throws InterruptedException {
-    if (since != null) {
-      throw new CommandFailure("--since needs --house");
+    if (since != null || includeDoubtful) {
+      throw new CommandFailure("--since and --include-doubtful need --house");
     }
     List<String> others = new ArrayList<>();
     for (String each : owners.sales().stream().flatMap(ResendCommand::houses).distinct().toList()) {
@@ -160,13 +178,23 @@ public final class ResendCommand implements Callable<Integer> {
     return Reconcile.newBuilder()
         .setShard(shard)
         .setResendHouse(house == null ? "" : house)
+        .setResendDoubtful(includeDoubtful)
         .setResendSince(since == null ? 0 : since.toEpochMilli());
   }
 
   private void resend(Owners owners, SalePlacement sale) throws InterruptedException {
+    Set<String> doubtful = new LinkedHashSet<>();
     var step = request(sale.getShard()).setResend(sale.getSale());
     do {
-      step.setAfter(owners.ask(sale.getShard(), Ask.newBuilder().setReconcile(step)).getNext());
+      Answer answer = owners.ask(sale.getShard(), Ask.newBuilder().setReconcile(step));
+      doubtful.addAll(answer.getRemarksList());
+      step.setAfter(answer.getNext());
     } while (!step.getAfter().isEmpty());
+    if (!doubtful.isEmpty()) {
+      leftOut = true;
+      spec.commandLine()
+          .getOut()
+          .printf("Left out of sale %s: lots %s.%n", sale.getSale(), String.join(", ", doubtful));
+    }
   }
 }

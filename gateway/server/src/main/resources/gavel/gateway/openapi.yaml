@@ -594,7 +594,8 @@ paths:
       summary: Correct or cancel a lot's sale, or sell a lot that was passed
       description: >-
         After a recovery it may get 409 terms_unknown, unless it gives both premium and tax. A retry
-        of an adjustment or a close that the books overruled gets 409 booking_differs.
+        of an adjustment or a close that the books overruled gets 409 booking_differs. If the lot's
+        accounts system is in doubt, it gets 409 accounts_unknown until it gives charged_in.
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/key"
@@ -1600,6 +1601,7 @@ components:
         received_at: {$ref: "#/components/schemas/Time"}
         rung_below: {type: integer, format: int64}
         rung_above: {type: integer, format: int64}
+        accounts: {type: array, items: {type: string}, description: "With accounts_unknown: what charged_in may be."}
         problems: {type: array, items: {$ref: "#/components/schemas/ItemProblem"}}
         errors: {type: array, items: {$ref: "#/components/schemas/FileError"}}
         questions: {type: array, items: {$ref: "#/components/schemas/FileQuestion"}}
@@ -2100,6 +2102,7 @@ components:
         hammer: {$ref: "#/components/schemas/Money"}
         premium: {type: integer, format: int64, minimum: 0, description: In place of what the terms would charge. At most the hammer price.}
         tax: {type: integer, format: int64, minimum: 0, description: In place of what the terms would charge. At most the hammer price plus the premium.}
+        charged_in: {type: string, description: "After accounts_unknown: the one of that problem's accounts that has the lot's charge."}
         reason: {type: string}
     Invoice:
       type: object

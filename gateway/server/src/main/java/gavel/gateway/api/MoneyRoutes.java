@@ -28,13 +28,15 @@ final class MoneyRoutes {
     Fields fields =
         call.request()
             .fields()
-            .only("outcome", "bidder", "paddle", "hammer", "premium", "tax", "reason");
+            .only(
+                "outcome", "bidder", "paddle", "hammer", "premium", "tax", "charged_in", "reason");
     var adjust =
         Adjust.newBuilder()
             .setLot(call.request().lot())
             .setBidder(fields.optionalId("bidder"))
             .setPaddle(BidderJson.paddle(fields))
             .setHammer(fields.optionalMoney("hammer"))
+            .setChargedIn(fields.optionalText("charged_in", Fields.MAX_PROSE_CHARS))
             .setCancel(
                 fields.optionalChoice("outcome", List.of(Wanted.values())) == Wanted.CANCELLED);
     if (fields.has("premium")) {

@@ -103,6 +103,9 @@ public final class RenderedAnswer {
         .timeIfAny("ends_at", refusal.getEndsAt())
         .numberIfAny("rung_below", refusal.getRungBelow())
         .numberIfAny("rung_above", refusal.getRungAbove());
+    if (refusal.getAccountsCount() > 0) {
+      out.texts("accounts", refusal.getAccountsList());
+    }
     if (refusal.getProblemsCount() > 0) {
       out.objects(
           "problems",

@@ -111,6 +111,7 @@ public final class HouseDesk {
       case ERASE_STEP -> erasures.step(command.getEraseStep());
       case REPORT -> houses.note(command.getReport());
       case HANDED_OVER -> houses.note(command.getHandedOver());
+      case HAD_ONE_ADDRESS -> houses.noteOneAddress(command.getHadOneAddress());
       case BODY_NOT_SET -> {}
     }
   }
@@ -169,6 +170,11 @@ public final class HouseDesk {
 
   public boolean isErasing() {
     return workingSet.shard.state.getErasing();
+  }
+
+  /** See {@link Houses#hasDoubtfulLots}. */
+  public boolean hasDoubtfulLots(String house) {
+    return houses.hasDoubtfulLots(house);
   }
 
   /** See {@link Houses#receiverOf}. */

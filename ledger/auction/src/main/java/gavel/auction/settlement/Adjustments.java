@@ -98,6 +98,10 @@ public final class Adjustments {
     if ((adjust.hasPremium() || adjust.hasTax()) && !Money.isWithinRates(amounts)) {
       return Code.INVALID.result("a premium may be up to the hammer price, and tax up to both");
     }
+    refusal = place(sale, lot, adjust);
+    if (refusal != null) {
+      return refusal;
+    }
     if (terms != null && lot.is(LotStatus.PASSED)) {
       lot.state.setCharges(terms);
     } else if (terms != null && lot.isCancelled() && workingSet.shard.features().datesCharges()) {
@@ -128,10 +132,24 @@ public final class Adjustments {
     if (!lot.isSold()) {
       return Code.NOT_SOLD.result("the lot has no sale to cancel");
     }
+    Result refusal = place(sale, lot, command.getAdjust());
+    if (refusal != null) {
+      return refusal;
+    }
     var nothing =
         draft(lot).clearBuyer().clearPaddle().clearHammer().clearPremium().clearTax().clearTotal();
     record(sale, lot, nothing, command);
     return answer(lot);
+  }
+
+  /** The last check, since it records the lot's accounts system unless it refuses. */
+  private @Nullable Result place(Sale sale, Lot lot, Adjust adjust) {
+    var system = new ChargedIn(workingSet, sale, lot, adjust.getChargedIn());
+    Result refusal = system.refusal();
+    if (refusal == null) {
+      system.record();
+    }
+    return refusal;
   }
 
   /** Refuses to sell goods that are still on offer, or that another lot has or may have. */

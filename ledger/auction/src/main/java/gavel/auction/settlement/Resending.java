@@ -14,6 +14,7 @@ import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.LotRecordOrBuilder;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -31,6 +32,7 @@ public final class Resending {
   private final WorkingSet workingSet;
   private final PendingSettlements pendingSettlements;
   private final Set<String> queued = new HashSet<>();
+  private final Set<String> doubtful = new LinkedHashSet<>();
   private Predicate<Settlement> wanted = _ -> true;
 
   public Resending(WorkingSet workingSet, PendingSettlements pendingSettlements) {
@@ -57,7 +59,8 @@ public final class Resending {
       wanted =
           it ->
               workingSet.houses.addressedAt(it) >= resend.getSince()
-                  && workingSet.houses.receiverOf(it).equals(resend.getHouse());
+                  && workingSet.houses.receiverOf(it).equals(resend.getHouse())
+                  && (resend.getIncludeDoubtful() || !setAside(it));
       workingSet.houses.resending(resend.getHouse(), resend.getSince());
     }
     String after = resend.getAfter();
@@ -80,6 +83,15 @@ public final class Resending {
     return kept.size() < LOTS_A_STEP
         ? resendLots(resend.getSale(), "")
         : goOnAfter(AMONG_KEPT + kept.getLast().getLot());
+  }
+
+  /** Another system may have booked it. */
+  private boolean setAside(Settlement charge) {
+    boolean inDoubt = workingSet.houses.isInDoubt(charge);
+    if (inDoubt) {
+      doubtful.add(charge.getLot());
+    }
+    return inDoubt;
   }
 
   /** A kept booking is queued before any lot, and can wait only for what is queued too. */
@@ -194,7 +206,9 @@ public final class Resending {
                         && first.getAmounts().equals(Settlements.amounts(close)));
   }
 
-  private static Result goOnAfter(String next) {
-    return Result.newBuilder().setLots(LotPage.newBuilder().setNext(next)).build();
+  private Result goOnAfter(String next) {
+    return Result.newBuilder()
+        .setLots(LotPage.newBuilder().setNext(next).addAllDoubtful(doubtful))
+        .build();
   }
 }

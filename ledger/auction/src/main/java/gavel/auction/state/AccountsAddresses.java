@@ -7,9 +7,11 @@ import gavel.protocol.house.FormerAccounts;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseState;
 import gavel.protocol.house.HouseStateOrBuilder;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -79,6 +81,44 @@ public final class AccountsAddresses {
   /** The address that the directory had at this time. Empty for the present one. */
   public static Optional<FormerAccounts> formerAt(HouseState house, long time) {
     return house.getFormerAccountsList().stream().filter(it -> time < it.getLeftAt()).findFirst();
+  }
+
+  /** By the name that an admin may give it, a time at which the house had each system. */
+  public static SequencedMap<String, Long> systems(HouseState house) {
+    SequencedMap<String, Long> systems = new LinkedHashMap<>();
+    for (FormerAccounts former : house.getFormerAccountsList()) {
+      if (formerAt(house, former.getLeftAt() - 1).equals(Optional.of(former))) {
+        systems.put(former.getUrl(), former.getLeftAt() - 1);
+      }
+    }
+    if (!LostAddress.is(house.getAccounts())) {
+      long lastMove =
+          house.getFormerAccountsList().stream()
+              .mapToLong(FormerAccounts::getLeftAt)
+              .max()
+              .orElse(0);
+      systems.put(house.getAccounts().getUrl(), Math.max(lastMove, house.getAccountsGivenAt()));
+    }
+    return systems;
+  }
+
+  /** Where the charges go of the system that the house had at this time. */
+  public static Endpoint addressAt(HouseState house, long time) {
+    return formerAt(house, time).map(FormerAccounts::getAccounts).orElse(house.getAccounts());
+  }
+
+  /** Whether neither the shard nor these changes show a move or a lost address before format 5. */
+  public static boolean hadOneAddress(HouseState house, List<HouseChange> changes) {
+    long until = house.getEarlierMovesAt();
+    List<String> urls =
+        changes.stream()
+            .filter(it -> it.getAt() <= until)
+            .map(it -> it.getAccounts().getUrl())
+            .distinct()
+            .toList();
+    return urls.size() == 1
+        && !urls.getFirst().isEmpty()
+        && house.getFormerAccountsList().stream().allMatch(it -> it.getLeftAt() > until);
   }
 
   /** The addresses that these changes leave, in a shard that has no lots. */

@@ -184,6 +184,37 @@ public final class Houses {
     save(moves.getHouse(), next);
   }
 
+  /**
+   * Whether the house's lots from before format 5 may be in another system than their times say.
+   */
+  public boolean hasDoubtfulLots(String house) {
+    return shard.features().asksWhereCharged()
+        && of(house).getEarlierMovesAt() != 0
+        && !of(house).getHadOneAddress();
+  }
+
+  /** Whether this charge is of such a lot, and neither the books nor an admin have placed it. */
+  public boolean isInDoubt(Settlement charge) {
+    Settlement close = closeOf(charge);
+    return hasDoubtfulLots(charge.getHouse())
+        && close.getClosedAt() < of(charge.getHouse()).getEarlierMovesAt()
+        && !receiverOf(charge).isEmpty()
+        && close.getAddressGivenAt() == 0
+        && adjustedUnder(charge.getAdjusts().isEmpty() ? charge.getId() : charge.getAdjusts()) == 0;
+  }
+
+  /** Gives a closed lot's charges to the system that its house had at this time. */
+  public void place(Lot lot, long time) {
+    lot.state.getSettlementBuilder().setAddressGivenAt(time);
+    records.putId(Keys.adjustedUnder(lot.state.getSettlement().getId()), "" + time);
+  }
+
+  public void noteOneAddress(String house) {
+    if (hasDoubtfulLots(house)) {
+      save(house, of(house).toBuilder().setHadOneAddress(true));
+    }
+  }
+
   private long adjustedUnder(String id) {
     return numberAt(Keys.adjustedUnder(id));
   }

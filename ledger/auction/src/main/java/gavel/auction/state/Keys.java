@@ -72,7 +72,7 @@ public final class Keys {
 
   /**
    * As text, the address_given_at of a recovered adjustment. Under a close's id it is that of the
-   * lot's last one.
+   * lot's last one, or of the system that an admin has named.
    */
   static Keys adjustedUnder(String id) {
     return new Keys('&').text(id);

@@ -1,6 +1,8 @@
 package gavel.auction.settlement;
 
+import static gavel.auction.Saleroom.accepted;
 import static gavel.auction.Saleroom.at;
+import static gavel.auction.Saleroom.code;
 import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,19 +10,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.house.HouseDesk;
+import gavel.auction.state.AccountsAddresses;
 import gavel.protocol.LostAddress;
+import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OwnerCommand;
+import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.house.Replaced;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A house gives its own receiver at 19:10, and a recovery loses the shard's copy of that. */
 class ReceiverSwitchTest {
@@ -254,34 +260,37 @@ class ReceiverSwitchTest {
     assertThat(room.machine.houses().addressOf(later).getUrl()).isEqualTo("another");
   }
 
-  /** Pins a limit: if format 4 waived the house's marks, none will check this URL. */
+  /** If format 4 waived the house's marks, none will check this URL. */
   @Test
-  @Tag("known-limit")
-  void aUrlIsStillTakenForAnAddressThatStayedLostUntilFormat5() {
+  void aUrlIsNotTakenForAnAddressThatStayedLostUntilFormat5() {
     Saleroom room = restoredInFormat4();
     room.entry(OwnerCommands.upgrade());
     room.entry(SettlementCommands.earlierMoves(HOUSE, List.of(change("", "19:02:00").build())));
-
     move(room, "another", "19:30:00");
+    assertThat(resent(room, resend().setHouse(HOUSE))).isEmpty();
+    assertThat(choices(room)).containsExactly("another");
 
-    assertThat(addressOf(room, "1")).isEqualTo("another");
+    move(room, "found", "19:31:00");
+    move(room, "another", "19:32:00");
+    assertThat(adjustedIn(room, "found")).containsExactly("found");
   }
 
-  /** Pins a limit: format 4 sent this lot's charge to the URL that came after its close. */
+  /** Format 4 sent this lot's charge to the URL that came after its close. */
   @Test
-  @Tag("known-limit")
-  void aLotThatClosedAfterARecoveryInFormat4StillCountsAsTheLostSystems() {
-    Saleroom room = restoredInFormat4();
-    room.now = at("19:50:00");
-    move(room, "another", "19:50:00");
-    Settlement between = close(room, "1").toBuilder().setClosedAt(at("19:40:00")).build();
-    assertThat(room.machine.houses().addressOf(between).getUrl()).isEqualTo("another");
-
+  void aLotThatClosedAfterARecoveryInFormat4IsNotTakenForTheLostSystems() {
+    Saleroom room = Saleroom.inFormat(4).open(terms(), lot("1"));
+    move(room, "", "19:02:00");
+    Histories.sell(room, "1", "ann");
+    room.runUntil(at("20:10:00"));
+    move(room, "another", "20:10:00");
+    assertThat(addressOf(room, "1")).isEqualTo("another");
+    Histories.books(room);
     room.entry(OwnerCommands.upgrade());
-    var moves = List.of(change("", "19:02:00").build(), change("another", "19:50:00").build());
+    var moves = List.of(change("", "19:02:00").build(), change("another", "20:10:00").build());
     room.entry(SettlementCommands.earlierMoves(HOUSE, moves));
 
-    assertThat(room.machine.houses().addressOf(between).getUrl()).isEmpty();
+    assertThat(choices(room)).containsExactly(LostAddress.name(at("19:02:00")), "another");
+    assertThat(adjustedIn(room, "another")).containsExactly("another");
   }
 
   private static Saleroom restoredInFormat4() {
@@ -294,10 +303,89 @@ class ReceiverSwitchTest {
     return room;
   }
 
-  /** Pins a limit: format 4 logged that a charge was booked, but not where or when. */
+  /** Format 4 logged that a charge was booked, but not where or when. */
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "second"})
+  void aLotFromBeforeAMoveInFormat4IsAdjustedWhereAnAdminSays(String system) {
+    Saleroom room = afterAChargeFollowedAMove();
+    assertThat(choices(room)).containsExactly("first", "second");
+    assertThat(code(adjust(room, "unheard of"))).isEqualTo("accounts_unknown");
+    var cancel = Adjust.newBuilder().setLot("1").setCancel(true);
+    assertThat(code(room.send(room.staff().setAdjust(cancel)))).isEqualTo("accounts_unknown");
+    assertThat(room.machine.unsettledLots()).isZero();
+
+    assertThat(adjustedIn(room, system)).containsExactly(system);
+    move(room, "third", "20:03:00");
+    assertThat(code(adjust(room, "third"))).isEqualTo("lot_conflict");
+    assertThat(adjustedIn(room, "")).containsExactly(system);
+    room.entry(OwnerCommands.resend(resend().setHouse(HOUSE)));
+    assertThat(pendingAddresses(room)).containsExactly(system, system, system);
+  }
+
   @Test
-  @Tag("known-limit")
-  void aChargeThatFollowedAMoveBeforeFormat5IsStillAdjustedInTheFormerSystem() {
+  void aResendListsSuchALotAndSendsItOnlyOnTheOperatorsWord() throws Exception {
+    Saleroom room = afterAChargeFollowedAMove();
+    Result step =
+        Result.parseFrom(room.entry(OwnerCommands.resend(resend().setHouse(HOUSE))).getFirst());
+    assertThat(step.getLots().getDoubtfulList()).containsExactly("1");
+    assertThat(room.machine.unsettledLots()).isZero();
+
+    room.entry(OwnerCommands.resend(resend().setHouse(HOUSE).setIncludeDoubtful(true)));
+    assertThat(pendingAddresses(room)).containsExactly("first");
+    assertThat(code(adjust(room, "second"))).isEqualTo("lot_conflict");
+  }
+
+  @Test
+  void aHouseThatHadOneAddressInFormat4IsNotAsked() {
+    Saleroom room = Saleroom.inFormat(4).open(terms(), lot("1").setEndsAt(at("19:05:00")));
+    move(room, "first", "19:01:00");
+    Histories.books(Histories.sell(room, "1", "ann"));
+    room.entry(OwnerCommands.upgrade());
+    HouseChange first = change("first", "19:01:00").build();
+    room.entry(SettlementCommands.earlierMoves(HOUSE, List.of(first)));
+    room.runUntil(at("20:10:00"));
+    move(room, "second", "20:10:00");
+    var house = room.machine.houses().of(HOUSE);
+    HouseChange lost = change("", "19:02:00").build();
+    assertThat(AccountsAddresses.hadOneAddress(house, List.of(lost))).isFalse();
+    assertThat(AccountsAddresses.hadOneAddress(house, List.of(first, lost))).isFalse();
+    assertThat(
+            AccountsAddresses.hadOneAddress(
+                house, List.of(first, change("second", "20:10:00").build())))
+        .isTrue();
+
+    room.entry(HouseDesk.command(HouseCommand.newBuilder().setHadOneAddress(HOUSE)));
+    assertThat(adjustedIn(room, "")).containsExactly("first");
+  }
+
+  private static Result adjust(Saleroom room, String system) {
+    var adjust = Adjust.newBuilder().setLot("1").setHammer(9000).setPremium(0).setTax(0);
+    var buyer = BidderSpec.newBuilder().setBidder("cy");
+    accepted(room.put(buyer));
+    return room.send(room.staff().setAdjust(adjust.setBidder("cy").setChargedIn(system)));
+  }
+
+  private static List<String> choices(Saleroom room) {
+    Result refused = adjust(room, "");
+    assertThat(code(refused)).isEqualTo("accounts_unknown");
+    return refused.getRefusal().getAccountsList();
+  }
+
+  /** Returns where the adjustment is delivered. */
+  private static List<String> adjustedIn(Saleroom room, String system) {
+    accepted(adjust(room, system));
+    List<String> addresses = pendingAddresses(room);
+    Histories.books(room);
+    return addresses;
+  }
+
+  private static List<String> pendingAddresses(Saleroom room) {
+    return room.machine.pendingSettlements(0, 10).stream()
+        .map(it -> room.machine.houses().addressOf(it).getUrl())
+        .toList();
+  }
+
+  private static Saleroom afterAChargeFollowedAMove() {
     Saleroom room = Saleroom.inFormat(4).open(terms(), lot("1").setEndsAt(at("19:05:00")));
     move(room, "first", "19:01:00");
     Histories.sell(room, "1", "ann");
@@ -310,11 +398,7 @@ class ReceiverSwitchTest {
     var moves = List.of(change("first", "19:01:00").build(), change("second", "20:00:30").build());
     room.entry(SettlementCommands.earlierMoves(HOUSE, moves));
     room.runUntil(at("20:02:00"));
-    Histories.adjust(room, 90);
-
-    assertThat(room.machine.pendingSettlements(0, 10))
-        .map(it -> room.machine.houses().addressOf(it).getUrl())
-        .containsExactly("first");
+    return room;
   }
 
   @Test
@@ -339,7 +423,7 @@ class ReceiverSwitchTest {
   }
 
   @Test
-  void aLotThatWasAdjustedAfterSuchAMoveStaysWithTheSystemThatHasTheAdjustment() {
+  void inFormat5ALotThatWasAdjustedAfterSuchAMoveStaysWithTheSystemThatHasTheAdjustment() {
     Saleroom room = Saleroom.inFormat(4).open(terms(), lot("1").setEndsAt(at("19:05:00")));
     move(room, "first", "19:01:00");
     Histories.books(Histories.sell(room, "1", "ann"));
@@ -347,10 +431,9 @@ class ReceiverSwitchTest {
     room.runUntil(at("20:01:00"));
     Histories.books(Histories.adjust(room, 90));
     room.runUntil(at("20:02:00"));
-    room.entry(OwnerCommands.upgrade());
+    room.entry(OwnerCommands.upgrade(5));
     var moves = List.of(change("first", "19:01:00").build(), change("second", "20:00:30").build());
     room.entry(SettlementCommands.earlierMoves(HOUSE, moves));
-
     room.entry(OwnerCommands.resend(resend().setHouse(HOUSE).setSince(at("20:00:30"))));
     Histories.adjust(room, 80);
 

@@ -75,6 +75,12 @@ final class HouseCopier {
                 .toList();
         log(SettlementCommands.earlierMoves(house.getKey(), earlier));
       }
+      if (copied <= house.getValue()
+          && desk.hasDoubtfulLots(house.getKey())
+          && AccountsAddresses.hadOneAddress(
+              desk.of(house.getKey()), directory.accountsChanges(house.getKey()))) {
+        log(HouseCommand.newBuilder().setHadOneAddress(house.getKey()));
+      }
       if (copied < house.getValue() && (copied > 0 || concerns(house.getKey(), directory))) {
         var copy = HouseCommand.Copy.newBuilder();
         directory

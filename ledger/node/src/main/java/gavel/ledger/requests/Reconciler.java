@@ -11,6 +11,7 @@ import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
 import gavel.ports.Link;
 import gavel.protocol.auction.BooksGiven;
+import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Answer;
@@ -76,20 +77,29 @@ public final class Reconciler {
               OwnerCommand.Resend.newBuilder()
                   .setSale(request.getResend())
                   .setAfter(request.getAfter())
+                  .setIncludeDoubtful(
+                      request.getResendDoubtful()
+                          && auction.houses().hasDoubtfulLots(request.getResendHouse()))
                   .setHouse(request.getResendHouse())
                   .setSince(request.getResendSince())),
           (status, result) ->
               reply.accept(
                   status == Status.OK
-                      ? Answer.newBuilder()
-                          .setNext(BookingRemarks.parse(result).getLots().getNext())
-                          .build()
+                      ? resent(BookingRemarks.parse(result).getLots())
                       : unavailable(request, "changed its owner")));
     } else if (!owner.settler().knowsOfHandOvers(request)) {
       reply.accept(unavailable(request, "has yet to hear of a house's accounts system"));
     } else {
       new Reconciler(auction, request, reply).finishStepsAndLog(owner);
     }
+  }
+
+  /** Its remarks are the lots that were left out. */
+  private static Answer resent(LotPage step) {
+    return Answer.newBuilder()
+        .setNext(step.getNext())
+        .addAllRemarks(step.getDoubtfulList())
+        .build();
   }
 
   private void finishStepsAndLog(AuctionOwner owner) {
