@@ -7,7 +7,7 @@ member was dead at the time.
 
 **Cause.** A node keeps its name by pulsing, and it pulses only its present fellows. The old disk surveyed a former fellow, which had no reason to doubt it, and logged its life.
 
-**Fix.** Before a later life at another address takes part in a shard, `Namesakes` calls the address that the directory has for that name. The life counts only after 1 s of
+**Fix.** Before a later life at another address takes part in a shard, `NameConflicts` calls the address that the directory has for that name. The life counts only after 1 s of
 calls with no answer. A link's life is now also noted from a pulse that is otherwise ignored, since a link that was admitted late passed for an older release until its next pulse.
 
 Showing this on real processes brought up two more. The second process had displaced the real one's idle link at the former fellow, which was then never used again, so the
