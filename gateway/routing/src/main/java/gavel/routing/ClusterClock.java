@@ -29,8 +29,8 @@ final class ClusterClock {
   /** A silence counts for no more than this, since it may have been this process's own. */
   private static final long LONGEST_GAP_MILLIS = Deadlines.LATE_HEARTBEAT;
 
-  /** {@code at} is on the scale of {@link #listened}. */
-  private record Sample(long offset, long at) {}
+  /** The offset includes the journey. {@code at} is on the scale of {@link #listened}. */
+  private record Sample(long offset, long journey, long at) {}
 
   private final Loop loop;
   private final Map<String, Sample> samples = new LinkedHashMap<>();
@@ -49,15 +49,17 @@ final class ClusterClock {
     offset = loop.wallMillis() - heardAt;
   }
 
-  void heard(String node, long time) {
+  /** Takes a heartbeat's time, and the milliseconds to allow for its journey. */
+  void heard(String node, long time, long journey) {
     long now = loop.millis();
     listened += Math.min(now - heardAt, LONGEST_GAP_MILLIS);
     heardAt = now;
     Sample last = samples.get(node);
     if (last == null
-        || time - now >= last.offset() - GRADUAL_MILLIS
+        // A smaller allowance is no sign that a heartbeat has waited.
+        || time - now + Math.max(journey, last.journey()) >= last.offset() - GRADUAL_MILLIS
         || listened - last.at() >= DOUBT_MILLIS) {
-      samples.put(node, new Sample(time - now, listened));
+      samples.put(node, new Sample(time + journey - now, journey, listened));
       changed = true;
     }
   }

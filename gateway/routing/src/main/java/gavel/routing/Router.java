@@ -13,6 +13,7 @@ import gavel.protocol.wire.Topic;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ public final class Router {
   private final Cell cell;
   private final Subscriptions subscriptions;
   private final Questions questions;
-  private final ClusterClock clock;
+  private final ClockBounds clock;
   private final WallClockCheck wallClock;
   private long tickedAt;
   private @Nullable Permit permit;
@@ -62,7 +63,7 @@ public final class Router {
     visits = new Visits(loop, cell, shards, new Guest());
     subscriptions = new Subscriptions(loop, shards, calls);
     questions = new Questions(loop, ledgers);
-    clock = new ClusterClock(loop);
+    clock = new ClockBounds(loop);
     wallClock = new WallClockCheck(loop);
     loop.execute(
         () -> {
@@ -299,9 +300,17 @@ public final class Router {
     questions.ask(ask, cameAt(), done);
   }
 
-  /** The ledgers' time in Unix milliseconds; this machine's until one of them has been heard. */
+  /**
+   * A time that the ledgers have reached, in Unix milliseconds, for clients to date bids by. It is
+   * this machine's until one of them has been heard.
+   */
   public long serverTime() {
-    return clock.now();
+    return clock.earliest();
+  }
+
+  /** Likewise a time that they have not passed, for clients to count down by. */
+  public long countdownTime() {
+    return clock.latest();
   }
 
   /** What to add to this machine's wall clock, if most clocks say that it is wrong. Else 0. */
@@ -314,13 +323,22 @@ public final class Router {
     return clock.heardAt();
   }
 
-  /** The time by which a sale's lots close, or {@link #serverTime()} until that is known. */
+  /** As {@link #serverTime()}, by the clock that closes a sale's lots once that is known. */
   public long serverTime(String sale) {
+    return timeOf(sale, ClockBounds::earliest);
+  }
+
+  /** Likewise for {@link #countdownTime()}. No bid that is read now is dated later. */
+  public long countdownTime(String sale) {
+    return timeOf(sale, ClockBounds::latest);
+  }
+
+  private long timeOf(String sale, ToLongFunction<ClockBounds> side) {
     ShardRoute shard = shards.holding(sale);
     if (shard == null) {
-      return clock.now();
+      return side.applyAsLong(clock);
     }
-    return Math.max(shard.stamp, (shard.clock == null ? clock : shard.clock).now());
+    return Math.max(shard.stamp, side.applyAsLong(shard.clock == null ? clock : shard.clock));
   }
 
   /** Whether a ledger node has been heard from lately, and an owner may be within reach. */
@@ -364,7 +382,6 @@ public final class Router {
       case LOCATED -> calls.locator().answered(message.getLocated());
       case CONTROL -> questions.answered(message.getControl());
       case HEARTBEAT -> {
-        clock.heard(link.peer(), message.getHeartbeat().getTime());
         if (message.getHeartbeat().hasWallClock()) {
           wallClock.heard(link.peer(), message.getHeartbeat().getWallClock());
         }
@@ -372,7 +389,9 @@ public final class Router {
         leases.heard(
             message.getHeartbeat(), watermarks.lastEchoed(link), watermarks.isUnheard(link));
         watermarks.answer(link, message.getHeartbeat(), leases.isAnyLost());
-        shards.heartbeat(link, message.getHeartbeat());
+        long journey = watermarks.journey(link);
+        clock.heard(link.peer(), message.getHeartbeat().getTime(), journey);
+        shards.heartbeat(link, message.getHeartbeat(), journey);
         questions.tick();
       }
       case CREDIT -> calls.granted(link, message.getCredit());

@@ -40,7 +40,7 @@ final class ShardRoute {
   int commands;
 
   /** Its time, once an owner has told it. */
-  @Nullable ClusterClock clock;
+  @Nullable ClockBounds clock;
 
   /** From its owner's last answer. The clock may lag behind it by a heartbeat's delay. */
   long stamp;

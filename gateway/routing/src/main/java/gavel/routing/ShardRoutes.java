@@ -110,7 +110,7 @@ final class ShardRoutes {
     }
   }
 
-  void heartbeat(Link link, GatewayHeartbeat heartbeat) {
+  void heartbeat(Link link, GatewayHeartbeat heartbeat, long journey) {
     for (GatewayHeartbeat.Owned owned : heartbeat.getOwnedList()) {
       ShardRoute shard = get(owned.getShard());
       if (owned.getFencingToken() >= shard.fencingToken) {
@@ -122,9 +122,9 @@ final class ShardRoutes {
         }
         claim(shard, link, owned.getFencingToken());
         if (shard.clock == null) {
-          shard.clock = new ClusterClock(loop);
+          shard.clock = new ClockBounds(loop);
         }
-        shard.clock.heard("owner", owned.getTime());
+        shard.clock.heard("owner", owned.getTime(), journey);
       }
     }
   }

@@ -91,6 +91,12 @@ final class Watermarks {
     send(link, node);
   }
 
+  /** At most how long ago the heartbeat just answered was sent, or 0 if nothing shows that. */
+  long journey(Link link) {
+    Listener node = nodes.get(link);
+    return node == null ? 0 : node.clock.latest(loop.millis()) - node.heartbeat.getClock();
+  }
+
   void echoed(Link link, Echo echo) {
     Listener node = nodes.get(link);
     if (node != null) {

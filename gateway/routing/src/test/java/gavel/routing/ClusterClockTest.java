@@ -31,7 +31,7 @@ class ClusterClockTest implements Loop {
       for (long sent = pausedAt + HEARTBEAT;
           sent <= Math.min(ledgersTime, pausedAt + 5000);
           sent += HEARTBEAT) {
-        clock.heard(node, sent);
+        clock.heard(node, sent, 0);
         assertThat(clock.now()).isEqualTo(ledgersTime);
       }
     }
@@ -55,11 +55,19 @@ class ClusterClockTest implements Loop {
     assertThat(clock.now()).isEqualTo(ledgersTime);
   }
 
+  @Test
+  void itFallsAtOnceWhenLessNeedBeAllowedForTheJourney() {
+    NODES.forEach(node -> clock.heard(node, ledgersTime, 400));
+    assertThat(clock.now()).isEqualTo(ledgersTime + 400);
+    heartbeat(1, HEARTBEAT);
+    assertThat(clock.now()).isEqualTo(ledgersTime);
+  }
+
   private void heartbeat(int times, long ledgersStep) {
     for (int i = 0; i < times; i++) {
       millis += HEARTBEAT;
       ledgersTime += ledgersStep;
-      NODES.forEach(node -> clock.heard(node, ledgersTime));
+      NODES.forEach(node -> clock.heard(node, ledgersTime, 0));
     }
   }
 

@@ -175,9 +175,7 @@ public final class LedgerNode implements Link.Listener {
             recovered,
             settings.logMemoryBytes());
     diskShares = new DiskShares(services, replicas.all());
-    requests =
-        new GatewayRequests(
-            loop, replicas, diskShares, peers, publisher.lanes(), () -> agent().policy());
+    requests = new GatewayRequests(loop, replicas, diskShares, peers, () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     houseWork = new HouseWork(replicas, services, rehearsalGuard);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
@@ -326,7 +324,8 @@ public final class LedgerNode implements Link.Listener {
       requests.handle(gateway, message.getUnwatch());
     } else if (gateway != null && message.hasWatermark()) {
       wallClocks.heard(message.getWatermark());
-      requests.handle(gateway, message.getWatermark());
+      publisher.reported(gateway, message.getWatermark());
+      requests.watermarkCame();
     } else if (message.hasRelayed() && link.peerRole() != Link.Role.TOOL) {
       relays.carried(link, message);
     } else if (message.hasLocate()) {

@@ -15,6 +15,7 @@ public interface Upstream {
 
   void confirmWatch(Topic topic, Consumer<Outcome<ByteString>> done);
 
+  /** What clients count down by, which errs ahead. */
   long serverTime();
 
   long serverTime(String sale);
@@ -40,12 +41,12 @@ public interface Upstream {
 
       @Override
       public long serverTime() {
-        return router.serverTime();
+        return router.countdownTime();
       }
 
       @Override
       public long serverTime(String sale) {
-        return router.serverTime(sale);
+        return router.countdownTime(sale);
       }
 
       @Override

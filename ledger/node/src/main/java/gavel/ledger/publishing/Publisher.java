@@ -9,6 +9,7 @@ import gavel.ports.Loop;
 import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Watermark;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -243,6 +244,20 @@ public final class Publisher {
         question = heartbeat();
       }
       send(question, lane);
+    }
+  }
+
+  /**
+   * Takes a lane's watermark. A link's first is echoed at once, since the lane cannot bound this
+   * node's time until then.
+   */
+  public void reported(Gateway gateway, Watermark watermark) {
+    boolean isFirst = gateway.lane.watermark == null;
+    gateway.roundTripMillis = loop.millis() - watermark.getHeartbeat();
+    lanes.reported(gateway.lane, watermark);
+    if (isFirst && watermark.hasSentAt()) {
+      gateway.lane.echo();
+      send(heartbeat(), gateway.lane);
     }
   }
 

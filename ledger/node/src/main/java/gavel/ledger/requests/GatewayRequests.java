@@ -6,7 +6,6 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.query.LongPages;
 import gavel.directory.Recoveries;
 import gavel.ledger.closing.Undecided;
-import gavel.ledger.lanes.LaneLinks;
 import gavel.ledger.owning.AuctionOwner;
 import gavel.ledger.owning.DiskShares;
 import gavel.ledger.peers.Peers;
@@ -38,7 +37,6 @@ import gavel.protocol.wire.Reply.Status;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
 import gavel.protocol.wire.Unwatch;
-import gavel.protocol.wire.Watermark;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -69,7 +67,6 @@ public final class GatewayRequests {
   private final DiskShares diskShares;
   private final Peers peers;
   private final LongReads longReads;
-  private final LaneLinks lanes;
   private final Supplier<@Nullable Policy> policy;
 
   public GatewayRequests(
@@ -77,11 +74,9 @@ public final class GatewayRequests {
       Replicas replicas,
       DiskShares diskShares,
       Peers peers,
-      LaneLinks lanes,
       Supplier<@Nullable Policy> policy) {
     this.loop = loop;
     this.policy = policy;
-    this.lanes = lanes;
     this.replicas = replicas;
     this.diskShares = diskShares;
     this.peers = peers;
@@ -330,9 +325,8 @@ public final class GatewayRequests {
     }
   }
 
-  public void handle(Publisher.Gateway gateway, Watermark watermark) {
-    gateway.roundTripMillis = loop.millis() - watermark.getHeartbeat();
-    lanes.reported(gateway.lane, watermark);
+  /** Gives a turn to each owner that a new watermark may let close a lot. */
+  public void watermarkCame() {
     for (Replica replica : replicas.all()) {
       if (replica.owner() instanceof AuctionOwner owner && owner.awaitsWatermarks()) {
         replica.wake();
