@@ -30,3 +30,9 @@ A link that was once quick keeps its tight bounds, so a later delay puts the clo
   A node now echoes a link's first watermark at once. Before that, the clock was still 226 ms behind one round trip after the link opened, in four cases of four.
 - **The clock falls only after 2 s,** since a heartbeat that has waited makes its node look slow. One slow first round trip would have kept it ahead for as long. A fall that comes of a smaller allowance is now taken at once.
 - **A node whose machine was suspended** looks like one whose heartbeat took as long. The allowance is therefore at most 1.5 s, after which a lane gives an owner up anyway.
+
+## A test that had passed by its seed
+
+The earlier echo shifted the simulator's events, and one case of `AbsenceTest` failed. It cuts the link between two ledgers, and then opened a new sale.
+If one of the two owns the directory and the other owns every shard, the directory hears no owner, and refuses new sales until the cut ends.
+That happened on 8 of 100 seeds before this change, and on 7 after. The test is about shards that resume, so it now opens its sale before the cut, and runs nine seeds. The refusal is unchanged.

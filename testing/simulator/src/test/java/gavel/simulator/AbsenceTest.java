@@ -364,9 +364,11 @@ class AbsenceTest {
     site.await(site.cluster::isWhole);
   }
 
-  @Test
-  void shardsResumeAfterALongStopOfTheOnlyNodeThatTheOthersReach() {
-    var site = new Site(0, 3).founded();
+  /** The sale comes first, since the directory places none while it hears no shard's owner. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
+  void shardsResumeAfterALongStopOfTheOnlyNodeThatTheOthersReach(int seed) {
+    var site = new Site(seed, 3).founded().withASale();
     var there = new SimNetwork.Cut(List.of(site.a.name), List.of(site.b.name));
     var back = new SimNetwork.Cut(List.of(site.b.name), List.of(site.a.name));
     List.of(there, back).forEach(site.cluster.network::cut);

@@ -119,11 +119,16 @@ final class Site {
     assertThat(drained).isNotEmpty().allMatch(machine -> Cluster.replicasOn(machine).isEmpty());
   }
 
-  Site bid() {
+  Site withASale() {
     if (staff.lots().isEmpty()) {
       staff.openSale(false, 100_000_000);
       await(() -> !staff.lots().isEmpty());
     }
+    return this;
+  }
+
+  Site bid() {
+    withASale();
     world.run(2000);
     for (int i = 0; i < 10; i++) {
       bidders.bid(staff.lots().getFirst());
