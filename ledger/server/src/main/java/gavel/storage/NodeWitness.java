@@ -18,11 +18,11 @@ final class NodeWitness implements Witness {
     String path = dataDir.toAbsolutePath().normalize().toString();
     // Containers on one host may each have their own folder at the same path.
     String folder = name + " in " + path;
-    byFolder = new MappedWitness(inherited(witnessDir, folder, path));
+    byFolder = new MappedWitness(MappedWitness.pathFor(witnessDir, folder));
     byFolder.beginStart(Path.of(MappedWitness.pathFor(witnessDir, folder) + ".start"));
     String node = name + "@" + address;
     byNode = new MappedWitness(MappedWitness.pathFor(witnessDir, node));
-    Path lastNode = inherited(witnessDir, "node of " + folder, "node of " + path);
+    Path lastNode = MappedWitness.pathFor(witnessDir, "node of " + folder);
     String last = Files.exists(lastNode) ? Files.readString(lastNode) : "";
     if (last.startsWith(name + "@")) {
       takeOver(new MappedWitness(MappedWitness.pathFor(witnessDir, last)));
@@ -35,16 +35,6 @@ final class NodeWitness implements Witness {
       write(batchId);
       setRanAt(NONE);
     }
-  }
-
-  /** The file for a key, which begins as a copy of any that release 0.4.0 kept under its own. */
-  private static Path inherited(Path witnessDir, String key, String oldKey) throws IOException {
-    Path file = MappedWitness.pathFor(witnessDir, key);
-    Path old = MappedWitness.pathFor(witnessDir, oldKey);
-    if (!Files.exists(file) && Files.exists(old)) {
-      Files.copy(old, file);
-    }
-    return file;
   }
 
   /** Follows the folder to an unused address, if it would have spoken at the last one. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.disk.Witness;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,8 +13,6 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeWitnessTest {
   @TempDir Path memory;
@@ -107,20 +104,6 @@ class NodeWitnessTest {
 
     assertThat(open("/a", "host:3").read()).isEqualTo(7);
     assertThat(new NodeWitness(memory, Path.of("/a"), "ledger-2", "host:2").read()).isEqualTo(9);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"host:1", "host:2"})
-  void whatRelease040WroteStillSpeaksUntilTheNextSync(String address) throws IOException {
-    byte[] seven = ByteBuffer.allocate(Long.BYTES).putLong(7).array();
-    Files.createDirectories(MappedWitness.pathFor(memory, "/a").getParent());
-    Files.write(MappedWitness.pathFor(memory, "/a"), seven);
-    Files.write(MappedWitness.pathFor(memory, "ledger-1@host:1"), seven);
-    Files.writeString(MappedWitness.pathFor(memory, "node of /a"), "ledger-1@host:1");
-
-    assertThat(open("/a", address).read()).isEqualTo(7);
-    open("/a", address).write(9);
-    assertThat(open("/a", address).read()).isEqualTo(9);
   }
 
   @Test
