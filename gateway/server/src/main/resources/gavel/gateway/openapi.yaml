@@ -1178,7 +1178,7 @@ paths:
     get:
       operationId: listRevocations
       tags: [Tokens]
-      summary: The house's revocations, oldest first
+      summary: The house's revocations since it last revoked everyone, oldest first
       security: [bearer: [viewer]]
       parameters:
         - $ref: "#/components/parameters/after"
@@ -1191,8 +1191,8 @@ paths:
     post:
       operationId: revokeTokens
       tags: [Tokens]
-      summary: End a person's tokens and links so far, and those that they issued
-      description: Within 5 s they get 401 token_revoked at every gateway, on open streams too. After 503 outcome_unknown it may not hold in every sale yet, so retry with the same key. based_on is accepted, but never refuses a revocation.
+      summary: End a person's tokens and links so far, and those that they issued, or everyone's
+      description: Within 5 s they get 401 token_revoked at every gateway, on open streams too. After 503 outcome_unknown it may not hold in every sale yet, so retry with the same key. A house that has 10,000 revocations gets 409 too_many_revocations until it revokes everyone, which is always accepted. based_on is accepted, but never refuses a revocation.
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/based_on"
@@ -2421,11 +2421,12 @@ components:
         next: {type: [string, "null"]}
     RevocationRequest:
       type: object
-      description: Either bidder or staff, in the caller's house.
+      description: One of bidder, staff and everyone, in the caller's house.
       additionalProperties: false
       properties:
         bidder: {$ref: "#/components/schemas/Id"}
         staff: {$ref: "#/components/schemas/Id"}
+        everyone: {type: boolean, description: "If true, ends all the house's tokens and links so far, the caller's too, and clears its earlier revocations."}
         exact_id: {$ref: "#/components/schemas/ExactId"}
     Revocation:
       type: object
@@ -2434,7 +2435,8 @@ components:
       properties:
         bidder: {$ref: "#/components/schemas/Id"}
         staff: {$ref: "#/components/schemas/Id"}
-        by: {type: string, description: Absent if a recovery lost the revocation and it was written back.}
+        everyone: {type: boolean, description: "True, in place of bidder and staff, if it ended all the house's tokens."}
+        by: {type: string, description: "Absent if Gavel recorded it, as a restore from a backup does."}
         at: {$ref: "#/components/schemas/Time"}
     RevocationPage:
       type: object

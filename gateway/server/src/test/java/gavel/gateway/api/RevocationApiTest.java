@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class RevocationApiTest extends ApiFixture {
   private static final String ALICE = "{'bidder':'alice'}";
 
+  private static final String EVERYONE = "{'everyone':true}";
 
   private final Api.Lane ahead = following(Duration.ofMinutes(10));
   private final Api.Lane behind = following(Duration.ofMinutes(-10));
@@ -235,6 +236,43 @@ class RevocationApiTest extends ApiFixture {
             .is(200, "revocations/0/bidder=alice", "revocations/0/by=ann", "revocations/1=");
     get("/v1/revocations?limit=1&after=" + first.json().get("next").asString(), admin)
         .is(200, "revocations/0/staff=bob", "next=null");
+  }
+
+  @Test
+  void revokingEveryoneEndsAllTheHousesTokensAndLinksSoFar() {
+    revoke(ALICE).is(200);
+    String alice = issue(admin, ALICE);
+    String bob = issue(admin, "{'staff':'bob','role':'admin'}");
+    String unused = link(admin, "cleo");
+    String rival = token("rival", "rex", Role.ADMIN);
+    post("/v1/revocations", bob, EVERYONE).is(200, "everyone=true", "by=bob", "bidder=");
+
+    areRevoked(admin, bob, alice, issueWhereNotHeard(admin));
+    signIn(unused).is(401, "code=token_revoked");
+    get("/v1/me", rival).is(200);
+    String fresh = token("h", "ann", Role.ADMIN);
+    get("/v1/revocations", fresh).is(200, "revocations/0/everyone=true", "revocations/1=");
+    gateway = behind;
+    String again = issue(fresh, ALICE);
+    get("/v1/me", again).is(200);
+    get("/v1/me", signIn(link(fresh, "cleo")).is(200).json().get("token").asString()).is(200);
+    post("/v1/revocations", fresh, ALICE).is(200);
+    areRevoked(again);
+  }
+
+  private String issueWhereNotHeard(String issuer) {
+    gateway = gateway(false);
+    return issue(issuer, ALICE);
+  }
+
+  @Test
+  void itEndsASendersTokenFromAFastClockAndLocksNobodyElseOut() {
+    String thief = madeOnAFastClock("bob", Role.ADMIN);
+    gateway = behind;
+    post("/v1/revocations", thief, EVERYONE).is(200);
+    ledger.pass(2_000);
+    areRevoked(thief);
+    get("/v1/me", token("h", "ann", Role.ADMIN)).is(200);
   }
 
   @Test

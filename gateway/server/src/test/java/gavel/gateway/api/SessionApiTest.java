@@ -14,6 +14,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import gavel.gateway.auth.IdentityProvider;
+import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.protocol.directory.Revocation;
 import java.net.InetAddress;
@@ -128,6 +129,23 @@ class SessionApiTest extends ApiFixture {
     var revocation = Revocation.newBuilder().setHouse("h").setName("ada");
     trusting.revocations().add(revocation.setAt(ledger.wallMillis() + 1).build());
     get("/v1/me", session).is(401, "code=token_revoked");
+  }
+
+  @Test
+  void revokingEveryoneSparesOnlyABiddersUndatedTokenAndNotItsSession() throws Exception {
+    String dated = provided(new JWTClaimsSet.Builder());
+    String undated = signed(new JWTClaimsSet.Builder());
+    String staff = signed(new JWTClaimsSet.Builder().claim("gavel_role", "admin"));
+    String session = begin(undated, "{'sale':'s'}");
+    ledger.pass(1);
+    post("/v1/revocations", staff, "{'everyone':true}").is(200);
+
+    List.of(dated, staff, session).forEach(it -> get("/v1/me", it).is(401, "code=token_revoked"));
+    String next = begin(undated, "{'sale':'s'}");
+    get("/v1/me", next).is(200);
+    ledger.pass(1);
+    post("/v1/revocations", token("h", "ann", Role.ADMIN), "{'bidder':'ada'}").is(200);
+    List.of(undated, next).forEach(it -> get("/v1/me", it).is(401, "code=token_revoked"));
   }
 
   private String begin(String token, String body) {
