@@ -58,7 +58,7 @@ export async function salesView(http, may) {
           sale.paused && badge("paused"),
           sale.visibility === "draft" && badge("draft", "pending"),
         ],
-    sale.lots && sale.lots - (sale.void_lots ?? 0),
+    sale.lots && sale.lots - (sale.void_lots ?? 0) - (sale.second_offers ?? 0),
     sale.open_lots,
   ];
   const show = select({ "": "All sales", "&finished=false": "Not finished" });
