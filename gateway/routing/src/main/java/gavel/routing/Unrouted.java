@@ -16,16 +16,14 @@ final class Unrouted {
 
   private final Predicate<String> exists;
   private final Map<String, Long> bySale = new TreeMap<>();
-  private int room;
+  private int room = MAX_SALES;
   private long anySale = Long.MAX_VALUE;
 
   /**
-   * @param ownerReadsSales false for an owner of 0.4.0
    * @param exists whether a sale is known to, and so needs no room
    */
-  Unrouted(boolean ownerReadsSales, Predicate<String> exists) {
-    this.exists = exists.and(_ -> ownerReadsSales);
-    room = ownerReadsSales ? MAX_SALES : 0;
+  Unrouted(Predicate<String> exists) {
+    this.exists = exists;
   }
 
   void add(String sale, long from) {

@@ -141,8 +141,7 @@ final class Watermarks {
     var watermark =
         Watermark.newBuilder().setLane(lane).setHeartbeat(node.heartbeat.getClock()).setSentAt(now);
     watermark.getWallClockBuilder().setGateway(gateway).setTime(loop.wallMillis());
-    boolean readsSales = statesLeases(node.heartbeat);
-    var unrouted = new Unrouted(readsSales, sale -> shards.holding(sale) != null);
+    var unrouted = new Unrouted(sale -> shards.holding(sale) != null);
     locating.report(unrouted);
     intake.report(unrouted);
     unrouted.report(watermark, clock);
@@ -160,30 +159,20 @@ final class Watermarks {
     if (stopping) {
       // The node may be handed a shard when the lane is no longer there to be asked.
       watermark.setCoversEveryShard(true);
-      shards.all().forEach(shard -> report(watermark, shard, readsSales, clock, now));
+      shards.all().forEach(shard -> report(watermark, shard, clock, now));
     } else {
       for (GatewayHeartbeat.Owned owned : node.heartbeat.getOwnedList()) {
-        report(watermark, shards.get(owned.getShard()), readsSales, clock, now);
+        report(watermark, shards.get(owned.getShard()), clock, now);
       }
     }
     watermark.setStarting(starting).setLeaving(starting || !wayIn || leaving).setStopping(stopping);
     link.send(Message.newBuilder().setWatermark(watermark).build());
   }
 
-  private static boolean statesLeases(GatewayHeartbeat heartbeat) {
-    return heartbeat.getOwnedList().stream()
-        .anyMatch(owned -> owned.getLease() != GatewayHeartbeat.Lease.UNSTATED);
-  }
-
   private static void report(
-      Watermark.Builder watermark,
-      ShardRoute shard,
-      boolean readsSales,
-      NodeClock clock,
-      long now) {
+      Watermark.Builder watermark, ShardRoute shard, NodeClock clock, long now) {
     OptionalLong unlisted = shard.turnedAway.report(watermark::addSalesBuilder, clock, now);
-    Map<String, Long> oldest =
-        shard.bids.holdFrom(readsSales ? shard.turnedAway::lastAt : _ -> Long.MIN_VALUE);
+    Map<String, Long> oldest = shard.bids.holdFrom(shard.turnedAway::lastAt);
     if (!oldest.isEmpty() || unlisted.isPresent() || shard.lease.isLost()) {
       var report =
           watermark.addShardsBuilder().setShard(shard.id).setLeaseLost(shard.lease.isLost());

@@ -93,9 +93,6 @@ class WatermarksTest extends RouterFixture {
     cluster.pass(100);
     assertThat(watermark().getShards(0).getOldest()).isEqualTo(6300);
     assertThat(watermark().getSales(0).getTurnedAwayAt()).isEqualTo(6300);
-
-    a.lease = GatewayHeartbeat.Lease.UNSTATED;
-    assertThat(watermark().getShards(0).getOldest()).isEqualTo(6000);
   }
 
   @Test
@@ -128,13 +125,6 @@ class WatermarksTest extends RouterFixture {
     assertThat(unrouted()).isEmpty();
     assertThat(watermark().getShardsList()).isEmpty();
     assertThat(watermark().getSalesList()).isEmpty();
-  }
-
-  @Test
-  void anOwnerThatStatesNoLeaseIsNotExpectedToReadTheSaleOfAnUnroutedBid() {
-    a.lease = GatewayHeartbeat.Lease.UNSTATED;
-    router.intake().hold("sale");
-    assertThat(unrouted()).containsExactly("any 6000");
   }
 
   private List<String> unrouted() {
