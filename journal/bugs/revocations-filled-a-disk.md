@@ -37,6 +37,8 @@ gateways and receivers then delete. So single revocations can simply stop at 10,
 | A provider that sends no `iat`? | Its bidders' own tokens are spared, but not their sessions, and not its staff | Sparing staff would let a thief outlive his own request. Sparing nobody would shut such a house's bidders out for good after a restore |
 | Gateways' own records? | They may take the count to 20,000 | With one limit, a confirmed revocation could not be raised or written back |
 
+**What went wrong.** While its ledgers were still of 0.6.0, a new gateway answered a revocation of everyone with `outcome_unknown`, although it had sent nothing. The route took every failure for that. `RollingUpgradeIT` showed it, and the answer is now `upgrading`.
+
 **What is left.** A superseded revocation's key is forgotten, so a retry with a new token revokes afresh. A revoked bidder whose provider sends no `iat` is let in again. The sender of a
 revocation of everyone needs a new token to retry after a 503. A house that controls its provider can make the gateways that it calls remember tokens dated over a day ahead, beyond the cap.
 

@@ -105,10 +105,17 @@ final class HouseChanges {
     return new Problem(404, "no_such_webhook", "the house has no webhook with this id");
   }
 
-  private static Answer recorded(Outcome<Answer> outcome) {
-    if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
-      throw Problem.of(Failure.OUTCOME_UNKNOWN);
+  /** A change that got no answer may have been recorded, unless it was too new to be sent. */
+  static Answer answered(Outcome<Answer> outcome) {
+    if (outcome instanceof Outcome.Done<Answer>(Answer answer)) {
+      return answer;
     }
+    boolean unsent = outcome.equals(new Outcome.Failed<Answer>(Failure.UPGRADING));
+    throw Problem.of(unsent ? Failure.UPGRADING : Failure.OUTCOME_UNKNOWN);
+  }
+
+  private static Answer recorded(Outcome<Answer> outcome) {
+    Answer answer = answered(outcome);
     if (answer.hasHouse()) {
       return answer;
     }

@@ -53,9 +53,7 @@ final class RevocationRoutes {
   }
 
   private static void revoked(ApiCall call, Ask ask, Outcome<Answer> outcome) {
-    if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
-      throw Problem.of(Failure.OUTCOME_UNKNOWN);
-    }
+    Answer answer = HouseChanges.answered(outcome);
     if (!answer.hasRevocation()) {
       throw switch (answer.getDetail()) {
         case "new_key" -> HouseChanges.spacedId();
