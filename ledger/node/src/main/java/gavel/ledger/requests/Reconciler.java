@@ -52,9 +52,7 @@ public final class Reconciler {
       return;
     }
     AuctionMachine auction = owner.auction();
-    if (!auction.features().defersToBooks()) {
-      reply.accept(unavailable(request, "waits until every ledger node has been upgraded"));
-    } else if (request.hasResending()) {
+    if (request.hasResending()) {
       var to =
           OwnerCommand.HouseReceiver.newBuilder()
               .setHouse(request.getResendHouse())
@@ -178,7 +176,7 @@ public final class Reconciler {
       return OwnerCommands.booksRead(
           auction.deliveryHolds().forHouses(read), unshown, auction.format());
     }
-    // With no house that has its own receiver, the command must be one that 0.4.0 can read.
+    // With no such house yet, one whose own receiver is heard of later must still show its books.
     Set<String> houses = owner.settler().unshownHouses(recovery, Reconcile.getDefaultInstance());
     given.addAllHouses(houses).setHousesShown(unshown.isEmpty() && !houses.isEmpty());
     return OwnerCommands.booksGiven(given.build());
