@@ -75,6 +75,10 @@ A second reading added the timers, the gaps' lengths, and a gateway's turnstile 
 
 The alarm now says where the lot's end was, and a failed test prints the figures.
 
+**The hunt has stopped, and the next case should explain itself.** Once a shard's first end is 5 s old, its owner's log and `gavel status` name the sale and the step that it awaits:
+a commit, the clocks, a gap, a way in, or the gateways that are silent, lag or may hold a bid. The text has no times in it, so the log has one line for each change of cause.
+Logging every lane's watermark was the other option, but that is hundreds of lines at a large cluster's worst moment. An overdue close leaves a cluster `healthy`, since a restart of all gateways rightly causes one.
+
 ## The other drills
 
 From 0.5.0, `clients` passed, and so did `data` after a kill and from a backup. Of the house drills, `evening`, `rehearsal`, `lost_sales` and `backup-0` were run, and passed.

@@ -49,8 +49,9 @@ import tools.jackson.databind.json.JsonMapper;
       "  waits_for      The silent members that this shard waits for.",
       "  sick_gateways  Gateways that hold up this shard's closes, or have lost its",
       "                 lease. They do not affect 'healthy'.",
+      "  overdue_close  What a close awaits that is 5 s late. Nor does that.",
       "  over_share     Houses whose saves are refused, as this ledger's disk is",
-      "                 filling. They do not affect 'healthy' either.",
+      "                 filling. Nor do they.",
       "  notes_trouble  Why this ledger cannot write its notes. Nor does that."
     })
 public final class StatusCommand implements Callable<Integer> {
@@ -104,6 +105,7 @@ public final class StatusCommand implements Callable<Integer> {
       List<String> heldHouses,
       @Nullable String settlementTrouble,
       @Nullable String clockTrouble,
+      @Nullable String overdueClose,
       boolean booksLost,
       List<HeldCharges> heldCharges,
       List<SickGateway> sickGateways) {}
@@ -262,6 +264,7 @@ public final class StatusCommand implements Callable<Integer> {
         view.getHeldHousesList(),
         view.getSettlementTrouble().isEmpty() ? null : view.getSettlementTrouble(),
         view.getClockTrouble().isEmpty() ? null : view.getClockTrouble(),
+        view.getOverdueClose().isEmpty() ? null : view.getOverdueClose(),
         view.getSettlementTrouble().startsWith(BooksWatch.LOST),
         view.getDisputesList().stream().map(HeldCharges::of).toList(),
         view.getSickGatewaysList().stream()
@@ -325,6 +328,9 @@ public final class StatusCommand implements Callable<Integer> {
       }
       if (shard.clockTrouble != null) {
         out.printf("Shard %d closes no timed lot: %s.%n", shard.shard, shard.clockTrouble);
+      }
+      if (shard.overdueClose != null) {
+        out.printf("Shard %d has an overdue close: %s.%n", shard.shard, shard.overdueClose);
       }
     }
     HeldCharges.print(status.shards.stream().flatMap(s -> s.heldCharges.stream()).toList(), out);

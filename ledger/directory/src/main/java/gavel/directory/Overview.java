@@ -126,6 +126,7 @@ public final class Overview {
         .addAllHeldHouses(owner.getHeldHousesList())
         .setSettlementTrouble(owner.getSettlementTrouble())
         .setClockTrouble(owner.getClockTrouble())
+        .setOverdueClose(owner.getOverdueClose())
         .addAllSickGateways(owner.getSickGatewaysList())
         .addAllDisputes(owner.getDisputesList())
         .build();

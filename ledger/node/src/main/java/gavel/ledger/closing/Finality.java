@@ -169,6 +169,16 @@ public final class Finality implements Leases.Host {
         || loop.millis() < hammerWaitedAt + Deadlines.GAP;
   }
 
+  /** For an operator: why this end, on the shard's clock, is not final. */
+  String awaited(String sale, long end) {
+    if (disputed) {
+      return "the clocks' agreement";
+    }
+    return isGathering()
+        ? "gateways that may not have reached this node yet"
+        : leases.awaited(sale, latestDate(end), loop.millis());
+  }
+
   public boolean isGivingBack() {
     return leases.isGivingBack();
   }

@@ -227,6 +227,27 @@ public final class Leases {
     return sick.values();
   }
 
+  /** For an operator: what keeps the sale's {@link #watermark} from an end. */
+  public String awaited(String sale, long end, long now) {
+    if (committing) {
+      return "the commit of a gap, or of a change of leases";
+    }
+    return AwaitedGateways.describe(lanes.values(), sale, end, now)
+        .orElseGet(() -> awaitedBesideLanes(sale, end));
+  }
+
+  private String awaitedBesideLanes(String sale, long end) {
+    if (waysIn.isShut()) {
+      return "a gateway that takes clients";
+    }
+    if (owed.settledThrough() < end) {
+      return "a gap that is owed";
+    }
+    return watermark(sale) < end
+        ? "a gateway with no lease"
+        : "a watermark that is later than the last";
+  }
+
   /** Call once all that {@link Host#log} was given has been applied. */
   public void committed() {
     committing = false;

@@ -11,6 +11,7 @@ import gavel.auction.state.Work;
 import gavel.ledger.closing.Closer;
 import gavel.ledger.closing.Finality;
 import gavel.ledger.closing.HammerQueue;
+import gavel.ledger.closing.OverdueClose;
 import gavel.ledger.closing.SlowNews;
 import gavel.ledger.closing.Undecided;
 import gavel.ledger.proposing.CommandQueue;
@@ -50,6 +51,7 @@ public final class AuctionOwner implements Owner {
   private final SlowNews slowNews;
   private final HammerQueue hammers;
   private final Closer closer;
+  private final OverdueClose overdueClose;
   private final Settler settler;
   private final FormatSteps formats;
 
@@ -86,6 +88,7 @@ public final class AuctionOwner implements Owner {
     slowNews = new SlowNews(finality, replica.clock());
     hammers = new HammerQueue(finality, proposer.queue(), loop);
     closer = new Closer(proposer, auction, finality, replica.clock(), loop, closedLate);
+    overdueClose = new OverdueClose(proposer.shard(), auction, finality, replica.clock(), loop);
     settler = new Settler(auction, replica, services);
     watches.serve(auction, token, settler::created);
     proposer.enqueue(
@@ -169,6 +172,7 @@ public final class AuctionOwner implements Owner {
         .setSettlementTrouble(settler.trouble())
         .setClosing(finality.isNearAClose())
         .setCloseOverdueMs(Math.max(0, replica.clock().now() - auction.nextDeadline()))
+        .setOverdueClose(overdueClose.diagnosis(established))
         .setClockTrouble(replica.clock().trouble())
         .setGuestLeases(finality.guestLeases())
         .addAllSickGateways(finality.sickGateways())
@@ -241,6 +245,7 @@ public final class AuctionOwner implements Owner {
     }
     proposer.propose(tickWanted, this::beginEntry);
     credits.review();
+    overdueClose.review(established);
   }
 
   /** It comes before any sale is made, also in a shard that is new. See {@code FenceProbe}. */

@@ -1,0 +1,36 @@
+package gavel.ledger.leases;
+
+import gavel.ports.Deadlines;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** Names the gateways whose lanes keep a sale's watermark from an end. */
+final class AwaitedGateways {
+  private static final int MOST_NAMED = 3;
+
+  private AwaitedGateways() {}
+
+  static Optional<String> describe(Collection<TrackedLane> lanes, String sale, long end, long now) {
+    List<String> awaited =
+        lanes.stream()
+            .filter(lane -> lane.isLeased() && lane.report.answered(sale) + Deadlines.SLACK < end)
+            .map(lane -> "gateway %s, which %s".formatted(lane.gateway(), fault(lane, end, now)))
+            .distinct()
+            .sorted()
+            .toList();
+    String named = String.join("; ", awaited.stream().limit(MOST_NAMED).toList());
+    return awaited.isEmpty()
+        ? Optional.empty()
+        : Optional.of(awaited.size() > MOST_NAMED ? named + "; and others" : named);
+  }
+
+  private static String fault(TrackedLane lane, long end, long now) {
+    if (!lane.isHeardWithin(Deadlines.QUIET, now)) {
+      return "is silent";
+    }
+    return lane.report.heartbeat() + Deadlines.SLACK < end
+        ? "has answered no heartbeat since the end"
+        : "may hold a bid from before the end";
+  }
+}
