@@ -1,7 +1,5 @@
 # A new owner forgets when a waiting command came
 
-**Open.**
-
 **Found by** a separately run test of [the fix for a pause behind a strike](pause-behind-a-strike.md).
 
 **How it showed.** A pause, withdrawal or save came 0.4 s before a lot's end and waited for a strike of 140,000 bids. The owner was stopped or killed just after the end. The lot was sold, five times in five: the pause got 200, and the others 409.
@@ -9,7 +7,9 @@ With no strike, the same happened to a pause that waited for an earlier end, beh
 
 **Cause.** Only the owner's memory, in `Undecided`, holds the arrival. The retry is dated when it reaches the new owner. A failover's gap does not help, since it begins at the last final time, which is past the lot's end.
 
-**No fix has been built.** Nothing shows that one is impossible. `strike_holds_closes` is not enough, since it holds no time and bids set it too.
-The shard's list of strikes could keep the first waiting command's arrival, and a new owner could give that sale the time since. That would also admit late bids, and would not cover a wait with no strike.
+**Fix.** From format 6 the gateway [dates these commands as it does bids](../dating-staff-commands.md), so the end cannot become final and the new owner's gap begins before it.
+`strike_holds_closes` would not have been enough, since it holds no time and bids set it too.
 
-**Test.** `WaitingPauseTest.aNewOwnerStillForgetsWhenAPauseCame`, tagged `known-limit`, pins the case with a strike.
+**What remains.** A list or a file has no date, and still counts from its retry.
+
+**Tests.** The cases of `StaffInTimeTest` with a failover.

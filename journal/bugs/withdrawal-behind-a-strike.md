@@ -26,7 +26,7 @@ While the rest is checked, its sale's closes and late bids run that far behind, 
 **Cost.** After a strike for which something waited, its sale's next closes take one more entry.
 If that was a catalogue, they can be as late as its wait was long until it has been checked. Meanwhile the owner logs the due closes and late bids over and over.
 
-**Still open.** `LongStrikeTest.aLateBidThatIsRefusedJustAfterAStrikeStillDefeatsASaveThatWaited` pins both ways in which a late bid gets ahead.
+**Since format 6** a single command is [dated as a bid is](../dating-staff-commands.md), so no late bid gets ahead of it. One can still get ahead of a list or a file, in both ways, which `LongStrikeTest.aLateBidThatIsRefusedJustAfterAStrikeStillDefeatsAListThatWaited` pins.
 
 **Tests.** `LongStrikeTest.aCommandThatWaitsPastItsLotsEndCountsFromWhenItCame`, `aSaveThatWaitedDoesNotMakeTheNextOneLate`, `noBidIsToldOfAnEndThatThenMoves` and `aFileGetsBackTheTimeThatItWaited`, and `BehindAStrikeApiTest`.
 

@@ -64,15 +64,20 @@ async def leave_and_decline(plan: Plan, sale: Sale, recorder: Recorder) -> None:
 
 
 async def pause_often(plan: Plan, sale: Sale, recorder: Recorder) -> None:
-    """Notes each time in which the sale was certainly paused."""
+    """Notes each time in which the sale was certainly paused, and each copy of the pause."""
     options, now = plan.options, plan.options.clock.now
     staff = Staff(options.gateways, options)
     chance = random.Random(f"{options.seed}/{sale.name}")
     await asyncio.sleep(plan.start - now())
     for number in itertools.count():
         await asyncio.sleep(chance.uniform(1, 4))
-        await staff.call("POST", f"{sale.path}/pause", {}, f"pause-{number}")
+        copies: list[tuple[float, str]] = []
+        path, key = f"{sale.path}/pause", f"pause-{number}"
+        await staff.call("POST", path, {}, key, lambda url: copies.append((now(), url)))
         began = now()
+        for written, url in copies:
+            gateway = str(options.gateways.index(url))
+            recorder.add(sale.name, Note("pause_written", written, who=gateway, value=began))
         await asyncio.sleep(chance.uniform(0.05, 1.35))
         recorder.add(sale.name, Note("pause", began, value=now()))
         await staff.call("POST", f"{sale.path}/resume", {}, f"resume-{number}")

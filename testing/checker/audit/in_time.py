@@ -145,6 +145,24 @@ def refusals_leave_time(record: SaleRecord, frozen: list[Frozen]) -> Iterator[st
             yield f"a lot ended {left:.0f} ms after {attempt}"
 
 
+def pauses_in_time_count(record: SaleRecord, frozen: list[Frozen]) -> Iterator[str]:
+    """No answer says when a pause was read, so its gateway is allowed the margin again for that."""
+    most, least = server_ahead_s(record), _server_least_ahead_s(record)
+    ends = {lot: (record.close_of(lot) or {}).get("ends_at") for lot in record.lots}
+    for answered, resumed in record.pauses:
+        copies = [n for n in record.notes if n.what == "pause_written" and n.value == answered]
+        if not copies or any(
+            int(copy.who) == time.gateway and copy.at < time.ended and answered > time.began
+            for copy in copies
+            for time in frozen
+        ):
+            continue
+        written = (min(copy.at for copy in copies) + most) * 1000
+        for lot, end in ends.items():
+            if end and written + 2 * MARGIN_MS <= millis(end) < (resumed + least) * 1000:
+                yield f"lot {lot} ended {millis(end) - written:.0f} ms after a pause was sent"
+
+
 def _end_before(record: SaleRecord, before: Json, bid: Json) -> int:
     """The latest end that an accepted bid can have met, before its own soft close."""
     end = millis(bid["ends_at"])

@@ -13,6 +13,7 @@ from .in_time import (
     Frozen,
     bids_in_time_are_heard,
     late_bids_lose,
+    pauses_in_time_count,
     refusals_leave_time,
     stamps_are_not_ahead,
 )
@@ -74,6 +75,7 @@ def violations(
         "6 notices come": notices_come(record),
         "6 limits hold": limits_hold(record),
         "7 bids in time are heard": bids_in_time_are_heard(record, frozen),
+        "7 pauses in time count": pauses_in_time_count(record, frozen),
         "7 refusals leave time": refusals_leave_time(record, frozen),
         "7 hammers wait": sickness.hammers_wait(record, frozen),
         "7 sickness leaves time": sickness.sickness_leaves_time(record, frozen),

@@ -96,7 +96,7 @@ class Sighting(NamedTuple):
 
 class Note(NamedTuple):
     """Anything rarer: a notice, `stale`, `abandoned`, `still_waiting`, `current_again`, `owner`,
-    `pause` or `reconnect`.
+    `pause`, `pause_written` or `reconnect`.
 
     `unsent` and `stall` are the checker's own: a bid that it had no room for, and lateness.
     """

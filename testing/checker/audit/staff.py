@@ -3,7 +3,9 @@
 import asyncio
 import json
 import random
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -99,11 +101,21 @@ class Staff:
         self._servers = [Http(url) for url in urls]
         self._options = options
 
-    async def call(self, method: str, path: str, body: object = None, key: str = "") -> Any:
+    async def call(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        key: str = "",
+        written: Callable[[str], None] = lambda url: None,
+    ) -> Any:
         """Returns the answer, or None for a GET of something that does not exist."""
         give_up = self._options.clock.now() + self._options.patience
         while True:
-            status, text = await self._servers[0].call(method, path, self._options.token, body, key)
+            server, token = self._servers[0], self._options.token
+            status, text = await server.call(
+                method, path, token, body, key, partial(written, server.url)
+            )
             if status in (200, 201):
                 return json.loads(text)
             if status == 404 and method == "GET":

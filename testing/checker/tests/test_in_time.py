@@ -4,9 +4,9 @@ import json
 import unittest
 
 from audit.figures import measure
-from audit.in_time import Frozen, bids_in_time_are_heard
+from audit.in_time import Frozen, bids_in_time_are_heard, pauses_in_time_count
 from audit.judge import violations
-from audit.record import NO_ANSWER, Attempt, rfc3339
+from audit.record import NO_ANSWER, Attempt, Note, rfc3339
 
 from .sample import T, attempt, bid, faultless
 
@@ -47,6 +47,17 @@ class InTime(unittest.TestCase):
         self.assertFalse(self.accused(closed(0.85, 0.901)))
         self.assertTrue(self.accused(closed(0.85, 0.9)))
         self.assertEqual(["7 bids in time are heard"], self.broken())
+
+    def pause_lost(self, written: float) -> bool:
+        copy = Note("pause_written", T + written, who="0", value=T + 1.5)
+        self.record.notes = [copy, Note("pause", T + 1.5, value=T + 2)]
+        return bool(list(pauses_in_time_count(self.record, self.frozen)))
+
+    def test_a_lot_may_not_end_after_a_timely_pause(self) -> None:
+        self.assertTrue(self.pause_lost(0.6))
+        self.assertFalse(self.pause_lost(0.9))
+        self.frozen = [Frozen(0, T + 0.7, T + 1.4)]
+        self.assertFalse(self.pause_lost(0.6))
 
     def test_a_pong_outweighs_what_the_refusal_says(self) -> None:
         self.assertTrue(self.accused(closed(0.85, 1.2)._replace(pong=T + 0.89)))

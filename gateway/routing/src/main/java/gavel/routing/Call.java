@@ -28,6 +28,9 @@ final class Call {
   /** A request's id is its call's serial and then this many bits that count its forwardings. */
   static final int FORWARDING_BITS = 16;
 
+  /** In an earlier format, staff's command would wait for the end that its own date holds open. */
+  static final int DATES_STAFF = 6;
+
   final Kind kind;
   final String sale;
   private Ending ending;
@@ -42,6 +45,9 @@ final class Call {
 
   /** Whether it is a command that must not lose by being delayed. */
   boolean isBid;
+
+  /** Whether it is staff's command, which counts as a bid only from {@link #DATES_STAFF} on. */
+  boolean isStaffs;
 
   /** For a bid, when it reached the lane. */
   Reading reading = Reading.NONE;

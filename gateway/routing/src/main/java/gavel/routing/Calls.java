@@ -137,11 +137,14 @@ final class Calls implements Locator.Listener {
         .forEach(this::sendElsewhere);
   }
 
-  /** The bid goes on. No end waits for it, but it may arrive before its bidder's retry can. */
+  /**
+   * The bid goes on. No end waits for it, but it may arrive before its bidder's retry can. Staff
+   * await their answer, since they may have no other gateway.
+   */
   private void sendElsewhere(Call bid) {
     loop.execute(
         () -> {
-          if (bid.shard != null && bid.shard.lease.isLost()) {
+          if (!bid.isStaffs && bid.shard != null && bid.shard.lease.isLost()) {
             bid.end(new Outcome.Failed<>(Failure.NO_LEASE));
           }
         });
@@ -348,6 +351,9 @@ final class Calls implements Locator.Listener {
       Failure why = call.inDoubt() ? Failure.OUTCOME_UNKNOWN : Failure.UPGRADING;
       loop.execute(() -> call.end(new Outcome.Failed<>(why)));
       return;
+    }
+    if (call.isStaffs && shard.format < Call.DATES_STAFF) {
+      call.isBid = false;
     }
     boolean flat = call.isFlat() && shard.flatUnder == shard.fencingToken;
     call.earlierInDoubt |= call.link != null;

@@ -27,9 +27,13 @@ final class OpenBids {
 
   /** The oldest, after dropping those that no longer count. */
   @Nullable Call oldest(Predicate<Call> drop) {
-    while (!calls.isEmpty() && (calls.element().finished || drop.test(calls.element()))) {
+    while (!calls.isEmpty() && (!isOpen(calls.element()) || drop.test(calls.element()))) {
       calls.remove();
     }
     return calls.peek();
+  }
+
+  private static boolean isOpen(Call call) {
+    return call.isBid && !call.finished;
   }
 }

@@ -100,11 +100,25 @@ public final class Router {
    */
   public void bid(
       String sale, String caller, ByteString command, Consumer<Outcome<ByteString>> done) {
+    startDated(new Call(Call.Kind.COMMAND, sale, command, to(done)), caller);
+  }
+
+  /**
+   * Like {@link #bid}, for a pause or for staff's change to one lot. A shard whose rules are too
+   * old to date it gets it as a {@link #command}.
+   */
+  public void staffCommand(
+      String sale, String caller, ByteString command, Consumer<Outcome<ByteString>> done) {
     Call call = new Call(Call.Kind.COMMAND, sale, command, to(done));
+    call.isStaffs = true;
+    startDated(call, caller);
+  }
+
+  private void startDated(Call call, String caller) {
     call.caller = caller;
     call.isBid = true;
     call.reading = watermarks.intake.reading();
-    visit(sale);
+    visit(call.sale);
     calls.start(call, permit);
   }
 

@@ -24,6 +24,9 @@ final class ShardRoute {
   /** The link to the holder of {@link #fencingToken}, while it is taking requests. */
   @Nullable Link owner;
 
+  /** The format that an owner last stated. */
+  int format;
+
   /** The last token whose holder said that it takes flat bids. */
   long flatUnder = -1;
 

@@ -116,6 +116,7 @@ final class ShardRoutes {
       if (owned.getFencingToken() >= shard.fencingToken) {
         shard.replicas = owned.getReplicasList();
         shard.cell = heartbeat.getCell();
+        shard.format = owned.getFormat();
         ledgers.consider(shard.replicas);
         if (owned.getFormat() >= FlatBid.FORMAT) {
           shard.flatUnder = owned.getFencingToken();

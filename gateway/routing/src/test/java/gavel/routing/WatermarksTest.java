@@ -45,6 +45,19 @@ class WatermarksTest extends RouterFixture {
     assertThat(watermark().getHeartbeat()).isEqualTo(6030);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5,false", "6,true"})
+  void staffsCommandIsDatedAndHoldsTheWatermarkOnlyFromFormat6(int format, boolean dated) {
+    a.format = format;
+    cluster.pass(400);
+    router.staffCommand("sale", "ann", BID, this::hear);
+    cluster.pass(30);
+    assertThat(theRequestAt(a).hasReadAt()).isEqualTo(dated);
+    assertThat(watermark().getShardsCount()).isEqualTo(dated ? 1 : 0);
+    cluster.pass(3000);
+    assertThat(watermark().getSalesCount()).isEqualTo(dated ? 1 : 0);
+  }
+
   @Test
   void aBidThatIsSentToTheNextOwnerKeepsItsTime() {
     b.uptime = 70_000L;

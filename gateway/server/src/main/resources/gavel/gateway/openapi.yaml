@@ -1771,7 +1771,7 @@ components:
         sale: {type: [string, "null"]}
         lot: {type: [string, "null"], description: Null for an event of the sale itself.}
         leader: {type: [string, "null"], description: "With bid_accepted: who leads after it."}
-        previous_leader: {type: [string, "null"], description: "With bid_accepted: who led before it."}
+        previous_leader: {type: [string, "null"], description: "With bid_accepted: who led before it. Carried bids show only the change from the old lot's leader, if any."}
         since: {type: [string, "null"], format: date-time, description: "With history_lost: later events may be gone. Null if any may be."}
     FeedPage:
       type: object

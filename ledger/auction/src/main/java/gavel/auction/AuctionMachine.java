@@ -300,7 +300,15 @@ public final class AuctionMachine implements StateMachine {
     return sale != null && sale.state.hasWakeAt() ? sale.state.getWakeAt() : Long.MAX_VALUE;
   }
 
-  /** Likewise for the sales that have none up to this time. */
+  /** Whether one of the sale's running lots may end after the first time, and by the second. */
+  public boolean hasEndBetween(String saleId, long after, long by) {
+    Sale sale = workingSet.findSale(saleId);
+    boolean found = sale != null && workingSet.clocks.hasEndBetween(sale, after, by);
+    workingSet.trim();
+    return found;
+  }
+
+  /** As {@link #nextDeadline()}, for the sales that have none up to this time. */
   public long nextDeadlineAfter(long time) {
     return timers.nextDeadlineAfter(time);
   }

@@ -270,7 +270,7 @@ final class Commands {
     }
     timers.reindex(sale);
     if (sale.isStriking()) {
-      return Wait.STRIKE;
+      return strikeWait(sale, command, description);
     }
     if (answer instanceof Decided(Result result)
         && !result.hasProgress()
@@ -300,12 +300,18 @@ final class Commands {
         : new Encoded(first);
   }
 
+  private static Wait strikeWait(Sale sale, Command command, Description description) {
+    return description.isDated() && Strikes.concerns(sale, command.getReoffer().getLot())
+        ? Wait.OWN_STRIKE
+        : Wait.STRIKE;
+  }
+
   private @Nullable Wait waitOf(Sale sale, Command command, Description description, long readAt) {
     if (sale.isStriking()) {
       if (description.isStaffs()) {
         Strikes.noteWaiting(workingSet.shard, sale, command);
       }
-      return Wait.STRIKE;
+      return strikeWait(sale, command, description);
     }
     if ((sale.isInstalling() && !description.passImport().test(sale))
         || sale.isBeingEnded()

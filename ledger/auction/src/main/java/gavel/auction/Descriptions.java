@@ -140,6 +140,7 @@ final class Descriptions {
               .run(sales::update);
       case PAUSE ->
           describe(CLERK, Stage.PUBLISHED, Awaits.SALE, Revision.WRITES_SALE)
+              .dated(features().datesStaffCommands())
               .passImport(_ -> features().runsDuringImports())
               .run(sales::pause);
       case RESUME ->
@@ -158,6 +159,7 @@ final class Descriptions {
       case PUT_LOT ->
           describe(ADMIN, Stage.ANY, Awaits.LOTS, Revision.WRITES_LOTS)
               .lot(command.getPutLot().getLot())
+              .dated(features().datesStaffCommands())
               .takesRoom(true)
               .run(catalogue::putLot);
       case PUT_LOTS -> {
@@ -211,24 +213,28 @@ final class Descriptions {
         String lot = command.getWithdraw().getLot();
         yield describe(CLERK, Stage.PUBLISHED, Awaits.LOTS, Revision.WRITES_LOTS)
             .mayClose()
+            .dated(features().datesStaffCommands())
             // A live sale may have to move on to a lot that is not yet in place.
             .passImport(sale -> sale.isTimed() && prepareToCorrect(sale, lot))
             .runOn(workingSet, lot, corrections::withdraw);
       }
       case REOFFER ->
           describe(CLERK, Stage.PUBLISHED, Awaits.GROUPS, Revision.WRITES_LOTS)
+              .dated(features().datesStaffCommands())
               .mayClose()
               .runOn(workingSet, command.getReoffer().getLot(), corrections::reoffer);
       case LOWER_RESERVE -> {
         String lot = command.getLowerReserve().getLot();
         yield describe(CLERK, Stage.ANY, Awaits.LOTS, Revision.WRITES_LOTS)
             .passImport(sale -> prepareToCorrect(sale, lot))
+            .dated(features().datesStaffCommands())
             .runOn(workingSet, lot, corrections::lowerReserve);
       }
       case LOWER_MAXIMUM -> {
         String lot = command.getLowerMaximum().getLot();
         yield describe(CLERK, Stage.ANY, Awaits.LOTS, Revision.WRITES_LOTS)
             .passImport(sale -> prepareToCorrect(sale, lot))
+            .dated(features().datesStaffCommands())
             .runOn(workingSet, lot, corrections::lowerMaximum);
       }
       case ADJUST ->

@@ -25,7 +25,8 @@ final class OpenEnds {
   /**
    * Whether the command must wait until such an end is final or has moved.
    *
-   * @param readAt when a gateway read it, if it bids, or else when the owner first had it
+   * @param readAt when a gateway read it, if it bids or is dated, or else when the owner first had
+   *     it
    */
   boolean holdUp(Sale sale, Command command, Description description, long readAt) {
     Shard shard = workingSet.shard;
@@ -34,15 +35,15 @@ final class OpenEnds {
         || !sale.isTimed()) {
       return false;
     }
-    Predicate<Lot> isEnding = lot -> lot.isEnding(sale, shard);
+    // An end after a dated command cannot become final until that has been answered.
+    long by = description.isDated() ? readAt : Long.MAX_VALUE;
+    Predicate<Lot> isEnding = lot -> lot.isEnding(sale, shard) && lot.state.getEndsAt() <= by;
     return switch (description.awaits()) {
       case NO_END -> false;
       case LOTS -> anyLot(sale, description, isEnding);
       case GROUPS ->
           anyLot(
-              sale,
-              description,
-              isEnding.or(lot -> workingSet.groups.hasOpenEnd(sale, lot, Long.MAX_VALUE)));
+              sale, description, isEnding.or(lot -> workingSet.groups.hasOpenEnd(sale, lot, by)));
       case BIDS ->
           (shard.features().datesClientBids() && !description.isDryRun())
               ? anyMayBeLate(sale, command, readAt)

@@ -18,7 +18,9 @@ enum Check {
   TRUE_TIME,
   /** No lot runs out of time during a long outage. */
   TIME_GIVEN_BACK,
-  /** Promise 7: a bid that a working gateway read in time is not refused as late. */
+  /**
+   * Promise 7: a bid or staff's command that a working gateway read in time is not refused as late.
+   */
   IN_TIME,
   /** Promise 4: one booking for each closed lot, with the amounts of its close. */
   ONE_SETTLEMENT,

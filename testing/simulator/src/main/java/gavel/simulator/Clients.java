@@ -56,7 +56,7 @@ final class Clients {
       Command command, Consumer<Gateway> firstContact, Consumer<Outcome<ByteString>> done) {
     Gateway gateway = world.pick(gateways);
     var send = gateway.refusesBids && command.hasBid() ? turnAway(command) : send(command);
-    if (!command.hasBid()) {
+    if (!command.hasBid() && !isDated(command)) {
       gateway.request(send, done);
       return gateway;
     }
@@ -122,7 +122,7 @@ final class Clients {
     }
   }
 
-  private Command fromStaff(String sale, Command.Builder body) {
+  Command fromStaff(String sale, Command.Builder body) {
     var actor = Messages.STAFF.toBuilder().setReason(body.getActor().getReason());
     return body.setActor(actor).setSale(sale).setKey(newKey()).build();
   }
@@ -156,9 +156,7 @@ final class Clients {
             request,
             outcome -> {
               if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)
-                  && !bytes.equals(Wait.IMPORT.bytes())
-                  && !bytes.equals(AuctionMachine.UNARCHIVED)
-                  && !bytes.equals(AuctionMachine.AWAITING_BOOKS)) {
+                  && isAnswer(bytes)) {
                 done.accept(bytes);
                 unanswered--;
               } else {
@@ -170,6 +168,14 @@ final class Clients {
                     });
               }
             });
+  }
+
+  /** Whether a result is final, and no word to try again. */
+  static boolean isAnswer(ByteString result) {
+    return !result.equals(Wait.IMPORT.bytes())
+        && !result.equals(Wait.OWN_STRIKE.bytes())
+        && !result.equals(AuctionMachine.UNARCHIVED)
+        && !result.equals(AuctionMachine.AWAITING_BOOKS);
   }
 
   /** Sends a Command's bid as a flat record and yields its Result, as a real gateway does. */
@@ -193,10 +199,21 @@ final class Clients {
     };
   }
 
-  private static BiConsumer<Router, Consumer<Outcome<ByteString>>> send(Command command) {
+  /** As a real gateway's routes are. */
+  private static boolean isDated(Command command) {
+    return switch (command.getBodyCase()) {
+      case PAUSE, WITHDRAW, REOFFER, LOWER_RESERVE, LOWER_MAXIMUM, PUT_LOT -> true;
+      default -> false;
+    };
+  }
+
+  static BiConsumer<Router, Consumer<Outcome<ByteString>>> send(Command command) {
     ByteString bytes = command.toByteString();
     if (command.hasBid()) {
       return (router, done) -> bid(router, bytes, done);
+    }
+    if (isDated(command)) {
+      return (router, done) -> router.staffCommand(command.getSale(), "", bytes, done);
     }
     return command.hasPutSale()
         ? (router, done) -> router.create(command.getSale(), Messages.HOUSE, bytes, done)

@@ -37,7 +37,10 @@ final class Evidence {
     long closedAt = Long.MAX_VALUE;
     long firstSeenClosed = Long.MAX_VALUE;
 
-    /** Commands to void it that have not been refused. Only they can close it before its end. */
+    /**
+     * Commands to void or withdraw it that have not been refused. Only they can close it before its
+     * end.
+     */
     int voids;
   }
 
@@ -113,6 +116,7 @@ final class Evidence {
       for (Outage outage : outages) {
         Check.TIME_GIVEN_BACK.require(
             view.getStatus() == LotStatus.VOID
+                || view.getStatus() == LotStatus.WITHDRAWN
                 || view.getEndsAt() <= outage.from()
                 || view.getEndsAt() >= outage.until(),
             () -> view + " ran out during " + outage);
@@ -162,12 +166,16 @@ final class Evidence {
     Refusal refusal = answer.getRefusal();
     if (!refusal.getCode().equals("closed")
         || of(new Lot(refusal.getSale(), refusal.getLot())).voids > 0
-        || readAt + SKEW_MILLIS > refusal.getEndsAt() - PROMISED_MILLIS) {
+        || !isInTime(readAt, refusal.getEndsAt())) {
       return;
     }
     Check.IN_TIME.require(
         cutOff.getAsBoolean(), () -> "a gateway read the bid at " + readAt + ", but " + refusal);
     lostWhileCutOff++;
+  }
+
+  static boolean isInTime(long readAt, long end) {
+    return readAt + SKEW_MILLIS <= end - PROMISED_MILLIS;
   }
 
   /** How many bids were lost to the open bug that {@link CutOffs} excuses. */
@@ -215,10 +223,12 @@ final class Evidence {
   }
 
   private static void requireOrder(LotView older, LotView newer) {
-    // A new epoch lifts every version, and a passed or cancelled lot may gain a re-offer.
+    // A new epoch lifts every version, and a passed, withdrawn or cancelled lot may gain a
+    // re-offer.
     long lift = Epoch.start(Epoch.of(newer.getVersion()) - Epoch.of(older.getVersion()));
     var allowed = older.toBuilder().setVersion(older.getVersion() + lift);
-    if ((older.getStatus() == LotStatus.PASSED || older.getStatus() == LotStatus.SOLD)
+    if (Messages.isClosed(older.getStatus())
+        && older.getStatus() != LotStatus.VOID
         && !older.getBidsCarried()
         && newer.getBidsCarried()) {
       allowed.setReofferedAs(older.getLot() + "-R").setBidsCarried(true);

@@ -15,8 +15,8 @@ final class Simulation {
   private static final long CURRENT_MILLIS = 5000;
 
   /**
-   * From this seed on, staff also correct {@link Slips}. A void hides a lot's end from the checks.
-   * Some lots are also priced by the piece, or linked.
+   * From this seed on, staff also correct {@link Slips} and make {@link LastCalls}. A void hides a
+   * lot's end from the checks. Some lots are also priced by the piece, or linked.
    */
   static final long FIRST_SEED_WITH_SLIPS = 1_000_000_000;
 
@@ -51,6 +51,7 @@ final class Simulation {
   private final Restrictions restrictions;
   private final Faults faults;
   private final Slips slips;
+  private final LastCalls lastCalls;
   private final SaleLives saleLives;
   private final Commissions commissions;
   private final House house;
@@ -70,6 +71,7 @@ final class Simulation {
     bidders = new Bidders(world, clients, evidence, !scenario.oneBadMachine());
     restrictions = new Restrictions(world, clients);
     slips = new Slips(world, clients, evidence, staff);
+    lastCalls = new LastCalls(world, clients, evidence, staff, slips);
     saleLives = new SaleLives(world, clients, evidence, staff);
     commissions = new Commissions(world, clients, evidence, staff);
     afterSales = new AfterSales(world, clients, evidence, staff);
@@ -142,6 +144,7 @@ final class Simulation {
     duringStorm(scenario.faultGapMillis(), faults::injectOne);
     if (slipping) {
       duringStorm(SLIP_GAP_MILLIS, slips::correctOne);
+      duringStorm(SLIP_GAP_MILLIS, () -> lastCalls.planOne(() -> storming));
       saleLives.draftOne();
       duringStorm(SLIP_GAP_MILLIS, commissions::enterSome);
       duringStorm(SLIP_GAP_MILLIS, new WatchLists(world, clients, staff)::changeOne);
@@ -229,7 +232,7 @@ final class Simulation {
     house.end();
     await(house::isIdle, () -> "a change to the house did not reach every sale");
     await(
-        () -> !staff.isBusy() && !saleLives.isBusy() && clients.isIdle(),
+        () -> !staff.isBusy() && !saleLives.isBusy() && !lastCalls.isBusy() && clients.isIdle(),
         () -> "staff could not finish");
     bidders.repeatAll();
     await(

@@ -6,6 +6,7 @@ import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.LowerMaximum;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Rostrum;
 import java.util.HashMap;
 import java.util.List;
@@ -70,14 +71,19 @@ final class Slips {
         answer -> {
           if (answer.hasRefusal()) {
             evidence.countVoids(lot, -1);
-            return;
+          } else {
+            reoffered(lot, reoffer.build(), answer);
           }
-          LotView view = answer.getLot().getView();
-          Lot next = new Lot(lot.sale(), view.getLot());
-          made.put(next, reoffer.build());
-          evidence.shown(view);
-          staff.adopt(next, live);
         });
+  }
+
+  /** Takes on the lot that a re-offer with its bids has made. */
+  void reoffered(Lot lot, Reoffer reoffer, Result answer) {
+    LotView view = answer.getLot().getView();
+    Lot next = new Lot(lot.sale(), view.getLot());
+    made.put(next, reoffer);
+    evidence.shown(view);
+    staff.adopt(next, view.getEndsAt() == 0);
   }
 
   /** Each bid must be on the new lot once and in its place, either accepted or dropped. */

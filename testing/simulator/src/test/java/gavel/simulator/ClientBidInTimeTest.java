@@ -93,17 +93,6 @@ class ClientBidInTimeTest extends ClosingLot {
     assertThat(answers).startsWith(Wait.IMPORT.bytes());
   }
 
-  private void sendInTurn(List<ByteString> steps) {
-    if (!steps.isEmpty()) {
-      cluster
-          .gateways
-          .getFirst()
-          .<ByteString>request(
-              (router, done) -> router.command(LOT.sale(), steps.getFirst(), done),
-              _ -> sendInTurn(steps.subList(1, steps.size())));
-    }
-  }
-
   private void sendUntilJudged(ByteString file, List<ByteString> answers) {
     cluster
         .gateways

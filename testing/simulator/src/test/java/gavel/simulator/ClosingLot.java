@@ -145,6 +145,17 @@ abstract class ClosingLot {
             });
   }
 
+  void sendInTurn(List<ByteString> steps) {
+    if (!steps.isEmpty()) {
+      cluster
+          .gateways
+          .getFirst()
+          .<ByteString>request(
+              (router, done) -> router.command(LOT.sale(), steps.getFirst(), done),
+              _ -> sendInTurn(steps.subList(1, steps.size())));
+    }
+  }
+
   /**
    * Links a lane to the owner that says, for each heartbeat, whatever it is told to. For a minute
    * after it first loses a lease it has no clients, and so no bids to report.

@@ -367,8 +367,12 @@ class FinalEndTest extends ClosingLot {
   @Test
   @Tag("known-limit")
   void aGatewayThatWakesAndIsSlowToLinkIsKnownToLoseItsBidders() {
+    // Saving the lot there would count as a use of the sale.
+    Gateway unused = cluster.gateways.removeLast();
     open(0);
-    SimProcess stalled = cluster.gateways.get(1).process;
+    cluster.gateways.add(unused);
+    unused.watch(LOT);
+    SimProcess stalled = unused.process;
     at(-6000, stalled::pause);
     at(-300, stalled::resume);
     cut(cluster.gateways.subList(1, 2), List.of(owner().name), -400, 100);

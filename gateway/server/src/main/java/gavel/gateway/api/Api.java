@@ -88,14 +88,16 @@ public final class Api implements AutoCloseable {
 
   /** Whether a request is for a page or one of its files. */
   public static boolean isForAPage(HttpRequest head) {
-    return head.method().equals(HttpMethod.GET) && isRouted(head, path -> !path.startsWith("/v1/"));
+    return head.method().equals(HttpMethod.GET)
+        && isRouted(head, route -> !route.path().startsWith("/v1/"));
   }
 
-  static boolean isBidOrFile(HttpRequest head) {
-    return isBid(head) || isRouted(head, "/bids/import");
+  /** Whether it is a bid, a file of them, or staff's command that counts from when it is read. */
+  static boolean isDated(HttpRequest head) {
+    return isBid(head) || isRouted(head, "/bids/import") || isRouted(head, Route::isDated);
   }
 
-  /** For a request that {@link #isBidOrFile}, before its token is checked. */
+  /** For a request that {@link #isDated}, before its token is checked. */
   static String saleOfBid(HttpRequest head) {
     Target target = Target.parse(head.uri());
     return target.segments().get(Routes.find(head.method(), target).segments().indexOf("{sale}"));
@@ -106,12 +108,12 @@ public final class Api implements AutoCloseable {
   }
 
   private static boolean isRouted(HttpRequest head, String pathEnd) {
-    return isRouted(head, path -> path.endsWith(pathEnd));
+    return isRouted(head, route -> route.path().endsWith(pathEnd));
   }
 
-  private static boolean isRouted(HttpRequest head, Predicate<String> toPath) {
+  private static boolean isRouted(HttpRequest head, Predicate<Route> to) {
     try {
-      return toPath.test(Routes.find(head.method(), Target.parse(head.uri())).path());
+      return to.test(Routes.find(head.method(), Target.parse(head.uri())));
     } catch (Problem _) {
       return false;
     }
@@ -166,7 +168,7 @@ public final class Api implements AutoCloseable {
           throw Problem.tooLarge("the body is over this request's " + most + " bytes");
         }
         // Such a file waits for the clock once it has been read, and until then counts as public.
-        if (!tokens.isClockInDoubt() || !isBidOrFile(head)) {
+        if (!tokens.isClockInDoubt() || !isDated(head)) {
           var _ = new Request(head, new byte[0], tokens);
         }
       }
@@ -212,14 +214,14 @@ public final class Api implements AutoCloseable {
     }
 
     /**
-     * Protects a request that must wait its turn on a connection, if it is a bid or a file of them,
-     * and a clerk sent one of these.
+     * Protects a request that must wait its turn on a connection, if it {@link Api#isDated} and a
+     * clerk sent one of these.
      *
      * @param writes the request itself, and the writes that it waits for
      */
     public Intake.@Nullable Hold holdIfBid(HttpRequest head, Collection<HttpRequest> writes) {
       try {
-        return isBidOrFile(head)
+        return isDated(head)
             ? StaffHold.behind(this, saleOfBid(head), () -> clerkOf(head, writes))
             : null;
       } catch (Problem _) {
@@ -230,7 +232,7 @@ public final class Api implements AutoCloseable {
     /** Call on telling a request whose token has not been found good to try again. */
     public void turnedAwayUnchecked(HttpRequest head) {
       String token = Tokens.bearer(head.headers().get(HttpHeaderNames.AUTHORIZATION));
-      if (token != null && isBidOrFile(head)) {
+      if (token != null && isDated(head)) {
         keyWait.turnedAway(saleOfBid(head), token);
       }
     }

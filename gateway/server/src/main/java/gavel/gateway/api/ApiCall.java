@@ -27,6 +27,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -57,8 +58,8 @@ final class ApiCall {
   private long gathered;
   private Runnable endTurn = () -> {};
 
-  /** Keeps closes waiting for a file of bids, until that is routed or refused. */
-  private Intake.@Nullable Hold bidFile;
+  /** Keeps closes waiting for a file of bids or a dated command, until it is routed or refused. */
+  private Intake.@Nullable Hold hold;
 
   /** The time from which its deadline is counted, on the loop's clock. */
   private long cameAt;
@@ -96,7 +97,7 @@ final class ApiCall {
         request.route().handler().accept(new ApiCall(lane, request, told));
       }
     } catch (Problem problem) {
-      if (sender != null && KeyWait.helps(problem) && Api.isBidOrFile(http)) {
+      if (sender != null && KeyWait.helps(problem) && Api.isDated(http)) {
         int bytes = HttpHeads.heapBytes(http.uri(), http.headers()) + body.length;
         Runnable verify = () -> new Request(http, body, lane.tokens());
         Runnable place = () -> start(lane, http, body, client, null);
@@ -138,6 +139,7 @@ final class ApiCall {
 
   private static void saveInTurn(Api.Lane lane, Request request, Client client) {
     var call = new ApiCall(lane, request, client);
+    call.holdClosesIfDated();
     lane.saveTurns()
         .take(
             lane.loop(),
@@ -155,7 +157,7 @@ final class ApiCall {
     var call =
         new ApiCall(lane, request, new Client(client.awaited(), leave.andThen(client.reply())));
     if (ClientBidRoutes.placesFile(request)) {
-      call.bidFile = StaffHold.begin(lane, request.sale(), request.caller());
+      call.hold = StaffHold.begin(lane, request.sale(), request.caller());
     }
     Runnable handle =
         () -> {
@@ -168,11 +170,18 @@ final class ApiCall {
     }
   }
 
+  /** Call before the request first waits in this gateway. */
+  private void holdClosesIfDated() {
+    if (hold == null && request.route().isDated()) {
+      hold = StaffHold.begin(lane, request.sale(), request.caller());
+    }
+  }
+
   private void releaseCloses(boolean turnedAway) {
-    if (bidFile != null && turnedAway) {
-      bidFile.turnAway();
-    } else if (bidFile != null) {
-      bidFile.release();
+    if (hold != null && turnedAway) {
+      hold.turnAway();
+    } else if (hold != null) {
+      hold.release();
     }
   }
 
@@ -234,7 +243,27 @@ final class ApiCall {
 
   /** Commits a command, and replies with its refusal or else with what {@code render} makes. */
   void command(Command command, Function<Result, FullHttpResponse> render) {
-    commit(command.toByteString(), rendering(render));
+    ByteString bytes = command.toByteString();
+    if (!request.route().isDated()) {
+      commit(bytes, rendering(render));
+    } else if (hold == null) {
+      commitDated(bytes, rendering(render));
+    } else {
+      hold.resume(() -> commitDated(bytes, rendering(render)));
+    }
+  }
+
+  private void commitDated(ByteString command, Consumer<Outcome<ByteString>> next) {
+    outlast(
+        (router, done) -> router.staffCommand(request.sale(), request.callerName(), command, done),
+        next);
+  }
+
+  /** Makes a call to the ledger, and repeats it for as long as the sale is busy. */
+  private void outlast(
+      BiConsumer<Router, Consumer<Outcome<ByteString>>> call, Consumer<Outcome<ByteString>> next) {
+    ImportWait.outlast(
+        lane.loop(), done -> route(router -> call.accept(router, done)), this::renewDeadline, next);
   }
 
   /** Places a bid, if its bidder is within their rate, and replies with its answer. */
@@ -255,20 +284,17 @@ final class ApiCall {
 
   /** As {@link #send}, for a file of clients' bids. */
   void sendBidFile(ByteString command, Consumer<Outcome<ByteString>> next) {
-    if (bidFile == null) {
+    if (hold == null) {
       send(command, next);
     } else {
       renewDeadline();
-      bidFile.resume(() -> commitBid(command, next));
+      hold.resume(() -> commitBid(command, next));
     }
   }
 
   private void commitBid(ByteString command, Consumer<Outcome<ByteString>> next) {
-    ImportWait.outlast(
-        lane.loop(),
-        done -> route(router -> router.bid(request.sale(), request.callerName(), command, done)),
-        this::renewDeadline,
-        next);
+    outlast(
+        (router, done) -> router.bid(request.sale(), request.callerName(), command, done), next);
   }
 
   /** As {@link #command}, for one that may be the sale's first. */
@@ -287,10 +313,8 @@ final class ApiCall {
 
   private void placeAndSend(Command command, Function<Result, FullHttpResponse> render) {
     String house = command.getActor().getHouse();
-    ImportWait.outlast(
-        lane.loop(),
-        done -> route(router -> router.create(request.sale(), house, command.toByteString(), done)),
-        this::renewDeadline,
+    outlast(
+        (router, done) -> router.create(request.sale(), house, command.toByteString(), done),
         then(
             bytes -> {
               Result result = Bids.result(bytes);
@@ -316,21 +340,14 @@ final class ApiCall {
   }
 
   private void commit(ByteString command, Consumer<Outcome<ByteString>> next) {
-    ImportWait.outlast(
-        lane.loop(),
-        done ->
-            route(router -> router.command(request.sale(), request.callerName(), command, done)),
-        this::renewDeadline,
+    outlast(
+        (router, done) -> router.command(request.sale(), request.callerName(), command, done),
         next);
   }
 
   /** Asks a query, and leaves its outcome to the caller. */
   void fetch(Query query, Consumer<Outcome<ByteString>> next) {
-    ImportWait.outlast(
-        lane.loop(),
-        done -> route(router -> router.query(query.getSale(), query.toByteString(), done)),
-        this::renewDeadline,
-        next);
+    outlast((router, done) -> router.query(query.getSale(), query.toByteString(), done), next);
   }
 
   // Never on a worker: a full queue would say "not recorded" of a command that was.
@@ -369,6 +386,7 @@ final class ApiCall {
    * ends to keep open for it. Use only the terms and the revision.
    */
   void withTerms(Consumer<SaleView> next) {
+    holdClosesIfDated();
     SaleClaim.peek(this, next, () -> withSale(next));
   }
 

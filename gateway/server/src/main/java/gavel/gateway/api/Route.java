@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param segments the path's; one in braces matches any id
  * @param role the least that the caller needs, or null if anyone may ask
+ * @param isDated whether it is staff's command that counts from when it is read, as a bid does
  * @param query the query parameters that it takes; any other is refused
  */
 record Route(
@@ -20,17 +21,18 @@ record Route(
     @Nullable Role role,
     Consumer<ApiCall> handler,
     List<String> query,
-    int maxBody) {
+    int maxBody,
+    boolean isDated) {
   static final int SMALL_BODY = 256 << 10;
   static final int LARGE_BODY = 32 << 20;
 
   static Route of(HttpMethod method, String path, @Nullable Role role, Consumer<ApiCall> handler) {
-    return new Route(method, Target.split(path), role, handler, List.of(), SMALL_BODY);
+    return new Route(method, Target.split(path), role, handler, List.of(), SMALL_BODY, false);
   }
 
   Route withQuery(String... names) {
     List<String> all = Stream.concat(query.stream(), Stream.of(names)).toList();
-    return new Route(method, segments, role, handler, all, maxBody);
+    return new Route(method, segments, role, handler, all, maxBody, isDated);
   }
 
   /** For a write that may name the revision of the sale that its sender saw. */
@@ -44,7 +46,11 @@ record Route(
   }
 
   Route withLargeBody() {
-    return new Route(method, segments, role, handler, query, LARGE_BODY);
+    return new Route(method, segments, role, handler, query, LARGE_BODY, isDated);
+  }
+
+  Route dated() {
+    return new Route(method, segments, role, handler, query, maxBody, true);
   }
 
   String path() {

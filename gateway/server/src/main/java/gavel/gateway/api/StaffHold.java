@@ -9,8 +9,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Protects a bid that waits in a gateway for as long as some work of a clerk's takes. The sale's
- * own clerks could pause it, so their work may keep it open. Another house's holds nothing.
+ * Protects a bid, or staff's dated command, that waits in a gateway for as long as some work of a
+ * clerk's takes. The sale's own clerks could pause it, so their work may keep it open. Another
+ * house's holds nothing.
  */
 final class StaffHold {
   private static final long RETRY_NANOS = 250_000_000;

@@ -21,12 +21,28 @@ class BehindAStrikeApiTest extends ApiFixture {
       bid("b" + n, "k", "{'amount':" + (100 + n) + ",'kind':'exact'}").is(201);
     }
     ledger.stalled = true;
-    reachedTheOwner(post(LOT + "/reoffer", admin, "{'carry_bids':true}"));
+    reachedTheOwner(strike());
   }
 
   /** This ledger passes on the result for which a real owner would keep the command. */
   private static void reachedTheOwner(Reply reply) {
     reply.refuses(503, "outcome_unknown", "bids are being carried over");
+  }
+
+  @Test
+  void theStrikeItselfIsRepeatedUntilItIsDone() {
+    ledger.schedule(5_000_000_000L, () -> ledger.stalled = false);
+    strike().is(200, "lot=1-R");
+  }
+
+  @Test
+  void andAFailureMeanwhileLeavesItInDoubt() {
+    ledger.schedule(1_000_000_000L, () -> ledger.isRefusing = true);
+    strike().is(503, "code=outcome_unknown");
+  }
+
+  private Reply strike() {
+    return send("POST", LOT + "/reoffer", admin, "{\"carry_bids\":true}", "Idempotency-Key", "k");
   }
 
   @Test

@@ -61,6 +61,9 @@ final class InMemoryLedger implements Loop, Network {
   /** How long each answer takes. */
   long delayMillis;
 
+  /** Whether it turns every request away as overloaded. */
+  boolean isRefusing;
+
   /** Whether it has vanished. */
   boolean gone;
 
@@ -80,6 +83,11 @@ final class InMemoryLedger implements Loop, Network {
   boolean archiveIsDown;
 
   boolean wantsWatermarks;
+
+  /** What its heartbeats state. It takes no flat bids, so set this only after the last bid. */
+  int format;
+
+  Request lastCommand = Request.getDefaultInstance();
 
   /** The last that a lane sent. */
   Watermark watermark = Watermark.getDefaultInstance();
@@ -203,7 +211,8 @@ final class InMemoryLedger implements Loop, Network {
               Reply.newBuilder()
                   .setId(message.getRequest().getId())
                   .setFencingToken(1)
-                  .setResult(result(message.getRequest())));
+                  .setStatus(isRefusing ? Reply.Status.OVERLOADED : Reply.Status.OK)
+                  .setResult(isRefusing ? ByteString.EMPTY : result(message.getRequest())));
       case CONTROL ->
           answer.setControl(isOld ? refusal(message.getControl()) : control(message.getControl()));
       default -> answer;
@@ -228,6 +237,7 @@ final class InMemoryLedger implements Loop, Network {
   private ByteString result(Request request) {
     return switch (request.getBodyCase()) {
       case COMMAND -> {
+        lastCommand = request;
         ByteString result =
             machine.apply(1, wallMillis(), List.of(request.getCommand())).getFirst();
         afterCommand.run();
@@ -347,6 +357,7 @@ final class InMemoryLedger implements Loop, Network {
           GatewayHeartbeat.Owned.newBuilder()
               .setShard(1)
               .setFencingToken(1)
+              .setFormat(format)
               .setTime(wallMillis())
               .addReplicas(NODE);
       var beat =

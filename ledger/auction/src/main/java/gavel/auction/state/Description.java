@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param role who may send it
  * @param lots those that it names, as it spells them
  * @param isDryRun whether it saves nothing, so that its key is neither looked up nor kept
+ * @param isDated whether it is staff's command that counts from when a gateway read it
  * @param mayClose whether it may close or adjust its lot, which a recovery may overrule
  * @param takesRoom whether it stores what no running sale needs, so that a full house is refused
  * @param sharesBidKeys whether it is refused under a key that its sender has used for a bid
@@ -30,6 +31,7 @@ public record Description(
     Revision revision,
     List<String> lots,
     boolean isDryRun,
+    boolean isDated,
     boolean mayClose,
     boolean takesRoom,
     boolean sharesBidKeys,
@@ -70,7 +72,10 @@ public record Description(
 
   /** Carries out a command that has passed the shared steps. */
   public interface Rule {
-    /** The time is when a gateway read it, if it bids, or else when the owner first had it. */
+    /**
+     * The time is when a gateway read it, if it bids or is dated, or else when the owner first had
+     * it.
+     */
     Answer apply(Sale sale, Command command, long readAt);
   }
 
@@ -91,6 +96,7 @@ public record Description(
     private final Revision revision;
     private List<String> lots = List.of();
     private boolean dryRun;
+    private boolean dated;
     private boolean mayClose;
     private boolean takesRoom;
     private boolean sharesBidKeys;
@@ -116,6 +122,11 @@ public record Description(
 
     public Builder dryRun(boolean dryRun) {
       this.dryRun = dryRun;
+      return this;
+    }
+
+    public Builder dated(boolean dated) {
+      this.dated = dated;
       return this;
     }
 
@@ -171,6 +182,7 @@ public record Description(
           revision,
           lots,
           dryRun,
+          dated,
           mayClose,
           takesRoom,
           sharesBidKeys,

@@ -13,6 +13,14 @@ public enum Wait implements Answer, Results.Deferral {
   STRIKE(
       Code.OUTCOME_UNKNOWN.result("a lot's bids are being carried over; retry with the same key")),
 
+  /**
+   * The command's own strike has begun. Its gateway repeats it, since closes would wait for the
+   * whole strike if the owner kept it.
+   */
+  OWN_STRIKE(
+      Code.OUTCOME_UNKNOWN.result(
+          "the lot's bids are being carried over; retry with the same key")),
+
   /** The sale is busy with an import or its end. The gateway repeats the command, or the query. */
   IMPORT(Code.IMPORTING.result("the sale is busy with an import; try again shortly")),
 

@@ -198,6 +198,19 @@ class DelayedBidsTest {
   }
 
   @Test
+  void aCommandThatWasReadInTimeWaitsForItsOwnEndOnlyBeforeFormat6() {
+    var lower = LowerReserve.newBuilder().setLot("1");
+    ByteString command = room.staff().setLowerReserve(lower).build().toByteString();
+    accepted(parse(apply(END + 100, HEARD, command, END - 1)));
+
+    room = Saleroom.inFormat(5);
+    room.open(terms(), lot("1"));
+    room.tickUntil(END - 500);
+    command = room.staff().setLowerReserve(lower).build().toByteString();
+    assertThat(apply(END + 100, HEARD, command, END - 1)).isEqualTo(Wait.OPEN_END.bytes());
+  }
+
+  @Test
   void aPauseThatCameAfterAnEndWaitsUntilThatIsFinal() {
     ByteString pause = room.staff().setPause(Pause.getDefaultInstance()).build().toByteString();
     assertThat(apply(END + 100, HEARD, pause, END + 100)).isEqualTo(Wait.OPEN_END.bytes());

@@ -83,7 +83,7 @@ class LongStrikeTest {
     List<LotView> before = List.of(room.view("1"), room.view(""));
     Command.Builder strike = strike(2, BIDS + 1);
     int entries = 0;
-    while (room.send(strike).toByteString().equals(Wait.STRIKE.bytes())) {
+    while (room.send(strike).toByteString().equals(Wait.OWN_STRIKE.bytes())) {
       assertThat(List.of(room.view("1"), room.view(""))).isEqualTo(before);
       assertThat(room.machine.view(Saleroom.SALE, "1-R")).isNull();
       room.entry(OwnerCommands.closeDue(200));
@@ -388,13 +388,13 @@ class LongStrikeTest {
     assertThat(code(room.send(steps.getLast()))).isEqualTo("lot_conflict");
   }
 
-  /** An open bug: the save came in time, so the bid should wait for it. */
+  /** A list is not dated, so no watermark keeps the end open for it. */
   @ParameterizedTest
   @Tag("known-limit")
   @ValueSource(booleans = {false, true})
-  void aLateBidThatIsRefusedJustAfterAStrikeStillDefeatsASaveThatWaited(boolean byAClerk) {
+  void aLateBidThatIsRefusedJustAfterAStrikeStillDefeatsAListThatWaited(boolean byAClerk) {
     long end = strikeAtAnothersEnd();
-    var later = room.staff().setPutLot(lot("2").setEndsAt(end + Saleroom.MINUTE));
+    var later = room.staff().setPutLots(Saleroom.list(lot("2").setEndsAt(end + Saleroom.MINUTE)));
     room.send(later);
     room.tickUntil(end + 1);
     finishStrike();

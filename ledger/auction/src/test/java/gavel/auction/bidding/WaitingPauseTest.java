@@ -16,7 +16,6 @@ import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.SaleTerms;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -84,19 +83,5 @@ class WaitingPauseTest {
     finishStrike();
     accepted(room.sendReadAt(end - 200, pause));
     resumesWithItsSpacing();
-  }
-
-  /** An open bug: lot 3 should stay open. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @Tag("known-limit")
-  void aNewOwnerStillForgetsWhenAPauseCame(boolean planned) {
-    pauseBehindAStrike();
-    room.tickUntil(end + 150);
-    room.entry(OwnerCommands.takeOver(planned));
-    finishStrike();
-    accepted(room.send(pause));
-    room.closeDue();
-    assertThat(room.view("3").getStatus()).isEqualTo(LotStatus.PASSED);
   }
 }

@@ -3,6 +3,7 @@ package gavel.ledger.closing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.auction.state.Description;
 import gavel.auction.state.SaleTimes;
 import gavel.auction.state.Wait;
 import gavel.ledger.clocks.ShardClock;
@@ -11,7 +12,6 @@ import gavel.ledger.proposing.CommandQueue;
 import gavel.ledger.proposing.Completion;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
-import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.bids.FlatBid;
@@ -86,6 +86,7 @@ public final class Undecided {
     switch (why) {
       case OPEN_END -> addAtOpenEnd(command);
       case STRIKE -> addBehindStrike(command);
+      case OWN_STRIKE -> command.answer().give(Status.OK, why.bytes());
       case IMPORT -> sendBack(command, why, Deadlines.GAP / 2);
       case FULL_ENTRY -> sendBack(command, why, Deadlines.GAP);
     }
@@ -130,8 +131,8 @@ public final class Undecided {
   }
 
   /**
-   * Keeps a lot open for the retry of a clerk's bid, or a file of them, that was not judged. Its
-   * gateway soon repeats one that waits for an import, and a client takes longer.
+   * Keeps a lot open for the retry of a clerk's bid, a file of them or a dated command that was not
+   * judged. Its gateway soon repeats one that waits for an import, and a client takes longer.
    */
   private void sendBack(CommandQueue.Waiting waiting, Wait why, long retryMillis) {
     if (!waiting.sender().barred()
@@ -259,26 +260,27 @@ public final class Undecided {
     return endsBetween(waiting, time, Long.MAX_VALUE);
   }
 
-  /** Whether it bids on a lot that may end between these dates on the loop's clock. */
+  /** Whether it races an end that may come between these dates on the loop's clock. */
   private boolean endsBetween(CommandQueue.Waiting waiting, long after, long before) {
     Command command = commandOf(waiting);
+    Description description = auction.describe(command);
     long offset = clock.now() - loop.millis();
-    long earliest = after - clock.lateness(after);
-    return lotsBidOn(command)
-        .mapToLong(lot -> endOf(command.getSale(), lot) - offset)
-        .anyMatch(end -> end > earliest && end < before);
+    long from = after - clock.lateness(after) + offset;
+    long until = before == Long.MAX_VALUE ? before : before + offset;
+    if (description.isDated() && description.awaits() == Description.Awaits.SALE) {
+      return auction.hasEndBetween(command.getSale(), from, until - 1);
+    }
+    return lotsRaced(command, description)
+        .mapToLong(lot -> endOf(command.getSale(), lot))
+        .anyMatch(end -> end > from && end < until);
   }
 
-  private static Stream<String> lotsBidOn(Command command) {
-    return switch (command.getBodyCase()) {
-      case BID -> Stream.of(command.getBid().getLot());
-      case CLIENT_BID -> Stream.of(command.getClientBid().getLot());
-      case CLIENT_BIDS ->
-          command.getClientBids().getDryRun()
-              ? Stream.empty()
-              : command.getClientBids().getBidsList().stream().map(ClientBid::getLot).distinct();
-      default -> Stream.empty();
-    };
+  private static Stream<String> lotsRaced(Command command, Description description) {
+    if (command.hasBid()) {
+      return Stream.of(command.getBid().getLot());
+    }
+    boolean bids = description.awaits() == Description.Awaits.BIDS && !description.isDryRun();
+    return bids || description.isDated() ? description.lots().stream().distinct() : Stream.empty();
   }
 
   /** It is 0 for a lot that is missing or not timed. */

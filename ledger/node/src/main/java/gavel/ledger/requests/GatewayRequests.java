@@ -23,6 +23,7 @@ import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.ports.StateMachine;
 import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
@@ -131,7 +132,7 @@ public final class GatewayRequests {
             : owner.archivedAnswers().of(command, Deadlines.queueing(timeout), reply);
     boolean isLong = QueueRoom.isBulk(command);
     var submitter = new Submitter(gateway, owner, isLong ? null : accountOf(gateway, owner));
-    if (!isLong || request.hasReadAt()) {
+    if (!isLong || (request.hasReadAt() && isFileOfBids(command))) {
       submitter.submit(command, BidDate.of(request), timeout, answer);
       return;
     }
@@ -152,6 +153,14 @@ public final class GatewayRequests {
           }
         },
         () -> answer.fail(Status.OVERLOADED));
+  }
+
+  private static boolean isFileOfBids(ByteString command) {
+    try {
+      return Command.parseFrom(command).hasClientBids();
+    } catch (InvalidProtocolBufferException _) {
+      return false;
+    }
   }
 
   private int submitBids(Publisher.Gateway gateway, AuctionOwner owner, Request request) {
