@@ -96,7 +96,7 @@ class ArchiveIT {
             "l",
             "--data",
             temp.resolve("rival"))
-        .failedWithOneLine("still works with this archive");
+        .failedWithOneLine("still runs with this archive");
     Run.discardCluster(dir);
     gavel("restore", "--archive", archive, "--dir", dir).failedWithOneLine("holds data");
     for (ClusterFile.Node node : folder.read().nodes(ClusterFile.Role.LEDGER)) {

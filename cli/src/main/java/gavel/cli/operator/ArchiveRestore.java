@@ -203,6 +203,15 @@ final class ArchiveRestore {
 
   private void requireSilent(String cluster, Holdings holdings)
       throws IOException, InterruptedException {
+    // Nodes that are out of reach, or have another secret, can answer only through the store.
+    String call = lineage.call(cluster, new SecureRandom());
+    Thread.sleep(2 * Deadlines.ARCHIVE_WAIT);
+    if (lineage.isAnswered(cluster, call)) {
+      throw new CommandFailure(
+          "cluster %s still runs with this archive, and a restore would shut it out for good; stop its nodes, or to rehearse, use a copy of the archive"
+              .formatted(cluster));
+    }
+    // Those that have lost the store answer only on their addresses.
     List<String> addresses =
         holdings.facts().stream()
             .filter(Fact::hasNode)
@@ -221,14 +230,6 @@ final class ArchiveRestore {
                     + " nodes, or to rehearse, use --check")
                 .formatted(cluster, String.join(", ", running)));
       }
-    }
-    // Nodes that are out of reach, or have another secret, can answer only through the store.
-    String call = lineage.call(cluster, new SecureRandom());
-    Thread.sleep(2 * Deadlines.ARCHIVE_WAIT);
-    if (lineage.isAnswered(cluster, call)) {
-      throw new CommandFailure(
-          "cluster %s still works with this archive, and a restore would shut it out for good; stop its nodes, or to rehearse, use a copy of the archive"
-              .formatted(cluster));
     }
   }
 
