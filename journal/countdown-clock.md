@@ -24,6 +24,8 @@ A link that was once quick keeps its tight bounds, so a later delay puts the clo
 | Before | 2 | 4 | 2 |
 | Now | 0 | 0 | 8 |
 
+On real processes, the test that found it then gave clocks 1 ms behind at both gateways, and all three bids counted. That was one run.
+
 ## What the first version missed
 
 - **A new link has no upper bound** until a watermark has been echoed, and echoes went with the next heartbeat. A guest's first watcher could have its state and its pong sooner, and keep that time for a minute.
