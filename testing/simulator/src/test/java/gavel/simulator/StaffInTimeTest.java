@@ -136,7 +136,9 @@ class StaffInTimeTest extends ClosingLot {
     at(-300, () -> gateway.process.kill(true));
 
     world.run(end + 15_000 - world.time());
-    assertThat(evidence.newestView(LOT).getStatus()).isEqualTo(LotStatus.WITHDRAWN);
+    assertThat(evidence.newestView(LOT))
+        .extracting(LotView::getStatus)
+        .isEqualTo(LotStatus.WITHDRAWN);
   }
 
   private void cause(Fault fault) {
