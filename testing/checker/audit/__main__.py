@@ -113,7 +113,7 @@ def main() -> int:
     options = Options(
         gateways=given.gateways.split(","),
         accounts=given.accounts,
-        token=given.token_file.read_text().strip(),
+        token_file=given.token_file,
         out=given.out,
         seconds=given.seconds,
         patience=given.patience,

@@ -42,10 +42,7 @@ class Bidders:
         urls = plan.options.gateways
         self._http = [Http(url) for url in urls]
         self._streams = {
-            name: [
-                Stream(self._view, [url], name, plan.tokens[name], watches=name == self._names[0])
-                for url in urls
-            ]
+            name: [Stream(self._view, [url], name, watches=name == self._names[0]) for url in urls]
             for name in self._names
         }
         self._in_flight: set[asyncio.Task[None]] = set()
@@ -165,6 +162,7 @@ class Bidders:
         body: Json = {"amount": bid.amount, "kind": bid.kind} | (
             {"abandon": True} if abandon else {}
         )
+        token = await self._plan.token(bid.bidder)
         sent, written, pong = self._now(), None, None
 
         def on_written() -> None:
@@ -180,7 +178,7 @@ class Bidders:
             message = {"sale": bid.sale, "lot": bid.lot, "key": bid.key, **body}
             status, text, done = await stream.bid(message, on_written, on_pong)
         else:
-            path, token = f"/v1/sales/{bid.sale}/lots/{bid.lot}/bids", self._plan.tokens[bid.bidder]
+            path = f"/v1/sales/{bid.sale}/lots/{bid.lot}/bids"
             http = self._http[gateway]
             status, text = await http.call("POST", path, token, body, bid.key, on_written)
             via, done = "", self._now()

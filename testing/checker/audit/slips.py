@@ -90,14 +90,14 @@ class _Clerk:
 
     async def send(self, lot: str, route: str, body: Json, bidder: str = "") -> Json:
         options, path = self.plan.options, f"{self.sale}/lots/{lot}"
-        token = self.plan.tokens[bidder] if bidder else options.token
+        token = await self.plan.token(bidder) if bidder else options.token
         answers = await self.twice("POST", f"{path}/{route}", token, body)
         moved = "-R" if route == "reoffer" and answers[0][0] == 200 else ""
         after = await self.staff.call("GET", f"{path}{moved}/entry")
         return {"route": route, "body": body, "bidder": bidder, "answers": answers, "after": after}
 
     async def watch(self, state: Json) -> None:
-        method, token = self.chance.choice(["PUT", "DELETE"]), self.plan.tokens["b0"]
+        method, token = self.chance.choice(["PUT", "DELETE"]), await self.plan.token("b0")
         if self.watches and len(self.watches[-1]["after"]) == MOST_WATCHED:
             method = "DELETE"
         path = f"{self.sale}/my/watchlist/{state['lot']}"

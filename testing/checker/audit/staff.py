@@ -46,7 +46,7 @@ COMMON_TERMS: Json = {
 class Options:
     gateways: list[str]
     accounts: str
-    token: str
+    token_file: Path
     out: Path
     seconds: float
     patience: float
@@ -61,6 +61,11 @@ class Options:
     pauses: bool = False
     pieces: bool = False
     spared: int = 0  # In so many of the sales, nobody uses the last gateway.
+
+    @property
+    def token(self) -> str:
+        """The admin's. A restore from a backup ends every token, and the file then gets a new one."""
+        return self.token_file.read_text().strip()
 
     def pauses_sale(self, index: int) -> bool:
         return self.pauses and len(STYLES) <= index < self.sales - self.spared
@@ -81,8 +86,13 @@ class Sale:
 class Plan:
     options: Options
     sales: list[Sale]
-    tokens: dict[str, str]
+    tokens: dict[str, tuple[str, str]]  # Each bidder's, after the admin's token that issued it.
     start: float
+
+    async def token(self, bidder: str) -> str:
+        if self.tokens[bidder][0] != self.options.token:
+            self.tokens[bidder] = await _issue(self.options, bidder)
+        return self.tokens[bidder][1]
 
     @property
     def deadline(self) -> float:
@@ -136,6 +146,11 @@ class Staff:
         return items
 
 
+async def _issue(options: Options, bidder: str) -> tuple[str, str]:
+    issuer, staff = options.token, Staff(options.gateways, options)
+    return issuer, (await staff.call("POST", "/v1/tokens", {"bidder": bidder}))["token"]
+
+
 def _sale(options: Options, index: int, start: float, chance: random.Random) -> Sale:
     style = STYLES[index % len(STYLES)]
     terms = COMMON_TERMS | style
@@ -174,7 +189,7 @@ def _sale_of_one_lot(options: Options, index: int, start: float) -> Sale:
 async def prepare(options: Options) -> Plan:
     staff = Staff(options.gateways, options)
     bidders = [f"b{number}" for number in range(options.workers * BIDDERS_PER_WORKER)]
-    tokens = {b: (await staff.call("POST", "/v1/tokens", {"bidder": b}))["token"] for b in bidders}
+    tokens = {bidder: await _issue(options, bidder) for bidder in bidders}
     start = options.start or options.clock.now() + LEAD_IN_S
     chance = random.Random(options.seed)
     sales = [

@@ -39,7 +39,7 @@ class Stream:
     """A connection that is opened again, to the next of its gateways, whenever it ends."""
 
     def __init__(
-        self, view: View, urls: list[str], bidder: str = "", token: str = "", watches: bool = False
+        self, view: View, urls: list[str], bidder: str = "", watches: bool = False
     ) -> None:
         self.name = ""
         self.socket: WebSocket | None = None
@@ -47,7 +47,6 @@ class Stream:
         self._view = view
         self._urls = list(urls)
         self._bidder = bidder
-        self._token = token
         self._watches = watches
         self._asked: dict[tuple[str, str], tuple[float, int]] = {}
         self._waiting: dict[str, asyncio.Future[Answer]] = {}
@@ -58,14 +57,15 @@ class Stream:
     async def run(self, chance: random.Random, lifetime: float = float("inf")) -> None:
         while True:
             self._urls.append(self._urls.pop(0))
+            token = self._bidder and await self._view.plan.token(self._bidder)
             try:
                 socket = await WebSocket.open(self._urls[0], "/v1/stream")
             except BROKEN:
                 await asyncio.sleep(0.2)
                 continue
             self.socket, self.name, self._heard = socket, uuid.uuid4().hex[:12], self._view.now()
-            if self._token:
-                socket.send({"type": "auth", "token": self._token})
+            if token:
+                socket.send({"type": "auth", "token": token})
             leave_at = self._view.now() + lifetime * chance.uniform(0.5, 1.5)
             tending = asyncio.create_task(self._tend(socket, chance, leave_at))
             try:

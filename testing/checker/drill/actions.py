@@ -169,6 +169,12 @@ class Actions:
         books = self._site.disk / ACCOUNTS
         return _run([self._site.gavel, "restore", self._backup, *where, "--bookings", books])
 
+    def renew_token(self) -> None:
+        admin = ["drill", "--role", "admin", "--house", "drill", "--secrets", self._site.secrets]
+        draft = self._site.token_file.with_suffix(".new")
+        draft.write_text(_run([self._site.gavel, "token", *admin]))
+        draft.replace(self._site.token_file)
+
     def vouch(self, lost: str, expected: str) -> str:
         books = str(self._site.disk / ACCOUNTS)
         try:

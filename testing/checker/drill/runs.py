@@ -252,6 +252,7 @@ def restore(replicas: int) -> Timetable:
     t.hold(20, "~backup, then every disk lost", ALL_DOWN)
     t.do(first, "restore")
     t.do(first, "start")
+    t.do((CLIENT,), "renew_token", after=8)
     t.do(rest + GATEWAYS, "start", after=10)
     t.do((CLIENT,), "resume_sales", after=15)
     t.hold(40, "restored", ALL_BACK._replace(errors=(*ALL_BACK.errors, COPYING)))

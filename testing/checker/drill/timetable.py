@@ -44,6 +44,7 @@ Action = Literal[
     "pass_replies",
     "back_up",
     "restore",
+    "renew_token",
     "resume_sales",
     "resume_at_once",
     "vouch",
