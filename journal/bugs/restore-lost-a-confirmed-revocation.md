@@ -16,4 +16,7 @@
 a restore from a backup now [revokes everyone](revocations-filled-a-disk.md), and says so. It records one fact for all houses, because a house that began after the backup is in no list.
 The price is that everybody signs in again, and that each house needs a token from the operator. Its date is the restoring machine's.
 
-**Tests.** `ArchiveRestoreTest.aRevocationIsConfirmedOnlyOnceARestoreWouldHaveIt` and `RevocationIT`.
+At first that fact also superseded the backup's revocations, as a house's own does. Their keys then got new answers, the houses' lists were emptied, and a revoked bidder whose provider sends no `iat` was let in again.
+A restore needs no room, so it now supersedes nothing, and is in no house's list.
+
+**Tests.** `UnappliedLogIT.aRestoreKeepsEveryAnswer`, `ArchiveRestoreTest.aRevocationIsConfirmedOnlyOnceARestoreWouldHaveIt` and `RevocationIT`.

@@ -43,12 +43,12 @@ final class FileRestore {
       "Sales are held at first. Once the status says that the lost owners are shut out, export"
           + " the bookings once more, and give them to 'gavel vouch --bookings'.";
 
-  /** {@code signed} is whether one of the given cluster secrets signed it. */
   private static final String TOKENS_VOID =
       "Every token and sign-in link so far is void, since a backup lacks later revocations. Give"
           + " each house a new token with 'gavel token NAME --role admin --house HOUSE', from which"
           + " it issues the rest. An identity provider's users just sign in again.";
 
+  /** {@code signed} is whether one of the given cluster secrets signed it. */
   private record Contents(Instant takenAt, List<Fact> facts, BackupPart digest, boolean signed) {}
 
   private final Path file;

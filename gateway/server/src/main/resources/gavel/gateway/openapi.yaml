@@ -2436,7 +2436,7 @@ components:
         bidder: {$ref: "#/components/schemas/Id"}
         staff: {$ref: "#/components/schemas/Id"}
         everyone: {type: boolean, description: "True, in place of bidder and staff, if it ended all the house's tokens."}
-        by: {type: string, description: "Absent if Gavel recorded it, as a restore from a backup does."}
+        by: {type: string, description: "Absent if a gateway recorded it by itself."}
         at: {$ref: "#/components/schemas/Time"}
     RevocationPage:
       type: object

@@ -20,7 +20,10 @@ public final class RevocationRecords {
   /** How many a house may have before it must revoke everyone. */
   public static final int MOST = 10_000;
 
-  /** As a revocation's house, this stands for all houses. */
+  /**
+   * As a revocation's house, this stands for all houses. A restore records that one. It supersedes
+   * no house's, since their keys must keep their answers, and some end tokens that it spares.
+   */
   public static final String ALL_HOUSES = "";
 
   // The first byte of each key.
@@ -58,10 +61,10 @@ public final class RevocationRecords {
     if (underKeyOf(asked) != null) {
       return null;
     }
-    long voidBefore = voidBefore(asked.getHouse());
     if (asked.getAt() != 0) {
-      return RevocationDates.isSuperseded(asked, voidBefore) ? null : asked;
+      return isSuperseded(asked) ? null : asked;
     }
+    long voidBefore = Math.max(everyoneRevokedAt(asked.getHouse()), everyoneRevokedAt(ALL_HOUSES));
     long last =
         asked.getEveryone() ? lastAskedAt(asked.getHouse(), stamp) : lastRevokedAt(asked, stamp);
     return asked.toBuilder().setAt(Math.max(stamp, Math.max(voidBefore, last) + 1)).build();
@@ -108,7 +111,7 @@ public final class RevocationRecords {
 
   /** Whether it must not be stored. A copy may get it after the one that superseded it. */
   boolean isSuperseded(Revocation revocation) {
-    return RevocationDates.isSuperseded(revocation, voidBefore(revocation.getHouse()));
+    return RevocationDates.isSuperseded(revocation, everyoneRevokedAt(revocation.getHouse()));
   }
 
   /**
@@ -136,20 +139,15 @@ public final class RevocationRecords {
     counts.clear();
   }
 
-  private long voidBefore(String house) {
-    return Math.max(everyoneRevokedAt(house), everyoneRevokedAt(ALL_HOUSES));
-  }
-
   private long everyoneRevokedAt(String house) {
     Fact fact = read(houseKey(house, 0));
     return fact == null ? 0 : fact.getRevocation().getAt();
   }
 
   private void scan(String house, Predicate<Fact> visitor) {
-    boolean all = house.equals(ALL_HOUSES);
     store.scan(
         houseKey(house, 0),
-        all ? new byte[] {BY_KEY + 1} : houseKey(house, Long.MAX_VALUE),
+        houseKey(house, Long.MAX_VALUE),
         (_, value) -> visitor.test(DirectoryRecords.fact(value)));
   }
 

@@ -217,13 +217,17 @@ class RevokingTest {
   }
 
   @Test
-  void aRestoresRevocationOfAllSupersedesEveryHouses() {
+  void aRestoresRevocationOfAllKeepsTheHousesOwnAndTheirKeys() {
     var store = new MemoryStore();
     apply(store, 10, changes(alice("one"), everyone("k").setHouse("rival")));
     Revocation all = Recoveries.revocationOfAll(Instant.ofEpochMilli(50)).getRevocation();
-    apply(store, 20, changes(all.toBuilder(), alice("two")));
+    apply(store, 20, changes(all.toBuilder(), alice("one"), alice("two")));
     assertThat(revocations(new DirectoryRecords(store).revocationsSince(0)))
-        .containsExactly(all, alice("two").setAt(51).build());
+        .containsExactly(
+            alice("one").setAt(10).build(),
+            everyone("k").setHouse("rival").setAt(10).build(),
+            all,
+            alice("two").setAt(51).build());
   }
 
   @Test

@@ -89,14 +89,14 @@ final class RevocationRoutes {
   /** The directory lists all houses' revocations together, so a page may take several of its. */
   private static void collect(ApiCall call, long since, List<Fact> found) {
     int limit = call.request().limit();
-    List<String> houses = List.of(call.request().caller().house(), RevocationRecords.ALL_HOUSES);
+    String house = call.request().caller().house();
     var news = ListRevocations.newBuilder().setSince(since).setConfirmed(true);
     call.ask(
         Ask.newBuilder().setListRevocations(news).build(),
         answer -> {
           Facts facts = answer.getFacts();
           facts.getFactsList().stream()
-              .filter(fact -> houses.contains(fact.getRevocation().getHouse()))
+              .filter(fact -> fact.getRevocation().getHouse().equals(house))
               .forEach(found::add);
           if (found.size() > limit) {
             List<Fact> page = found.subList(0, limit);

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Each person's dates, less those that a revocation of everyone has superseded. Any thread may read
- * it, while one at a time writes.
+ * Each person's dates, less those that their house's revocation of everyone has superseded. Any
+ * thread may read it, while one at a time writes.
  */
 final class RevokedPeople {
   private final Map<String, Map<Person, Revoked>> byHouse = new ConcurrentHashMap<>();
@@ -37,21 +37,17 @@ final class RevokedPeople {
   }
 
   void put(Person person, Revoked revoked) {
-    if (isSuperseded(person, revoked, ofEveryoneIn(person.house()))) {
+    if (isSuperseded(person, revoked, own(Person.everyoneIn(person.house())))) {
       return;
     }
-    byHouse.computeIfAbsent(person.house(), _ -> new ConcurrentHashMap<>()).put(person, revoked);
+    var people = byHouse.computeIfAbsent(person.house(), _ -> new ConcurrentHashMap<>());
+    people.put(person, revoked);
     if (person.isEveryone()) {
-      var houses = person.house().equals(ALL_HOUSES) ? byHouse.keySet() : List.of(person.house());
-      for (String house : houses) {
-        byHouse
-            .getOrDefault(house, Map.of())
-            .entrySet()
-            .removeIf(
-                it ->
-                    !it.getKey().equals(person)
-                        && isSuperseded(it.getKey(), it.getValue(), revoked));
-      }
+      people
+          .entrySet()
+          .removeIf(
+              it ->
+                  !it.getKey().equals(person) && isSuperseded(it.getKey(), it.getValue(), revoked));
     }
   }
 

@@ -10,9 +10,8 @@ import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Revocation;
 import gavel.routing.Outcome;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RevocationFeedTest {
   private final ScriptedDirectory directory = new ScriptedDirectory();
@@ -96,16 +95,37 @@ class RevocationFeedTest {
     assertThat(code(started(), "cleo")).isEqualTo("token_revoked");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"h", RevocationRecords.ALL_HOUSES})
-  void aRevocationOfEveryoneIsAllThatIsKeptOrGivenBackOfEarlierOnes(String house) {
+  @Test
+  void aRestoreLetsNoRevokedBidderBackInWhoseTokensHaveNoDate() {
+    directory.revoke("alice", 5);
+    directory.revokeEveryone(RevocationRecords.ALL_HOUSES, 7);
+    Revocations list = started();
+    assertThat(list.cover(undated("alice"))).isTrue();
+    assertThat(code(list, "cleo")).isEqualTo("token_revoked");
+  }
+
+  /** Pins a limit: the house's list is cleared, and such a token may be a new one. */
+  @Test
+  @Tag("known-limit")
+  void revokingEveryoneStillLetsSuchABidderBackIn() {
+    directory.revoke("alice", 5);
+    directory.revokeEveryone("h", 7);
+    assertThat(started().cover(undated("alice"))).isFalse();
+  }
+
+  private static Caller undated(String bidder) {
+    return new Caller("h", bidder, Role.BIDDER, null, 0, Lineage.UNDATED_BIDDER);
+  }
+
+  @Test
+  void aRevocationOfEveryoneIsAllThatIsKeptOrGivenBackOfEarlierOnes() {
     directory.revoke("alice", 5);
     directory.revoke("bob", 6);
     Revocations running = started();
-    directory.revokeEveryone(house, 7);
+    directory.revokeEveryone("h", 7);
     directory.revoke("late", 6);
     directory.pass(500);
-    assertThat(running.people()).containsExactly(Person.everyoneIn(house));
+    assertThat(running.people()).containsExactly(Person.everyoneIn("h"));
 
     directory.recoverOnlyTheFirst(1);
     directory.pass(5_000);
