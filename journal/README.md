@@ -34,6 +34,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Where a recovery cannot know, the charges wait](held-charges.md)
 - [Recoveries that stay open](recoveries-that-stay-open.md)
 - [Bounding the work of an entry, and of a turn](bounded-work.md)
+- [A replica that knows no auctions](node-packages.md)
 
 ## The rules
 
@@ -45,8 +46,9 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A lease that expires where no word can reach its lane](lapsed-leases.md)
 - [A brief wait for a gateway that has no lease](stragglers.md)
 - [Ends become final sale by sale](finality-by-sale.md)
+- [Staff's commands are dated as bids are](dating-staff-commands.md)
 - [What the loosened closing checks had hidden](strict-closing-checks.md)
-- [Why each exception to promise 7 is left](limits-of-promise-7.md)
+- [The limits of promise 7](limits-of-promise-7.md)
 - [Attempts on the limits of closing](attempts-on-the-limits.md)
 - [Binding a bid to what its bidder saw](bids-bound-to-what-was-seen.md)
 - [Striking a bid](striking-a-bid.md)
@@ -65,6 +67,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Budgeting memory in bytes, for the whole process](memory-budgets.md)
 - [What one bid costs the rules](bid-hot-path.md)
 - [Delivering a settlement once](settlement-delivery.md)
+- [Jitter in retries, and a start's sync](retry-jitter.md)
 - [Reading a house's spreadsheet](reading-spreadsheets.md)
 - [An import uses every cell, or is told to skip it](unknown-columns.md)
 - [A catalogue is one entry](large-entries.md)
@@ -72,6 +75,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Importing again changes only what the file says](importing-again.md)
 - [Invoices in short reads](invoices.md)
 - [One merge for every cell](weighing-cells.md)
+- [Imports refuse where they used to guess](refusing-doubtful-rows.md)
+- [One description of each command, and layers in the rules](describing-commands.md)
 
 ## Gateways and pages
 
@@ -106,6 +111,9 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Telling open pages that a sale has changed](editions.md)
 - [A sign-in link works once](sign-in-links.md)
 - [Server time after a gateway's pause](stale-beats.md)
+- [The time that pages count down by](countdown-clock.md)
+- [Binding a clerk's command at its first key](bound-at-the-first-key.md)
+- [Seams in the gateway](gateway-seams.md)
 
 ## Running a cluster
 
@@ -126,6 +134,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Large clusters](large-clusters.md)
 - [Containers, packages and metrics](deploying.md)
 - [Installing it as a newcomer would](installing.md)
+- [Set-ups that were unsafe unless someone had read the manual](safe-set-ups.md)
 
 ## Speed
 

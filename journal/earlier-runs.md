@@ -444,3 +444,66 @@ registered every node and created 1,596 shards 17 s after the nodes began to joi
 
 In between, the dead nodes' replicas were rebuilt and the cluster became healthy by itself. A one-core machine is too
 small to own a hot lot.
+
+## 0.5.0 beside 0.4.0
+
+These tables left the page on performance when 0.6.0 was measured. Their methods are still [there](../docs/performance.md).
+
+Pages on two-core gateways:
+
+| ms | 0.5.0 | 0.4.0 and its pages |
+|---|---|---|
+| Bid-to-screen p50 | 64, 68, 67 | 303, 299, 248 |
+| **Bid-to-screen p99** | **151, 153, 147** | 1,278, 1,116, 650 |
+| Receipt p99 | 22, 34, 15 | 418, 98, 54 |
+| Outbid notice p99 | 28, 20, 19 | 756, 124, 62 |
+| Close lateness | 8, 8, 11 | 9, 10, 10 |
+
+A crowd that arrives in a storm:
+
+| | 0.5.0 | 0.4.0 and its pages |
+|---|---|---|
+| Half of the newcomers are current after, s | 4.0, 4.9, 3.8 | 19, 20, 19 |
+| All of them, s | 10.5, 11.1, 10.2 | Over 1% were not by the run's end |
+| The others' bid-to-screen p99 meanwhile, ms | 327, 442, 328 | 1,154, 1,193, 1,092 |
+| Receipt p99, ms | 58, 82, 47 | 5,657, 5,808, 5,607 |
+| Close lateness p99, ms | 23, 24, 20 | 55, 131, 64 |
+
+Beside Valkey:
+
+| Bids a second, at a p99 of 100 ms or less | 0.5.0 | 0.4.0 | Valkey |
+|---|---|---|---|
+| One lot, on the stream | **62,200, 74,600, 89,500** | 17,300, 25,000, 20,800 | 25,000, 20,800, 20,800 |
+| 40 uneven sales, on the stream | 89,500, 62,200, 74,600 | 17,300 each time | 20,800 each time |
+| One lot, over HTTP | 71,400, 71,400, 59,500 | 8,000 once, and twice less | |
+| One lot, 32 winning bids in each write | 89,500, 89,500, 154,700 | 30,000, 36,000, 36,000 | 30,000 twice, and once less |
+
+What those bids cost:
+
+| Cost | 0.5.0 | 0.4.0 | Valkey |
+|---|---|---|---|
+| Receipt p99 in a new cluster's first storm of 6,667 bids a second, ms | **21, 25, 15** | 139, 106, 235 | 5, 6, 8 |
+| The three replicas' CPU for a bid in that storm, µs | 406, 450, 422 | 284, 233, 251 | 143, 139, 140 |
+| The same once warm | 124, 116, 119 | 377, 365, 368 | 151, 147, 148 |
+| The gateway's, once warm | 77, 73, 77 | 146, 147, 147 | |
+| The replicas' at 30,000 a second, 32 in each write, once warm | 37, 36, 46 | 91, 109, 100 | 48, 53, 49 |
+| From start to ready, s | 3.3, 3.0, 2.8 | 9.4, 9.2, 8.9 | 0.3 each time |
+| A replica's memory when ready, MB | 213, 216, 228 | 550, 544, 543 | 13 each time |
+| Its idle CPU half a minute later (`bench/idle --settle 30`), % of a core | 4.4, 4.7, 4.8 | 5.0, 5.0, 5.2 | |
+
+Failovers, and restarts with 2 million timers:
+
+| | 0.5.0 | 0.4.0 |
+|---|---|---|
+| Longest gap in receipts when the owner is killed, ms | 74, 81, 105 | 98, 107, 91 |
+| When it is frozen, ms | 383, 387, 399 | 409, 401, 411 |
+| From starting every node to the first receipt, s | 3.8, 3.8, 5.0 | 2.6, 2.6, 3.0 |
+| To the last overdue lot's close, s | 7.3, 7.2, 8.7 | 5.1, 5.0, 5.3 |
+| A ledger's peak memory after that start, MB | 307, 297, 288 | 681, 603, 579 |
+
+Closing many lots at once:
+
+| 20,000 watched lots fall due in one millisecond | 0.5.0 | 0.4.0 |
+|---|---|---|
+| Close lateness p99, s | 0.74, 0.61, 0.57 | 0.86, 0.81, 0.73 |
+| All are settled after, s | 3.7, 3.0, 3.3 | 4.4, 4.0, 4.2 |

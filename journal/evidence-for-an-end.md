@@ -59,8 +59,8 @@ a close is as late as the slowest lane that still speaks, where it used to be ab
 | A change of owner | From the last time that the old owner had made final to the new one's first entry. So it includes any wait for a slow gateway just before |
 | A frozen owner | Any 2 s between two entries, because an owner with open timed lots logs one every second |
 | No gateway reaches the owner for 1.5 s, or all that do are starting or stopping | Until one that takes clients does |
-| The clocks [dispute the shard's time](../docs/architecture.md#time) | Until they agree |
-| A gateway's [lease](../docs/architecture.md#leases) expires, as after 1.5 s of silence | It counts as under 2 s |
+| The clocks [dispute the shard's time](../docs/timing.md#time) | Until they agree |
+| A gateway's [lease](../docs/timing.md#leases) expires, as after 1.5 s of silence | It counts as under 2 s |
 
 These concern only the bid's own sale:
 

@@ -6,7 +6,7 @@ for 4 to 26 s, and said `no_quorum` up to 3 million times, while the same sale t
 A turn read up to 16 KiB from every ready socket, so it outlasted a call's 2.3 s. The lane then expired its calls before it had read their answers,
 and took the beats that it had not read for a lost owner. Its window to an owner was guessed from refusals, so an owner had to refuse before it was spared.
 
-[Architecture](../docs/architecture.md#overload) describes what replaced that: a time bound on each rank's input, refusal without decoding, and credit
+[Architecture](../docs/timing.md#overload) describes what replaced that: a time bound on each rank's input, refusal without decoding, and credit
 from the owner. Those three were built together, and what each gains alone was not measured. The rest of this page is what further tests made of them.
 
 ## What broke the first version

@@ -19,7 +19,7 @@ lane's clients away. And the list of lanes was in a node's memory, so a node tha
 
 An owner that has not heard from a gateway cannot tell "it has no bid" from "its bid is delayed". So it must hear from all, or wait out
 the longest delay, or know that this gateway takes no bids. The first was 0.4.0. The second adds 1.5 s to every close and hammer, and was not
-built. A lease is the third. [Architecture](../docs/architecture.md#leases) has the protocol.
+built. A lease is the third. [Architecture](../docs/timing.md#leases) has the protocol.
 
 ## Choices inside it
 

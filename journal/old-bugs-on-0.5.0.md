@@ -3,7 +3,7 @@
 Separately run tests left 140 scripts, each of which tries one bug or suspicion on real processes. Leases, cells and the new storage replaced much of the code that had fixed those bugs,
 so every script was run on a prepared build of e1ffbcd9. That build lacks the release's last fixes. The machine had one to six times more work than cores throughout.
 
-106 scripts held at once. None of the other 34 showed a loss or a wrong answer beyond [the stated limits](../docs/promises.md#what-lies-outside-them), but one shows a delay that is still open.
+106 scripts held at once. None of the other 34 showed a loss or a wrong answer beyond [the stated limits](../docs/promises.md#what-they-assume), but one shows a delay that is still open.
 
 | Scripts | Why they did not hold | What a further run showed |
 |---|---|---|

@@ -13,7 +13,7 @@ and they elected an owner of the old directory. Every other new sale was placed 
 
 **Cost.** One field in each beat. After a restore, a node that has no directory yet is not asked.
 
-**What is left.** A gateway that has heard no owner of the restored cluster since it started cannot know of it. That is the [known issue](../../README.md#known-issues) of former members on old disks.
+**What is left.** A gateway that has heard no owner of the restored cluster since it started cannot know of it. That is the [assumption](../../docs/promises.md#disks-and-nodes) about former members on old disks.
 
 **Test.** `RestoredSideTest`. The finder's script, which showed both forms in two runs of two, passed once for each.
 
