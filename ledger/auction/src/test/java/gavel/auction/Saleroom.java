@@ -72,7 +72,9 @@ public final class Saleroom {
   public static Saleroom inFormat(int format) {
     Saleroom room = withFirstRules();
     var step = Command.newBuilder().setOwner(OwnerCommand.newBuilder().setUpgrade(format));
-    room.machine.apply(1, 0, List.of(step.build().toByteString()));
+    // Only format 4 was ever run without its last level.
+    ByteString logged = format > 4 ? OwnerCommands.upgrade(format) : step.build().toByteString();
+    room.machine.apply(1, 0, List.of(logged));
     return room;
   }
 

@@ -357,8 +357,9 @@ final class CarryOver {
     }
     keepHammer(lot);
     lot.state.setHasUnlistedLowerings(old.state.getHasUnlistedLowerings());
-    if (replaysAsStrikes() && isOldLeaderBeaten(lot)) {
-      lot.state.setBeatsOldLeader(progress.getLeadingBid().getSequence());
+    if (replaysAsStrikes()) {
+      lot.state.setBeatsOldLeader(
+          isOldLeaderBeaten(lot) ? progress.getLeadingBid().getSequence() : 0);
     }
     old.state.setBidsCarried(true).addAllDroppedBids(progress.getLastDroppedList());
     return LotEntry.Carried.newBuilder()

@@ -147,7 +147,8 @@ public final class EventFeed {
 
   /**
    * Carried bids repeat changes of leader that readers have seen. So they show only one, and only
-   * if it is news: from who led the old lot to who leads the new.
+   * if it is news: from who led the old lot to who leads the new. Those that were carried before
+   * format 6 stay as readers got them.
    */
   private String previousLeader(LoggedEvent logged) {
     Event bid = logged.getEvent();
@@ -158,6 +159,9 @@ public final class EventFeed {
     }
     Sale sale = Objects.requireNonNull(workingSet.findSale(logged.getSale()));
     var lot = workingSet.peekLot(sale, logged.getLot()).state;
+    if (!lot.hasBeatsOldLeader()) {
+      return logged.getPreviousLeader();
+    }
     return lot.getBeatsOldLeader() == bid.getSequence()
         ? workingSet.peekLot(sale, lot.getReofferOf()).state.getLeader()
         : bid.getBidder();

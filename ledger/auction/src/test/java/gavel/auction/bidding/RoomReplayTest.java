@@ -460,6 +460,20 @@ class RoomReplayTest {
     assertThat(outbidNotices()).containsExactly("p14 beat p11");
   }
 
+  /** These are the events that 0.6.0 gives, and one id must not come to have two bodies. */
+  @Test
+  void aStrikeOfFormat5KeepsTheChangesOfLeaderThatItShowed() {
+    room = live(Saleroom.inFormat(5), 0);
+    commission(12, 150);
+    commission(11, 200);
+    long slip = commission(11, 900);
+    commission(13, 300);
+    strike(slip);
+    assertThat(outbidNotices()).containsExactly("p11 beat p12", "p13 beat p11");
+    room.upgrade();
+    assertThat(outbidNotices()).containsExactly("p11 beat p12", "p13 beat p11");
+  }
+
   @Test
   void aReopeningKeepsItsLotIfTheHammerHeldNothingBack() {
     long slip = commission(11, 500);
