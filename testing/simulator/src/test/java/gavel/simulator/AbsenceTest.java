@@ -1,6 +1,9 @@
 package gavel.simulator;
 
 import static gavel.simulator.Site.A_WHILE_MILLIS;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +14,9 @@ import gavel.protocol.directory.Vouch;
 import gavel.protocol.raft.Waiver;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -368,16 +374,58 @@ class AbsenceTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
   void shardsResumeAfterALongStopOfTheOnlyNodeThatTheOthersReach(int seed) {
-    var site = new Site(seed, 3).founded().withASale();
-    var there = new SimNetwork.Cut(List.of(site.a.name), List.of(site.b.name));
-    var back = new SimNetwork.Cut(List.of(site.b.name), List.of(site.a.name));
-    List.of(there, back).forEach(site.cluster.network::cut);
+    stopTheOnlyNodeThatTheOthersReach(new Site(seed, 3).founded().withASale()).bid();
+  }
+
+  @Test
+  void aNewSaleIsThenPlacedIfTheDirectoryHearsSomeShardsOwner() {
+    assertThat(sitesAfterThatStop().filter(site -> !directoryHearsNoOwner(site)).limit(9))
+        .hasSize(9)
+        .allSatisfy(Site::bid);
+  }
+
+  /** An open bug: nodes report only straight to the directory's owner, though C reaches both. */
+  @Test
+  @Tag("known-limit")
+  void noNewSaleIsPlacedWhileItHearsNone() {
+    Site site =
+        sitesAfterThatStop().filter(AbsenceTest::directoryHearsNoOwner).findFirst().orElseThrow();
+    site.openASale();
+    site.world.run(6 * A_WHILE_MILLIS);
+    assertThat(site.hasASale()).isFalse();
+
+    betweenAAndB(site).forEach(site.cluster.network::mend);
+    site.await(site::hasASale);
+  }
+
+  private static Stream<Site> sitesAfterThatStop() {
+    return IntStream.range(0, 200)
+        .mapToObj(seed -> stopTheOnlyNodeThatTheOthersReach(new Site(seed, 3).founded()));
+  }
+
+  private static Site stopTheOnlyNodeThatTheOthersReach(Site site) {
+    betweenAAndB(site).forEach(site.cluster.network::cut);
     site.c.stop(true);
     site.world.run(A_WHILE_MILLIS + 1000);
     site.c.start();
-
     site.awaitLeadersOn(site.c);
-    site.bid();
+    return site;
+  }
+
+  private static List<SimNetwork.Cut> betweenAAndB(Site site) {
+    return List.of(
+        new SimNetwork.Cut(List.of(site.a.name), List.of(site.b.name)),
+        new SimNetwork.Cut(List.of(site.b.name), List.of(site.a.name)));
+  }
+
+  /** Whether A leads the directory and B every other shard, or the other way round. */
+  private static boolean directoryHearsNoOwner(Site site) {
+    var leaders =
+        Cluster.replicasOn(site.c).stream()
+            .collect(
+                partitioningBy(
+                    it -> it.getShard() == 0, mapping(ReplicaStatus::getLeader, toSet())));
+    return Set.copyOf(leaders.values()).equals(Set.of(Set.of(site.a.name), Set.of(site.b.name)));
   }
 
   @Test

@@ -119,10 +119,18 @@ final class Site {
     assertThat(drained).isNotEmpty().allMatch(machine -> Cluster.replicasOn(machine).isEmpty());
   }
 
+  void openASale() {
+    staff.openSale(false, 100_000_000);
+  }
+
+  boolean hasASale() {
+    return !staff.lots().isEmpty();
+  }
+
   Site withASale() {
-    if (staff.lots().isEmpty()) {
-      staff.openSale(false, 100_000_000);
-      await(() -> !staff.lots().isEmpty());
+    if (!hasASale()) {
+      openASale();
+      await(this::hasASale);
     }
     return this;
   }

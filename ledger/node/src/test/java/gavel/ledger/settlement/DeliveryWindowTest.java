@@ -29,7 +29,12 @@ class DeliveryWindowTest {
   private final Map<Long, Long> adjusted = new HashMap<>();
   private final DeliveryWindow window =
       new DeliveryWindow(
-          new Random(1),
+          new Random(1) {
+            @Override
+            public long nextLong(long origin, long bound) {
+              return jitters ? super.nextLong(origin, bound) : 0;
+            }
+          },
           (after, max) -> pending.tailMap(after, false).values().stream().limit(max).toList(),
           _ -> true,
           settlement -> pending.containsKey(adjusted.getOrDefault(settlement.getSequence(), 0L)));
@@ -38,6 +43,7 @@ class DeliveryWindowTest {
   private final Map<Long, List<Long>> sent = new HashMap<>();
   private List<Long> unlogged = List.of();
   private LongFunction<Outcome> receiver = _ -> BOOKED;
+  private boolean jitters = true;
   private long delay = STEP;
   private long now;
   private long closes;
@@ -45,11 +51,12 @@ class DeliveryWindowTest {
 
   @Test
   void aFailureIsRetriedAtOnceWhileASlowReceiverHasManyOthersInHand() {
+    jitters = false;
     delay = 2500;
     receiver = sequence -> sequence == 7 && now == 0 ? FAILED : BOOKED;
     close(5000);
     pass(10_000);
-    assertThat(sent.get(7L)).hasSize(2).last().isIn(2500L + 100, 2500L + 100 + STEP);
+    assertThat(sent.get(7L)).hasSize(2).last().isEqualTo(2500L + 100);
     assertThat(pending).isNotEmpty().doesNotContainKey(7L);
   }
 
