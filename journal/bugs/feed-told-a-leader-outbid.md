@@ -13,8 +13,9 @@
 | Show one change, on the bid that ends up leading, from the old lot's leader | Chosen |
 
 Which bid that is is known only at the last step, so the new lot notes it then, and the feed works out `previous_leader` as it reads. A strike's events are withheld until that step anyway.
-A leader with no bid left gets `bid_dropped` instead. Strikes from before format 6 have no note, and show no change.
+A leader with no bid left gets `bid_dropped` instead. Strikes from before format 6 have no note, and keep the changes that they showed.
+At first they showed none. [A separately run test](../rolling-to-format-6.md) then saw events change under their ids as a ledger was upgraded, and until the step no leader whom a replay beat was told.
 
 **Cost.** A feed reads the lot's record for each carried bid that took the lead.
 
-**Tests.** `RoomReplayTest.theFeedDoesNotTellOldChangesOfLeaderAgain` and `butItTellsOfALeaderWhomTheReplayBeats`.
+**Tests.** `RoomReplayTest.theFeedDoesNotTellOldChangesOfLeaderAgain`, `butItTellsOfALeaderWhomTheReplayBeats` and `aStrikeOfFormat5KeepsTheChangesOfLeaderThatItShowed`.
