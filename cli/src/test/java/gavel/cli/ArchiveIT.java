@@ -81,7 +81,18 @@ class ArchiveIT {
     Object[] rival = {
       "restore", "--archive", archive, "--dir", dir, "--name", "l", "--data", temp.resolve("rival")
     };
-    gavel(rival).failedWithOneLine("still runs");
+    gavel(rival).failedWithOneLine("still runs with this archive");
+    // Nothing answers through a copy, just as nothing would whose nodes had lost the store.
+    gavel(
+            "restore",
+            "--archive",
+            lagging,
+            "--dir",
+            dir,
+            "--name=l",
+            "--data",
+            temp.resolve("rival"))
+        .failedWithOneLine("still runs on ledger-1, ledger-2, ledger-3");
     String secrets = Files.readString(dir.resolve("secrets"));
     Path other =
         Files.writeString(

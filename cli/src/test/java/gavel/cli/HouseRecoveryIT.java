@@ -55,6 +55,9 @@ class HouseRecoveryIT extends TwoHouses {
     assertThat(failure("/v1/house")).contains("lost the address");
     withdraw(south, shared, 1);
     await(() -> clustersLots().size() == 1);
+    var terms = Map.of("title", "T", "currency", "GBP");
+    assertThat(south.api().sendJson("PUT", "/v1/sales/new", terms).body().get("code").asString())
+        .isEqualTo("recovering");
     gavel("vouch", "--dir", dir, first, export("north", norths))
         .failedWithOneLine("lost the address");
     assertThat(gavel("status", "--dir", dir).out()).contains("SALES ARE HELD for north only");
@@ -222,6 +225,8 @@ class HouseRecoveryIT extends TwoHouses {
     gavel("vouch", "--dir", dir, export("north", norths)).succeeded();
     assertThat(south.sendJson("PUT", "/v1/sales/lost", terms).status()).isEqualTo(409);
     open(south, "new", 1);
+    withdraw(south, "new", 1);
+    await(() -> clustersLots().equals(List.of("new/1")));
   }
 
   @Test
