@@ -18,6 +18,7 @@
     <module>common/transport</module>
     <module>ledger/node</module>
     <module>common/files</module>
+    <module>common/mail</module>
     <module>ledger/server</module>
     <module>ledger/s3</module>
     <module>accounts</module>
