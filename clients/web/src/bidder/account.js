@@ -1,7 +1,10 @@
-import { path, Problem } from "../client/http.js";
+import { Problem } from "../client/http.js";
 import { admission } from "../common/admission.js";
-import { ask, badge, field, fill, finalForm, h } from "../common/dom.js";
-import { coalesced } from "../common/page.js";
+import { ask, badge, explain, fill, h } from "../common/dom.js";
+import { coalesced, signInOf } from "../common/page.js";
+import { editProfile } from "./profile.js";
+import { Registering } from "./registering.js";
+import { signUpForm } from "./sign-up.js";
 
 /** @import { Registration } from "../client/types.js" */
 /** @import { Room } from "./main.js" */
@@ -25,6 +28,8 @@ export class Account {
   /** Whether someone whose link failed has said that the device's earlier sign-in is theirs. */
   #owned = false;
   #signOut = h("button", { class: "small", onclick: () => this.#askToSignOut() }, "Sign out");
+  #details = h("button", { class: "small", onclick: () => this.#editDetails() }, "Details");
+  #registering;
   #room;
   #visitor;
 
@@ -35,6 +40,7 @@ export class Account {
   constructor(room, visitor) {
     this.#room = room;
     this.#visitor = visitor;
+    this.#registering = new Registering(room);
     const isBarred = () =>
       this.#registration
         ? admission(this.#registration) !== "approved"
@@ -66,24 +72,25 @@ export class Account {
     this.#draw();
   }
 
+  #editDetails() {
+    editProfile(this.#room.http).catch((error) => alert(explain(error)));
+  }
+
   #askToSignOut() {
+    const again = signInOf(this.#room.sale.house) ? "to sign in" : "a new sign-in link";
     const waiting = this.#room.outbox.pending.length > 0;
     const notes = [
-      "This signs you out of every sale on this website, and gives up any bid that is still waiting in another. Your saved bids and maximums stand. To bid again, you will need a new sign-in link.",
+      `This signs you out of every sale on this website, and gives up any bid that is still waiting in another. Your saved bids and maximums stand. To bid again, you will need ${again}.`,
       waiting && "A bid that is still waiting will not be sent again, but may have arrived.",
     ].map((note) => note && h("p", {}, note));
     ask("Sign out of this device", notes, "Sign out", this.#visitor.signOut);
   }
 
-  get #target() {
-    return path`/v1/sales/${this.#room.sale.sale}/my/registration`;
-  }
-
   async #fetch() {
     if (!this.#room.me || this.#expired) return;
     const before = this.#registration;
-    const read = await this.#room.http.get(this.#target).catch((error) => {
-      if (error instanceof Problem && error.status === 404) return null;
+    const read = await this.#room.http.get(this.#registering.target).catch((error) => {
+      if (error instanceof Problem && error.status === 404) return this.#registering.prepare();
       throw error;
     });
     // The form may have been answered meanwhile.
@@ -95,15 +102,19 @@ export class Account {
     const { me, sale, money } = this.#room;
     const { name, paddle, limit } = this.#registration ?? {};
     const status = this.#registration && admission(this.#registration);
+    const { hasProfile } = this.#registering;
     fill(
       this.summary,
-      h("span", { class: "who" }, me ? (name ?? me.name) : "Watching"),
+      h("span", { class: "who" }, me ? (name ?? (hasProfile ? "Signed in" : me.name)) : "Watching"),
       limit !== undefined && h("span", { class: "limit" }, `Limit ${money.short(limit)}`),
       status === "approved" && badge(`Paddle ${paddle}`, "open"),
+      hasProfile && !this.#expired && this.#details,
       me && this.#signOut,
     );
     const unlisted = this.#registration === undefined ? "unknown" : "unregistered";
-    const admitted = status ?? (sale.registration === "open" ? "approved" : unlisted);
+    // The house knows nothing of someone who signed themselves up, so it asks even in an open sale.
+    const admitted =
+      status ?? (sale.registration === "open" && !hasProfile ? "approved" : unlisted);
     const signedIn = this.#visitor.fault && !this.#owned ? "doubtful" : admitted;
     const step = !me ? "anonymous" : this.#expired ? "expired" : signedIn;
     // Drawing the same step again would empty a half-filled form.
@@ -132,6 +143,12 @@ export class Account {
   #prompt(step) {
     const { fault } = this.#visitor;
     if (step === "doubtful") return this.#askWhose(fault);
+    const offered = signInOf(this.#room.sale.house);
+    if (offered && ["anonymous", "expired"].includes(step)) {
+      const why = step === "expired" ? "Your sign-in has expired." : fault;
+      const note = h("p", { class: "note", role: "status", "data-tone": step }, why);
+      return [why && note, signUpForm(this.#room, offered.method)];
+    }
     /** @type {Record<string, string>} */
     const notes = {
       anonymous: fault
@@ -145,14 +162,9 @@ export class Account {
     if (step in notes)
       return h("p", { class: "note", role: "status", "data-tone": step }, notes[step]);
     if (step !== "unregistered") return null;
-    const name = h("input", { required: true, autocomplete: "name" });
-    const email = h("input", { type: "email", autocomplete: "email" });
-    const register = async () => {
-      const body = { name: name.value, email: email.value };
-      this.#registration = await this.#room.http.write("PUT", this.#target, body);
+    return this.#registering.form((registration) => {
+      this.#registration = registration;
       this.#draw();
-    };
-    const button = h("button", { class: "primary" }, "Register to bid");
-    return finalForm(register, [field("Name", name), field("Email", email), button]);
+    });
   }
 }

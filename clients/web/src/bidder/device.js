@@ -4,12 +4,15 @@
 import { backoff } from "../client/backoff.js";
 import { Http, Problem } from "../client/http.js";
 import { h } from "../common/dom.js";
+import { askWhoNextTime } from "../common/provider.js";
 import { Memory } from "./memory.js";
 
 /** @typedef {{house: string, name: string}} Person */
 
 /** Followed by a sale's id, the name under which its token is saved. */
 export const TOKENS = "gavel.bidder.";
+/** Likewise by a house's id, for all its sales. No sale's id has a line break. */
+export const HOUSE_TOKENS = `${TOKENS}\n`;
 /** A frame that has loaded and not answered for this long is loaded again. */
 const ANSWER_MS = 2000;
 /** A window that has not answered for this long is sent on to the next gateway. */
@@ -21,8 +24,27 @@ export function savedTokens() {
   return new Map(Object.entries(localStorage).filter(([name]) => name.startsWith(TOKENS)));
 }
 
+/** Those of the saved tokens that serve a whole house. */
+export function houseTokens() {
+  return [...savedTokens()].filter(([name]) => name.startsWith(HOUSE_TOKENS));
+}
+
+/**
+ * Saves a token for all of a house's sales, and in place of its holder's older ones.
+ * @param {Person} person
+ * @param {string} token
+ */
+export function keepForHouse({ house, name }, token) {
+  for (const [place, older] of savedTokens()) {
+    const holder = bidderOf(older);
+    if (holder?.house === house && holder.name === name) localStorage.setItem(place, token);
+  }
+  localStorage.setItem(HOUSE_TOKENS + house, token);
+}
+
 /** Signs everyone out of every sale at this address. */
 export function signOutHere() {
+  if (houseTokens().length) askWhoNextTime();
   for (const name of savedTokens().keys()) localStorage.removeItem(name);
   Memory.erase(localStorage);
 }

@@ -3,15 +3,20 @@ import { explain, h, setText } from "../common/dom.js";
 import {
   alone,
   holdsSignIn,
+  introduced,
   leave,
   patiently,
   signIn,
+  signInOf,
   takeFragment,
   useToken,
   peers,
 } from "../common/page.js";
 import {
   bidderOf,
+  HOUSE_TOKENS,
+  houseTokens,
+  keepForHouse,
   otherOrigins,
   savedTokens,
   signOutAt,
@@ -68,7 +73,9 @@ async function useLink(http, sale, name) {
   sessionStorage.setItem(unanswered, JSON.stringify(body));
   try {
     const target = path`/v1/sales/${sale}/sign-ins`;
-    localStorage.setItem(name, (await patiently(() => http.write("POST", target, body))).token);
+    const { token, email } = await patiently(() => http.write("POST", target, body));
+    localStorage.setItem(name, token);
+    if (email) introduced.person = { email };
     return "";
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
@@ -76,6 +83,18 @@ async function useLink(http, sale, name) {
   } finally {
     sessionStorage.removeItem(unanswered);
   }
+}
+
+/**
+ * Takes up the device's sign-in to the whole house, in a sale that has none of its own yet.
+ * @param {Http} http
+ * @param {string} sale
+ * @param {string} name under which the sale's token is saved
+ */
+async function useHouseToken(http, sale, name) {
+  const { house } = await patiently(() => http.get(path`/v1/sales/${sale}`));
+  const token = localStorage.getItem(HOUSE_TOKENS + house);
+  if (token && !localStorage.getItem(name)) localStorage.setItem(name, token);
 }
 
 /**
@@ -171,6 +190,8 @@ async function signOutElsewhere(http, domain) {
  */
 export async function signInBidder(http, sale, demo) {
   let [storage, name] = [localStorage, TOKENS + sale];
+  if (houseTokens().length && !storage.getItem(name) && !holdsSignIn())
+    await useHouseToken(http, sale, name);
   const earlier = savedTokens();
   const linked = holdsSignIn();
   let fault = (await useLink(http, sale, name)) || (await useToken(http, storage, name, sale));
@@ -185,6 +206,7 @@ export async function signInBidder(http, sale, demo) {
   let { token } = http;
   if (saved && !me) fault ||= "Your sign-in has expired.";
   if (me?.role !== "bidder") me = http.token = null;
+  if (me && token && arrived && !me.sale && signInOf(me.house)) keepForHouse(me, token);
   // A sign-in link may have waited for its press while other tabs signed in.
   if (me && (arrived || token !== earlier.get(name)))
     await takeOver(http, me, [...earlier, ...savedTokens()], wasAnothers);
@@ -192,6 +214,7 @@ export async function signInBidder(http, sale, demo) {
     storage.removeItem(name);
     me = token = http.token = null;
   }
+  if (!me) for (const [place, each] of houseTokens()) if (each === saved) storage.removeItem(place);
   /** A guest's tab is no concern of the device's. */
   const person = me;
   if (person) noteSignIn(person);

@@ -55,6 +55,7 @@
  * @property {number} tax_bps
  * @property {{code: string, hammer_bps: number, premium_bps: number}[]} tax_codes
  * @property {number} [default_limit]
+ * @property {number} [first_online_paddle]
  * @property {number} max_keys_per_bidder
  * @property {number} fair_warning_ms
  * @property {string} [time_zone]
@@ -98,6 +99,9 @@
  *   closed_at: string, quantity?: number})[]}} Invoice
  * @typedef {{house: string, name: string, role: "bidder" | "viewer" | "clerk" | "admin",
  *   sale: string | null, from_provider?: boolean}} Me
+ * @typedef {{house: string, method: "provider" | "email", staff: boolean}} HouseSignIn
+ * @typedef {Record<"name" | "email" | "telephone" | "address", string | null>} Contact
+ * @typedef {Contact & {revision: number}} Profile
  */
 
 export {};

@@ -9,6 +9,7 @@ const UNSET = {
   bidding_opens_at: undefined,
   description: undefined,
   default_limit: undefined,
+  first_online_paddle: undefined,
   time_zone: undefined,
 };
 

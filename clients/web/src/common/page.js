@@ -1,10 +1,11 @@
 import { backoff } from "../client/backoff.js";
 import { gatewaysOf, lineUp } from "../client/gateways.js";
 import { Http, isPassing, path, Problem } from "../client/http.js";
-import { explain, field, fill, finalForm, h, ignoreHeldEnter, setText } from "./dom.js";
+import { explain, field, fill, finalForm, form, h, ignoreHeldEnter, setText } from "./dom.js";
+import { askWhoNextTime, goToProvider, holdsArrival, takeArrival } from "./provider.js";
 
 /** @import { Stream } from "../client/stream.js" */
-/** @import { Me, Sale } from "../client/types.js" */
+/** @import { HouseSignIn, Me, Sale } from "../client/types.js" */
 /** @import { Child } from "./dom.js" */
 
 const STAFF_TOKEN = "gavel.staff";
@@ -14,6 +15,20 @@ const REFRESH_AGAIN_MS = 5000;
 
 /** Every address from which the house serves its pages. @type {string[]} */
 export const peers = [];
+
+/** @type {HouseSignIn[]} */
+const signIns = [];
+
+/** What a provider or an emailed link has just said of them. @type {{person?: {name?: string, email?: string}}} */
+export const introduced = {};
+
+/**
+ * How anyone may sign in to a house, if they may.
+ * @param {string} house
+ */
+export function signInOf(house) {
+  return signIns.find((each) => each.house === house);
+}
 
 /** The server's time when the page was loaded. A device's own clock may be wrong. */
 export const loaded = { at: 0 };
@@ -32,6 +47,7 @@ export async function boot(main) {
     const listed = await new Http([location.origin]).get(gatewaysOf(sale));
     loaded.at = Date.parse(listed.server_time);
     peers.push(...(listed.peers ?? listed.gateways));
+    signIns.push(...(listed.sign_in ?? []));
     const http = new Http(lineUp(location.origin, listed));
     // Until its stream is open, the page needs no new connection and no preflights.
     if (listed.gateways.includes(location.origin)) http.prefer(location.origin);
@@ -104,15 +120,16 @@ export async function saleOfPage(http, meanwhile) {
  * @param {"token" | "link"} name
  */
 export function takeFragment(name) {
-  const secret = new URLSearchParams(location.hash.slice(1)).get(name);
-  if (secret) history.replaceState(null, "", location.pathname);
+  const { [name]: secret, lot } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  const rest = lot ? `#${new URLSearchParams({ lot })}` : "";
+  if (secret) history.replaceState(null, "", location.pathname + rest);
   return secret;
 }
 
-/** Whether the address holds a sign-in that has not been taken. */
+/** Whether the address or the tab holds a sign-in that has not been taken. */
 export function holdsSignIn() {
   const fragment = new URLSearchParams(location.hash.slice(1));
-  return Boolean(fragment.get("token") || fragment.get("link"));
+  return Boolean(fragment.get("token") || fragment.get("link")) || holdsArrival();
 }
 
 /**
@@ -142,27 +159,38 @@ async function lastingToken(holder, sale) {
   // The caller turns away a token that is for the other kind of page.
   const fits = (me.role === "bidder") === (sale !== undefined);
   if (!me.from_provider || !fits) return `${holder.token}`;
-  return (await holder.write("POST", "/v1/sessions", { sale: me.sale ?? sale })).token;
+  const body = signInOf(me.house) ? {} : { sale: me.sale ?? sale };
+  return (await holder.write("POST", "/v1/sessions", body)).token;
 }
 
 /**
- * Saves the token of a `#token=` link if it is good, and otherwise returns why not.
+ * Saves the token of a `#token=` link or a provider's sign-in if it is good, and otherwise returns why not.
  * @param {Http} http
  * @param {Storage} storage
  * @param {string} name under which the token is saved
  * @param {string} [sale] for a bidder's page
  */
 export async function useToken(http, storage, name, sale) {
-  const linked = takeFragment("token");
-  if (!linked) return "";
+  const arrival = takeArrival();
+  const linked = arrival ? arrival.token : takeFragment("token");
+  if (!linked) return arrival?.fault ?? "";
   const holder = new Http(http.gateways, linked);
   try {
     const token = await patiently(() => lastingToken(holder, sale));
     if (sale && (checked?.me.sale ?? sale) !== sale)
       return "This sign-in link is for another sale.";
+    if (arrival && (checked?.me.role === "bidder") !== (sale !== undefined)) {
+      askWhoNextTime();
+      return sale ? "That account is for staff, who cannot bid." : "That account is not for staff.";
+    }
     storage.setItem(name, token);
+    if (arrival) introduced.person = { name: arrival.name, email: arrival.email };
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
+    if (arrival) {
+      askWhoNextTime();
+      return explain(error);
+    }
     const ended = ["token_expired", "token_revoked"].includes(error.code);
     return `This sign-in link ${ended ? "has expired" : "is not valid"}.`;
   }
@@ -215,13 +243,22 @@ export async function signInStaff(http) {
     };
     const hint = "On a local cluster, it is staff_token in cluster.json.";
     const button = h("button", { class: "primary" }, "Sign in");
+    const providers = signIns
+      .filter(({ staff }) => staff)
+      .map(({ house }) =>
+        form(
+          () => goToProvider(http.gateways, house),
+          h("button", { class: "primary" }, `Use your account at ${house}`),
+        ),
+      );
     const why = fault && h("p", { class: "fault", role: "alert" }, fault);
     alone(
       h("h1", {}, "Staff sign-in"),
       why,
+      ...providers,
       finalForm(submit, [field("Token", token, hint), button]),
     );
-    token.focus();
+    (providers[0]?.querySelector("button") ?? token).focus();
   });
 }
 
@@ -229,6 +266,7 @@ export async function signInStaff(http) {
 export function staffSignOut({ name, role }) {
   const onclick = () => {
     sessionStorage.removeItem(STAFF_TOKEN);
+    if (signIns.length) askWhoNextTime();
     leave(staffHttp, "You are signed out");
   };
   return h("button", { class: "small", title: `${name}, ${role}`, onclick }, "Sign out");

@@ -6,6 +6,7 @@ const FIELDS = {
   closing_group: "the closing group",
   default_limit: "the spending limit",
   ends_at: "the end",
+  first_online_paddle: "the first online paddle",
   high_estimate: "the high estimate",
   "increments.from": "the start of a band of increments",
   "increments.step": "an increment",

@@ -1,6 +1,7 @@
 import { path } from "../client/http.js";
 import { admission } from "../common/admission.js";
 import { ask, badge, explain, field, h, select, table } from "../common/dom.js";
+import { signInOf } from "../common/page.js";
 import { Resender } from "../common/resender.js";
 import { Clash, mayBeSaved, newestRevision, saveFields } from "../common/revisions.js";
 import { searchable, smallButton, tiles } from "./parts.js";
@@ -39,6 +40,8 @@ export async function biddersView(desk) {
           "Invoice",
           () => (location.hash = desk.home + path`/invoices/${bidder.bidder}`),
         ),
+      Boolean(signInOf(desk.sale.house)) &&
+        smallButton("Details", () => showProfile(desk, bidder).catch(tell)),
       may("clerk") && smallButton("Edit", () => edit(desk, bidder)),
       may("admin") && smallButton("Sign-in link", () => showLink(desk, bidder).catch(tell)),
       may("admin") && smallButton("Revoke", () => revoke(http, bidder.bidder)),
@@ -146,6 +149,20 @@ function edit(desk, bidder) {
       throw error;
     });
   });
+}
+
+/**
+ * @param {Desk} desk
+ * @param {Registration} bidder
+ */
+async function showProfile({ http }, { bidder }) {
+  const profile = await http.get(path`/v1/bidders/${bidder}/profile`);
+  const rows = ["Name", "Email", "Telephone", "Address"].map((label) => [
+    label,
+    `${profile[label.toLowerCase()] ?? "–"}`.split("\n").map((line) => h("div", {}, line)),
+  ]);
+  const details = table("Their details", ["Detail", "As they gave it, unchecked"], rows);
+  ask("The bidder's details", [details], "Close", () => {});
 }
 
 /**

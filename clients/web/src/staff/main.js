@@ -10,6 +10,7 @@ import { bookView } from "./book.js";
 import { clusterView } from "./cluster.js";
 import { holdView } from "./hold.js";
 import { importView } from "./import.js";
+import { invite } from "./invite.js";
 import { invoicesView, invoiceView } from "./invoices.js";
 import { lotsView, resultsView } from "./lots.js";
 import { smallButton } from "./parts.js";
@@ -148,6 +149,7 @@ boot(async (http) => {
   const tools = [
     h("a", { href: "#/" }, "Sales"),
     h("a", { href: "#/cluster" }, "Cluster"),
+    me.role === "admin" && smallButton("Invite", () => invite(http)),
     me.role === "admin" && smallButton("Revoke", () => revoke(http)),
     staffSignOut(me),
   ];

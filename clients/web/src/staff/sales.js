@@ -29,6 +29,7 @@ import { listing, smallButton } from "./parts.js";
 
 const TERMS = [
   ...["title", "description", "kind", "currency", "time_zone", "registration", "default_limit"],
+  "first_online_paddle",
   ...["soft_close_ms", "fair_warning_ms", "increments", "premium", "tax_bps", "tax_codes"],
   ...["max_keys_per_bidder", "visibility", "bidding_opens_at"],
 ];
@@ -191,6 +192,7 @@ function asText(sale) {
     visibility: sale.visibility ?? "unlisted",
     bidding_opens_at: sale.bidding_opens_at ? localTime(sale.bidding_opens_at, sale.time_zone) : "",
     default_limit: sale.default_limit === undefined ? "" : money.plain(sale.default_limit),
+    first_online_paddle: `${sale.first_online_paddle ?? ""}`,
     soft_close_ms: `${sale.soft_close_ms / 1000}`,
     tax_bps: `${sale.tax_bps / 100}`,
     tax_codes: sale.tax_codes
@@ -268,6 +270,7 @@ function termsForm(sale, verb, save, first) {
     return zone.value ? opens.value : new Date(opens.value).toISOString();
   };
   const limit = h("input", { inputmode: "decimal" });
+  const paddles = h("input", { type: "number", min: 1 });
   const softClose = h("input", { inputmode: "decimal", required: true, value: 120 });
   const tax = h("input", { inputmode: "decimal", required: true, value: 0 });
   const premium = h("textarea", { rows: 2 });
@@ -305,6 +308,7 @@ function termsForm(sale, verb, save, first) {
       limit,
       (digits) => (limit.value ? parseDecimal(limit.value, digits, currency.value) : undefined),
     ],
+    first_online_paddle: [paddles, () => (paddles.value ? paddles.valueAsNumber : undefined)],
     soft_close_ms: [softClose, () => parseDecimal(softClose.value, 3)],
     tax_bps: [tax, () => parsePercent(tax.value)],
     tax_codes: [taxCodes, () => readTaxCodes(taxCodes.value)],
@@ -365,6 +369,7 @@ function termsForm(sale, verb, save, first) {
     field("Visibility", visibility, isDraft ? "To change it, press Publish." : undefined),
     field("Bidding opens", opens, "In that time zone. Empty for at once."),
     field("Registration", registration),
+    field("First online paddle", paddles, "Such as 5000. Empty to share the room's numbers."),
     field("Spending limit", limit, "For bidders without their own. Empty for none."),
     field("Soft close, in seconds", softClose, "A late bid leaves this long. 0 is a hard close."),
     field("Tax on the premium, in %", tax),

@@ -137,6 +137,10 @@ public final class ClusterFolder {
     return logsDir().resolve(node + ".log");
   }
 
+  Path mailDir() {
+    return path().resolve("mail");
+  }
+
   Path logsDir() {
     return path().resolve("logs");
   }

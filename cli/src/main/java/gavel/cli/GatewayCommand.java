@@ -105,6 +105,8 @@ final class GatewayCommand implements Callable<Integer> {
               + "the ids of a house's later issuers begin with 'ISSUER|', or with ids=PREFIX. Only a provider with staff=yes can sign staff in. The other settings are audience-claim and claim-prefix.")
   List<String> providers = new ArrayList<>();
 
+  @Mixin SignInOptions signIn;
+
   @Option(names = "--demo", description = "Let anyone sign in to the demo sales.")
   boolean demo;
 
@@ -200,6 +202,7 @@ final class GatewayCommand implements Callable<Integer> {
       EagerClasses.initialiseAndCompile();
     }
     Secrets secrets = node.secrets();
+    List<IdentityProvider> trusted = providers.stream().map(IdentityProvider::parse).toList();
     var config =
         new GatewayConfig(
             name,
@@ -210,7 +213,8 @@ final class GatewayCommand implements Callable<Integer> {
             secrets.cluster(),
             secrets.pinnedCluster(),
             secrets.token(),
-            providers.stream().map(IdentityProvider::parse).toList(),
+            trusted,
+            signIn.read(trusted, peers),
             lanes != null ? lanes : DefaultLanes.at(listen),
             tls(secrets),
             !http.exposes(listen),

@@ -28,7 +28,7 @@ final class NodeConfig {
     }
     switch (node.role()) {
       case LEDGER -> config.ledger(folder, cluster, node);
-      case GATEWAY -> config.gateway(cluster, node);
+      case GATEWAY -> config.gateway(folder, cluster, node);
       case ACCOUNTS -> config.accounts(cluster, node);
     }
     Path file = folder.configFile(node.name());
@@ -59,7 +59,7 @@ final class NodeConfig {
     }
   }
 
-  private void gateway(ClusterFile cluster, Node node) {
+  private void gateway(ClusterFolder folder, ClusterFile cluster, Node node) {
     int cores = Runtime.getRuntime().availableProcessors();
     add("--name", node.name());
     addLedgers(cluster);
@@ -70,6 +70,7 @@ final class NodeConfig {
     }
     add("--advertise", node.url());
     add("--peer", String.join(",", cluster.gateways()));
+    add("--mail", folder.mailDir().toUri());
   }
 
   private void accounts(ClusterFile cluster, Node node) {

@@ -208,6 +208,9 @@ final class UpCommand implements Callable<Integer> {
       link("Its room display", first + "/sales/demo-live/room");
     }
     link("Staff", first + "/staff");
+    if (System.getenv(SignInOptions.VARIABLE) != null) {
+      link("Mail goes to", folder.mailDir().toString());
+    }
     System.out.println("\nStaff pages ask for the staff_token in that folder's cluster.json.");
   }
 

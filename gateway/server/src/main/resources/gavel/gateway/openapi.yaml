@@ -1161,7 +1161,7 @@ paths:
     post:
       operationId: eraseBidder
       tags: [House]
-      summary: Remove a bidder's name and email from every sale of the house
+      summary: Remove a bidder's profile, and their name and email from every sale of the house
       description: A retry of a request whose answer had them then gets 410 erased.
       security: [bearer: [admin]]
       parameters:
@@ -1173,6 +1173,46 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/HouseBidder"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/bidders/{bidder}/profile:
+    parameters:
+      - $ref: "#/components/parameters/bidder"
+    get:
+      operationId: getProfile
+      tags: [House]
+      summary: What a bidder says of themselves, which nobody has checked
+      security: [bearer: [viewer]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/my/profile:
+    get:
+      operationId: getMyProfile
+      tags: [Bidding]
+      summary: The caller's profile, which serves all of the house's sales
+      security: [bearer: [bidder]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putMyProfile
+      tags: [Bidding]
+      summary: Replace the caller's profile
+      description: Only the last key is remembered, so send based_on too. No registration is changed.
+      security: [bearer: [bidder]]
+      parameters:
+        - {name: based_on, in: query, description: "The profile's revision. Any other gets 409 edited_meanwhile.", schema: {type: integer, format: int64}}
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProfileChange"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/revocations:
     get:
@@ -1239,7 +1279,62 @@ paths:
       responses:
         "200":
           description: OK
-          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignedIn"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/emailed-links:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: emailLink
+      tags: [Tokens]
+      summary: Email a link that signs its reader in to the whole house
+      description: >-
+        Send no token. The answer is the same for every address, even one that has had its share of
+        links and is sent none. 503 mail_unavailable if the mail server fails.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EmailedLinkRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/EmailedLink"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/houses/{house}/sign-ins/begin:
+    parameters:
+      - {name: house, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: beginSignIn
+      tags: [Tokens]
+      summary: The address at which to sign in with the house's provider
+      description: >-
+        The provider sends the browser back to ORIGIN/houses/HOUSE/signed-in, with a state and a code.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BeginSignIn"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInAddress"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/houses/{house}/sign-ins/finish:
+    parameters:
+      - {name: house, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: finishSignIn
+      tags: [Tokens]
+      summary: Exchange the provider's code for its ID token, at any gateway
+      description: >-
+        Then exchange that token at /v1/sessions. After 401 sign_in_failed, begin again.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FinishSignIn"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignedIn"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sessions:
     post:
@@ -1932,6 +2027,7 @@ components:
         tax_bps: {type: integer, format: int64}
         tax_codes: {type: array, items: {$ref: "#/components/schemas/TaxCode"}}
         default_limit: {type: integer, format: int64}
+        first_online_paddle: {type: integer, format: int64, minimum: 1, maximum: 99999999, description: "Bidders who register themselves are numbered from here, and not among the room's paddles."}
         max_keys_per_bidder: {type: integer, format: int64}
         fair_warning_ms: {type: integer, format: int64}
         time_zone: {type: string}
@@ -2371,6 +2467,24 @@ components:
         status: {enum: [approved, barred, none]}
         reason: {type: string}
         exact_id: {$ref: "#/components/schemas/ExactId"}
+    ProfileFields:
+      type: object
+      properties:
+        name: {type: [string, "null"], maxLength: 200}
+        email: {type: [string, "null"], maxLength: 254}
+        telephone: {type: [string, "null"], maxLength: 40}
+        address: {type: [string, "null"], maxLength: 500, description: It may have several lines.}
+    ProfileChange:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ProfileFields"}]
+      unevaluatedProperties: false
+    Profile:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ProfileFields"}]
+      required: [name, email, telephone, address, revision]
+      unevaluatedProperties: false
+      properties:
+        revision: {type: integer, format: int64, description: 0 until it is first saved.}
     Erasure:
       type: object
       additionalProperties: false
@@ -2447,7 +2561,7 @@ components:
         next: {type: [string, "null"]}
     SessionRequest:
       type: object
-      description: The session is for this sale alone. A bidder's must have one.
+      description: With a sale, the session is for that sale alone.
       additionalProperties: false
       properties:
         sale: {$ref: "#/components/schemas/Id"}
@@ -2483,6 +2597,60 @@ components:
       properties:
         link: {type: string}
         device: {type: string, description: "Random, secret, and the same in each retry."}
+    SignedIn:
+      type: object
+      required: [token]
+      additionalProperties: false
+      properties:
+        token: {type: string}
+        name: {type: string, description: As the provider gives it.}
+        email: {type: string, description: "As the provider gives it, perhaps unverified, or where the link was sent."}
+    Origin: {type: string, description: "That of the page, such as https://bid.example.com. It must be the house's url or a peer."}
+    EmailedLinkRequest:
+      type: object
+      required: [origin, email]
+      additionalProperties: false
+      properties:
+        origin: {$ref: "#/components/schemas/Origin"}
+        email: {type: string, maxLength: 254}
+        lot: {$ref: "#/components/schemas/Id"}
+    EmailedLink:
+      type: object
+      required: [expires_in_s]
+      additionalProperties: false
+      properties:
+        expires_in_s: {type: integer, format: int64}
+    BeginSignIn:
+      type: object
+      required: [origin, device]
+      additionalProperties: false
+      properties:
+        origin: {$ref: "#/components/schemas/Origin"}
+        device: {type: string, minLength: 32, maxLength: 128, description: "Random, secret, and new for each attempt."}
+        afresh: {type: boolean, description: "The provider must ask who it is, even if it remembers someone."}
+    SignInAddress:
+      type: object
+      required: [url]
+      additionalProperties: false
+      properties:
+        url: {type: string}
+    FinishSignIn:
+      type: object
+      required: [origin, device, state, code]
+      additionalProperties: false
+      properties:
+        origin: {$ref: "#/components/schemas/Origin"}
+        device: {type: string, description: As when it was begun.}
+        state: {type: string}
+        code: {type: string}
+    HouseSignIn:
+      type: object
+      required: [house, method, staff]
+      additionalProperties: false
+      properties:
+        house: {type: string}
+        method: {enum: [provider, email]}
+        staff: {type: boolean, description: Whether staff can sign in that way too.}
     Me:
       type: object
       required: [house, name, role, sale, expires_at]
@@ -2549,6 +2717,7 @@ components:
         weights: {type: array, items: {type: integer, format: int64}, description: "For each gateway, its share of new clients. If absent, all are equal."}
         peers: {type: array, items: {type: string}, description: "With `weights`, the gateways of `--peer`, which are the last to try."}
         demo: {type: boolean}
+        sign_in: {type: array, items: {$ref: "#/components/schemas/HouseSignIn"}, description: "The houses to which anyone may sign in, if any."}
         server_time: {type: string, format: date-time, description: Absent while the gateway hears no ledger.}
     Health:
       type: object

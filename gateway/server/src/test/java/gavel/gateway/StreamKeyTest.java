@@ -103,6 +103,7 @@ class StreamKeyTest extends GatewayFixture {
             usual.pinnedCluster(),
             usual.tokenSecrets(),
             List.of(IdentityProvider.parse("h,https://id.example,gavel," + keys)),
+            List.of(),
             1,
             null,
             true,

@@ -259,7 +259,16 @@ public final class AuctionMachine implements StateMachine {
   public static boolean isList(Query query) {
     return switch (query.getKind()) {
       case SALE -> query.getSalesCount() > 0;
-      case LOT, SETTLEMENT, REGISTRATION, SUMMARY, IMPORT, BID_ANSWER, HOUSE, UNRECOGNIZED -> false;
+      case LOT,
+          SETTLEMENT,
+          REGISTRATION,
+          SUMMARY,
+          IMPORT,
+          BID_ANSWER,
+          HOUSE,
+          PROFILE,
+          UNRECOGNIZED ->
+          false;
       case LOTS,
           RESULTS,
           HISTORY,

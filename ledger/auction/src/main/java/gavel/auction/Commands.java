@@ -14,6 +14,7 @@ import gavel.auction.catalogue.Installer;
 import gavel.auction.catalogue.Revisions;
 import gavel.auction.catalogue.Sales;
 import gavel.auction.catalogue.Staging;
+import gavel.auction.house.Profiles;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Access;
 import gavel.auction.state.Answer;
@@ -124,6 +125,9 @@ final class Commands {
     if (command.hasBid()) {
       Outcome outcome = bid(request.read(command, readAt));
       return outcome.wait != null ? outcome.wait : new Encoded(outcome.toResult(request));
+    }
+    if (command.hasSaveProfile()) {
+      return new Decided(new Profiles(workingSet).save(command));
     }
     Sale sale = workingSet.findSaleToChange(command.getSale());
     if (sale == null) {

@@ -46,9 +46,12 @@ import org.jspecify.annotations.Nullable;
 final class Descriptions {
 
   /** {@link Commands#bid} decides a bid, and this says only who may send one. */
-  private static final Description BID = decidedElsewhere(BIDDER);
+  private static final Description BID = decidedElsewhere(BIDDER, false);
 
-  private static final Description NOT_A_CLIENTS = decidedElsewhere(ADMIN);
+  /** A profile belongs to no sale. */
+  private static final Description PROFILE = decidedElsewhere(BIDDER, true);
+
+  private static final Description NOT_A_CLIENTS = decidedElsewhere(ADMIN, false);
 
   private final WorkingSet workingSet;
   private final Installer installer;
@@ -98,6 +101,7 @@ final class Descriptions {
   Description of(Command command) {
     return switch (command.getBodyCase()) {
       case BID -> BID;
+      case SAVE_PROFILE -> PROFILE;
       case OWNER, BODY_NOT_SET -> NOT_A_CLIENTS;
 
       // Bidders.
@@ -249,8 +253,9 @@ final class Descriptions {
     return new Description.Builder(role, stage, awaits, revision);
   }
 
-  private static Description decidedElsewhere(Role role) {
+  private static Description decidedElsewhere(Role role, boolean takesRoom) {
     return describe(role, Stage.ANY, Awaits.NO_END, Revision.NONE)
+        .takesRoom(takesRoom)
         .run(
             (_, _) -> {
               throw new IllegalStateException("decided elsewhere");

@@ -11,6 +11,7 @@ import gavel.gateway.bids.BidEntry;
 import gavel.gateway.config.GatewayConfig;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.RenderedAnswer;
+import gavel.gateway.signin.SignIns;
 import gavel.ports.Loop;
 import gavel.routing.Intake;
 import gavel.routing.Router;
@@ -23,6 +24,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -39,6 +41,10 @@ public final class Api implements AutoCloseable {
   public static final String RECONNECT = "reconnect";
 
   private static final int WORKERS = 2;
+
+  /** A house's. They mostly wait for its provider or its mail server. */
+  private static final int SIGN_IN_THREADS = 32;
+
   private static final int WAITING_JOBS = 256;
   private static final long GATHERED_BYTES = 256L << 20;
 
@@ -55,22 +61,32 @@ public final class Api implements AutoCloseable {
   private final KeyWaitRoom keyWaitRoom = new KeyWaitRoom(KEY_WAIT_BYTES);
 
   /** Runs whatever would hold up a lane: large bodies, long pages and exports. */
-  private final ExecutorService workers = pool("api-worker-");
+  private final ExecutorService workers = pool("api-worker-", WORKERS);
 
   /** Reads spreadsheets, each of which could keep a worker from everyone else for many seconds. */
-  private final ExecutorService fileReaders = pool("file-reader-");
+  private final ExecutorService fileReaders = pool("file-reader-", WORKERS);
+
+  private final List<ExecutorService> signInPools = new CopyOnWriteArrayList<>();
+  private final SignIns signIns;
 
   public Api(GatewayConfig config, Tokens tokens, BidRates bidRates, ClientMemory memory) {
     uploads = new Uploads(config.limits().clientBytes(), memory);
     this.bidRates = bidRates;
     this.config = config;
     this.tokens = tokens;
+    signIns = new SignIns(config.signIns(), this::signInPool, System::nanoTime);
   }
 
-  private static ExecutorService pool(String name) {
+  private Executor signInPool(String house) {
+    ExecutorService pool = pool("sign-in-" + house + "-", SIGN_IN_THREADS);
+    signInPools.add(pool);
+    return pool;
+  }
+
+  private static ExecutorService pool(String name, int threads) {
     return new ThreadPoolExecutor(
-        WORKERS,
-        WORKERS,
+        threads,
+        threads,
         0,
         TimeUnit.SECONDS,
         new ArrayBlockingQueue<>(WAITING_JOBS),
@@ -130,6 +146,7 @@ public final class Api implements AutoCloseable {
         uploads,
         saveTurns,
         gatherings,
+        signIns,
         new KeyWait(loop, router, tokens, keyWaitRoom),
         router,
         new Steering(loop, router, config.cell()),
@@ -140,6 +157,7 @@ public final class Api implements AutoCloseable {
   public void close() {
     workers.shutdownNow();
     fileReaders.shutdownNow();
+    signInPools.forEach(ExecutorService::shutdownNow);
   }
 
   /** The interface as one lane sees it. Used only on that lane's loop. */
@@ -153,6 +171,7 @@ public final class Api implements AutoCloseable {
       Uploads uploads,
       SaveTurns saveTurns,
       Gatherings gatherings,
+      SignIns signIns,
       KeyWait keyWait,
       Router router,
       Steering steering,
@@ -281,7 +300,7 @@ public final class Api implements AutoCloseable {
         Supplier<Object> sender,
         BooleanSupplier awaited,
         Consumer<FullHttpResponse> reply) {
-      ApiCall.start(this, request, sender, new ApiCall.Client(awaited, reply));
+      ApiCall.start(this, request, new ApiCall.Client(sender, awaited, reply));
     }
   }
 }

@@ -49,8 +49,9 @@ final class ApiCall {
   /** A result larger than this is decoded and rendered by a worker. */
   private static final int LANE_BYTES = 8 << 10;
 
-  /** Whoever sent the request: whether they are still there, and how to answer them. */
-  record Client(BooleanSupplier awaited, Consumer<FullHttpResponse> reply) {}
+  /** Whoever sent the request: whom it counts against, if they are still there, and the answer. */
+  record Client(
+      Supplier<Object> sender, BooleanSupplier awaited, Consumer<FullHttpResponse> reply) {}
 
   private final Api.Lane lane;
   private final Request request;
@@ -71,12 +72,12 @@ final class ApiCall {
     cameAt = lane.router().cameAt();
   }
 
-  static void start(Api.Lane lane, FullHttpRequest http, Supplier<Object> sender, Client client) {
+  static void start(Api.Lane lane, FullHttpRequest http, Client client) {
     if (http.method().equals(HttpMethod.OPTIONS)) {
       client.reply().accept(Responses.preflight());
       return;
     }
-    start(lane, http, ByteBufUtil.getBytes(http.content()), client, sender);
+    start(lane, http, ByteBufUtil.getBytes(http.content()), client, client.sender());
   }
 
   /** With no {@code sender}, a bid has had its wait for keys. */
@@ -134,7 +135,7 @@ final class ApiCall {
             HttpUtil.setKeepAlive(response, !router.hasLostLease(request.sale()));
           }
         };
-    return new Client(client.awaited(), mark.andThen(client.reply()));
+    return new Client(client.sender(), client.awaited(), mark.andThen(client.reply()));
   }
 
   private static void saveInTurn(Api.Lane lane, Request request, Client client) {
@@ -155,7 +156,10 @@ final class ApiCall {
   private static void startInTurn(Api.Lane lane, Request request, Client client) {
     Consumer<FullHttpResponse> leave = _ -> lane.uploads().leave(request.body());
     var call =
-        new ApiCall(lane, request, new Client(client.awaited(), leave.andThen(client.reply())));
+        new ApiCall(
+            lane,
+            request,
+            new Client(client.sender(), client.awaited(), leave.andThen(client.reply())));
     if (ClientBidRoutes.placesFile(request)) {
       call.hold = StaffHold.begin(lane, request.sale(), request.caller());
     }
@@ -217,6 +221,10 @@ final class ApiCall {
     }
     gathered += bytes;
     renewDeadline();
+  }
+
+  Object sender() {
+    return client.sender().get();
   }
 
   boolean isAwaited() {

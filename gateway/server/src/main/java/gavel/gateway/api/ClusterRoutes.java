@@ -42,6 +42,9 @@ final class ClusterRoutes {
                     .texts("peers", config.peers());
               }
               out.flag("demo", config.demo());
+              if (!config.signIns().isEmpty()) {
+                out.objects("sign_in", config.signIns(), SignInRoutes::describe);
+              }
               if (router.isConnected()) {
                 out.text("server_time", Times.format(router.serverTime()));
               }

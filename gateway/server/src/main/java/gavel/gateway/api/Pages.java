@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -102,14 +101,12 @@ final class Pages {
       return;
     }
     SaleList.frontHouse(
-        call,
-        house ->
-            redirect(
-                call,
-                house.isEmpty()
-                    ? "/staff"
-                    : "/houses/"
-                        + URLEncoder.encode(house, StandardCharsets.UTF_8).replace("+", "%20")));
+        call, house -> redirect(call, house.isEmpty() ? "/staff" : "/houses/" + escape(house)));
+  }
+
+  /** An id as it stands in an address. */
+  static String escape(String id) {
+    return URLEncoder.encode(id, UTF_8).replace("+", "%20");
   }
 
   private static void redirect(ApiCall call, String location) {

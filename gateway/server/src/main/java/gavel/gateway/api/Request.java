@@ -233,11 +233,16 @@ final class Request {
    * that re-sending it across a failover cannot apply it twice.
    */
   Command.Builder command() {
+    return commandAt(sale());
+  }
+
+  /** The same, for whatever the directory has placed under this id. */
+  Command.Builder commandAt(String place) {
     String key = key();
     var command =
         Command.newBuilder()
             .setActor(caller().actor())
-            .setSale(sale())
+            .setSale(place)
             .setKey(key != null ? key : UUID.randomUUID().toString())
             .setSameGoods(flag("same_goods"));
     return target.query().containsKey("based_on") ? command.setBasedOn(basedOn()) : command;

@@ -115,11 +115,17 @@ final class Routes {
           Route.of(PUT, "/v1/bidders/{bidder}", CLERK, HouseRoutes::putBidder).conditional(),
           Route.of(POST, "/v1/bidders/{bidder}/erase", ADMIN, HouseRoutes::eraseBidder)
               .conditional(),
+          Route.of(GET, "/v1/bidders/{bidder}/profile", VIEWER, ProfileRoutes::get),
+          Route.of(GET, "/v1/my/profile", BIDDER, ProfileRoutes::get),
+          Route.of(PUT, "/v1/my/profile", BIDDER, ProfileRoutes::put).conditional(),
           Route.of(POST, "/v1/tokens", ADMIN, TokenRoutes::issue),
           Route.of(POST, "/v1/revocations", ADMIN, RevocationRoutes::revoke).conditional(),
           Route.of(GET, "/v1/revocations", VIEWER, RevocationRoutes::history).paged(),
           Route.of(POST, SALE + "/links", ADMIN, TokenRoutes::link),
           Route.of(POST, SALE + "/sign-ins", ANYONE, TokenRoutes::useLink),
+          Route.of(POST, SALE + "/emailed-links", ANYONE, SignInRoutes::mailLink),
+          Route.of(POST, "/v1/houses/{house}/sign-ins/begin", ANYONE, SignInRoutes::begin),
+          Route.of(POST, "/v1/houses/{house}/sign-ins/finish", ANYONE, SignInRoutes::finish),
           Route.of(POST, "/v1/sessions", ANYONE, TokenRoutes::session),
           Route.of(POST, "/v1/demo/tokens", ANYONE, TokenRoutes::demo),
           Route.of(GET, "/v1/me", ANYONE, TokenRoutes::me),
@@ -135,6 +141,7 @@ final class Routes {
           Route.of(GET, "/sales/{sale}/clerk", ANYONE, Pages.page("clerk")),
           Route.of(GET, "/sales/{sale}/room", ANYONE, Pages.page("room")),
           Route.of(GET, "/houses/{house}", ANYONE, Pages.page("front")),
+          Route.of(GET, "/houses/{house}/signed-in", ANYONE, Pages.page("signin")),
           Route.of(GET, "/staff", ANYONE, Pages.page("staff")),
           Route.of(GET, "/web/{folder}/{file}", ANYONE, Pages::asset));
 

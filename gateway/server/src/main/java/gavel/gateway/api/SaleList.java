@@ -141,7 +141,7 @@ final class SaleList {
     if (sale != null && isWanted(sale)) {
       sales.add(out -> SaleJson.sale(out, sale));
       bytes += sale.getSerializedSize();
-    } else if (views.unavailable.contains(id)) {
+    } else if (views.unavailable.contains(id) && !ProfileRoutes.isPlace(id)) {
       if (ask.getOnlyPublic()) {
         incomplete = true;
       } else {

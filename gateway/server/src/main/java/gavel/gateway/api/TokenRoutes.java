@@ -86,7 +86,7 @@ final class TokenRoutes {
         lineage -> {
           var link =
               new SignInLink(
-                  id, sale.getHouse(), sale.getSale(), bidder, expiresAt, epoch, lineage);
+                  id, sale.getHouse(), sale.getSale(), bidder, expiresAt, epoch, lineage, null);
           keep(call, sale, link);
         });
   }
@@ -129,7 +129,7 @@ final class TokenRoutes {
             .setKey("link " + link.id())
             .setLinkEpoch(Objects.requireNonNullElse(link.epoch(), 0L))
             .setUseLink(fields.id("device"));
-    Caller bidder = link.holder();
+    Caller bidder = link.holder(now);
     call.lane().tokens().revocations().check(bidder);
     call.lane().bidRates().admit(bidder);
     call.send(
@@ -141,7 +141,9 @@ final class TokenRoutes {
                 throw new Problem(409, "link_used", "this sign-in link has already been used");
               }
               ApiCall.unrefused(result);
-              reply(call, bidder);
+              String token = call.lane().tokens().issue(bidder);
+              String email = Objects.requireNonNullElse(link.email(), "");
+              call.reply(Responses.ok(out -> out.text("token", token).textIfAny("email", email)));
             }));
   }
 
@@ -190,7 +192,7 @@ final class TokenRoutes {
             }));
   }
 
-  private static long now(ApiCall call) {
+  static long now(ApiCall call) {
     call.lane().tokens().requireClock();
     return call.lane().loop().wallMillis() + call.lane().tokens().clockCorrection();
   }

@@ -32,13 +32,19 @@ public record IdentityProvider(
       Pattern.compile(",(?=(ids|audience-claim|claim-prefix|staff)=)");
 
   public IdentityProvider {
-    String url = keys.toString();
+    requireSecure("keys", keys);
+  }
+
+  /** Refuses an address of a provider's that is neither HTTPS nor on this machine. */
+  public static void requireSecure(String what, @Nullable URI address) {
+    String url = String.valueOf(address);
     boolean local =
-        url.startsWith("http://")
-            && keys.getHost() != null
-            && List.of("localhost", "127.0.0.1", "[::1]").contains(keys.getHost());
+        address != null
+            && url.startsWith("http://")
+            && address.getHost() != null
+            && List.of("localhost", "127.0.0.1", "[::1]").contains(address.getHost());
     if (!local && !url.startsWith("https://")) {
-      throw new IllegalArgumentException("keys must be fetched over https, not from " + url);
+      throw new IllegalArgumentException(what + " must be fetched over https, not from " + url);
     }
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * page exchanges it for one of Gavel's. See journal/provider-sessions.md.
  */
 public final class ProviderSessions {
-  private static final Duration BIDDERS_LIFE = Duration.ofDays(7);
+  static final Duration BIDDERS_LIFE = Duration.ofDays(7);
   private static final Duration STAFFS_LIFE = Duration.ofHours(12);
 
   private ProviderSessions() {}
@@ -32,7 +32,7 @@ public final class ProviderSessions {
    * The holder of the new token. It keeps the old one's date, so a revocation ends both or neither.
    *
    * @param caller whom the token names
-   * @param sale the only one that the session is for, which a bidder's must have
+   * @param sale the only one that the session is for, or null for all of the house's
    */
   public static Caller begin(String token, Caller caller, @Nullable String sale, long now) {
     // Otherwise a session could renew itself for ever.
@@ -42,9 +42,6 @@ public final class ProviderSessions {
     String within = sale == null ? caller.sale() : sale;
     caller.require(caller.role(), within);
     boolean bidder = caller.role() == Role.BIDDER;
-    if (bidder && within == null) {
-      throw Problem.invalid("a bidder's session needs a sale");
-    }
     long end = Math.max(caller.expiresAt(), now + (bidder ? BIDDERS_LIFE : STAFFS_LIFE).toMillis());
     return new Caller(caller.house(), caller.name(), caller.role(), within, end, caller.lineage());
   }

@@ -160,6 +160,11 @@ public final class Revocations {
     return role == Role.BIDDER ? lineage.withProvider(null) : lineage;
   }
 
+  /** Likewise, for a bidder who has asked for it themselves. */
+  public Lineage lineageOfBidder(String house, String name) {
+    return Lineage.dated(dates.of(person(house, name, Role.BIDDER)).askedAt());
+  }
+
   /** For a token that no member of staff issues, and that has no date to go by. */
   public Lineage lineageIn(String house) {
     return Lineage.dated(dates.ofEveryoneIn(house).askedAt());

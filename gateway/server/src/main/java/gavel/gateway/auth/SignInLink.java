@@ -1,5 +1,8 @@
 package gavel.gateway.auth;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -17,9 +20,10 @@ import tools.jackson.databind.json.JsonMapper;
  * What a bidder's sign-in link carries. Browsers keep the addresses that they visit, so it is not a
  * token: it is exchanged for one, once.
  *
- * @param expiresAt Unix milliseconds, for the link and the token alike
+ * @param expiresAt Unix milliseconds, for the link, and for its token unless it was emailed
  * @param epoch that of the sale's shard; a link from before version 0.4.0 has none
  * @param lineage that of the token too; a link from before version 0.5.0 has none
+ * @param email where it was sent, if its bidder asked for it. It then signs them in to the house
  */
 public record SignInLink(
     String id,
@@ -28,11 +32,15 @@ public record SignInLink(
     String bidder,
     long expiresAt,
     @Nullable Long epoch,
-    @Nullable Lineage lineage) {
-  /** Whom its token will name. */
-  public Caller holder() {
-    return new Caller(
-        house, bidder, Role.BIDDER, sale, expiresAt, lineage == null ? Lineage.UNDATED : lineage);
+    @Nullable Lineage lineage,
+    @JsonInclude(NON_NULL) @Nullable String email) {
+  /** Whom its token will name, if it is used now. */
+  public Caller holder(long now) {
+    Lineage dated = lineage == null ? Lineage.UNDATED : lineage;
+    long sessionEnd = now + ProviderSessions.BIDDERS_LIFE.toMillis();
+    return email == null
+        ? new Caller(house, bidder, Role.BIDDER, sale, expiresAt, dated)
+        : new Caller(house, bidder, Role.BIDDER, null, sessionEnd, dated);
   }
 
   /** The link before it is signed, when it gives no access. */

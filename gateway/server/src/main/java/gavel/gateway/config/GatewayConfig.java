@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedCluster the id of the cluster to serve, or "" for the one that the ledgers are in
  * @param tokenSecrets verify the tokens that gateways issue; the first signs new ones
  * @param providers the houses' own identity providers
+ * @param signIns the houses to which anyone may sign in
  * @param lanes threads, each with its own clients and its own links to ledgers
  * @param tls asked for each new connection; null for plain HTTP
  * @param openMetrics whether metrics can be read without their token
@@ -35,6 +36,7 @@ public record GatewayConfig(
     String pinnedCluster,
     List<String> tokenSecrets,
     List<IdentityProvider> providers,
+    List<HouseSignIn> signIns,
     int lanes,
     @Nullable Supplier<SslContext> tls,
     boolean openMetrics,

@@ -35,7 +35,8 @@ public final class SaleJson {
         "time_zone",
         "description",
         "visibility",
-        "bidding_opens_at");
+        "bidding_opens_at",
+        "first_online_paddle");
     var terms =
         SaleTerms.newBuilder()
             .setTitle(fields.text("title", Fields.MAX_LINE_CHARS))
@@ -88,6 +89,9 @@ public final class SaleJson {
     }
     if (fields.has("max_keys_per_bidder")) {
       terms.setMaxKeysPerBidder((int) fields.number("max_keys_per_bidder", 1, Integer.MAX_VALUE));
+    }
+    if (fields.has("first_online_paddle")) {
+      terms.setFirstOnlinePaddle((int) fields.number("first_online_paddle", 1, Integer.MAX_VALUE));
     }
     return terms.build();
   }
@@ -168,6 +172,7 @@ public final class SaleJson {
       out.word("visibility", terms.getVisibility());
     }
     out.timeIfAny("bidding_opens_at", terms.getBiddingOpensAt());
+    out.numberIfAny("first_online_paddle", terms.getFirstOnlinePaddle());
     if (terms.hasDefaultLimit()) {
       out.number("default_limit", terms.getDefaultLimit());
     }

@@ -7,6 +7,7 @@ import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Lineage;
 import gavel.gateway.auth.Role;
 import gavel.gateway.json.Problem;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class BidRatesTest {
@@ -24,6 +25,18 @@ class BidRatesTest {
     assertThat(admitted(() -> rates.admit(DEALER))).isEqualTo(200);
     rates.admit(new Caller("north", "b", Role.BIDDER, null, 0, Lineage.UNDATED));
     rates.admit(new Caller("south", "a", Role.BIDDER, null, 0, Lineage.UNDATED));
+  }
+
+  /** An open limit where anyone may sign up: see journal/signing-up.md. */
+  @Test
+  @Tag("known-limit")
+  void eachNewAccountStillBringsAWholeAllowance() {
+    int total = 0;
+    for (int account = 0; account < 200; account++) {
+      var caller = new Caller("north", "made-up " + account, Role.BIDDER, null, 0, Lineage.UNDATED);
+      total += admitted(() -> rates.admit(caller));
+    }
+    assertThat(total).isEqualTo(200 * 1001);
   }
 
   @Test

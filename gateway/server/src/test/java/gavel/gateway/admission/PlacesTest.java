@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class PlacesTest {
@@ -48,6 +49,16 @@ class PlacesTest {
     connect(ANN, LIMIT);
     assertThat(connect(CROWD, 1)).isOne();
     assertThat(connect(new Client.Person("h", "clerk", true), 1)).isOne();
+  }
+
+  /** An open limit where anyone may sign up: see journal/signing-up.md. */
+  @Test
+  @Tag("known-limit")
+  void aFewAccountsStillKeepEvenStaffOut() {
+    for (int account = 0; account <= LIMIT / Places.ASSURED; account++) {
+      connect(new Client.Person("h", "made-up " + account, false), Places.ASSURED);
+    }
+    assertThat(connect(new Client.Person("other", "clerk", true), 1)).isZero();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.admission.BidRates;
+import gavel.gateway.admission.Client;
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.auth.KeyWait;
@@ -13,6 +14,8 @@ import gavel.gateway.auth.Tokens;
 import gavel.gateway.bids.BidEntry;
 import gavel.gateway.config.Balancer;
 import gavel.gateway.config.GatewayConfig;
+import gavel.gateway.config.HouseSignIn;
+import gavel.gateway.signin.SignIns;
 import gavel.routing.Router;
 import gavel.routing.Steering;
 import io.netty.buffer.Unpooled;
@@ -52,6 +55,8 @@ class ApiFixture {
   final Tokens tokens =
       new Tokens(SECRETS, List.of(), () -> Instant.ofEpochMilli(ledger.wallMillis()));
   final String admin = token("h", "ann", Role.ADMIN);
+  List<HouseSignIn> signIns = List.of();
+  Object sender = new Client.Network(1);
   Api.Lane gateway = gateway(false);
 
   record Reply(int status, HttpHeaders headers, String text) {
@@ -97,6 +102,7 @@ class ApiFixture {
             "",
             SECRETS,
             List.of(),
+            signIns,
             1,
             null,
             true,
@@ -116,6 +122,7 @@ class ApiFixture {
         new Uploads(CLIENT_BYTES, new ClientMemory(CLIENT_BYTES)),
         new SaveTurns(),
         gatherings,
+        new SignIns(signIns, _ -> ledger::execute, ledger::nanos),
         new KeyWait(ledger, router, tokens, new KeyWaitRoom(Api.KEY_WAIT_BYTES)),
         router,
         new Steering(ledger, router, ""),
@@ -173,7 +180,7 @@ class ApiFixture {
       request.headers().add(headers[i], headers[i + 1]);
     }
     List<FullHttpResponse> responses = new ArrayList<>();
-    gateway.handle(request, () -> this, () -> awaited, responses::add);
+    gateway.handle(request, () -> sender, () -> awaited, responses::add);
     request.release();
     ledger.runUntil(() -> !responses.isEmpty());
     assertThat(responses).hasSize(1);

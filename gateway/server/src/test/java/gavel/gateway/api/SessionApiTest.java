@@ -79,10 +79,10 @@ class SessionApiTest extends ApiFixture {
   }
 
   @Test
-  void aBiddersSessionLastsAWeekInOneSaleAndCannotRenewItself() throws Exception {
+  void aBiddersSessionLastsAWeekInTheHouseOrOneSaleAndCannotRenewItself() throws Exception {
     String given = provided(new JWTClaimsSet.Builder());
     get("/v1/me", given).is(200, "from_provider=true");
-    post("/v1/sessions", given, "{}").is(400);
+    get("/v1/me", begin(given, "{}")).is(200, "role=bidder", "sale=null");
     String session = begin(given, "{'sale':'s'}");
     post("/v1/sessions", session, "{'sale':'s'}").is(403);
     passed = Duration.ofDays(6);

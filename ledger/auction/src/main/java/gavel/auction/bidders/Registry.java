@@ -71,13 +71,22 @@ public final class Registry {
    * has approved. The sale's own decline stands.
    */
   public void admitIfOpen(Sale sale, Bidder bidder) {
+    admitIfOpen(sale, bidder, false);
+  }
+
+  /** The same at the bidder's own request, which earns an online paddle. */
+  public void admitOnlineIfOpen(Sale sale, Bidder bidder) {
+    admitIfOpen(sale, bidder, true);
+  }
+
+  private void admitIfOpen(Sale sale, Bidder bidder, boolean online) {
     if (bidder.isApproved()) {
       return;
     }
     boolean trusted = workingSet.houses.statusOf(sale, bidder) == HouseBidder.Status.APPROVED;
     boolean open = sale.terms().getRegistration() == SaleTerms.Admission.OPEN;
     if (!bidder.isRegistered() && (open || trusted)) {
-      enrol(sale, bidder, RegistrationStatus.APPROVED, 0);
+      enrol(sale, bidder, RegistrationStatus.APPROVED, online ? nextOnlinePaddle(sale) : 0);
     } else if (trusted && bidder.state.getStatus() == RegistrationStatus.PENDING) {
       setStatus(sale, bidder, RegistrationStatus.APPROVED);
     }
@@ -113,9 +122,9 @@ public final class Registry {
       return problems.refusal();
     }
     boolean created = !bidder.isRegistered();
-    admitIfOpen(sale, bidder);
+    admitOnlineIfOpen(sale, bidder);
     if (!bidder.isRegistered()) {
-      enrol(sale, bidder, RegistrationStatus.PENDING, 0);
+      enrol(sale, bidder, RegistrationStatus.PENDING, nextOnlinePaddle(sale));
     }
     if (bidder.state.getName().isEmpty()) {
       bidder.state.setName(request.getName());
@@ -333,15 +342,34 @@ public final class Registry {
   }
 
   private int nextPaddle(Sale sale) {
-    while (!skipTaken(sale, PADDLE_STRIDE)) {
+    sale.state.setLastPaddle(freeAfter(sale, sale.state.getLastPaddle()));
+    return sale.state.getLastPaddle();
+  }
+
+  private int nextOnlinePaddle(Sale sale) {
+    int first = sale.terms().getFirstOnlinePaddle();
+    if (first == 0) {
+      return nextPaddle(sale);
+    }
+    int last = Math.max(first - 1, sale.state.getLastOnlinePaddle());
+    sale.state.setLastOnlinePaddle(freeAfter(sale, last));
+    return sale.state.getLastOnlinePaddle();
+  }
+
+  private int freeAfter(Sale sale, int paddle) {
+    int last = paddle;
+    while (true) {
+      for (int i = 0; i < PADDLE_STRIDE; i++) {
+        if (holder(sale, ++last).isEmpty()) {
+          return last;
+        }
+      }
       // Staff may have given out hundreds of thousands, which is too many to try one by one.
       while (workingSet.shard.features().skipsPaddlesInStrides()
-          && !holder(sale, sale.state.getLastPaddle() + PADDLE_STRIDE).isEmpty()) {
-        sale.state.setLastPaddle(sale.state.getLastPaddle() + PADDLE_STRIDE);
+          && !holder(sale, last + PADDLE_STRIDE).isEmpty()) {
+        last += PADDLE_STRIDE;
       }
     }
-    sale.state.setLastPaddle(sale.state.getLastPaddle() + 1);
-    return sale.state.getLastPaddle();
   }
 
   private void givePaddle(Sale sale, Bidder bidder, int paddle) {

@@ -140,7 +140,7 @@ public final class OnlineBids {
     if (capped != null) {
       return outcome.whole(capped);
     }
-    registry.admitIfOpen(sale, bidder);
+    registry.admitOnlineIfOpen(sale, bidder);
     decide(sale, lot, bidder, bid);
     long position = workingSet.history.add(sale, lot, event, answer);
     outcome.of(answer, sale.terms().getCurrency());

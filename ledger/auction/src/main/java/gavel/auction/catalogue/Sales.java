@@ -88,6 +88,9 @@ public final class Sales {
       if (workingSet.shard.features().hidesCuts() && lowersDefaultLimit(sale.terms(), terms)) {
         sale.state.setLimitFalls(sale.state.getLimitFalls() + 1);
       }
+      if (terms.getFirstOnlinePaddle() != sale.terms().getFirstOnlinePaddle()) {
+        sale.state.clearLastOnlinePaddle();
+      }
       charges.replace(sale, terms);
       sale.setTerms(terms);
       workingSet.records.put(Keys.sale(sale.id), sale.record());
@@ -155,6 +158,8 @@ public final class Sales {
     problems.within("fair_warning_ms", terms.getFairWarningMs(), 1, DAY_MS);
     problems.within("max_keys_per_bidder", terms.getMaxKeysPerBidder(), 1, Integer.MAX_VALUE);
     problems.within("tax_bps", terms.getTaxBps(), 0, Money.WHOLE_BPS);
+    problems.within(
+        "first_online_paddle", terms.getFirstOnlinePaddle(), 0, SizeLimits.MAX_PADDLE / 10);
     problems.amountOrZero("default_limit", terms.getDefaultLimit());
 
     var increments = terms.getIncrementsList();

@@ -7,6 +7,7 @@ import gavel.auction.bidding.WatchLists;
 import gavel.auction.catalogue.Revisions;
 import gavel.auction.catalogue.Staging;
 import gavel.auction.house.HouseDesk;
+import gavel.auction.house.Profiles;
 import gavel.auction.settlement.Disputes;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Access;
@@ -97,6 +98,9 @@ public final class Queries {
     if (query.getKind() == Query.Kind.HOUSE) {
       return houses.progress(query);
     }
+    if (query.getKind() == Query.Kind.PROFILE) {
+      return new Profiles(workingSet).read(query);
+    }
     Sale sale = workingSet.findSale(query.getSale());
     if (sale == null) {
       return Access.noSuchSale(query.getSale());
@@ -154,7 +158,7 @@ public final class Queries {
         Result refusal = Access.check(actor, Role.BIDDER, sale);
         yield refusal == null ? bidAnswer(query) : refusal;
       }
-      case HOUSE, EVENTS, HOUSE_EVENTS, UNRECOGNIZED ->
+      case HOUSE, EVENTS, HOUSE_EVENTS, PROFILE, UNRECOGNIZED ->
           Code.INVALID.result("the kind of query is unknown");
     };
   }

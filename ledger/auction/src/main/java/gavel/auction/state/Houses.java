@@ -13,6 +13,7 @@ import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.house.HouseState;
+import gavel.protocol.house.Profile;
 import gavel.protocol.house.Subscription;
 import gavel.protocol.house.Webhook;
 import java.util.ArrayList;
@@ -409,11 +410,21 @@ public final class Houses {
         && webhook.getEndpoint().getSince() < shard.state.getVouchedAt();
   }
 
+  /** Its revision goes on, so that a save which was based on the old one cannot bring that back. */
+  private void eraseProfile(Keys key) {
+    Profile saved = records.find(key, Profile.parser());
+    if (saved != null) {
+      var erased = Profile.newBuilder().setRevision(saved.getRevision() + 1).setKey(saved.getKey());
+      records.put(key, erased.build());
+    }
+  }
+
   private void copyBidder(String house, HouseState.Builder state, HouseBidder bidder) {
     if (bidder.getErases()) {
       var erasure = Erasure.newBuilder().setHouse(house).setBidder(bidder.getBidder());
       records.put(Keys.erasures().text(house).text(bidder.getBidder()), erasure.build());
       shard.state.setErasing(true);
+      eraseProfile(Keys.profile(house, bidder.getBidder()));
       if (shard.features().refusesDoubtfulRows()) {
         var word = wordOn(house, bidder.getBidder()).toBuilder().setBidder(bidder.getBidder());
         records.put(

@@ -303,6 +303,11 @@ public final class Keys {
     return new Keys('g').text(house);
   }
 
+  /** A Profile. */
+  public static Keys profile(String house, String bidder) {
+    return new Keys('@').text(house).text(bidder);
+  }
+
   /** By house and bidder: an Erasure that has not finished. */
   public static Keys erasures() {
     return new Keys('z');

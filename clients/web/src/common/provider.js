@@ -1,0 +1,63 @@
+// A visit to the house's identity provider. All that it needs is kept by the tab, so the address to
+// return to is never sent anywhere, and can only be a page that the tab was on.
+
+import { Http, newKey, path } from "../client/http.js";
+
+/**
+ * What a sign-in hands to the page that it returns to.
+ * @typedef {{token?: string, name?: string, email?: string, fault?: string}} Arrival
+ */
+
+const ATTEMPT = "gavel.attempt";
+const ARRIVAL = "gavel.arrival";
+const AFRESH = "gavel.afresh";
+
+/** The provider may remember the last person, so the next sign-in here must ask who it is. */
+export function askWhoNextTime() {
+  localStorage.setItem(AFRESH, "yes");
+}
+
+/**
+ * @param {string[]} gateways
+ * @param {string} house
+ */
+export async function goToProvider(gateways, house) {
+  const device = newKey();
+  const body = { origin: location.origin, device, afresh: localStorage.getItem(AFRESH) !== null };
+  const target = path`/v1/houses/${house}/sign-ins/begin`;
+  const { url } = await new Http(gateways).write("POST", target, body);
+  const back = location.pathname + location.hash;
+  sessionStorage.setItem(ATTEMPT, JSON.stringify({ device, back }));
+  location.assign(url);
+}
+
+/** @param {string} name */
+function take(name) {
+  const saved = sessionStorage.getItem(name);
+  sessionStorage.removeItem(name);
+  return JSON.parse(saved ?? "null");
+}
+
+/** @returns {{device: string, back: string} | null} */
+export function takeAttempt() {
+  return take(ATTEMPT);
+}
+
+/**
+ * @param {string} back
+ * @param {Arrival} arrival
+ */
+export function returnTo(back, arrival) {
+  if (arrival.token) localStorage.removeItem(AFRESH);
+  sessionStorage.setItem(ARRIVAL, JSON.stringify(arrival));
+  location.replace(location.origin + back);
+}
+
+export function holdsArrival() {
+  return sessionStorage.getItem(ARRIVAL) !== null;
+}
+
+/** @returns {Arrival | null} */
+export function takeArrival() {
+  return take(ARRIVAL);
+}

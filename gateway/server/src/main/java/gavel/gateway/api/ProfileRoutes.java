@@ -1,0 +1,90 @@
+package gavel.gateway.api;
+
+import com.google.protobuf.ByteString;
+import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Role;
+import gavel.gateway.json.Bids;
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.Problem;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.house.Profile;
+import gavel.routing.Failure;
+import gavel.routing.Outcome;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.function.Consumer;
+
+/**
+ * A bidder's profile in a house. The directory places a house's profiles as it would a sale, so
+ * their shard also takes the house's erasures. See journal/profiles.md.
+ */
+final class ProfileRoutes {
+  /** No sale's id has a control character. */
+  private static final String PLACE = "\tprofiles of ";
+
+  private ProfileRoutes() {}
+
+  /** Whether an id in the directory stands for a house's profiles, and not for a sale. */
+  static boolean isPlace(String id) {
+    return id.startsWith(PLACE);
+  }
+
+  static void get(ApiCall call) {
+    Caller caller = call.request().caller();
+    Query.Builder query = HouseShards.query(call, PLACE + caller.house(), Query.Kind.PROFILE);
+    if (caller.role() != Role.BIDDER) {
+      query.setBidder(call.request().id("bidder"));
+    }
+    call.fetch(query.build(), outcome -> call.step(() -> call.reply(read(outcome))));
+  }
+
+  /** Until the first is saved they have no place, and a ledger of 0.6.0 knows of none. */
+  private static FullHttpResponse read(Outcome<ByteString> outcome) {
+    if (outcome instanceof Outcome.Failed<ByteString>(Failure why) && why != Failure.NO_SUCH_SALE) {
+      throw Problem.of(why);
+    }
+    Result result = HouseShards.resultOf(outcome);
+    return result.getRefusal().getCode().equals("no_such_sale")
+        ? render(result)
+        : ApiCall.respond(result, ProfileRoutes::render);
+  }
+
+  static void put(ApiCall call) {
+    Request request = call.request();
+    Caller caller = request.caller();
+    Fields fields = request.fields().only("name", "email", "telephone", "address");
+    var profile =
+        Profile.newBuilder()
+            .setName(fields.optionalText("name", Fields.MAX_LINE_CHARS))
+            .setEmail(fields.optionalText("email", Fields.MAX_LINE_CHARS))
+            .setTelephone(fields.optionalText("telephone", Fields.MAX_LINE_CHARS))
+            .setAddress(fields.optionalText("address", Fields.MAX_LINE_CHARS));
+    Command command = request.commandAt(PLACE + caller.house()).setSaveProfile(profile).build();
+    call.lane().bidRates().admit(caller, command.getSerializedSize());
+    String place = command.getSale();
+    ByteString bytes = command.toByteString();
+    Consumer<Outcome<ByteString>> done =
+        call.then(saved -> call.reply(ApiCall.respond(Bids.result(saved), ProfileRoutes::render)));
+    Consumer<Outcome<ByteString>> placeIfNew =
+        outcome -> {
+          if (outcome.equals(new Outcome.Failed<ByteString>(Failure.NO_SUCH_SALE))) {
+            call.route(router -> router.create(place, caller.house(), bytes, done));
+          } else {
+            done.accept(outcome);
+          }
+        };
+    call.route(router -> router.command(place, caller.name(), bytes, placeIfNew));
+  }
+
+  private static FullHttpResponse render(Result result) {
+    Profile profile = result.getProfile();
+    return Responses.ok(
+        out ->
+            out.textOrNull("name", profile.getName())
+                .textOrNull("email", profile.getEmail())
+                .textOrNull("telephone", profile.getTelephone())
+                .textOrNull("address", profile.getAddress())
+                .number("revision", profile.getRevision()));
+  }
+}
