@@ -1,16 +1,19 @@
-// The floor for bid-to-screen between two machines: a bare write loop and a bare reader over TCP.
+// The floor for bid-to-screen between machines: bare write loops and bare readers over TCP.
 //
-//   floor PORT SOCKETS THREADS BYTES        writes
-//   floor PORT SOCKETS THREADS BYTES HOST   reads
+//   floor write PORT SOCKETS THREADS BYTES READERS address|accepted
+//   floor read PORT SOCKETS THREADS BYTES HOST...
 //
-// Once connected, the reader prints a line. For each number on its input it asks for a storm of 3 s,
-// and prints a line of JSON. One write in 64 is echoed, and the sweep waits while the oldest echo that
-// it awaits is older than that number, in ms. With 0 it never waits.
+// Each reader has SOCKETS to each writer, which sweeps all of its own in the order that is named.
+// Once connected, a reader prints a line. For each number on its input it asks for a storm of 3 s,
+// and prints a line of JSON with an item for each writer. A writer begins when all its readers have asked.
+// One write in 64 is echoed, and the sweep waits while the oldest echo that it awaits is older than
+// that number, in ms. With 0 it never waits.
 // The lot changes all the time, so a change made between two writes to a socket arrives with the second.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <pthread.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -20,16 +23,20 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { MOST = 19000, THREADS = 16, LARGEST = 1024, PROBES = 4096, WRITES_AN_ECHO = 64 };
+enum { MOST = 19000, PEERS = 256, THREADS = 16, LARGEST = 1024, PROBES = 4096, WRITES_AN_ECHO = 64 };
 enum { STORM_US = 3000000, CHANGE_US = 4000, LONGEST_HOLD_US = 50000, LONGEST_MS = 8000 };
+// A connection's first number says what it is for.
+enum { CONTROL, WATCHER };
 
 typedef struct { int64_t made, began; int32_t last, echo; } Head;
-typedef struct { int fd, have; int64_t held; char buffer[LARGEST]; } Socket;
+typedef struct { int control; struct sockaddr_in address; int64_t offset, waits[THREADS][LONGEST_MS]; } Writer;
+typedef struct { int fd, have; uint64_t address; Writer *writer; int64_t held; char buffer[LARGEST]; } Socket;
 typedef struct { int poll; unsigned oldest, next; int64_t sent[PROBES]; } Echoes;
 
 static Socket sockets[MOST];
-static int count, threads, bytes;
-static int64_t window_ms, began, offset, writes[THREADS], waits[THREADS][LONGEST_MS];
+static Writer *writers;
+static int count, threads, bytes, peers;
+static int64_t window_ms, began, writes[THREADS];
 
 static int64_t now(void) {
   struct timespec time;
@@ -105,7 +112,7 @@ static void note(long t, Socket *socket, Head *head, int64_t at) {
   int64_t from = socket->held > head->began ? socket->held : head->began;
   for (int64_t change = from; change < head->made && change < head->began + STORM_US; change += CHANGE_US) {
     int64_t ms = (at - change) / 1000;
-    waits[t][ms < 0 ? 0 : ms < LONGEST_MS ? ms : LONGEST_MS - 1]++;
+    socket->writer->waits[t][ms < 0 ? 0 : ms < LONGEST_MS ? ms : LONGEST_MS - 1]++;
   }
   socket->held = head->made;
 }
@@ -123,7 +130,7 @@ static void *watch(void *argument) {
       for (socket->have += got; socket->have >= bytes;) {
         Head head;
         memcpy(&head, socket->buffer, sizeof head);
-        note(t, socket, &head, now() + offset);
+        note(t, socket, &head, now() + socket->writer->offset);
         if (head.echo) say(socket->fd, head.made);
         open -= head.last;
         memmove(socket->buffer, socket->buffer + bytes, socket->have -= bytes);
@@ -135,75 +142,120 @@ static void *watch(void *argument) {
   return 0;
 }
 
-// On the control socket, a negative number asks for the time and any other for a storm.
-static void writer(int port) {
+static int by_address(const void *a, const void *b) {
+  uint64_t first = ((Socket *)a)->address, second = ((Socket *)b)->address;
+  return (first > second) - (first < second);
+}
+
+static void accept_all(int port, struct pollfd *controls) {
   int door = socket(AF_INET, SOCK_STREAM, 0);
   setsockopt(door, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
-  struct sockaddr_in any = {AF_INET, htons(port), {0}, {0}};
-  must(bind(door, (void *)&any, sizeof any), "bind");
+  struct sockaddr_in address = {AF_INET, htons(port), {0}, {0}};
+  must(bind(door, (void *)&address, sizeof address), "bind");
   listen(door, 4096);
-  int control = without_delay(must(accept(door, 0, 0), "accept"));
-  for (int i = 0; i < count; i++) sockets[i].fd = without_delay(must(accept(door, 0, 0), "accept"));
-  for (;;) {
-    while ((window_ms = hear(control)) < 0) say(control, now());
-    began = now();
-    on_each_thread(sweep);
-    int64_t total = 0;
-    for (int t = 0; t < threads; t++) total += writes[t];
-    say(control, total * 1000000 / (now() - began));
+  for (int readers = 0, watchers = 0; readers + watchers < peers + count;) {
+    int fd = without_delay(must(accept(door, (void *)&address, &(socklen_t){sizeof address}), "accept"));
+    uint64_t from = (uint64_t)ntohl(address.sin_addr.s_addr) << 16 | ntohs(address.sin_port);
+    if (hear(fd) == CONTROL) controls[readers++] = (struct pollfd){fd, POLLIN, 0};
+    else sockets[watchers++] = (Socket){.fd = fd, .address = from};
   }
 }
 
-static struct sockaddr_in address;
+// On a control socket, a negative number asks for the time and any other for a storm.
+static void await_readers(struct pollfd *controls) {
+  for (int asked = 0; asked < peers;) {
+    must(poll(controls, peers, -1), "poll");
+    for (int i = 0; i < peers; i++) {
+      if (!controls[i].revents) continue;
+      int64_t number = hear(controls[i].fd);
+      if (number < 0) say(controls[i].fd, now());
+      else window_ms = number, asked++;
+    }
+  }
+}
 
-static int dial(void) {
+static void writer(int port, int sorted) {
+  struct pollfd controls[PEERS];
+  accept_all(port, controls);
+  if (sorted) qsort(sockets, count, sizeof(Socket), by_address);
+  for (;;) {
+    await_readers(controls);
+    began = now();
+    on_each_thread(sweep);
+    int64_t total = 0, took = now() - began;
+    for (int t = 0; t < threads; t++) total += writes[t];
+    for (int i = 0; i < peers; i++) say(controls[i].fd, total * 1000000 / took);
+  }
+}
+
+static int dial(Writer *writer, int purpose) {
   for (int tries = 0;; tries++, usleep(100000)) {
     int fd = must(socket(AF_INET, SOCK_STREAM, 0), "socket");
-    if (!connect(fd, (void *)&address, sizeof address)) return without_delay(fd);
+    if (!connect(fd, (void *)&writer->address, sizeof writer->address)) {
+      say(without_delay(fd), purpose);
+      return fd;
+    }
     must(tries < 100 ? close(fd) : -1, "connect");
   }
 }
 
 static void *dial_share(void *argument) {
-  for (int i = (long)argument; i < count; i += threads) sockets[i].fd = dial();
+  for (int i = (long)argument; i < count; i += threads) {
+    sockets[i].writer = &writers[i % peers];
+    sockets[i].fd = dial(sockets[i].writer, WATCHER);
+  }
   return 0;
 }
 
-static void measure_clock(int control) {
-  for (int64_t i = 0, best = INT64_MAX; i < 50; i++) {
-    int64_t sent = now();
-    say(control, -1);
-    int64_t theirs = hear(control), trip = now() - sent;
-    if (trip < best) best = trip, offset = theirs - sent - trip / 2;
+static void measure_clocks(void) {
+  for (Writer *writer = writers; writer < writers + peers; writer++) {
+    for (int64_t i = 0, best = INT64_MAX; i < 50; i++) {
+      int64_t sent = now();
+      say(writer->control, -1);
+      int64_t theirs = hear(writer->control), trip = now() - sent;
+      if (trip < best) best = trip, writer->offset = theirs - sent - trip / 2;
+    }
   }
 }
 
-static void reader(const char *host, int port) {
-  address = (struct sockaddr_in){AF_INET, htons(port), {0}, {0}};
-  memcpy(&address.sin_addr, gethostbyname(host)->h_addr, sizeof address.sin_addr);
-  int control = dial();
+static void report(Writer *writer) {
+  printf("{\"writes_per_s\": %ld, \"waits\": [[0, 0]", hear(writer->control));
+  for (int ms = 0; ms < LONGEST_MS; ms++) {
+    int64_t changes = 0;
+    for (int t = 0; t < threads; t++) changes += writer->waits[t][ms], writer->waits[t][ms] = 0;
+    if (changes) printf(", [%d, %ld]", ms + 1, changes);
+  }
+  printf("]}");
+}
+
+static void reader(int port, char **hosts) {
+  writers = calloc(peers, sizeof(Writer));
+  for (int i = 0; i < peers; i++) {
+    struct hostent *host = gethostbyname(hosts[i]);
+    if (!host) herror(hosts[i]), exit(1);
+    writers[i].address = (struct sockaddr_in){AF_INET, htons(port), *(struct in_addr *)host->h_addr, {0}};
+    writers[i].control = dial(&writers[i], CONTROL);
+  }
   on_each_thread(dial_share);
+  measure_clocks();
   puts("connected");
   for (int window; scanf("%d", &window) == 1;) {
-    measure_clock(control);
-    memset(waits, 0, sizeof waits);
-    say(control, window);
+    for (int i = 0; i < peers; i++) say(writers[i].control, window);
     on_each_thread(watch);
-    printf("{\"writes_per_s\": %ld, \"waits\": [[0, 0]", hear(control));
-    for (int ms = 0; ms < LONGEST_MS; ms++) {
-      for (int t = 1; t < threads; t++) waits[0][ms] += waits[t][ms];
-      if (waits[0][ms]) printf(", [%d, %ld]", ms + 1, waits[0][ms]);
-    }
-    puts("]}");
+    for (int i = 0; i < peers; i++) printf(i ? ", " : "["), report(&writers[i]);
+    measure_clocks();
+    puts("]");
   }
 }
 
 int main(int argc, char **argv) {
-  if (argc != 5 && argc != 6) return fputs("see the top of floor.c\n", stderr), 2;
-  count = atoi(argv[2]), threads = atoi(argv[3]), bytes = atoi(argv[4]);
-  if (count > MOST || threads > THREADS || bytes > LARGEST || bytes < (int)sizeof(Head))
-    return fputs("too many sockets or threads, or a size out of range\n", stderr), 2;
+  int writing = argc == 8 && !strcmp(argv[1], "write");
+  if (!writing && (argc < 7 || strcmp(argv[1], "read"))) return fputs("see the top of floor.c\n", stderr), 2;
+  peers = writing ? atoi(argv[6]) : argc - 6;
+  count = peers * atoi(argv[3]), threads = atoi(argv[4]), bytes = atoi(argv[5]);
+  if (count > MOST || peers > PEERS || threads > THREADS || bytes > LARGEST || bytes < (int)sizeof(Head))
+    return fputs("too many sockets, machines or threads, or a size out of range\n", stderr), 2;
   setlinebuf(stdout);
-  if (argc == 5) writer(atoi(argv[1]));
-  else reader(argv[5], atoi(argv[1]));
+  if (writing) writer(atoi(argv[2]), !strcmp(argv[7], "address"));
+  else reader(atoi(argv[2]), argv + 6);
 }

@@ -1,11 +1,11 @@
-"""A bare write loop on each gateway's machine, with a bare reader on a watchers' machine."""
+"""A bare write loop on each gateway's machine, with bare readers on all its watchers' machines."""
 
 import argparse
 import json
 import statistics
 import subprocess
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import accumulate
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -13,7 +13,7 @@ from typing import Any
 
 import counters
 from barrier import Barrier
-from layout import FLOOR_PORT
+from layout import FLOOR_PORT, Layout
 from machine import Machine
 
 STORM_SECONDS = 3
@@ -25,36 +25,55 @@ def percentile(counts: Counter[int], share: float) -> int:
     return next(ms for ms, count in zip(times, below) if count >= share * counts.total())
 
 
-def pooled(pairs: list[Any]) -> dict[str, Any]:
-    waits = [Counter(dict(pair["waits"])) for pair in pairs]
-    all = sum(waits, Counter[int]())
-    each = sorted(percentile(pair, 0.99) for pair in waits)
+def pooled(readers: list[dict[str, Any]]) -> dict[str, Any]:
+    """Each reader gives what it had from each of its writers."""
+    waits: defaultdict[str, Counter[int]] = defaultdict(Counter)
+    rates = {}
+    for reader in readers:
+        for writer, heard in reader.items():
+            waits[writer].update(dict(heard["waits"]))
+            rates[writer] = heard["writes_per_s"]
+    all = sum(waits.values(), Counter[int]())
+    each = sorted(percentile(writer, 0.99) for writer in waits.values())
     return {
         "p50_ms": percentile(all, 0.5),
         "p99_ms": percentile(all, 0.99),
-        "pairs_p99_ms": [each[0], statistics.median(each), each[-1]],
-        "writes_per_s": statistics.median(pair["writes_per_s"] for pair in pairs),
+        "gateways_p99_ms": [each[0], statistics.median(each), each[-1]],
+        "writes_per_s": statistics.median(rates.values()),
     }
 
 
+def arguments(layout: Layout, args: argparse.Namespace) -> list[object]:
+    """Those of floor.c on this machine, or none if it takes no part."""
+    for evening in layout.evenings:
+        writers = layout.gateways_of(evening)
+        common = [FLOOR_PORT, args.watchers // len(writers), args.threads, args.bytes]
+        if layout.host in writers:
+            return ["write", *common, len(evening.watchers), args.order]
+        if layout.host in evening.watchers:
+            return ["read", *common, *writers]
+    return []
+
+
 def floor(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[str, Any]:
-    """All pairs sweep at once, as in a storm, since machines may share a host or a switch."""
-    servers = dict(zip(machine.layout.watchers, machine.layout.gateways))
-    words = [FLOOR_PORT, args.watchers, args.threads, args.bytes]
+    """All sweep at once, as in a storm, since machines may share a host or a switch."""
+    layout = machine.layout
+    words = [str(word) for word in arguments(layout, args)]
+    writers = [
+        g for e in layout.evenings if machine.host in e.watchers for g in layout.gateways_of(e)
+    ]
     program = None
     with TemporaryDirectory() as folder:
-        if machine.host in (*servers, *servers.values()):
-            built = f"{folder}/floor"
+        built = f"{folder}/floor"
+        if words:
             source = Path(__file__).with_suffix(".c")
             subprocess.run(["gcc", "-O2", "-pthread", "-o", built, source], check=True)
-            words += [servers[machine.host]] if machine.host in servers else []
-            barrier.meet()
+        barrier.meet()
+        if words:
             program = subprocess.Popen(
-                [built, *map(str, words)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+                [built, *words], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
             )
-        else:
-            barrier.meet()
-        reader = program if machine.host in servers else None
+        reader = program if writers else None
         if reader and reader.stdout:
             reader.stdout.readline()
         storms = []
@@ -63,13 +82,13 @@ def floor(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
             barrier.meet()
             if reader and reader.stdin and reader.stdout:
                 print(window, file=reader.stdin, flush=True)
-                mine = json.loads(reader.stdout.readline())
+                mine = dict(zip(writers, json.loads(reader.stdout.readline())))
             else:
                 mine = counters.rates(program.pid if program else None, time.time(), STORM_SECONDS)
             if all := barrier.meet(mine).brought:
-                writers = counters.summary([all[host] for host in servers.values()])
-                readers = pooled([all[host] for host in servers])
-                storms.append({"window_ms": window} | readers | {"gateways": writers})
+                gateways = counters.summary([all[host] for host in layout.gateways])
+                readers = pooled([all[host] for host in layout.watchers])
+                storms.append({"window_ms": window} | readers | {"gateways": gateways})
         if program:
             program.communicate()
     return {"storms": storms} if storms else {}

@@ -53,6 +53,15 @@ class Layout:
             "watchers": self.watchers,
         }
 
+    def gateways_of(self, evening: Evening) -> list[str]:
+        """Its equal share of them."""
+        number, gateways, evenings = (
+            self.evenings.index(evening),
+            len(self.gateways),
+            len(self.evenings),
+        )
+        return self.gateways[number * gateways // evenings : (number + 1) * gateways // evenings]
+
     def cell(self) -> Cell:
         return next(cell for cell in self.cells if self.host in cell.ledgers + cell.gateways)
 

@@ -43,34 +43,30 @@ class Machine:
         command = [self.recall("launcher"), *map(str, words)]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    def is_new(self) -> bool:
-        return "0.4.0" not in self.gavel("--version")
-
     def install(self, launcher: Path, gateway_options: list[str]) -> None:
         self.remove()
         self.work.mkdir(parents=True)
         self.witness.mkdir()
         (self.work / "launcher").write_text(str(launcher))
-        is_new = self.is_new()
-        if is_new and self.role in ("ledger", "gateway"):
+        if self.role in ("ledger", "gateway"):
             self.gavel("prepare")
         for name in ("ca", "metrics-token"):
             (self.work / name).write_text(self.gavel(name, "--secrets", self.secrets))
         if self.role:
-            words = [str(word) for pair in self.options(is_new).items() for word in pair]
+            words = [str(word) for pair in self.options().items() for word in pair]
             if self.role == "gateway":
-                words += ["--no-balancer"] * is_new + gateway_options
+                words += ["--no-balancer"] + gateway_options
             (self.work / "options").write_text("\n".join(words))
 
-    def options(self, is_new: bool) -> dict[str, object]:
+    def options(self) -> dict[str, object]:
         seeds = ledger_addresses(self.founders)
         options: dict[str, object] = {"--secrets": self.secrets}
         if self.role == "accounts":
-            options |= {"--listen": f"{self.host}:{ACCOUNTS_PORT}", "--data": self.work / "data"}
-            return options | ({"--ledger": seeds} if is_new else {})
+            listen = f"{self.host}:{ACCOUNTS_PORT}"
+            return options | {"--listen": listen, "--data": self.work / "data", "--ledger": seeds}
         cell = self.layout.cell()
         options["--name"] = self.host
-        if len(self.layout.cells) > 1 and is_new:
+        if len(self.layout.cells) > 1:
             options["--cell"] = f"c{self.layout.cells.index(cell) + 1}"
         if self.role == "ledger":
             return options | {
@@ -82,28 +78,21 @@ class Machine:
                 "--seed": seeds,
                 "--accounts": f"https://{self.layout.accounts}:{ACCOUNTS_PORT}/v1/settlements",
             }
-        if is_new:
-            options["--advertise"] = gateway_urls([self.host])
-        listen = f"{self.host}:{GATEWAY_PORT}"
         return options | {
-            "--listen": listen,
+            "--listen": f"{self.host}:{GATEWAY_PORT}",
+            "--advertise": gateway_urls([self.host]),
             "--ledger": seeds,
             "--peer": gateway_urls(cell.gateways),
         }
 
     def found(self) -> None:
-        if not self.is_new():
-            named = (f"{name}={name}:{LEDGER_PORT}" for name in self.founders)
-            self.start("--found", ",".join(named))
-            return
         self.start()
         if self.host == self.founders[0]:
             seeds = ledger_addresses(self.founders)
-            decline = {"--no-archive"} & set(self.gavel("init", "--help").split())
-            self.gavel("init", "--ledger", seeds, "--secrets", self.secrets, *decline)
+            self.gavel("init", "--ledger", seeds, "--secrets", self.secrets, "--no-archive")
 
-    def start(self, *more: str) -> None:
-        command = [self.recall("launcher"), str(self.role), f"@{self.work / 'options'}", *more]
+    def start(self) -> None:
+        command = [self.recall("launcher"), str(self.role), f"@{self.work / 'options'}"]
         with open(self.out / f"{self.role}.log", "a") as log:
             node = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True

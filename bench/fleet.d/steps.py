@@ -82,6 +82,7 @@ def parse_step(text: str, tool: Path) -> argparse.Namespace:
     each[floor].add_argument("--watchers", type=int, default=12_500)
     each[floor].add_argument("--threads", type=int, default=2)
     each[floor].add_argument("--bytes", type=int, default=100)
+    each[floor].add_argument("--order", choices=["accepted", "address"], default="accepted")
     each[floor].add_argument("windows", type=int, nargs="+")
     return parser.parse_args(shlex.split(text))
 
