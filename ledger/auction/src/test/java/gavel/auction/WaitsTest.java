@@ -40,7 +40,7 @@ class WaitsTest {
     var strike = Reoffer.newBuilder().setLot("1").setCarryBids(true).setBidsAStep(1);
     ByteString command = room.staff().setReoffer(strike).build().toByteString();
     assertThat(room.machine.apply(1, room.now, List.of(command)).deferralOf(0))
-        .isEqualTo(Wait.STRIKE);
+        .isEqualTo(Wait.OWN_STRIKE);
 
     assertWaitsForTheFirstLot(Batch.newBuilder().setStamp(room.now), Wait.STRIKE);
   }
