@@ -66,6 +66,23 @@ class GapsTest {
     assertThat(room.end("2")).isEqualTo(at("20:32:00"));
   }
 
+  @ParameterizedTest(name = "after a bid by ''{0}''")
+  @CsvSource({"'', ''", "A, edited_meanwhile", "B, stale_version"})
+  void aCorrectionsVersionExcusesMovedClocksAndNothingElse(String bidder, String refusal) {
+    room.max("A", "1", 200);
+    var withdraw = room.staff();
+    withdraw.getWithdrawBuilder().setLot("1").setVersion(room.view("1").getVersion());
+    room.pause();
+    room.resume();
+    if (!bidder.isEmpty()) {
+      assertThat(room.max(bidder, "1", 300).hasReceipt()).isTrue();
+    }
+    room.pause();
+    room.resume();
+
+    assertThat(room.send(withdraw).getRefusal().getCode()).isEqualTo(refusal);
+  }
+
   @Test
   void aLateCopyOfPauseDoesNotPauseAgain() {
     var pause = room.staff().setPause(Pause.getDefaultInstance());

@@ -40,6 +40,7 @@ class StaffInTimeTest extends ClosingLot {
 
   enum Fault {
     NONE,
+    DEAD_OWNER,
     STRIKE,
     STRIKE_AND_FAILOVER,
     STRIKE_AND_LATE_BIDS,
@@ -54,6 +55,9 @@ class StaffInTimeTest extends ClosingLot {
 
   private static final int SHORT_STRIKE = 500;
   private static final int LONG_STRIKE = 2500;
+
+  /** The lot's version, which staff's pages send with a correction. */
+  private long seen;
 
   StaffInTimeTest() {
     super(Scenario.calm(3));
@@ -70,6 +74,8 @@ class StaffInTimeTest extends ClosingLot {
     var maximum = command("1", 900).toBuilder();
     maximum.getBidBuilder().setKind(BidKind.MAX);
     send(maximum.build().toByteString(), 0, new ArrayList<>());
+    world.run(100);
+    seen = view("1").getVersion();
   }
 
   static Stream<Arguments> cases() {
@@ -144,6 +150,7 @@ class StaffInTimeTest extends ClosingLot {
   private void cause(Fault fault) {
     switch (fault) {
       case NONE -> {}
+      case DEAD_OWNER -> at(-420, () -> owner().stop(true));
       case STRIKE, STRIKE_AND_FAILOVER -> strike(SHORT_STRIKE);
       case LONG_STRIKE, LONG_STRIKE_AND_FAILOVER -> strike(LONG_STRIKE);
       case STRIKE_AND_LATE_BIDS, STRIKE_AND_CLERKS_LATE_BIDS -> {
@@ -216,11 +223,12 @@ class StaffInTimeTest extends ClosingLot {
     var command = Command.newBuilder();
     switch (act) {
       case PAUSE -> command.getPauseBuilder();
-      case WITHDRAW -> command.getWithdrawBuilder().setLot("1");
+      case WITHDRAW -> command.getWithdrawBuilder().setLot("1").setVersion(seen);
       case SAVE -> command.mergeFrom(lot("1", end + 300_000).build());
-      case REOFFER -> command.getReofferBuilder().setLot("1");
+      case REOFFER -> command.getReofferBuilder().setLot("1").setVersion(seen);
       case LOWER_RESERVE -> command.getLowerReserveBuilder().setLot("1");
-      case LOWER_MAXIMUM -> command.getLowerMaximumBuilder().setLot("1").setAmount(500);
+      case LOWER_MAXIMUM ->
+          command.getLowerMaximumBuilder().setLot("1").setAmount(500).setVersion(seen);
     }
     evidence.countVoids(LOT, act == Act.WITHDRAW || act == Act.REOFFER ? 1 : 0);
     return sendAt(fromEnd, command);

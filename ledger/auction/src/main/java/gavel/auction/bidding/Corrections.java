@@ -362,8 +362,13 @@ public final class Corrections {
     return refusal != null ? refusal : new Revisions(workingSet).checkRaise(lot, command, seen);
   }
 
+  /** A failover moves the end and so the version, which must not cost staff a timely correction. */
   private Refusal.@Nullable Builder checkSeen(Lot lot, long seen) {
-    return seen == 0 ? null : Clerk.checkVersion(seen, workingSet.shard.version(lot));
+    long version = workingSet.shard.version(lot);
+    long excused =
+        workingSet.shard.features().datesStaffCommands() ? lot.state.getClockVersions() : 0;
+    boolean isAsSeen = seen == 0 || (version - excused <= seen && seen <= version);
+    return isAsSeen ? null : Clerk.checkVersion(seen, version);
   }
 
   /** The time on the lots' clocks, which a pause stops until the resume gives it all back. */

@@ -131,7 +131,7 @@ public final class Revisions {
           ? Code.EDITED_MEANWHILE.refusal(raised + " meanwhile; nothing was saved")
           : null;
     }
-    return version != 0 && lot.state.getRaisedUnseenAt() == lot.state.getRevision()
+    return version != 0 && workingSet.shard.version(lot.state.getRaisedUnseenAt()) >= version
         ? Code.EDITED_MEANWHILE.refusal(
             raised + ", which no version shows; look at the lot again, and send based_on")
         : null;

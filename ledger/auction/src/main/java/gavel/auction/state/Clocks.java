@@ -42,13 +42,16 @@ public final class Clocks {
   /** Folds in the clock changes up to this number. */
   void fold(Sale sale, Lot lot, long through) {
     while (!lot.isClosed() && lot.state.getClockChanges() < through) {
+      long revision = lot.state.getRevision();
       sale.clockChanges.skipFar(lot, through);
       long number = lot.state.getClockChanges() + 1;
       ClockChange change = sale.clockChanges.get(number);
       if (apply(change, lot)) {
         lot.state.setRevision(lot.state.getRevision() + 1);
       }
-      lot.state.setClockChanges(number);
+      lot.state
+          .setClockChanges(number)
+          .setClockVersions(lot.state.getClockVersions() + lot.state.getRevision() - revision);
     }
   }
 

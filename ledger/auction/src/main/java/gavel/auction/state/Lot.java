@@ -82,7 +82,10 @@ public final class Lot extends Cached {
   }
 
   /** The record to save. */
-  LotRecord record() {
+  LotRecord record(FormatFeatures features) {
+    if (!features.datesStaffCommands()) {
+      state.clearClockVersions();
+    }
     return (trail == null ? state : state.setTrail(trail.bytes())).build();
   }
 
@@ -202,7 +205,7 @@ public final class Lot extends Cached {
 
   /** Gives a change that watchers can see its own version. */
   public void newVersion() {
-    state.setRevision(state.getRevision() + 1);
+    state.setRevision(state.getRevision() + 1).clearClockVersions();
     changedVisibly = true;
   }
 }

@@ -175,7 +175,7 @@ public final class WorkingSet {
   public void deleteLot(Sale sale, Lot lot) {
     records.delete(Keys.lots(sale.id).lot(lot.id()));
     records.delete(Keys.spec(sale.id, lot.id()));
-    records.put(Keys.deletedLot(sale.id, lot.id()), lot.record());
+    records.put(Keys.deletedLot(sale.id, lot.id()), lot.record(shard.features()));
     groups.release(sale, lot.state.getClosingGroup(), lot.id());
     sale.lots.forget(lot.id());
     sale.state.setHasDeletedLots(true).setLots(sale.state.getLots() - 1);
@@ -262,7 +262,7 @@ public final class WorkingSet {
   private void saveLots(Sale sale, SaleListener listener, List<Runnable> news) {
     boolean currentChanged = sale.state.getTurn() != sale.saved.getTurn();
     for (Lot lot : sale.changedLots) {
-      LotRecord record = lot.record();
+      LotRecord record = lot.record(shard.features());
       if (!lot.deleted) {
         records.put(Keys.lots(sale.id).lot(lot.id()), record);
       }
