@@ -17,14 +17,17 @@ to it and waited for with no new code. A list of sales already passed over an id
 A save replaces one record and stores no answer. So saving again takes no more room, and leaves no copy for an erasure to find. The record keeps only its last key, and `based_on` stops an older save from landing late,
 even after an erasure. A house whose share of a disk is full can save none.
 
-Registrations do not read it. The page copies the name and email, so a sale never waits for another shard, and registers the bidder even if the profile cannot be saved.
+Registrations do not read it. The page copies the name and email, so a sale never waits for another shard, and saves the profile after it has registered the bidder.
+At first it saved before, so an outage of that shard would have cost a newcomer two rounds of retries. It now waits at most 3 s for the read.
 
 **Online paddles** are a second counter in the sale. It needs no switch, since no older format can hold the term.
+
+On three ledgers as processes, a profile outlasted a backup and its restore, `gavel resend` passed over its place, and its bidder signed in again by email under the same id.
 
 ## Limits
 
 - A house's profiles share one shard, as a sale's registrations do. Their rate was not measured.
 - A profile's change is in no feed, since each event belongs to a sale. Read it on `bidder_changed`.
 - A shard that is new to a house copies its old erasures. If the house's very first profile is that of someone erased before, it can be emptied once.
-- The directory counts the place among a shard's sales.
+- The directory counts the place among a shard's sales, and so does the total that `gavel backup` prints.
 - The simulator and the outside checker save no profiles.

@@ -10,6 +10,8 @@ registered with no name. Only the chosen options were built, so the others have 
 | A house's admin, by `PUT /v1/house` | Gateways would need another list that follows the directory, and would call URLs and mail servers that a house chose |
 | **The operator, by `--sign-in HOUSE`** | Chosen. Providers are named that way already, and one house's strangers share gateways with every other house |
 
+Pages learn of it from `GET /v1/gateways`, which they read anyway, so a crowd makes no further request. Anyone can therefore list the houses that have it on.
+
 ## The code flow
 
 | Where an attempt's state, nonce and verifier are kept | Verdict |

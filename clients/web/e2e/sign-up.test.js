@@ -8,6 +8,7 @@ import { fits, press, sees, startBrowser, tap } from "./browser.js";
 import { startCluster } from "./cluster.js";
 import { CLIENT_SECRET, startOidcProvider } from "./oidc.js";
 import { test } from "./part.js";
+import { until } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
@@ -84,6 +85,8 @@ async function bidThroughAProvider({ cluster, browser }) {
   const { events } = await cluster.staff.get("/v1/sales/art/events");
   assert.deepEqual([events.at(-1).type, events.at(-1).bidder], ["bidder_changed", "ada"]);
   await fits(page, "signed-in");
+  const profile = () => cluster.staff.get("/v1/bidders/ada/profile");
+  await until(async () => (await profile()).name);
 
   await page.goto(`${gateway}/sales/wine#lot=1`);
   await sees(page, ".obstacle", "Register to bid");
@@ -93,6 +96,7 @@ async function bidThroughAProvider({ cluster, browser }) {
   await tap(page, "Bid £100");
   await sees(page, ".standing", "You are leading");
 
+  await until(async () => (await profile()).telephone);
   const laptop = await browser.device();
   await laptop.goto(`${other}/sales/wine#lot=1`);
   await signInAtProvider(laptop, "Sign in to bid", "ada");
@@ -185,9 +189,15 @@ test("a stranger signs in by an emailed link, which a scanner does not spend", (
     const [ada] = (await cluster.staff.get("/v1/sales/wine/bidders")).bidders;
     assert.deepEqual([ada.name, ada.email, ada.paddle], ["Ada", "ada@home.example", 5000]);
 
+    const profile = `/v1/bidders/${encodeURIComponent(ada.bidder)}/profile`;
+    await until(async () => (await cluster.staff.get(profile)).name);
+
     await page.goto(`${cluster.gateways[0]}/sales/art#lot=27`);
+    await page.route("**/v1/my/profile?*", (route) => route.abort());
+    await page.getByLabel("Telephone").fill("1");
     await press(page, "Register to bid");
     await sees(page, ".who", "Ada");
+    await sees(page, "body", "your details may not have been saved");
 
     await press(scanner, "Sign in on this device");
     await sees(scanner, ".obstacle", /already been used.*Email me a sign-in link/s);

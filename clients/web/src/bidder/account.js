@@ -20,6 +20,8 @@ export class Account {
   obstacle = h("div", { class: "obstacle" });
   refresh = coalesced(() => this.#fetch());
   onexpired = () => {};
+  /** @type {(error: unknown) => void} */
+  onunsaved = () => {};
 
   /** Undefined until it is known. @type {Registration | null | undefined} */
   #registration;
@@ -40,7 +42,7 @@ export class Account {
   constructor(room, visitor) {
     this.#room = room;
     this.#visitor = visitor;
-    this.#registering = new Registering(room);
+    this.#registering = new Registering(room, (error) => this.onunsaved(error));
     const isBarred = () =>
       this.#registration
         ? admission(this.#registration) !== "approved"

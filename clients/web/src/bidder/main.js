@@ -49,6 +49,7 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
   };
   http.onsignedout = stream.onsignedout = () => account.expire();
   account.onexpired = () => news.signInExpired();
+  account.onunsaved = (error) => news.detailsUnsaved(error);
   http.useStream(stream);
   stream.onconnect = () => {
     catalogue.retry();

@@ -152,6 +152,12 @@ export class News {
     );
   }
 
+  /** @param {unknown} error */
+  detailsUnsaved(error) {
+    const words = `You have registered, but your details may not have been saved. ${explain(error)} To check them, press Details.`;
+    this.toasts.add("details", "", () => words, "bad");
+  }
+
   signInExpired() {
     const words = "Your sign-in has expired, so you will not be told if you are outbid.";
     this.toasts.add("sign-in", "", () => words, "bad");

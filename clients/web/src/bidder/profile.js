@@ -34,6 +34,7 @@ export function detailsFields(shown) {
   const email = h("input", { type: "email", autocomplete: "email", value: shown.email });
   const telephone = h("input", { type: "tel", autocomplete: "tel", value: shown.telephone });
   const address = h("textarea", { rows: 3, autocomplete: "street-address" }, shown.address);
+  [name.maxLength, email.maxLength, telephone.maxLength, address.maxLength] = [200, 254, 40, 500];
   return {
     fields: [
       field("Name", name),

@@ -1,19 +1,27 @@
-import { path, Problem } from "../client/http.js";
-import { ask, explain, field, finalForm, h } from "../common/dom.js";
+import { path } from "../client/http.js";
+import { field, finalForm, h } from "../common/dom.js";
 import { introduced, signInOf } from "../common/page.js";
 import { detailsFields, NO_PROFILE, readProfile, saveProfile } from "./profile.js";
 
 /** @import { Contact, Profile, Registration } from "../client/types.js" */
 /** @import { Room } from "./main.js" */
 
+/** The profile's ledgers are not the sale's, and must not keep anyone from bidding. */
+const PROFILE_MS = 3000;
+
 /** How a bidder registers for the sale: from their profile, if they are signed in to the house. */
 export class Registering {
   /** @type {Profile | undefined} */
   #profile;
   #room;
+  #onunsaved;
 
-  /** @param {Room} room */
-  constructor(room) {
+  /**
+   * @param {Room} room
+   * @param {(error: unknown) => void} onunsaved if the bidder is registered, but not their details
+   */
+  constructor(room, onunsaved) {
+    this.#onunsaved = onunsaved;
     this.#room = room;
     this.target = path`/v1/sales/${room.sale.sale}/my/registration`;
     this.hasProfile = Boolean(room.me && !room.me.sale && signInOf(room.sale.house));
@@ -25,8 +33,11 @@ export class Registering {
    */
   async prepare() {
     if (!this.hasProfile || this.#profile) return null;
-    // The profile's ledgers are not the sale's, and must not keep anyone from bidding.
-    this.#profile = await readProfile(this.#room.http).catch(() => NO_PROFILE);
+    const late = new Promise((resolve) => setTimeout(resolve, PROFILE_MS, NO_PROFILE));
+    this.#profile = await Promise.race([
+      readProfile(this.#room.http).catch(() => NO_PROFILE),
+      late,
+    ]);
     const known = this.#known;
     if (!introduced.person || !known.name || !known.email) return null;
     // The form then shows what was wrong.
@@ -60,14 +71,8 @@ export class Registering {
 
   /** @param {Contact} details */
   async #register(details) {
-    const { http } = this.#room;
-    const unsaved = await saveProfile(http, this.#profile ?? NO_PROFILE, details).catch((error) => {
-      if (error instanceof Problem && error.status === 400) throw error;
-      return explain(error);
-    });
     const registration = await this.#send({ name: details.name, email: details.email });
-    const words = `You have registered, but your details may not have been saved for other sales. ${unsaved} To check them, press Details.`;
-    if (unsaved) ask("Your details", [h("p", {}, words)], "Close", () => {});
+    saveProfile(this.#room.http, this.#profile ?? NO_PROFILE, details).catch(this.#onunsaved);
     return registration;
   }
 

@@ -2,7 +2,11 @@ package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.auction.Formats;
 import gavel.gateway.auth.Role;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.house.Profile;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +34,14 @@ class ProfileApiTest extends HouseFixture {
     get(ADAS, bidder("ben")).is(403);
     get(ADAS, token("rival", "x", Role.ADMIN)).is(200, "name=null");
     get(MINE, tokens.issue("h", "ada", Role.BIDDER, "s", Duration.ofHours(1))).is(403);
+  }
+
+  @Test
+  void evenAnEmptyOneAndAnOnlinePaddleWaitForFormatSix() {
+    var profile = Command.newBuilder().setSaveProfile(Profile.getDefaultInstance());
+    var terms = Command.newBuilder().setPutSale(SaleTerms.newBuilder().setFirstOnlinePaddle(5000));
+    assertThat(Formats.neededBy(profile.build().toByteString())).isEqualTo(6);
+    assertThat(Formats.neededBy(terms.build().toByteString())).isEqualTo(6);
   }
 
   @Test
