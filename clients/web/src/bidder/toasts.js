@@ -12,7 +12,7 @@ const BRIEF_MS = 6000;
 const MOST_SHOWN = 3;
 
 /**
- * @typedef {"standing" | "answer" | "watch" | "terms" | "sign-in"} Topic
+ * @typedef {"standing" | "answer" | "watch" | "terms" | "sign-in" | "details"} Topic
  * @typedef {object} Toast
  * @property {string} lot
  * @property {Topic} topic
