@@ -88,8 +88,10 @@ class CodeFlowApiTest extends ApiFixture {
   }
 
   private Reply finish(AuthenticationRequest begun, String device) {
-    String body = "{'origin':'https://bid.example','device':'%s','state':'%s','code':'c'}";
-    return post(FLOW + "finish", NOBODY, body.formatted(device, begun.getState()));
+    String body =
+        "{'origin':'https://bid.example','device':'%s','state':'%s','code':'c'}"
+            .formatted(device, begun.getState());
+    return post(FLOW + "finish", NOBODY, body);
   }
 
   private void issue(String audience, Object nonce) {
