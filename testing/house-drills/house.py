@@ -37,9 +37,12 @@ class Cluster:
         command = [gavel, *map(str, arguments), "--dir", str(self.folder)]
         said = subprocess.check_output(command, text=True)
         if arguments[0] == "restore" and "--archive" not in arguments:  # That ends every token.
-            for admin, house in self.admins.items():
-                admin.token = self.token(house, gavel)
+            self.renew_tokens(gavel)
         return said
+
+    def renew_tokens(self, gavel: str) -> None:
+        for admin, house in self.admins.items():
+            admin.token = self.token(house, gavel)
 
     def up(self, *more: object, gavel: str = GAVEL) -> None:
         self.run("up", "--detach", "--no-demo", "--port", PORT, *more, gavel=gavel)
