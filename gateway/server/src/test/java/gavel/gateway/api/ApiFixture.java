@@ -56,7 +56,7 @@ class ApiFixture {
       new Tokens(SECRETS, List.of(), () -> Instant.ofEpochMilli(ledger.wallMillis()));
   final String admin = token("h", "ann", Role.ADMIN);
   List<HouseSignIn> signIns = List.of();
-  Object sender = new Client.Network(1);
+  Object countedAgainst = new Client.Network(1);
   Api.Lane gateway = gateway(false);
 
   record Reply(int status, HttpHeaders headers, String text) {
@@ -180,7 +180,7 @@ class ApiFixture {
       request.headers().add(headers[i], headers[i + 1]);
     }
     List<FullHttpResponse> responses = new ArrayList<>();
-    gateway.handle(request, () -> sender, () -> awaited, responses::add);
+    gateway.handle(request, () -> countedAgainst, () -> awaited, responses::add);
     request.release();
     ledger.runUntil(() -> !responses.isEmpty());
     assertThat(responses).hasSize(1);

@@ -118,7 +118,7 @@ class EmailedLinkApiTest extends ApiFixture {
   @Test
   void aMailboxGetsThreeAndThenOneInFiveMinutesWithNoSignOfThat() throws Exception {
     for (int i = 0; i < 10; i++) {
-      sender = new Client.Network(i);
+      countedAgainst = new Client.Network(i);
       ask("ada+" + i + "@home.example").is(200, "expires_in_s=1800");
     }
     assertThat(mailed()).hasSize(3);
@@ -140,9 +140,9 @@ class EmailedLinkApiTest extends ApiFixture {
     }
     assertThat(mailed()).hasSize(asked).hasSizeBetween(200, 201);
     ask(ADA).is(429, "code=rate_limited");
-    sender = new Client.Person("h", "eve", false);
+    countedAgainst = new Client.Person("h", "eve", false);
     ask(ADA).refuses(400, "invalid", "no token");
-    sender = new Client.Network(2);
+    countedAgainst = new Client.Network(2);
     ask(ADA).is(200);
   }
 
