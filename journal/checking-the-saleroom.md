@@ -34,6 +34,10 @@ With versions and a dead owner added, 14 of `StaffInTimeTest`'s 72 cases failed.
 A correction may name any version in that run. Pauses count with gaps, because `skipFar` folds both by totals, and the count must not depend on when a lot was read.
 The guard against a leader's unseen raise compared it with the present version, and now compares it with the one named. The rostrum still needs the exact version.
 
+**Afterwards, on processes.** The three commands, with versions, went through a frozen owner, a killed one, and a strike with a killed one. Five of nine counted.
+In the other four, the history shows a rival's bid accepted first, in the time that the failover gave back. The lot had then truly changed, so they were refused and it sold.
+Holding bids behind a waiting correction would stop a sale for a whole strike, and ignoring the bid would erase what staff had not seen. A pause, or a command with no version, is not exposed.
+
 **Tests.** `StaffInTimeTest`, and `GapsTest.aCorrectionsVersionExcusesMovedClocksAndNothingElse`.
 
 ## What held
@@ -52,6 +56,8 @@ The guard against a leader's unseen raise compared it with the present version, 
 | The console | A bid in mid-command, a stray focus, a colleague's next lot and a reload with frozen gateways each did as [intended](bound-at-the-first-key.md) |
 | The bidder's page | A second tap on the same spot, 450 or 750 ms later, placed nothing. A cut was told after an outbid |
 | Smaller ones | The image warning, `TBC`, three searches, a blank name, a last slash and a sold lot's re-offer |
+
+The simulator's clerk also put lots back for 100 seeds from 1,000,000,000: 176 were taken, 100 refused, and no check broke. That change was not kept, since it alters the seeds that catch planted bugs.
 
 ## What remains
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -145,6 +146,18 @@ class StaffInTimeTest extends ClosingLot {
     assertThat(evidence.newestView(LOT))
         .extracting(LotView::getStatus)
         .isEqualTo(LotStatus.WITHDRAWN);
+  }
+
+  /** Expected to fail once mended: the failover gives time back, and a bid uses it first. */
+  @Test
+  @Tag("known-limit")
+  void aBidThatOvertakesAWaitingWithdrawalStillMakesItStale() {
+    cause(Fault.LONG_STRIKE_AND_FAILOVER);
+    List<Result> answers = act(-400, Act.WITHDRAW);
+    at(700, () -> send(command("1", 2000).toByteString(), 1, new ArrayList<>()));
+
+    assertThat(lotAt(15_000).getView().getStatus()).isEqualTo(LotStatus.SOLD);
+    assertThat(answers.getFirst().getRefusal().getCode()).isEqualTo("stale_version");
   }
 
   private void cause(Fault fault) {
