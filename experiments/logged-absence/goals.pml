@@ -1,0 +1,23 @@
+/*
+ * A rule that never let anything happen would be safe. So each goal fails an assertion in a state
+ * that must be reachable, and the search must find it.
+ */
+
+#define HAS_COMMITTED (r[ME].role == LEADER && r[ME].commit != 0)
+
+#if defined(GOAL_TARGET)
+/* Both survivors were unproven, one on a bad disk, and commit again. Run with SILENT=4. */
+byte reproven;
+#define noteProof() \
+  reproven = reproven | (r[ME].doubted == 3 && damaged == BIT(ME) -> 1 : reproven << 1 & 2)
+#define IS_GOAL (reproven == 3 && HAS_COMMITTED && r[ME].term == 2)
+#elif defined(GOAL_RETURN)
+/* The hard case: the other two end the absence. Run with SILENT=2. */
+#define noteProof() skip
+#define IS_GOAL (HAS_COMMITTED && entry[r[ME].commit].absent == 0)
+#else
+#define noteProof() skip
+#define IS_GOAL false
+#endif
+
+#define GOAL_STEPS STEP(IS_GOAL, assert(false))
