@@ -17,6 +17,7 @@ final class Account {
   static final long POLL_MICROS = 60_000_000;
 
   private static final long LEAD_POLL_MICROS = 3_000_000;
+  private static final long OTHER_LEAD_POLL_MICROS = 15_000_000;
   private static final long READ_AGAIN_MICROS = 5_000_000;
   private static final int ATTEMPTS = 4;
 
@@ -87,9 +88,9 @@ final class Account {
     bids.refresh();
   }
 
-  /** Called often while the bidder leads the lot in the panel. */
-  void followLead(long now) {
-    if (now - bidsReadAt >= LEAD_POLL_MICROS) {
+  /** Called often while the bidder leads the lot in the panel, or else another. */
+  void followLead(long now, boolean isShown) {
+    if (now - bidsReadAt >= (isShown ? LEAD_POLL_MICROS : OTHER_LEAD_POLL_MICROS)) {
       readBids();
     }
   }

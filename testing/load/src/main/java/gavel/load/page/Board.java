@@ -84,6 +84,11 @@ final class Board {
     return (leads & bit(lot)) != 0;
   }
 
+  /** The watches whose standing is a lead. */
+  long led() {
+    return leads;
+  }
+
   void forgetStandings() {
     stated = 0;
   }

@@ -339,8 +339,9 @@ public abstract sealed class Page implements Client permits JoiningPage {
     if (frozen) {
       return;
     }
-    if (board.leads(SHOWN) && (watched & bit(SHOWN)) != 0) {
-      account.followLead(now);
+    long led = board.led() & watched & ~bit(CURRENT);
+    if (led != 0) {
+      account.followLead(now, (led & bit(SHOWN)) != 0);
     }
     if (dialler.isSettled() && isSilent(now)) {
       // The worker's own delay in reading must not pass for the gateway's silence.

@@ -43,9 +43,25 @@ final class ScreenFigures {
     figures.spread("bid_to_screen", steady);
     figures.put("bid_to_screen_pairs", steady.count());
     figures.put("bid_to_screen_pairs_never", screens.everything.infinite());
+    figures.put("states_per_s", statesASecond(recording));
     figures.millis("slow_bid_to_screen_p99", screens.of(Cohort.SLOW).millis(99));
     figures.millis("flaky_bid_to_screen_p99", screens.of(Cohort.FLAKY).millis(99));
     figures.millis("with_link_faults_bid_to_screen_p99", screens.everything.millis(99));
+  }
+
+  /** The newer states that watchers read while the bids went on. */
+  private static long statesASecond(Recording recording) {
+    long length = recording.workload().plan().micros();
+    long states = 0;
+    for (Moves moves : recording.all(Trace::moves)) {
+      long[] rows = moves.rows();
+      long time = 0;
+      for (int row = 0; row < rows.length; row += 4) {
+        time += rows[row];
+        states += time > 0 && time <= length ? rows[row + 3] : 0;
+      }
+    }
+    return states * 1_000_000 / length;
   }
 
   private Times of(Cohort cohort) {
