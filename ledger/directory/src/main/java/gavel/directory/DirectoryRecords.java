@@ -148,8 +148,8 @@ final class DirectoryRecords {
 
   /** The cell of the first sale in a house's list, or null if that is empty. */
   @Nullable String cellOfHouse(String house) {
-    Answer.Sales first = list(ListSales.newBuilder().setHouse(house).setLimit(1).build());
-    ShardRecord shard = first.getSalesCount() == 0 ? null : shard(first.getSales(0).getShard());
+    SalePlacement first = lists.first(house, revision);
+    ShardRecord shard = first == null ? null : shard(first.getShard());
     return shard == null ? null : shard.getCell();
   }
 
@@ -258,6 +258,7 @@ final class DirectoryRecords {
     shards.clear();
     shardsByHolder.clear();
     houses.forgetAll();
+    lists.forgetAll();
     revocations.forgetCounts();
     policy = null;
     advance(Epoch.start(epoch));
@@ -382,12 +383,20 @@ final class DirectoryRecords {
     store.put(key(BY_REVISION, fact.getRevision()), value);
     listings(fact).forEach(listing -> store.put(listing, value));
     store.put(key, value);
+    listsChanged(fact);
     remember(fact);
   }
 
   private void unlist(Fact fact) {
     store.delete(key(BY_REVISION, fact.getRevision()));
     listings(fact).forEach(store::delete);
+    listsChanged(fact);
+  }
+
+  private void listsChanged(Fact fact) {
+    if (fact.hasSale()) {
+      houses(fact.getSale()).forEach(house -> lists.changed(house, fact));
+    }
   }
 
   /** These follow from the newest fact alone, because a copy may never see the earlier ones. */

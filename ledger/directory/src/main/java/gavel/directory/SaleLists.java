@@ -8,8 +8,11 @@ import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.SalePlacement;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each house's sales, in the order in which they were placed. A sale is on one shelf until its
@@ -25,6 +28,9 @@ final class SaleLists {
   private static final List<Byte> SHELVES = List.of(UNFINISHED, FINISHED_PUBLIC, FINISHED_UNLISTED);
 
   private final Store store;
+
+  /** For the houses that have been asked about. A scan may pass any number of dead rows. */
+  private final Map<String, SalePlacement> firsts = new HashMap<>();
 
   SaleLists(Store store) {
     this.store = store;
@@ -67,6 +73,28 @@ final class SaleLists {
         shelf ->
             between(shelf, house, 0, Long.MAX_VALUE, Integer.MAX_VALUE)
                 .forEach(row -> each.accept(parse(row))));
+  }
+
+  /** The first sale in a house's list, or null if that is empty. */
+  @Nullable SalePlacement first(String house, long revision) {
+    return firsts.computeIfAbsent(
+        house,
+        _ -> {
+          var page = page(ListSales.newBuilder().setHouse(house).setLimit(1).build(), revision);
+          return page.getSalesCount() == 0 ? null : page.getSales(0);
+        });
+  }
+
+  /** Call when a sale enters or leaves a house's list. */
+  void changed(String house, Fact sale) {
+    SalePlacement first = firsts.get(house);
+    if (first != null && position(sale) <= first.getPosition()) {
+      firsts.remove(house);
+    }
+  }
+
+  void forgetAll() {
+    firsts.clear();
   }
 
   /** No position is above {@code revision}. */
