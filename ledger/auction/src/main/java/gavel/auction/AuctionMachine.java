@@ -304,7 +304,7 @@ public final class AuctionMachine implements StateMachine {
 
   /** Likewise for one sale. */
   public long nextDeadline(String saleId) {
-    Sale sale = workingSet.findSale(saleId);
+    Sale sale = workingSet.findUnfoldedSale(saleId);
     workingSet.trim();
     return sale != null && sale.state.hasWakeAt() ? sale.state.getWakeAt() : Long.MAX_VALUE;
   }
@@ -399,7 +399,7 @@ public final class AuctionMachine implements StateMachine {
     if (!shard.state.hasHeldHouses()) {
       return awaitsBooks();
     }
-    Sale sale = workingSet.findSale(id);
+    Sale sale = workingSet.findUnfoldedSale(id);
     workingSet.trim();
     return holdsHouse(sale == null ? "" : sale.record().getHouse());
   }
@@ -431,7 +431,7 @@ public final class AuctionMachine implements StateMachine {
 
   /** At least this many of the sale's lots have been booked by the accounts system. */
   public long settledLots(String saleId) {
-    Sale sale = workingSet.findSale(saleId);
+    Sale sale = workingSet.findUnfoldedSale(saleId);
     long settled = sale == null ? 0 : sale.closedLots() - sale.state.getUnsettled();
     workingSet.trim();
     return Math.max(0, settled);
@@ -472,14 +472,14 @@ public final class AuctionMachine implements StateMachine {
   }
 
   public boolean hasSale(String id) {
-    boolean found = workingSet.findSale(id) != null;
+    boolean found = workingSet.findUnfoldedSale(id) != null;
     workingSet.trim();
     return found;
   }
 
   /** Whether commands that got {@link Wait#STRIKE} in this sale would get it again. */
   public boolean isStriking(String id) {
-    Sale sale = workingSet.findSale(id);
+    Sale sale = workingSet.findUnfoldedSale(id);
     workingSet.trim();
     return sale != null && sale.isStriking();
   }
@@ -489,7 +489,7 @@ public final class AuctionMachine implements StateMachine {
    * OwnerCommands#carryOn} until it would not. Before format 5 that cannot be done.
    */
   public boolean hasStepsLeft(String id) {
-    Sale sale = workingSet.findSale(id);
+    Sale sale = workingSet.findUnfoldedSale(id);
     workingSet.trim();
     return sale != null
         && (sale.isInstalling() || sale.isStriking())

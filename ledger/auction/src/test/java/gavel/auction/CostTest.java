@@ -39,7 +39,7 @@ class CostTest {
     restarted.now = room.now;
     restarted.failOver(5 * MINUTE);
     assertThat(store.reads).isOne();
-    assertThat(store.writes).isEqualTo(2);
+    assertThat(store.writes).isEqualTo(3);
 
     restarted.closeDue();
     accepted(restarted.max("A", "4999", 200));

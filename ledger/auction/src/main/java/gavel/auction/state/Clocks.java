@@ -14,6 +14,9 @@ public final class Clocks {
   private static final int MAX_HOLDS = 3;
   private static final long NONE = Long.MAX_VALUE;
 
+  /** So many gaps cost less to read one by one than to seek past. */
+  private static final int FEW_GAPS = 8;
+
   private final Shard shard;
   private final Ends ends;
 
@@ -113,15 +116,25 @@ public final class Clocks {
     return next;
   }
 
-  /** Gaps before the one with this number ended too early to concern any of the sale's lots. */
+  /** Gaps before the one with this number are other sales', or ended too early for its lots. */
   private long nextNearGap(Sale sale) {
     long earliest = Ends.earliest(sale);
-    return earliest == Long.MAX_VALUE
-        ? NONE
-        : Search.first(
-            sale.state.getGaps() + 1,
-            shard.state.getGaps(),
-            number -> shard.gap(number).getTo() + MAX_GRACE_MS >= earliest);
+    if (earliest == Long.MAX_VALUE) {
+      return NONE;
+    }
+    long near = earliest - MAX_GRACE_MS;
+    long next = sale.state.getGaps() + 1;
+    long last = shard.state.getGaps();
+    if (last - next >= FEW_GAPS && shard.features().boundsFolding()) {
+      if (shard.gap(last).getTo() < near) {
+        return NONE;
+      }
+      GapRecord gap = shard.gap(next);
+      if (shard.gapIndex.has(next, gap)) {
+        return shard.gapIndex.first(sale.id, Math.max(near, gap.getTo()), next);
+      }
+    }
+    return Search.first(next, last, number -> shard.gap(number).getTo() >= near);
   }
 
   private void fold(Sale sale, long number) {
@@ -133,6 +146,7 @@ public final class Clocks {
     if (!gap.getSale().isEmpty() && !gap.getSale().equals(sale.id)) {
       return;
     }
+    sale.unsavedGaps++;
     if (gap.getRestore()) {
       pause(sale, Shard.pausesAt(gap, sale.id));
     } else if (isShort && !gap.getKeepsSpacing()) {

@@ -499,6 +499,11 @@ public record FormatFeatures(
     return format >= 6;
   }
 
+  /** Gaps are put in the {@link GapIndex}, and a batch of closes folds only so many. */
+  boolean boundsFolding() {
+    return format >= 6;
+  }
+
   /** A passed lot can be sold by an adjustment. */
   public boolean hasAfterSales() {
     return level >= 1;

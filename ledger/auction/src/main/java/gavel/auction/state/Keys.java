@@ -40,6 +40,11 @@ public final class Keys {
     return new Keys('O').number(number);
   }
 
+  /** By a gap's end and number: that it concerns this sale alone, or with no id, every sale. */
+  static Keys gapsOf(String sale) {
+    return new Keys('~').text(sale);
+  }
+
   /** By time and sale: the sale's id. The sale has no lot due before that time. */
   static Keys wakes() {
     return new Keys('W');

@@ -18,6 +18,9 @@ public final class Sale extends Cached {
   /** The state in the store. A read can fold gaps into {@link #state} without saving them. */
   SaleState saved;
 
+  /** How many of those gaps concerned it. All replicas agree on this once they have folded. */
+  int unsavedGaps;
+
   final ClockChanges clockChanges;
   final Cache cache;
   final Trail ownTrail;

@@ -28,6 +28,8 @@ public final class Shard {
   /** The sales that the entry's gaps concern. "" stands for all. */
   public final Set<String> salesWithGaps = new TreeSet<>();
 
+  final GapIndex gapIndex;
+
   private final Records records;
   private long previousStamp;
   private SaleTimes previousHeard = SaleTimes.all(0);
@@ -42,6 +44,7 @@ public final class Shard {
 
   Shard(Records records) {
     this.records = records;
+    gapIndex = new GapIndex(records);
     ShardRecord saved = records.find(Keys.shard(), ShardRecord.parser());
     state =
         saved == null
@@ -442,5 +445,8 @@ public final class Shard {
       stored.setAllOrNoneSince(state.getAllOrNoneSince());
     }
     records.put(Keys.gap(state.getGaps()), stored.build());
+    if (features().boundsFolding()) {
+      gapIndex.add(state.getGaps(), gap);
+    }
   }
 }

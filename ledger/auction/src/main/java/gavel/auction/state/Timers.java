@@ -105,8 +105,10 @@ public final class Timers {
     // A sale that is behind always wakes first, and its import would fill every batch.
     sales.sort(Comparator.comparing(heard.behind()::containsKey));
     int left = max;
-    for (int i = 0; i < sales.size() && left > 0; i++) {
+    int gapsLeft = shard.features().boundsFolding() ? Work.ENTRY_GAPS : Integer.MAX_VALUE;
+    for (int i = 0; i < sales.size() && left > 0 && gapsLeft > 0; i++) {
       Sale sale = workingSet.saleToChange(sales.get(i));
+      gapsLeft -= sale.unsavedGaps;
       long cutoff = heard.of(sale.id);
       if (sale.isInstalling()
           && !sale.isPaused()

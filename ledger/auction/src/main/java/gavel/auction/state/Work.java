@@ -15,6 +15,9 @@ public final class Work {
   /** An owner ends an entry once its commands could, at worst, change this much. */
   public static final int ENTRY_BYTES = 32 << 20;
 
+  /** An entry takes in no more sales once those that it has must fold this many gaps. */
+  static final int ENTRY_GAPS = 2_000;
+
   /** A lot's record with the longest texts, but not its catalogue entry. */
   private static final int LARGEST_LOT = 10 << 10;
 
@@ -23,7 +26,9 @@ public final class Work {
 
   private final WorkingSet workingSet;
   private final Set<String> lots = new HashSet<>();
+  private final Set<String> salesWithGaps = new HashSet<>();
   private long bytes;
+  private long gaps;
 
   /** Begins an estimate for an entry that is being put together. */
   public Work(WorkingSet workingSet) {
@@ -31,12 +36,12 @@ public final class Work {
   }
 
   public boolean isFull() {
-    return bytes >= ENTRY_BYTES;
+    return bytes >= ENTRY_BYTES || gaps >= ENTRY_GAPS;
   }
 
   /** A bid may extend its lot's group, and first install those lots' rows of an import. */
   public void addBid(String saleId, String lotId) {
-    Sale sale = workingSet.findSale(saleId);
+    Sale sale = addSale(saleId);
     if (sale == null) {
       return;
     }
@@ -49,8 +54,16 @@ public final class Work {
 
   /** Any other command counts as a bid on a group, and a longer one as several. */
   public void addCommand(String saleId, int size) {
-    bytes += ofAGroup(workingSet.findSale(saleId)) * Math.ceilDiv(size, SHORT_COMMAND);
+    bytes += ofAGroup(addSale(saleId)) * Math.ceilDiv(size, SHORT_COMMAND);
     workingSet.trim();
+  }
+
+  private @Nullable Sale addSale(String id) {
+    Sale sale = workingSet.findSale(id);
+    if (sale != null && sale.unsavedGaps > 0 && salesWithGaps.add(id)) {
+      gaps += sale.unsavedGaps;
+    }
+    return sale;
   }
 
   private static long ofAGroup(@Nullable Sale sale) {

@@ -46,6 +46,16 @@ public final class WorkingSet {
 
   /** A sale to read. */
   public @Nullable Sale findSale(String id) {
+    Sale sale = findUnfoldedSale(id);
+    if (sale != null && sale.state.getGaps() < shard.state.getGaps()) {
+      clocks.fold(sale);
+      cache.reweigh(sale, Weights.of(sale));
+    }
+    return sale;
+  }
+
+  /** A sale of which to read only what no gap changes: not its lots, its shift or its pause. */
+  public @Nullable Sale findUnfoldedSale(String id) {
     Sale sale = sales.get(id);
     if (sale == null) {
       SaleRecord record =
@@ -56,10 +66,6 @@ public final class WorkingSet {
       SaleState state = records.get(Keys.saleState(id), SaleState.parser());
       sale = new Sale(id, record, state, records, cache, lateRows);
       sales.add(id, sale, Weights.of(sale));
-    }
-    if (sale.state.getGaps() < shard.state.getGaps()) {
-      clocks.fold(sale);
-      cache.reweigh(sale, Weights.of(sale));
     }
     return sale;
   }
@@ -293,6 +299,7 @@ public final class WorkingSet {
     history.save(sale.id, "", sale.newEvents);
     SaleState state = sale.state.build();
     sale.clockChanges.save(shard);
+    sale.unsavedGaps = 0;
     if (!state.equals(sale.saved)) {
       listings.note(sale);
       records.put(Keys.saleState(sale.id), state);
