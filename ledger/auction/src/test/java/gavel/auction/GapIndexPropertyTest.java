@@ -66,7 +66,7 @@ class GapIndexPropertyTest {
       Saleroom room, String sale, Random random, int from, int to) {
     var lots = list();
     for (String id : List.of("1", "2")) {
-      lots.addLots(lot(id).setEndsAt(room.now + random.nextLong(from * 10, to * 10) * 100));
+      lots.addLots(lot(id).setEndsAt(room.now + random.nextLong(from * 10L, to * 10L) * 100));
     }
     var terms = terms().setSoftCloseMs(random.nextBoolean() ? 0 : 10_000);
     return List.of(
@@ -96,7 +96,7 @@ class GapIndexPropertyTest {
         if (step == upgradeAt) {
           upgraded.upgrade();
         }
-        old.now += random.nextInt(20) * 100;
+        old.now += random.nextInt(20) * 100L;
         step();
       }
       for (int sale = 0; sale < SALES; sale++) {
@@ -107,7 +107,7 @@ class GapIndexPropertyTest {
     private void step() {
       switch (random.nextInt(20)) {
         case 0 -> {
-          old.now += random.nextInt(4) == 0 ? random.nextInt(600) * 100 : 0;
+          old.now += random.nextInt(4) == 0 ? random.nextInt(600) * 100L : 0;
           apply(List.of(OwnerCommands.takeOver(false, 5)));
         }
         case 1 -> apply(List.of(gap("")));
@@ -129,7 +129,7 @@ class GapIndexPropertyTest {
     }
 
     private ByteString gap(String sale) {
-      long from = old.now - random.nextInt(10) * 100;
+      long from = old.now - random.nextInt(10) * 100L;
       return LeaseCommands.gap(sale, from, random.nextInt(4) == 0 ? from - 70 * SECOND : from);
     }
 
