@@ -11,13 +11,14 @@
  *          FAULTS (restarts in a run; unlimited if undefined),
  *          STANDERS, VICTIMS (the sets that may stand and may fail; everyone if undefined),
  *          ONE_ORDER (a survey is answered from the highest replica down, and in no other order),
+ *          OTHER_ORDER (likewise from the lowest up),
  *          CHANGES (allow promotion, removal and tombstones),
  *          GROW (replica 0 founds the group alone and adds the others; then a disk may go back),
  *          WITNESS (replica 0's disk is copied and swapped, and a witness judges it),
  *          VOUCH (an operator names each wiped disk as lost, so a survey may end without it).
  * Broken rules, each of which must fail:
  *          NO_RECOVERY, UNSPENT_VOTE, EARLY_READMIT, ASK_QUORUM, ASK_ONCE, OVERLAPPING_CHANGES,
- *          WITNESS_INDEX, WITNESS_COUNT, WAIVE_ANY, OWN_WORD.
+ *          WITNESS_INDEX, WITNESS_COUNT, WAIVE_ANY, OWN_WORD, SKIP_REMOVED.
  */
 
 #define BIT(i) (1 << (i))
@@ -44,6 +45,10 @@ typedef Entry {
   byte path;    /* itself and everything before it */
   byte voters;
   byte members; /* voters and learners */
+#ifdef CHANGES
+  byte change;  /* the entry that made these members */
+  byte former;  /* the voters before that */
+#endif
   byte acked;   /* proven replicas that told its leader they had synced it */
 }
 
@@ -58,6 +63,9 @@ typedef Replica {
   unsigned role : 2;
   unsigned commit : 3; /* a leader's newest commit */
   unsigned best : 3;   /* the newest log that a survey has seen */
+#ifdef CHANGES
+  unsigned least : 3;  /* the oldest among the others' */
+#endif
   byte heard;          /* votes, or answers to a survey's second round */
   byte unsteady;       /* restarted between a survey's rounds */
   byte fresh;          /* entries made since an unproven start: any may be its readmission */
@@ -106,6 +114,9 @@ inline forget() {
   :: else
   fi;
   r[ME].role = FOLLOWER; r[ME].commit = 0; r[ME].best = 0; r[ME].heard = 0; r[ME].unsteady = 0
+#ifdef CHANGES
+  ; r[ME].least = 0
+#endif
 }
 
 inline raise(seen) {
@@ -179,6 +190,10 @@ inline append(newVoters, newMembers) {
   entry[made].path = entry[TIP].path | BIT(made);
   entry[made].voters = newVoters;
   entry[made].members = newMembers;
+#ifdef CHANGES
+  entry[made].change = (newMembers == entry[TIP].members && newVoters == entry[TIP].voters -> entry[TIP].change : made);
+  entry[made].former = (entry[made].change == made -> entry[TIP].voters : entry[TIP].former);
+#endif
   TIP = made;
   for (i : 0 .. REPLICAS - 1) {
     r[i].fresh = (r[i].proven -> 0 : r[i].fresh | BIT(made))
@@ -283,8 +298,10 @@ inline readmit(e) {
  * second round's first answer. A replica that restarts after that and has yet to answer is
  * "unsteady": its answer would show another incarnation.
  */
-#ifdef ONE_ORDER
+#if defined(ONE_ORDER)
 #define IS_NEXT(n) (((EVERYONE & ~BIT(ME) & ~r[ME].heard) >> n) == 1)
+#elif defined(OTHER_ORDER)
+#define IS_NEXT(n) ((EVERYONE & ~BIT(ME) & ~r[ME].heard & (BIT(n + 1) - 1)) == BIT(n))
 #else
 #define IS_NEXT(n) (n != ME && !HAS(r[ME].heard, n))
 #endif
@@ -296,11 +313,22 @@ inline ask(n) {
   :: else
   fi;
   raise(r[n].term);
+#ifdef CHANGES
+  r[ME].least = (r[ME].heard == BIT(ME) || NEWER(r[ME].least, NEWEST(n)) -> NEWEST(n) : r[ME].least);
+#endif
   r[ME].best = (NEWER(NEWEST(n), r[ME].best) -> NEWEST(n) : r[ME].best);
   r[ME].heard = r[ME].heard | (BIT(n) & ~r[ME].unsteady)
 }
 
+#if defined(CHANGES) && !defined(SKIP_REMOVED)
+/* A voter whose removal may not have committed is asked too, unless nobody would vote for it. */
+#define BEST entry[r[ME].best]
+#define OUTVOTED \
+  (SIZE(BEST.former) % 2 == 0 && entry[r[ME].least].term == r[ME].term && HOLDS(r[ME].least, BEST.change))
+#define ASKED (BEST.members | (HAS(sealed, BEST.change) || OUTVOTED -> 0 : BEST.former))
+#else
 #define ASKED entry[r[ME].best].members
+#endif
 #if defined(ASK_QUORUM)
 #define ENOUGH QUORUM(r[ME].heard & ~BIT(ME), ASKED)
 #elif defined(WAIVE_ANY)
@@ -311,7 +339,7 @@ inline ask(n) {
 #else
 #define ENOUGH ((ASKED & ~r[ME].heard) == 0)
 #endif
-#define SURVEYED (r[ME].role == SURVEYING && ENOUGH && HAS(ASKED, ME) && ASKED != BIT(ME))
+#define SURVEYED (r[ME].role == SURVEYING && ENOUGH && HAS(entry[r[ME].best].members, ME) && ASKED != BIT(ME))
 #ifdef OWN_WORD
 #define SEEMS_ALONE (!r[ME].proven && entry[NEWEST(ME)].members == BIT(ME))
 #else

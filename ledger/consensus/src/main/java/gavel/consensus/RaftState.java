@@ -351,7 +351,11 @@ final class RaftState {
   }
 
   SurveyReply.Builder holdings() {
-    return SurveyReply.newBuilder().setLast(newest()).setIsTombstone(tombstoneIsNewest());
+    var reply = SurveyReply.newBuilder().setLast(newest()).setIsTombstone(tombstoneIsNewest());
+    if (!tombstoneIsNewest() && log.membershipIndex() > log.commit()) {
+      reply.setBeforeChange(log.positionAt(log.membershipIndex() - 1));
+    }
+    return reply;
   }
 
   private void answerSurvey(String from, RaftMessage message) {

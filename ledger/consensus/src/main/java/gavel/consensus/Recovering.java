@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * forgotten promises can still help to win or commit. The replica adopts the highest term and the
  * most up-to-date log.
  *
+ * <p>A voter whose removal has yet to commit can still win, so it counts as a member.
+ *
  * <p>An old disk may name members that have all gone, or none but itself. So the replica first
  * waits for its host's recovery hints, and never takes its own word that it is alone.
  */
@@ -95,7 +97,7 @@ final class Recovering implements RoleState {
   }
 
   List<String> awaited() {
-    return silent(newest().last()).stream().filter(name -> !isLost(name)).toList();
+    return silent(newest()).stream().filter(name -> !isLost(name)).toList();
   }
 
   boolean isSurveying() {
@@ -142,6 +144,7 @@ final class Recovering implements RoleState {
     }
     nextAsk = state.now() + state.settings.heartbeatTicks();
     contacts.addAll(Members.all(own().last().getMembership()));
+    contacts.addAll(unsettledVoters(newest()));
     contacts.addAll(Members.all(state.recoveryHints.getListed().getMembership()));
     for (String contact : contacts) {
       if (!contact.equals(state.self) && !answers.containsKey(contact)) {
@@ -201,10 +204,42 @@ final class Recovering implements RoleState {
     return newest;
   }
 
-  private Set<String> silent(Position newest) {
-    Set<String> silent = new TreeSet<>(Members.all(newest.getMembership()));
+  /**
+   * The voters from before the newest log's last change of members, if they may yet elect one who
+   * lacks that change. See journal/bugs/survey-skips-an-uncommitted-removal.md.
+   */
+  private List<String> unsettledVoters(Answer newest) {
+    Position before = newest.holdings().getBeforeChange();
+    List<String> voters = before.getMembership().getVotersList();
     Position listed = state.recoveryHints.getListed();
-    if (listed.getIndex() > asListed(newest)) {
+    boolean isListed =
+        listed.getIndex() > asListed(before)
+            && listed
+                .getMembership()
+                .getVotersList()
+                .equals(newest.last().getMembership().getVotersList());
+    // Of an even number, the removed one and those who have forgotten their votes are no quorum.
+    boolean isOutvoted =
+        voters.size() % 2 == 0
+            && answers.values().stream()
+                .filter(it -> voters.contains(it.from()) && !it.from().equals(state.self))
+                .map(Answer::last)
+                .allMatch(it -> it.getTerm() == state.term() && it.getIndex() > before.getIndex());
+    // A vouch's term is above any that a forgotten vote can win.
+    return isListed || isOutvoted || waiver.getTerm() > 0 ? List.of() : voters;
+  }
+
+  /** Those whose answers count. */
+  private Set<String> asked(Answer newest) {
+    Set<String> asked = new TreeSet<>(Members.all(newest.last().getMembership()));
+    asked.addAll(unsettledVoters(newest));
+    return asked;
+  }
+
+  private Set<String> silent(Answer newest) {
+    Set<String> silent = asked(newest);
+    Position listed = state.recoveryHints.getListed();
+    if (listed.getIndex() > asListed(newest.last())) {
       silent.addAll(Members.all(listed.getMembership()));
     }
     silent.addAll(waiver.getHoldersList());
@@ -223,7 +258,7 @@ final class Recovering implements RoleState {
   }
 
   /** A lost member has one timeout in which to answer, in case it has something after all. */
-  private boolean isAnswered(Position newest) {
+  private boolean isAnswered(Answer newest) {
     return silent(newest).stream().allMatch(name -> isLost(name) && state.now() >= deadline);
   }
 
@@ -231,7 +266,12 @@ final class Recovering implements RoleState {
     answers.put(state.self, own());
     Answer newest = newest();
     Membership members = newest.last().getMembership();
-    if (!newest.knowsMembers() || !isAnswered(newest.last())) {
+    if (!newest.knowsMembers() || !isAnswered(newest)) {
+      // A laggard may have caught up since it answered, so that the removed voter is not needed.
+      boolean awaitsOnlyRemoved = awaited().stream().noneMatch(it -> Members.includes(members, it));
+      if (state.now() >= deadline && awaitsOnlyRemoved && !unsettledVoters(newest).isEmpty()) {
+        startRound();
+      }
       return;
     }
     if (!hasRecoveryHints(newest.last()) || !reachesTheArchive(newest.last())) {
@@ -245,7 +285,7 @@ final class Recovering implements RoleState {
         || !(mostVotersRemember(members) || quorumIsLost(members))) {
       // Nothing can be adopted yet. The next round waits for its turn.
       startRound();
-    } else if (!sameIncarnations(members)) {
+    } else if (!sameIncarnations(asked(newest))) {
       startRound();
       nextAsk = 0;
     } else {
@@ -295,8 +335,8 @@ final class Recovering implements RoleState {
     return !Members.isQuorum(members, voter -> !isLost(voter));
   }
 
-  private boolean sameIncarnations(Membership members) {
-    for (String member : Members.all(members)) {
+  private boolean sameIncarnations(Set<String> members) {
+    for (String member : members) {
       Answer before = earlier.get(member);
       Answer after = answers.get(member);
       if (after != null
