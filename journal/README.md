@@ -25,6 +25,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Lives: peers remember what a witness cannot](lives.md)
 - [Why a shard waits for a lost minority after reboots](waiting-for-a-minority.md)
 - [A node that was long away must be proven again](absences.md)
+- [A logged absence](logged-absence.md)
 - [What no rule can fix, even by waiting](what-waiting-cannot-fix.md)
 - [A restore and a vouch are one recovery](one-recovery.md)
 - [Shard time comes from a quorum of clocks](shard-time.md)
@@ -110,6 +111,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A waiting bid is abandoned, not resent or forgotten](waiting-bids.md)
 - [Telling open pages that a sale has changed](editions.md)
 - [A sign-in link works once](sign-in-links.md)
+- [A stranger signs in](signing-up.md)
+- [Where a bidder's profile lives](profiles.md)
 - [Server time after a gateway's pause](stale-beats.md)
 - [The time that pages count down by](countdown-clock.md)
 - [Binding a clerk's command at its first key](bound-at-the-first-key.md)
@@ -161,6 +164,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Measuring 0.5.0 as finished](measuring-0.5.0.md)
 - [Earlier runs](earlier-runs.md)
 - [What the fixes of 0.6.0 cost the storm and a failover](cost-of-0.6.0.md)
+- [What the restructuring cost](cost-of-making-room.md)
 
 ## Checking it
 
@@ -173,6 +177,9 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Checking 0.5.0 from outside](checking-0.5.0.md)
 - [Old bugs, tried on 0.5.0](old-bugs-on-0.5.0.md)
 - [Checking 0.6.0 from outside](checking-0.6.0.md)
+- [Checking 0.7.0's recoveries and tokens](checking-recoveries-and-tokens.md)
+- [Checking 0.7.0's fixes to the saleroom](checking-the-saleroom.md)
+- [Rolling from 0.6.0 to format 6](rolling-to-format-6.md)
 - [Faults that are common in auction software](common-faults.md)
 - [Sick gateways, checked from outside](sick-gateway-drills.md)
 - [Two rare alarms from separate checkers](two-false-alarms.md)
