@@ -218,6 +218,12 @@ final class Recovering implements RoleState {
                 .getMembership()
                 .getVotersList()
                 .equals(newest.last().getMembership().getVotersList());
+    // A log that ends in the same term is a prefix of the newest, so it has the same last change.
+    boolean isCommitted =
+        answers.values().stream()
+            .filter(it -> it.last().getTerm() == newest.last().getTerm())
+            .filter(it -> it.last().getIndex() > before.getIndex())
+            .anyMatch(it -> !it.holdings().hasBeforeChange());
     // Of an even number, the removed one and those who have forgotten their votes are no quorum.
     boolean isOutvoted =
         voters.size() % 2 == 0
@@ -226,7 +232,7 @@ final class Recovering implements RoleState {
                 .map(Answer::last)
                 .allMatch(it -> it.getTerm() == state.term() && it.getIndex() > before.getIndex());
     // A vouch's term is above any that a forgotten vote can win.
-    return isListed || isOutvoted || waiver.getTerm() > 0 ? List.of() : voters;
+    return isListed || isCommitted || isOutvoted || waiver.getTerm() > 0 ? List.of() : voters;
   }
 
   /** Those whose answers count. */

@@ -73,6 +73,29 @@ class UncommittedRemovalTest {
     assertThat(group.raft(group.leaders()).membership().getVotersList()).doesNotContain("C");
   }
 
+  @Test
+  void oneDiskThatShowsTheCommitIsEnough() {
+    Group group = Group.of("ABC");
+    group.machine("C").crash();
+    group.cutOneWay("B", "A");
+    assertThat(group.raft("A").remove("C")).isEqualTo(ChangeStatus.STARTED);
+    group.settle();
+    int saves = group.machine("B").savesOnDisk();
+    group.heal();
+    group.await(group::isLevel);
+    group.machine("A").checkpoint();
+    group.settle();
+
+    group.machine("B").rollBack(saves);
+    group.machine("B").start();
+    group.reboot("A");
+    assertThat(group.raft("A").committedMembership().getVotersList()).doesNotContain("C");
+    assertThat(group.raft("B").committedMembership().getVotersList()).contains("C");
+    assertThat(group.raft("B").lastIndex()).isEqualTo(group.raft("A").lastIndex());
+
+    group.await(() -> !group.leaders().isEmpty());
+  }
+
   private static Group replacingC() {
     Group group = Group.of("ABC");
     group.add("D");
