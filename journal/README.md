@@ -35,6 +35,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Where a recovery cannot know, the charges wait](held-charges.md)
 - [Recoveries that stay open](recoveries-that-stay-open.md)
 - [Bounding the work of an entry, and of a turn](bounded-work.md)
+- [Very many sales at once](many-sales.md)
 - [A replica that knows no auctions](node-packages.md)
 
 ## The rules

@@ -34,7 +34,15 @@ The last entry's term matters as in Figure 8 of Raft's paper: a log that holds t
 
 **A wrong guess.** I expected a laggard to mend things by itself, since its own survey passes and it then holds the change. But the others kept its first answer for as long as their round waited for the dead voter. A round that awaits only removed voters now begins again.
 
-**What it costs.** A shard waits for a removed voter, or a vouch, if no disk and no directory shows the commit, and one survivor lacks the change while another has lost its disk. That cannot be told from the failure above.
+A separately run review found no hole in that. It did find a needless wait, since only the newest log's holder was asked whether the change had committed. Now any log of the same last term may show it.
+
+**What it costs.** A shard that has no proven quorum can wait for a dead voter that it has removed, or for a vouch that names it, if no disk and no directory shows the commit. It also takes one of these:
+
+- One survivor lacks the change while another has lost its disk. That cannot be told from the failure above.
+- The term rose without an entry, or only a new leader synced its first. The review reproduced both.
+- The shard shrank from an odd number of voters.
+
+How long a disk's applied index lags, which bounds that window, was not measured.
 Replies of 0.6.0 name no former voters, so the fix holds once the ledgers are upgraded.
 
 **Tests.** `UncommittedRemovalTest` has the failure and two power cuts that must not wait. The model asks in a second order, which is safe in 8,175,662 states, and unsafe after 2,771,190 with `SKIP_REMOVED`.
