@@ -1,0 +1,259 @@
+package gavel.broadcaster;
+
+import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.Places;
+import gavel.gateway.api.Api;
+import gavel.gateway.fanout.Fanout;
+import gavel.gateway.fanout.Frames;
+import gavel.gateway.fanout.Priority;
+import gavel.gateway.fanout.PublicMessages;
+import gavel.gateway.fanout.Screen;
+import gavel.gateway.json.Problem;
+import gavel.gateway.session.Connection;
+import gavel.gateway.session.Session;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+
+/**
+ * One client's WebSocket: control frames, closing, and when it may be read. A client that is ahead
+ * of its allowance or of its own reading is not refused, only not read.
+ */
+final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout.Evictable {
+  private static final int MAX_BACKLOG_BYTES = 64 << 10;
+  private static final int BYTES_A_UNIT = 256;
+  private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
+
+  private static final Problem NO_READS = Problem.useGateway("this read was not served");
+
+  final Session session;
+
+  private final Lane lane;
+  private final TlsSocket socket;
+  private final Places.Place place;
+  private final Screen screen;
+  private final FrameReader frames;
+  private final ClientMemory.Buffers buffers;
+
+  /** Whether the close frame has been queued. */
+  private boolean closing;
+
+  private boolean closed;
+  private boolean throttled;
+  private int silentChecks;
+  private int blockedChecks;
+  private int writesAtCheck = -1;
+
+  Stream(Lane lane, TlsSocket socket, Places.Place place) {
+    this.lane = lane;
+    this.socket = socket;
+    this.place = place;
+    frames = new FrameReader(lane.limits.messageBytes());
+    buffers = lane.memory.new Buffers();
+    session = lane.sessions.open(this, socket, (_, reply) -> reply.accept(Api.response(NO_READS)));
+    screen = session.screen;
+  }
+
+  @Override
+  public int receive(byte[] input) {
+    place.heard();
+    silentChecks = 0;
+    int at = 0;
+    try {
+      for (int end; !closed && (end = frames.read(input, at, this)) > at; ) {
+        at = end;
+      }
+    } catch (CorruptedWebSocketFrameException corrupt) {
+      WebSocketCloseStatus status = corrupt.closeStatus();
+      String why = String.valueOf(corrupt.getMessage());
+      boolean isLarge = status.equals(WebSocketCloseStatus.MESSAGE_TOO_BIG);
+      refuse(isLarge ? Problem.tooLarge(why) : Problem.invalid(why), status);
+      at = input.length;
+    }
+    session.readEnded();
+    return at;
+  }
+
+  @Override
+  public void frameRead(int bytes) {
+    session.charge(1 + bytes / BYTES_A_UNIT);
+  }
+
+  @Override
+  public void text(byte[] utf8) {
+    if (!closing) {
+      session.receive(utf8);
+    }
+  }
+
+  @Override
+  public void ping(byte[] payload) {
+    send(Frames.pong(payload));
+  }
+
+  @Override
+  public void pong(byte[] payload) {
+    if (payload.length > 0) {
+      screen.probeAnswered();
+    }
+  }
+
+  @Override
+  public void closeAsked() {
+    close(WebSocketCloseStatus.NORMAL_CLOSURE);
+    screen.flush();
+    socket.close();
+  }
+
+  @Override
+  public boolean isTimed() {
+    return screen.isProbed();
+  }
+
+  @Override
+  public void heldBytesChanged() {
+    pace();
+  }
+
+  @Override
+  public void drained() {
+    blockedChecks = 0;
+    screen.resume(socket.queuedBytes() > 0 ? Priority.FIRST : Priority.IN_ORDER);
+    pace();
+  }
+
+  @Override
+  public void closed() {
+    closing = true;
+    closed = true;
+    session.end();
+    buffers.release();
+    place.leave();
+    lane.streams.closed(this);
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (!closing) {
+      screen.send(frame, Priority.FIRST);
+    }
+  }
+
+  @Override
+  public boolean hasRoomFor(int bytes) {
+    return socket.queuedBytes() + bytes <= MAX_BACKLOG_BYTES;
+  }
+
+  @Override
+  public void throttle(long nanos) {
+    if (nanos > 0 && !throttled) {
+      throttled = true;
+      lane.loop.schedule(nanos, this::throttleEnded);
+    }
+  }
+
+  /** The allowance remembers what was spent meanwhile, and so pauses it again if need be. */
+  private void throttleEnded() {
+    throttled = false;
+    session.charge(0);
+    pace();
+  }
+
+  /** Output counts against the budget only once the socket is full. Until then it is about to go. */
+  @Override
+  public void pace() {
+    if (closed) {
+      return;
+    }
+    socket.pause(throttled || (socket.isBlocked() && !hasRoomFor(0)));
+    int output = socket.isBlocked() ? screen.backlogBytes() : 0;
+    if (!buffers.resize(socket.unreadBytes() + frames.heldBytes() + output, isSignedIn())) {
+      refuseMemory();
+    }
+  }
+
+  @Override
+  public boolean admitsBid() {
+    return false;
+  }
+
+  @Override
+  public void countBid() {}
+
+  @Override
+  public void bidderSignedIn() {}
+
+  @Override
+  public Places.Place place() {
+    return place;
+  }
+
+  @Override
+  public void shed() {
+    close(WebSocketCloseStatus.SERVICE_RESTART);
+  }
+
+  @Override
+  public void expel(Problem problem) {
+    refuse(problem, WebSocketCloseStatus.POLICY_VIOLATION);
+  }
+
+  @Override
+  public int watches() {
+    return screen.watches.size();
+  }
+
+  @Override
+  public boolean isSignedIn() {
+    return session.isSignedIn();
+  }
+
+  /** A client that does not read cannot be told. */
+  @Override
+  public void refuseMemory() {
+    if (socket.isBlocked() || closing) {
+      socket.close();
+    } else {
+      refuse(ClientMemory.noRoom(), WebSocketCloseStatus.TRY_AGAIN_LATER);
+    }
+  }
+
+  /** One that is not being read could not be heard. */
+  void callRoll() {
+    if (!closed && !throttled && !socket.awaitsTurn) {
+      place.asked();
+      send(Frames.ping());
+    }
+  }
+
+  /** Called {@link OpenStreams#CHECKS_A_TIMEOUT} times in each idle timeout. */
+  void check() {
+    if (screen.isJoined() && !closing) {
+      session.checkToken();
+    }
+    blockedChecks = socket.isBlocked() ? blockedChecks + 1 : 0;
+    if (blockedChecks > OpenStreams.CHECKS_A_TIMEOUT) {
+      socket.close();
+    } else if (++silentChecks > OpenStreams.CHECKS_A_TIMEOUT && watches() == 0) {
+      close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
+    } else if (socket.writes() == writesAtCheck && !closing) {
+      // Keeps proxies from dropping a quiet stream, and lets TCP find a peer that has gone.
+      screen.send(Frames.ping(), Priority.IN_ORDER);
+    }
+    writesAtCheck = socket.writes();
+  }
+
+  private void refuse(Problem problem, WebSocketCloseStatus status) {
+    send(PublicMessages.error(problem));
+    close(status);
+  }
+
+  /** The client closes in reply. Closing first, with input unread, could reset its last answers. */
+  private void close(WebSocketCloseStatus status) {
+    if (!closing) {
+      session.end();
+      send(Frames.close(status.code()));
+      closing = true;
+      lane.loop.schedule(CLOSE_WAIT_NANOS, socket::close);
+    }
+  }
+}

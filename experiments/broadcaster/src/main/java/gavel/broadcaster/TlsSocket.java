@@ -1,0 +1,296 @@
+package gavel.broadcaster;
+
+import gavel.gateway.fanout.Outlet;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connection, with no Netty channel. At most one write ever waits for room. */
+final class TlsSocket implements EpollIoHandle, Outlet {
+  /** Bounds what one client adds to a turn. */
+  private static final int READ_BYTES = 16 << 10;
+
+  /** The heap that a frame takes beside its bytes. */
+  private static final int FRAME_BYTES = 24;
+
+  private static final byte[] NONE = {};
+
+  /** By edges, so that the interest never changes and a paused socket wakes nobody. */
+  private static final EpollIoOps EVENTS =
+      EpollIoOps.EPOLLIN
+          .with(EpollIoOps.EPOLLOUT)
+          .with(EpollIoOps.EPOLLRDHUP)
+          .with(EpollIoOps.EPOLLET);
+
+  /** Whether {@link Input} has it in a queue. */
+  boolean awaitsTurn;
+
+  private final Lane lane;
+  private final Buffers buffers;
+  private final Socket socket;
+  private final IoRegistration registration;
+
+  /** Null until its first turn, and once it is closed. */
+  private @Nullable Tls tls;
+
+  private Protocol protocol;
+  private @Nullable List<byte[]> queued;
+  private int queuedBytes;
+  private byte[] unsent = NONE;
+  private byte[] unread = NONE;
+  private int writes;
+  private boolean blocked;
+  private boolean inBatch;
+  private boolean readable;
+  private boolean paused;
+  private boolean hungUp;
+  private boolean closed;
+
+  TlsSocket(Lane lane, Socket socket) {
+    this.lane = lane;
+    this.socket = socket;
+    buffers = lane.buffers;
+    protocol = new Upgrade(lane, this);
+    registration = lane.register(this, EVENTS);
+  }
+
+  @Override
+  public FileDescriptor fd() {
+    return socket;
+  }
+
+  /** Null if it has been reset. */
+  @Nullable InetSocketAddress peer() {
+    return socket.remoteAddress();
+  }
+
+  boolean isNew() {
+    return tls == null;
+  }
+
+  boolean isUpgraded() {
+    return protocol instanceof Stream;
+  }
+
+  void speak(Protocol next) {
+    protocol = next;
+  }
+
+  @Override
+  public void handle(IoRegistration unused, IoEvent event) {
+    EpollIoOps ready = ((EpollIoEvent) event).ops();
+    hungUp |= ready.contains(EpollIoOps.EPOLLRDHUP) || ready.contains(EpollIoOps.EPOLLERR);
+    if (ready.contains(EpollIoOps.EPOLLERR) || (hungUp && (isNew() || paused))) {
+      // A page dials several times in a crowd, and must not cost a handshake for each.
+      lane.loop.execute(this::close);
+      return;
+    }
+    if (blocked && ready.contains(EpollIoOps.EPOLLOUT)) {
+      lane.loop.execute(this::sendUnsent);
+    }
+    if (hungUp || ready.contains(EpollIoOps.EPOLLIN)) {
+      readable = true;
+      if (protocol.isTimed()) {
+        lane.loop.execute(this::read);
+      } else {
+        askForTurn();
+      }
+    }
+  }
+
+  /** Stops or starts reading. */
+  void pause(boolean now) {
+    paused = now;
+    askForTurn();
+  }
+
+  private void askForTurn() {
+    if (readable && !paused && !closed) {
+      lane.input.add(this);
+    }
+  }
+
+  void read() {
+    if (!readable || paused || closed) {
+      return;
+    }
+    try {
+      Bytes received = buffers.received;
+      received.clear();
+      int count = socket.recvAddress(received.start(), 0, READ_BYTES);
+      readable = count == READ_BYTES || (hungUp && count > 0);
+      received.advance(Math.max(0, count));
+      if (count < 0 || (count > 0 && !open(received))) {
+        close();
+      }
+    } catch (IOException gone) {
+      close();
+    }
+    askForTurn();
+  }
+
+  /** Returns false if its TLS has ended. */
+  private boolean open(Bytes received) throws IOException {
+    if (tls == null) {
+      tls = new Tls(lane.certificates.get());
+    }
+    Bytes opened = buffers.opened;
+    opened.clear();
+    boolean goesOn = tls.open(received, opened, buffers.sealed);
+    buffers.sealedFor(this);
+    buffers.flush();
+    if (opened.size() > 0) {
+      byte[] input = opened.copyAfter(unread, 0, opened.size());
+      int taken = protocol.receive(input);
+      unread = taken == input.length ? NONE : Arrays.copyOfRange(input, taken, input.length);
+      protocol.heldBytesChanged();
+    }
+    return goesOn;
+  }
+
+  int unreadBytes() {
+    return unread.length;
+  }
+
+  int queuedBytes() {
+    return queuedBytes;
+  }
+
+  /** Changes with every write. */
+  int writes() {
+    return writes;
+  }
+
+  /** Writes at once, if it is not blocked. Not for use inside the fan-out's write. */
+  void send(byte[] bytes) {
+    queue(bytes);
+    if (begin() && end()) {
+      buffers.flush();
+    }
+  }
+
+  @Override
+  public void queue(byte[] frame) {
+    if (queued == null) {
+      queued = new ArrayList<>();
+    }
+    queued.add(frame);
+    queuedBytes += frame.length;
+  }
+
+  @Override
+  public int heldBytes() {
+    return unsent.length + queuedBytes + (queued == null ? 0 : queued.size() * FRAME_BYTES);
+  }
+
+  @Override
+  public boolean isBlocked() {
+    return blocked;
+  }
+
+  @Override
+  public boolean begin() {
+    if (inBatch) {
+      buffers.flush();
+    }
+    if (blocked) {
+      return false;
+    }
+    buffers.frames.clear();
+    if (queued != null) {
+      queued.forEach(buffers::add);
+      queued = null;
+      queuedBytes = 0;
+    }
+    return true;
+  }
+
+  @Override
+  public boolean end() {
+    if (buffers.size() == 0) {
+      return false;
+    }
+    writes++;
+    inBatch = true;
+    if (!Objects.requireNonNull(tls).seal(buffers.frames, buffers.sealed)) {
+      fail();
+    }
+    buffers.sealedFor(this);
+    return true;
+  }
+
+  /** Sends these records after any that are waiting, and keeps what the socket leaves. */
+  void transmit(Bytes records, int from, int to) {
+    inBatch = false;
+    if (from == to || closed) {
+      return;
+    }
+    try {
+      int sent = blocked ? from : from + socket.sendAddress(records.start(), from, to);
+      if (sent < to) {
+        unsent = records.copyAfter(unsent, sent, to);
+        blocked = true;
+        // Later, since the fan-out may be in the middle of a write.
+        lane.loop.execute(this::tellProtocol);
+      }
+    } catch (IOException gone) {
+      fail();
+    }
+  }
+
+  private void sendUnsent() {
+    if (unsent.length == 0 || closed) {
+      return;
+    }
+    buffers.sealed.add(unsent);
+    unsent = NONE;
+    blocked = false;
+    buffers.sealedFor(this);
+    buffers.flush();
+    if (!blocked) {
+      protocol.drained();
+    }
+  }
+
+  private void tellProtocol() {
+    if (!closed) {
+      protocol.heldBytesChanged();
+    }
+  }
+
+  private void fail() {
+    blocked = true;
+    lane.loop.execute(this::close);
+  }
+
+  /** Not for use inside the fan-out's write. */
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    blocked = true;
+    unsent = NONE;
+    queued = null;
+    registration.cancel();
+    Listener.closeQuietly(socket);
+    if (tls != null) {
+      tls.free();
+      tls = null;
+    }
+    protocol.closed();
+    lane.listener.socketClosed();
+  }
+}
