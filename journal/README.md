@@ -166,6 +166,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Earlier runs](earlier-runs.md)
 - [What the fixes of 0.6.0 cost the storm and a failover](cost-of-0.6.0.md)
 - [What the restructuring cost](cost-of-making-room.md)
+- [A rig for throttled machines](throttled-rig.md)
+- [A process that only shows prices](broadcaster.md)
 
 ## Checking it
 
