@@ -23,14 +23,23 @@ Two of the new faults were such state going stale.
 The result is the lot and version that are sent, so the ledger refuses whatever else came between. The guards above are gone.
 
 - A change that leaves the bidding alone, such as a pause, needs no time to be noticed.
-- A bid with a typed amount names the version shown at its first key, without the 400 ms. The first draft had no such exception, and also checked `N` on the page. The evening's test then failed, because an absentee bid on the unopened first lot refused `N`.
+- A bid with a typed amount is bound to its lot alone: see below. The first draft had no such exception, and also checked `N` on the page. The evening's test then failed, because an absentee bid on the unopened first lot refused `N`.
 - A correction's dialog opens on the bound version even if that is old. Refusing it would make a hot lot impossible to withdraw.
 - A command starts in Amount wherever the focus was. A figure outside the boxes, or after two Tabs, has it refused. Trapping Tab in the boxes was rejected, since the buttons must stay within reach of a keyboard.
 
 **What binding made unnecessary.** A bid that a maximum beat used to lock the keys, and each dropped key prolonged the lock, so six `B`s at 450 ms gave one bid. Such a bid is now simply no step.
 A refusal still locks, since in `H N 500 B` the 500 is bound to the right screen and meant for another lot. A repeated letter no longer prolongs that.
 
-**Cost.** A bid that lands while a command is being typed has it refused, where a typed amount used to go through. On a lot with a bid every second, a command of seven keys will often need a second try.
+**Typed amounts.** They were first held to the version at their first key, and we guessed that a second try would do. A separately run test got 8, 6 and 1 of 12 through, with an internet bid every 3, 1.5 and 0.7 s.
+A typed amount takes no meaning from the price, so only its lot is bound now. The ledger needs a version for every command at the rostrum.
+
+| Option | Verdict |
+|---|---|
+| Name the version at the letter, as 0.6.0 did | Still loses to a bid that is in flight, or not yet on the screen |
+| Make the version optional | Changes how a logged command applies |
+| **Name the newest, and on `stale_version` read the lot and send again, five times at most** | Chosen. Each lost try leaves a refused bid in the lot's history. The rates above were not measured again |
+
+**Cost.** A bid that lands while any other command is being typed has it refused, `Tab 150 B` and `105 A B` included.
 
 **Smaller faults of the console.**
 
@@ -42,5 +51,7 @@ A refusal still locks, since in `H N 500 B` the 500 is bound to the right screen
 
 **Putting a lot back.** A logged command cannot gain an action, so format 6 has a flag in place of one. The lot may hold only maximums, as an upcoming lot does, so no replay meets a new case.
 Keeping room bids was rejected for that reason, and so was restoring the current lot: the hammer that the opening confirmed has been charged. `Twin` knows only timed sales, so `PutBackTest` compares the lot with one that was never opened.
+
+Since the lot stays current, `N` at first opened it again. The console now goes on from the lot that it saw before. The ledger keeps no earlier turns, so after a reload it starts from the first lot that is left, as "Next lots" shows.
 
 **Tests.** `clients/web/e2e/bindings.js`. Each of those on an old fault failed on 0.6.0's pages.

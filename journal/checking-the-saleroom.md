@@ -37,6 +37,7 @@ The guard against a leader's unseen raise compared it with the present version, 
 **Afterwards, on processes.** The three commands, with versions, went through a frozen owner, a killed one, and a strike with a killed one. Five of nine counted.
 In the other four, the history shows a rival's bid accepted first, in the time that the failover gave back. The lot had then truly changed, so they were refused and it sold.
 Holding bids behind a waiting correction would stop a sale for a whole strike, and ignoring the bid would erase what staff had not seen. A pause, or a command with no version, is not exposed.
+The page says that it was not done and that the lot is still selling, and one more press goes ahead whatever else is bid.
 
 **Tests.** `StaffInTimeTest`, and `GapsTest.aCorrectionsVersionExcusesMovedClocksAndNothingElse`.
 
@@ -61,8 +62,8 @@ The simulator's clerk also put lots back for 100 seeds from 1,000,000,000: 176 w
 
 ## What remains
 
-- **A hot lot refuses typed floor bids.** Commands of four to eight keys, at 160 ms a key, went through 8 times of 12 with an internet bid every 3 s, 6 with one every 1.5 s, and once with one every 0.7 s. Nothing wrong was recorded. A bare `B` is exposed for less time.
-- After `G` to a wrong lot and `K`, screens stay on that lot and `N` opens it again. `G` finds the right one. If the lot is voided meanwhile, screens show the void lot until another opens.
+- **A hot lot refused typed floor bids,** which is [now mended](bound-at-the-first-key.md). Commands of four to eight keys, at 160 ms a key, went through 8 times of 12 with an internet bid every 3 s, 6 with one every 1.5 s, and once with one every 0.7 s. Nothing wrong was recorded. A bare `B` is exposed for less time.
+- After `G` to a wrong lot and `K`, screens stay on that lot. `N` opened it again, which is mended too. If the lot is voided meanwhile, screens show the void lot until another opens.
 - An erasure that 0.6.0 made does not stop a file in a sale that never knew the bidder, and a lowering that it made does not stop the strike of one maximum.
 - A file of only new lots, with its own first close and gap, can close among later lots. Its dry run shows the times.
 

@@ -24,6 +24,32 @@ export const BINDINGS = {
     }
   },
 
+  async "a typed amount goes through bids that came while it was typed or on its way"(world) {
+    const { clerk, type, look, entry, bidUpTo, answered } = await atTheRostrum(world, "hot-lot");
+    await type("3");
+    await bidUpTo("bob", 1, 120);
+    await sees(clerk, ".leader", "Paddle 12");
+    const bid = await holdUp(clerk, "rostrum", "request");
+    await type("00\t11b");
+    await until(async () => (await clerk.locator(".log li, .waiting:not(:empty)").count()) > 0);
+    await bidUpTo("carol", 1, 200);
+    await bid.release();
+    await sees(clerk, ".log li", "Floor bid");
+    assert.equal(await clerk.innerText(".log li"), "Lot 1: Floor bid, £300, paddle 11");
+    await sees(clerk, ".leader", "Paddle 11");
+    await answered();
+
+    await look();
+    await type("4");
+    await bidUpTo("bob", 1, 600);
+    await bidUpTo("carol", 1, 700);
+    const { version } = await entry(1);
+    await type("00\t11b");
+    await sees(clerk, ".log li:first-child", "£400, paddle 11. Refused");
+    assert.doesNotMatch(await clerk.innerText(".rostrum [role=alert]"), /changed|set the ask/);
+    assert.equal((await entry(1)).version, version);
+  },
+
   async "a paddle is not taken for an amount, wherever the focus was"(world) {
     const { clerk, type, look, entry, api } = await atTheRostrum(world, "stray-paddle");
     await world.cluster.staff.write("PUT", `${api}/bidders/dan`, { paddle: 150 });
@@ -168,6 +194,56 @@ export const BINDINGS = {
     await look();
     await type("n");
     await sees(clerk, "[role=alert]", "No lots are left to offer");
+  },
+
+  async "after G and K, N goes on from the lot before the mistake"(world) {
+    const { clerk, type, look, add } = await atTheRostrum(world, "put-back-next");
+    await add([4, 5]);
+    await sees(clerk, ".queue", "Jug 5");
+    for (const [keys, header] of /** @type {const} */ ([
+      ["p\ng3\n", /^Lot 3 .*On the block/],
+      ["p\ng5\n", /^Lot 5 .*On the block/],
+      ["k", /^Lot 5 .*Coming up/],
+    ])) {
+      await look();
+      await type(keys);
+      await sees(clerk, ".block header", header);
+    }
+    await look();
+    await type("n");
+    await sees(clerk, ".block header", "On the block");
+    assert.equal(await clerk.innerText(".block h2"), "Jug 4");
+  },
+
+  async "a withdrawal that a bid overtakes says that the lot is still selling"(world) {
+    const { staff, gateways } = world.cluster;
+    const api = "/v1/sales/overtaken";
+    await staff.write("PUT", api, {
+      title: "Timed overtaken",
+      currency: "GBP",
+      registration: "open",
+    });
+    const ends_at = new Date(Date.now() + 3_600_000);
+    await staff.write("PUT", `${api}/lots/1`, { title: "Clock", opening: 10_000, ends_at });
+    const page = await world.browser.device();
+    await page.goto(`${gateways[0]}/staff#token=${staff.token}`);
+    await page.getByRole("link", { name: "Timed overtaken" }).click();
+    await page.getByRole("link", { name: "Clock" }).click();
+    await page.getByRole("button", { name: "Withdraw" }).click();
+    await page.getByLabel("Reason").fill("Woodworm");
+    const withdrawal = await holdUp(page, "withdraw", "request");
+    const press = () => page.getByRole("dialog").getByRole("button", { name: "Withdraw" }).click();
+    await press();
+    await withdrawal.reached();
+    const rival = await world.cluster.bidder("bob");
+    await rival.write("POST", `${api}/lots/1/bids`, { amount: 20_000, kind: "max" });
+    await withdrawal.release();
+    await sees(page, "dialog .fault", "The lot has changed");
+    assert.match(await page.innerText("dialog .fault"), /^Not done, and the lot is still selling/);
+    await advance(page, 1000);
+    await press();
+    await dialogGone(page);
+    assert.equal((await staff.get(`${api}/lots/1`)).status, "withdrawn");
   },
 
   async "N after a strike does not wait for the whole catalogue"(world) {

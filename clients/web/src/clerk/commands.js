@@ -1,5 +1,6 @@
 import { path } from "../client/http.js";
 import { readByNumber, sayHowItClosed } from "../common/closed-lots.js";
+import { isStale, TRIES } from "../common/correction.js";
 import { ask, explain, field, h } from "../common/dom.js";
 import { LARGE_JUMP } from "../common/money.js";
 import { lotNumber } from "../common/words.js";
@@ -76,7 +77,8 @@ export class Commands {
   }
 
   /**
-   * With no amount, it is at the ask that was on the screen, or that the clerk has just set.
+   * With no amount, it is at the ask that was on the screen, or that the clerk has just set. A typed
+   * amount takes nothing from the screen but its lot, so it is the one command not held to a version.
    * @param {View} view
    * @param {string} what
    * @param {Command} command
@@ -86,13 +88,13 @@ export class Commands {
     const { amount: typed, paddle } = command;
     const expected = typed ?? (this.turns.isIdle ? shown.ask : undefined);
     this.#take(this.#describe(shown, what, { amount: expected, paddle }), async () => {
-      // A typed amount owes nothing to the price, so that needs no time to be noticed.
-      const isNewer = typed && this.turns.bound(view).version < shown.version;
-      const lot = isNewer ? shown : this.turns.unchanged(view);
+      const lot = typed ? this.turns.bound(view) : this.turns.unchanged(view);
       if (!typed && lot.ask !== shown.ask && !lot.askTyped)
         throw new Error(`The ask had moved on to ${this.#money.short(lot.ask)}`);
       const amount = typed ?? lot.ask;
-      const after = await this.#write(lot, { ...command, amount });
+      const after = await (typed
+        ? this.#writeAtAnyVersion(lot, command)
+        : this.#write(lot, { ...command, amount }));
       if (after.price === amount && (await this.#isLedBy(after, paddle))) {
         this.turns.step(lot, { ...after, leaderKnown: true });
       } else {
@@ -264,6 +266,27 @@ export class Commands {
       });
     this.#board.takeState(after);
     return after;
+  }
+
+  /**
+   * The rostrum needs a version, so this names the newest, and catches up if a bid gets in first.
+   * @param {LotState} bound
+   * @param {Command} command
+   */
+  async #writeAtAnyVersion(bound, command) {
+    const known = this.#board.state(bound.lot);
+    let lot = known?.lot === bound.lot && known.version > bound.version ? known : bound;
+    for (let tries = 1; ; tries++) {
+      try {
+        return await this.#write(lot, command);
+      } catch (error) {
+        if (tries === TRIES || !(error instanceof Error && isStale(error.cause))) throw error;
+        // A failed read leaves the bid refused, and in no doubt.
+        lot = await this.#http
+          .get(this.#api + path`/lots/${bound.lot}/entry`)
+          .catch(() => Promise.reject(error));
+      }
+    }
   }
 
   /**

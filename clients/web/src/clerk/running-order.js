@@ -11,6 +11,9 @@ export class RunningOrder {
 
   /** @type {string[]} */
   #lots = [];
+  /** The current lot when last asked, and the last before it that was not put back. */
+  #current = "";
+  #previous = "";
   #catalogue;
   #board;
 
@@ -72,13 +75,24 @@ export class RunningOrder {
     return lot.startsWith(`${earlier}-R`) ? earlier : undefined;
   }
 
+  /** The lot that the sale has reached. One that was put back stays current, but does not count. */
+  #reached() {
+    const current = this.#board.current ?? "";
+    /** @param {string} lot */
+    const isUpcoming = (lot) => this.#board.state(lot)?.status === "upcoming";
+    const hasMoved = ![current, this.#board.state(current)?.reoffer_of].includes(this.#current);
+    if (hasMoved && !isUpcoming(this.#current)) this.#previous = this.#current;
+    this.#current = current;
+    return isUpcoming(current) ? this.#previous || this.#lots[0] : current;
+  }
+
   /**
-   * The next lots to be offered, from the current one onwards, as far as they are known.
+   * The next lots to be offered, from the one reached onwards, as far as they are known.
    * @param {number} most
    */
   upcoming(most) {
     const lots = this.#lots;
-    const current = lots.indexOf(this.#board.current ?? "");
+    const current = lots.indexOf(this.#reached());
     if (!this.whole && current < 0) return [];
     const start = Math.max(0, current);
     const end = this.whole ? start + lots.length : lots.length;

@@ -10,10 +10,10 @@ import { headline } from "./words.js";
 /** @typedef {{version?: number}} Body */
 
 /** How often one press is tried against a lot on which bids keep arriving. */
-const TRIES = 5;
+export const TRIES = 5;
 
 /** @param {unknown} error */
-const isStale = (error) => error instanceof Problem && error.code === "stale_version";
+export const isStale = (error) => error instanceof Problem && error.code === "stale_version";
 
 /**
  * Sends one dialog's correction of a lot. If the lot has changed since it was shown, the first try
@@ -75,7 +75,10 @@ export class Correction {
           this.#despiteBids = true;
           const { label, figure } = headline(now, this.#money);
           const again = `To go ahead whatever else is bid, press ${this.#verb} again`;
-          throw new Error(`The lot has changed. ${label} ${figure}. ${again}`, { cause: error });
+          const undone =
+            now.status === "open" ? "Not done, and the lot is still selling" : "Not done";
+          const words = `${undone}. The lot has changed. ${label} ${figure}. ${again}`;
+          throw new Error(words, { cause: error });
         }
         // A timed lot has no hammer to undo, and in a storm no version of it lasts a round trip.
         const version = now.ends_at && tries === TRIES - 1 ? undefined : now.version;
