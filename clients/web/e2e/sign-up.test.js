@@ -144,6 +144,47 @@ async function workThroughAProvider({ cluster, browser }) {
   assert.deepEqual([erased.name, erased.email, erased.telephone], [null, null, null]);
 }
 
+/**
+ * The provider remembers whoever signed out, and each gateway's address has a store of its own.
+ * @param {World} world
+ */
+async function shareADeviceAcrossGateways({ cluster, browser }) {
+  const [gateway, other] = cluster.gateways;
+  /** @type {(page: Page, button: string) => Promise<void>} */
+  const isAskedWho = async (page, button) => {
+    await press(page, button);
+    await sees(page, "body", /Account|Sign out/);
+    assert.equal(await page.title(), "Provider", "signed in as the last person, with one press");
+  };
+  const kiosk = await browser.device();
+  await kiosk.goto(`${gateway}/sales/art#lot=27`);
+  await signInAtProvider(kiosk, "Sign in to bid", "eve");
+  await sees(kiosk, ".who", "Eve");
+  await press(kiosk, "Sign out");
+  await kiosk.locator("dialog").getByRole("button", { name: "Sign out" }).click();
+  await sees(kiosk, ".who", "Watching");
+  await kiosk.goto(`${other}/sales/art#lot=27`);
+  await isAskedWho(kiosk, "Sign in to bid");
+
+  // A link from staff ends Eve's sign-in too, and serves only one sale.
+  await byKeyboard(kiosk, kiosk.getByLabel("Account"), "eve\n");
+  await sees(kiosk, ".who", "Eve");
+  const { link } = await cluster.staff.write("POST", "/v1/sales/wine/links", { bidder: "ben" });
+  await kiosk.goto(`${other}/sales/wine#link=${link}`);
+  await press(kiosk, "Sign in on this device");
+  await sees(kiosk, ".who", "ben");
+  await kiosk.goto(`${other}/sales/art#lot=27`);
+  await isAskedWho(kiosk, "Sign in to bid");
+
+  const desk = await browser.device();
+  await desk.goto(`${gateway}/staff`);
+  await signInAtProvider(desk, "Use your account", "kit");
+  await press(desk, "Sign out");
+  await sees(desk, "h1", "Staff sign-in");
+  await desk.goto(`${other}/staff`);
+  await isAskedWho(desk, "Use your account");
+}
+
 test("a stranger and staff sign in at the house's provider", async () => {
   const provider = await startOidcProvider();
   const { issuer } = provider;
@@ -157,6 +198,7 @@ test("a stranger and staff sign in at the house's provider", async () => {
     provider.serve(world.cluster.gateways.map((each) => `${each}/houses/demo/signed-in`));
     await bidThroughAProvider(world);
     await workThroughAProvider(world);
+    await shareADeviceAcrossGateways(world);
   }).finally(() => {
     provider.stop();
     rmSync(folder, { recursive: true });

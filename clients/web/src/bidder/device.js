@@ -57,7 +57,9 @@ export function signOutHere() {
 export async function signOutOthersHere(gateways, person, tokens = savedTokens()) {
   const ended = [...tokens].map(async ([name, token]) => {
     if (!(await mayBeAnothers(new Http(gateways, token), person))) return false;
-    if (localStorage.getItem(name) === token) localStorage.removeItem(name);
+    if (localStorage.getItem(name) !== token) return true;
+    localStorage.removeItem(name);
+    if (name.startsWith(HOUSE_TOKENS)) askWhoNextTime();
     return true;
   });
   return (await Promise.all(ended)).includes(true);

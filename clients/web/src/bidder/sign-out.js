@@ -2,6 +2,7 @@
 // gateways frame it, but any site may open it in a window.
 
 import { Http } from "../client/http.js";
+import { askWhoNextTime } from "../common/provider.js";
 import { otherOrigins, signOutHere, signOutOthersHere } from "./device.js";
 
 addEventListener("message", async ({ source, origin, data: except, ports: [reply] }) => {
@@ -13,6 +14,7 @@ addEventListener("message", async ({ source, origin, data: except, ports: [reply
     const listed = await new Http([location.origin]).get("/v1/gateways");
     const isGateway = otherOrigins(listed.peers ?? listed.gateways).has(origin);
     if (isGateway) signOutHere();
+    if (isGateway && listed.sign_in?.length) askWhoNextTime();
     opener.postMessage(isGateway ? "done" : "refused", origin);
   }
 });

@@ -2,6 +2,7 @@
 // return to is never sent anywhere, and can only be a page that the tab was on.
 
 import { Http, newKey, path } from "../client/http.js";
+import { readCookie, shareCookie } from "./cookies.js";
 
 /**
  * What a sign-in hands to the page that it returns to.
@@ -10,11 +11,26 @@ import { Http, newKey, path } from "../client/http.js";
 
 const ATTEMPT = "gavel.attempt";
 const ARRIVAL = "gavel.arrival";
+/** A cookie that a sign-out sets. It names the houses whose providers have since asked who it is. */
 const AFRESH = "gavel.afresh";
 
-/** The provider may remember the last person, so the next sign-in here must ask who it is. */
+/** Each provider may remember the last person, whichever gateway's page sends the next one there. */
 export function askWhoNextTime() {
-  localStorage.setItem(AFRESH, "yes");
+  shareCookie(AFRESH, new URLSearchParams({ at: location.origin }), "/");
+}
+
+/** @param {string} house */
+function mustAskWho(house) {
+  const since = readCookie(AFRESH);
+  return since !== undefined && !new URLSearchParams(since).getAll("asked").includes(house);
+}
+
+/** @param {string} house to which someone has just signed in */
+export function noteAsked(house) {
+  if (!mustAskWho(house)) return;
+  const since = new URLSearchParams(readCookie(AFRESH));
+  since.append("asked", house);
+  shareCookie(AFRESH, since, "/");
 }
 
 /**
@@ -23,7 +39,7 @@ export function askWhoNextTime() {
  */
 export async function goToProvider(gateways, house) {
   const device = newKey();
-  const body = { origin: location.origin, device, afresh: localStorage.getItem(AFRESH) !== null };
+  const body = { origin: location.origin, device, afresh: mustAskWho(house) };
   const target = path`/v1/houses/${house}/sign-ins/begin`;
   const { url } = await new Http(gateways).write("POST", target, body);
   const back = location.pathname + location.hash;
@@ -48,7 +64,6 @@ export function takeAttempt() {
  * @param {Arrival} arrival
  */
 export function returnTo(back, arrival) {
-  if (arrival.token) localStorage.removeItem(AFRESH);
   sessionStorage.setItem(ARRIVAL, JSON.stringify(arrival));
   location.replace(location.origin + back);
 }

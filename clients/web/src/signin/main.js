@@ -3,7 +3,7 @@
 import { path } from "../client/http.js";
 import { explain, h } from "../common/dom.js";
 import { alone, boot } from "../common/page.js";
-import { returnTo, takeAttempt } from "../common/provider.js";
+import { noteAsked, returnTo, takeAttempt } from "../common/provider.js";
 
 boot(async (http) => {
   const house = decodeURIComponent(location.pathname.split("/")[2]);
@@ -22,5 +22,6 @@ boot(async (http) => {
   const arrival = await http
     .write("POST", path`/v1/houses/${house}/sign-ins/finish`, body)
     .catch((error) => ({ fault: explain(error) }));
+  if (arrival.token) noteAsked(house);
   returnTo(attempt.back, arrival);
 });
