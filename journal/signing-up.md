@@ -28,7 +28,7 @@ The return address stays in the tab too, so there is no parameter to check. Each
 So the page goes on to `POST /v1/sessions`, which it can retry, and which alone checks signatures, ids, revocations and `staff=yes`. If a gateway dies after the exchange, the person presses the button again.
 
 A sign-out leaves the provider's own session, so the next person on that device would have been signed in as the last with one press. The next attempt therefore sends `prompt=login`.
-Someone who only closes the tab is still signed in at the provider.
+Someone who only closes the tab is still signed in at the provider. [A later test](checking-sign-in.md) made this hold at every gateway of a domain.
 
 Nimbus's calls block. Each house has its own 32 threads, made at its first attempt, so a hung provider delays no lane and no other house, and a gateway's start calls nothing new.
 At 200 ms an exchange that is 160 sign-ins a second for each gateway, by arithmetic. Beyond that they get 503 `overloaded`.

@@ -13,7 +13,8 @@ public record Mail(String fromName, String from, String to, String subject, Stri
 
   /** No name, list, comment, quoting or route, since each could send it somewhere else. */
   private static final Pattern ADDRESS =
-      Pattern.compile("[\\w'+=&#$*/?^{}~-]+(\\.[\\w'+=&#$*/?^{}~-]+)*@[\\w-]+(\\.[\\w-]+)*");
+      Pattern.compile(
+          "[\\w'+=&#$*/?^{}~-]+(\\.[\\w'+=&#$*/?^{}~-]+)*@[\\p{Alnum}-]+(\\.[\\p{Alnum}-]+)*");
 
   private static final Pattern BREAKS = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}]+");
 

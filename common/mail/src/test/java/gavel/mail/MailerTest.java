@@ -70,6 +70,7 @@ class MailerTest {
                 "d!c@b",
                 "a@[10.0.0.1]",
                 "a@bü.example",
+                "a@b_c.example",
                 "a".repeat(253) + "@b"))
         .noneMatch(Mail::isAddress);
   }

@@ -66,6 +66,13 @@ class ProfileApiTest extends HouseFixture {
   }
 
   @Test
+  void otherDetailsUnderTheSameKeyAreRefused() {
+    save("", "k", DETAILS).is(200);
+    save("", "k", "{'name':'Ada Byron'}").is(422, "code=key_reused");
+    get(ADAS, clerk).is(200, "name=Ada Quill");
+  }
+
+  @Test
   void anErasureLeavesNothingThatARetryCouldBringBack() {
     save("", "first", DETAILS).is(200);
     save("?based_on=1", "second", DETAILS).is(200);

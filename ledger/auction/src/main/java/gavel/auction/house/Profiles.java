@@ -47,7 +47,11 @@ public final class Profiles {
     Keys key = Keys.profile(house, command.getActor().getSubject());
     Profile saved = find(key);
     if (saved.getKey().equals(command.getKey())) {
-      return result(saved);
+      Profile kept = details(saved).build();
+      // An erasure has left nothing to compare.
+      return kept.equals(details(given).build()) || kept.equals(Profile.getDefaultInstance())
+          ? result(saved)
+          : Code.KEY_REUSED.result("the key was used for other details");
     }
     if (command.hasBasedOn() && command.getBasedOn() != saved.getRevision()) {
       return Code.EDITED_MEANWHILE.result("the profile has been changed since; read it again");
@@ -56,14 +60,7 @@ public final class Profiles {
       workingSet.storedBytes.add(house, BYTES);
     }
     Profile next =
-        Profile.newBuilder()
-            .setName(given.getName())
-            .setEmail(given.getEmail())
-            .setTelephone(given.getTelephone())
-            .setAddress(given.getAddress())
-            .setRevision(saved.getRevision() + 1)
-            .setKey(command.getKey())
-            .build();
+        details(given).setRevision(saved.getRevision() + 1).setKey(command.getKey()).build();
     workingSet.records.put(key, next);
     return result(next);
   }
@@ -77,6 +74,14 @@ public final class Profiles {
     }
     return result(
         find(Keys.profile(actor.getHouse(), own ? actor.getSubject() : query.getBidder())));
+  }
+
+  private static Profile.Builder details(Profile profile) {
+    return Profile.newBuilder()
+        .setName(profile.getName())
+        .setEmail(profile.getEmail())
+        .setTelephone(profile.getTelephone())
+        .setAddress(profile.getAddress());
   }
 
   private static void check(String field, String text, int most, Pattern form, Problems problems) {
