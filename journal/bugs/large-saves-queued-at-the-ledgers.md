@@ -34,4 +34,5 @@ A room that shrinks with the ledger's pace was planned, but not built. It would 
 **Cost.** A ledger works on one of the largest lots at a time, or three steps of imports. A short command can overtake a long one that has not been answered yet, as it always could through another lane.
 
 **Tests.** `SaveTurnsTest` and `LongSavesTest`. The second counts the saves ahead of a bid, and so replaces a script whose verdict depended on the machine's speed.
-`OpenStarvationTest` pins what remains: a bid still waits for two saves. It assumes that each occupies starved ledgers for 1.5 s, which was not measured.
+`OpenStarvationTest` pins what remains: a bid can still wait for two saves or more. It assumes that each occupies starved ledgers for 1.5 s, which was not measured.
+It first played one flood, and failed when saves came to be dated. That was chance: of twelve floods, a bid waited for only one save in two before that change and in five after it, and for up to five saves both times. It now takes the worst of twelve.
