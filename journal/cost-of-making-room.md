@@ -28,3 +28,31 @@ No run had a violation or a failed bid. The host grew faster from pair to pair, 
 **Verdict.** The storm is no slower, and nor is a pipelined bid, where the code's own cost shows most. The three rows in bold were worse in every pair, and were not traced.
 The gateway's 5% for a single bid is not there in the second storm (95, 93, 92 against 95, 90, 86). The other two would fit a compiler that has more methods to get through, which is a guess.
 The gateway's seam was not timed alone.
+
+## Again, after sign-in and the index of gaps
+
+These and other fixes touched the path of a bid, so 0.6.0 was timed against `92888328` by the same method. No run waited more than 1.5 s for its processors.
+
+| | 0.6.0 | `92888328` |
+|---|---|---|
+| Bid-to-screen p50, ms | 64, 68, 65 | 63, 67, 63 |
+| Bid-to-screen p99 | 146, 166, 146 | 144, 151, 136 |
+| Receipt p99 | 15.0, 16.7, 17.6 | 18.3, 15.3, 18.4 |
+| The same, of accepted bids alone | 19.6, 15.1, 17.2 | **24.9, 19.4, 26.4** |
+| Close lateness | 13.0, 9.8, 8.5 | 13.3, 9.0, 6.5 |
+| `bench/bids`: ready, s | 3.5, 2.9, 3.4 | 3.4, 3.7, 3.3 |
+| The first storm's p99, ms | 29, 43, 30 | 24, 29, 28 |
+| The ledgers' µs for a bid in it | 548, 491, 503 | 524, 483, 501 |
+| The gateway's | 166, 150, 151 | 163, 151, 164 |
+| In a warm storm, the ledgers' | 170, 164, 158 | 152, 155, 155 |
+| The gateway's | 85.5, 82.5, 81.5 | 78.0, 85.0, 78.5 |
+| Warm and pipelined, the ledgers' | 46.5, 44.5, 47.5 | 47.6, 46.3, 42.3 |
+| The gateway's | 11.0, 11.0, 11.1 | 11.2, 10.7, 9.8 |
+| A ledger's CPU in the 3 s after, % of a core | 5.0, 8.2, 6.1 | 10.7, 6.9, 5.2 |
+| Its memory then, MB | 295, 290, 293 | 294, 295, 289 |
+
+No run had a violation or a failed bid.
+
+**Verdict.** None of the three rows that were worse before is worse in every pair again. The first storm's p99 was better in all three, and the other two in two.
+A ledger's CPU afterwards still has the higher median, 6.9% against 6.1%, and the worst run. The receipt p99's median is 18.3 ms against 16.7, just above 0.6.0's range.
+For accepted bids alone it was 4 to 9 ms worse in every pair. That was not traced, and three pairs cannot tell it from chance.
