@@ -291,8 +291,6 @@ class RecoveryIT {
     delete(folder.dataDir("accounts"));
     Files.move(unmarked, folder.dataDir("accounts"));
     restored.givesReceiverOf(folder);
-    String token = gavel("token", "staff", "--role=admin", "--dir", dir).succeeded();
-    staff = new PatientApi(folder.read().gateways().getFirst(), token.strip());
     gavel("start", "accounts", "--dir", dir).succeeded();
 
     awaitExport(bodies -> bodies.containsAll(marks));
@@ -316,6 +314,9 @@ class RecoveryIT {
             survey.serving()
                 && survey.cluster().getShardsList().stream()
                     .allMatch(shard -> shard.getRecord().getVotersCount() > 1));
+    // The restore has ended every token.
+    String token = gavel("token", "staff", "--role=admin", "--dir", dir).succeeded();
+    staff = new PatientApi(folder.read().gateways().getFirst(), token.strip());
     return restored;
   }
 
