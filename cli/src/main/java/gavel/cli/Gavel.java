@@ -60,6 +60,7 @@ public final class Gavel {
           LoadCommand.class,
           LedgerCommand.class,
           GatewayCommand.class,
+          BroadcasterCommand.class,
           AccountsCommand.class,
           PrepareCommand.class,
           SecretsCommand.class,

@@ -8,6 +8,7 @@ import gavel.transport.HttpDate;
 import gavel.transport.HttpHeads;
 import gavel.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
@@ -20,6 +21,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -31,20 +33,34 @@ import java.util.function.Consumer;
  * Answers one health check on each connection, in plain HTTP. On the clients' port a check queues
  * behind a crowd's handshakes, and the balancer takes a working gateway for a dead one.
  */
-final class CheckPort extends SimpleChannelInboundHandler<FullHttpRequest> {
+public final class CheckPort extends SimpleChannelInboundHandler<FullHttpRequest> {
+  /** One lane's answers. It may throw a {@link Problem} in place of replying. */
+  public interface Checks {
+    void check(Channel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply);
+  }
+
   private static final int MOST_SOCKETS = 64;
   private static final long OPEN_MILLIS = 2_000;
 
-  private final Lane lane;
+  private final Checks lane;
   private boolean asked;
 
-  private CheckPort(Lane lane) {
+  private CheckPort(Checks lane) {
     this.lane = lane;
   }
 
-  static ServerBootstrap bootstrap(
+  /** The request's path, which must be one that this port serves. */
+  public static String path(FullHttpRequest request) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    if (!path.equals("/healthz") && !path.equals("/readyz")) {
+      throw Problem.notFound("this port serves only /healthz and /readyz");
+    }
+    return path;
+  }
+
+  public static ServerBootstrap bootstrap(
       EventLoopGroup loops,
-      Map<EventExecutor, Lane> lanes,
+      Map<EventExecutor, ? extends Checks> lanes,
       Consumer<InetSocketAddress> checkedFrom) {
     return new ServerBootstrap()
         .group(loops)
@@ -56,7 +72,7 @@ final class CheckPort extends SimpleChannelInboundHandler<FullHttpRequest> {
               @Override
               protected void initChannel(SocketChannel channel) {
                 checkedFrom.accept(channel.remoteAddress());
-                Lane lane = Objects.requireNonNull(lanes.get(channel.eventLoop()));
+                Checks lane = Objects.requireNonNull(lanes.get(channel.eventLoop()));
                 channel
                     .eventLoop()
                     .schedule(() -> channel.close(), OPEN_MILLIS, TimeUnit.MILLISECONDS);

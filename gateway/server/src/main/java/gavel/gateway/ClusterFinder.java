@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /** Learns the one cluster that all of a gateway's lanes serve. Until then, none of them links. */
-final class ClusterFinder {
+public final class ClusterFinder {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterFinder.class);
 
   private final Identity self;
@@ -26,7 +26,7 @@ final class ClusterFinder {
   }
 
   /** Returns once the seeds have been asked once. If need be, it goes on asking on the loop. */
-  static void start(NettyLoop loop, Identity self, List<String> seeds) {
+  public static void start(NettyLoop loop, Identity self, List<String> seeds) {
     var finder = new ClusterFinder(loop, self);
     loop.execute(
         () ->

@@ -14,8 +14,6 @@ import gavel.gateway.admission.Pressure;
 import gavel.gateway.admission.RollCall;
 import gavel.gateway.admission.SocketLimit;
 import gavel.gateway.api.Api;
-import gavel.gateway.auth.IdsCheck;
-import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.config.Balancer;
 import gavel.gateway.config.GatewayConfig;
@@ -26,9 +24,7 @@ import gavel.gateway.session.Sessions;
 import gavel.gateway.wire.Batch;
 import gavel.gateway.wire.Streams;
 import gavel.ports.Deadlines;
-import gavel.ports.Link;
 import gavel.ports.Loop;
-import gavel.ports.OwnCluster;
 import gavel.routing.Cell;
 import gavel.routing.Router;
 import gavel.transport.HttpHeads;
@@ -72,8 +68,6 @@ public final class Gateway implements AutoCloseable {
   /** Bounds what one client adds to a lane's turn. */
   private static final int READ_BYTES = 16 << 10;
 
-  private static final long KEY_REVIEW_MILLIS = 10_000;
-  private static final long DIRECTORY_TIMEOUT_MILLIS = 5_000;
   private static final Duration SHED_GAP = Duration.ofMillis(5);
   private static final Duration LONGEST_SHED = Duration.ofMillis(Deadlines.LONGEST_SHED);
 
@@ -101,20 +95,9 @@ public final class Gateway implements AutoCloseable {
     shedGrace = timing.shedGrace();
     tls = config.tls();
     var tokens = new Tokens(config.tokenSecrets(), config.providers(), timing.forTokens());
-    var self =
-        new Identity(
-            config.name(),
-            Link.Role.GATEWAY,
-            "",
-            config.clusterSecrets(),
-            new OwnCluster(config.pinnedCluster()));
+    Identity self = config.identity();
     memory = new ClientMemory(limits.clientBytes());
-    var metrics =
-        new Metrics(
-            connections::get,
-            limits.connections(),
-            this::capacity,
-            config.openMetrics() ? null : new MetricsToken(config.clusterSecrets()));
+    var metrics = new Metrics(config, connections::get, this::capacity);
     var bodyRoom = new BodyRoom(limits.bufferedBodyBytes());
     var bidRates = new BidRates(limits.bidsPerSecond(), timing::nanosForBidRates);
     api = new Api(config, tokens, bidRates, memory);
@@ -159,9 +142,18 @@ public final class Gateway implements AutoCloseable {
     shareVisits();
     awaitLanes(Router::isLinking, timing.longestLinking());
     var first = lanes.entrySet().iterator().next();
+    Api.Lane firstApi = first.getValue().api();
     TokenClock.start(
-        timing.forTokenClock(new NettyLoop((EventLoop) first.getKey())), first.getValue().api());
-    readAccess(tokens);
+        timing.forTokenClock(new NettyLoop((EventLoop) first.getKey())),
+        tokens,
+        firstApi.router(),
+        firstApi.loop());
+    try {
+      Access.read(tokens, firstApi.router(), firstApi.loop());
+    } catch (IOException conflict) {
+      release();
+      throw conflict;
+    }
     // An owner waits only for lanes that hold its lease, so no bid is read before they do.
     tellLanes(router -> router.setStarting(false));
     awaitLanes(router -> !router.leases().areAllHeld(), timing.longestLinking());
@@ -240,22 +232,6 @@ public final class Gateway implements AutoCloseable {
     // With TLS, nobody can send a bid before they have been accepted.
     if (tls == null) {
       lane.api().router().intake().acceptsWith(whenAcceptedAndRead);
-    }
-  }
-
-  /** A gateway starts even if no ledger answers. It then takes tokens once one has. */
-  private void readAccess(Tokens tokens) throws IOException {
-    Api.Lane any = lanes.values().iterator().next().api();
-    any.loop().execute(() -> any.loop().every(KEY_REVIEW_MILLIS, tokens::refreshKeys));
-    var revocationsRead = tokens.revocations().follow(any.router(), any.loop());
-    String conflict =
-        IdsCheck.start(tokens, any.router()::ask, any.loop())
-            .thenCombine(revocationsRead, (found, _) -> found)
-            .completeOnTimeout("", DIRECTORY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-            .join();
-    if (!conflict.isEmpty()) {
-      release();
-      throw new IOException(conflict);
     }
   }
 

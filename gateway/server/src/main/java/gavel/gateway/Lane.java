@@ -36,7 +36,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's share of the clients. Used only on that thread. */
-final class Lane {
+final class Lane implements CheckPort.Checks {
   private static final long SLOW_READER_MILLIS = 2_000;
 
   /** Takes the answer to a bid that has skipped the general parsers. */
@@ -156,13 +156,9 @@ final class Lane {
     }
   }
 
-  /** Answers a request that came to the {@link CheckPort}. */
-  void check(Channel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
-    String path = new QueryStringDecoder(request.uri()).rawPath();
-    if (!path.equals("/healthz") && !path.equals("/readyz")) {
-      throw Problem.notFound("this port serves only /healthz and /readyz");
-    }
-    failIfDraining(path);
+  @Override
+  public void check(Channel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
+    failIfDraining(CheckPort.path(request));
     api.handle(request, channel::remoteAddress, channel::isOpen, reply);
   }
 

@@ -5,6 +5,7 @@ import static gavel.gateway.ProcessMetrics.gauge;
 import gavel.gateway.api.Api;
 import gavel.gateway.api.ProblemResponse;
 import gavel.gateway.auth.MetricsToken;
+import gavel.gateway.config.GatewayConfig;
 import gavel.gateway.json.Problem;
 import gavel.gateway.metrics.AnswerTimes;
 import gavel.gateway.metrics.FanoutMetrics;
@@ -28,27 +29,27 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One gateway's Prometheus registry. It names no sale, lot or bidder. */
+/** A gateway's or broadcaster's Prometheus registry. It names no sale, lot or bidder. */
 public final class Metrics {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final AnswerTimes requestSeconds =
       new AnswerTimes(registry, "http_request_seconds", "an HTTP request");
 
-  final StreamMetrics stream = new StreamMetrics(registry);
-  final FanoutMetrics fanout = new FanoutMetrics(registry);
+  public final StreamMetrics stream = new StreamMetrics(registry);
+  public final FanoutMetrics fanout = new FanoutMetrics(registry);
 
+  /** Without one, anyone may scrape. */
   private final @Nullable MetricsToken token;
 
-  /** Without a token, anyone may scrape. */
-  Metrics(IntSupplier connections, int places, IntSupplier capacity, @Nullable MetricsToken token) {
-    this.token = token;
+  public Metrics(GatewayConfig config, IntSupplier connections, IntSupplier capacity) {
+    token = config.openMetrics() ? null : new MetricsToken(config.clusterSecrets());
     ProcessMetrics.register(registry);
     gauge(
         registry,
         "gateway_connections",
         "Open client sockets, streams included",
         connections::getAsInt);
-    gauge(registry, "gateway_max_connections", "Places for clients", () -> places);
+    gauge(registry, "gateway_max_connections", "Places for clients", config.limits()::connections);
     gauge(
         registry,
         "gateway_capacity",
@@ -71,7 +72,7 @@ public final class Metrics {
     requestSeconds.observe(status, System.nanoTime() - startNanos);
   }
 
-  FullHttpResponse scrape(HttpRequest request) {
+  public FullHttpResponse scrape(HttpRequest request) {
     return scrape(request.headers(), token, registry::scrape);
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The other end of a connection: a client, or a balancer that names its clients. One that ends TLS
  * does so in {@code X-Forwarded-For}, and one that passes TCP through in a PROXY header.
  */
-final class RemoteEnd {
+public final class RemoteEnd {
   /** How version 2 begins. Neither TLS nor an HTTP request does. */
   private static final byte[] PROXY = {'\r', '\n', '\r', '\n', 0};
 
@@ -34,13 +34,13 @@ final class RemoteEnd {
   private boolean forwards;
   private @Nullable String proxied;
 
-  RemoteEnd(Balancer balancer, InetSocketAddress address) {
+  public RemoteEnd(Balancer balancer, InetSocketAddress address) {
     this.balancer = balancer;
     forwards = balancer.isAt(address);
   }
 
   /** Adds whatever must read the connection's first bytes. */
-  void listenOn(ChannelPipeline pipeline) {
+  public void listenOn(ChannelPipeline pipeline) {
     if (forwards) {
       pipeline.addLast(new Sniffer());
     }
@@ -52,7 +52,7 @@ final class RemoteEnd {
   }
 
   /** Leaves in {@code X-Forwarded-For} only the client for whom a balancer speaks. */
-  void vouchFor(HttpHeaders request) {
+  public void vouchFor(HttpHeaders request) {
     if (proxied != null) {
       request.set(Client.FORWARDED_FOR, proxied);
     } else if (!forwards) {

@@ -1,9 +1,9 @@
 package gavel.gateway;
 
-import gavel.gateway.api.Api;
 import gavel.gateway.auth.Tokens;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import gavel.routing.Router;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * that clock may have mended it, spoilt it or followed a suspend, so the time is then in doubt
  * until the ledger nodes have been heard again.
  */
-final class TokenClock {
+public final class TokenClock {
   private static final Logger LOG = LoggerFactory.getLogger(TokenClock.class);
   private static final long REVIEW_MILLIS = 50;
 
@@ -48,13 +48,14 @@ final class TokenClock {
     tokens.setClockDoubt(() -> jump(loop.wallMillis() - loop.millis()) + jumped.get());
   }
 
-  static void start(Loop loop, Api.Lane lane) {
+  /** The router runs on {@code routing}, which is the same thread as {@code loop}. */
+  public static void start(Loop loop, Tokens tokens, Router router, Loop routing) {
     var clock =
         new TokenClock(
             loop,
-            lane.tokens(),
-            lane.router()::clockCorrection,
-            () -> lane.loop().millis() - lane.router().serverTimeHeardAt());
+            tokens,
+            router::clockCorrection,
+            () -> routing.millis() - router.serverTimeHeardAt());
     loop.execute(() -> loop.every(REVIEW_MILLIS, clock::review));
   }
 

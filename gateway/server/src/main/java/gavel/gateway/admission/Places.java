@@ -183,7 +183,7 @@ public final class Places {
     }
 
     /** Asked by a stream that has no place. False if there are too many guests already. */
-    boolean becomeGuest(Client client) {
+    public boolean becomeGuest(Client client) {
       synchronized (Places.this) {
         if (guests.size() >= Math.max(FEWEST_GUESTS, trulyFull ? limit / PLACES_A_GUEST : limit)) {
           return false;
@@ -209,7 +209,7 @@ public final class Places {
     }
 
     /** Gets a place that it lacks, if one is free or another client must give one up. */
-    void claim(Client client) {
+    public void claim(Client client) {
       List<Place> ousted = new ArrayList<>(1);
       synchronized (Places.this) {
         seat(client, ousted);

@@ -2,6 +2,9 @@ package gavel.gateway.config;
 
 import gavel.gateway.admission.Limits;
 import gavel.gateway.auth.IdentityProvider;
+import gavel.ports.Link;
+import gavel.ports.OwnCluster;
+import gavel.transport.Identity;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -9,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that a gateway needs to start.
+ * Everything that a gateway or a broadcaster needs to start.
  *
  * @param cell that of the ledger nodes at which it is at home, or "" for all
  * @param url where steered clients reach it, or "" if none are to be sent
@@ -49,5 +52,10 @@ public record GatewayConfig(
     if (lanes < 1) {
       throw new IllegalArgumentException("a gateway needs at least one lane");
     }
+  }
+
+  /** How it introduces itself to ledger nodes. */
+  public Identity identity() {
+    return new Identity(name, Link.Role.GATEWAY, "", clusterSecrets, new OwnCluster(pinnedCluster));
   }
 }

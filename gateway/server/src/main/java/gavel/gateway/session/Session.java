@@ -56,8 +56,9 @@ public final class Session {
     return signIn.isSignedIn();
   }
 
+  /** Whether a bidder is signed in who could bid here. */
   public boolean isBidder() {
-    return signIn.bidder != null;
+    return signIn.bidder != null && lane.takesBids();
   }
 
   /** Pays for some work, and pauses the connection if its client is ahead of its allowance. */

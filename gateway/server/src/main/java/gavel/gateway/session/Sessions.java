@@ -13,18 +13,19 @@ import gavel.gateway.fanout.Priority;
 import gavel.gateway.fanout.Screen;
 import gavel.gateway.fanout.Topics;
 import gavel.gateway.fanout.Watch;
+import gavel.gateway.json.Problem;
 import gavel.gateway.metrics.StreamMetrics;
 import gavel.ports.Loop;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
 import gavel.routing.Router;
+import org.jspecify.annotations.Nullable;
 
 /** What one lane's sessions share. Used only on the lane's loop. */
 public final class Sessions {
   final Loop loop;
   final Router router;
   final Tokens tokens;
-  final BidEntry bids;
   final Fanout fanout;
   final Limits limits;
   final StreamMetrics metrics;
@@ -33,14 +34,18 @@ public final class Sessions {
   final BidParser parser = new BidParser();
   final Bidders bidders = new Bidders();
 
+  private final @Nullable BidEntry bids;
   private Topic lastLot = Topic.getDefaultInstance();
   private Standing lastOnlookers = Standing.NONE;
 
+  /**
+   * @param bids null for a lane that only shows prices, and so asks for no lease
+   */
   public Sessions(
       Loop loop,
       Router router,
       Tokens tokens,
-      BidEntry bids,
+      @Nullable BidEntry bids,
       Fanout fanout,
       Limits limits,
       StreamMetrics metrics) {
@@ -63,6 +68,18 @@ public final class Sessions {
   /** Changes whenever a token may have been revoked. */
   public long revocationsVersion() {
     return tokens.revocations().version();
+  }
+
+  boolean takesBids() {
+    return bids != null;
+  }
+
+  /** Throws a {@link Problem} if the lane takes none. */
+  BidEntry bids() {
+    if (bids == null) {
+      throw Problem.useGateway("this bid was not recorded");
+    }
+    return bids;
   }
 
   /** Bids in a row on one lot share its topic, whose hash is slow to work out but is then kept. */

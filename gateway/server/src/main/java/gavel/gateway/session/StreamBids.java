@@ -51,7 +51,7 @@ public final class StreamBids implements BidEntry.Stream {
 
   /** Whether a bid that came now would be placed at once. */
   public boolean arePlacedAtOnce() {
-    return signIn.isSignedIn() && hasTime() && !signIn.isInDoubt();
+    return lane.takesBids() && signIn.isSignedIn() && hasTime() && !signIn.isInDoubt();
   }
 
   /** Why a bid like its last would now be turned away, if it would. */
@@ -62,7 +62,7 @@ public final class StreamBids implements BidEntry.Stream {
   /** Pays for such bids, which the connection has refused by itself. */
   public void turnedAwayUnread(int bids) {
     Caller caller = Objects.requireNonNull(signIn.token).caller;
-    connection.throttle(lane.bids.rates().chargeRefused(caller, bids));
+    connection.throttle(lane.bids().rates().chargeRefused(caller, bids));
     signIn.charge(bids);
     turnedAway(bids);
   }
@@ -90,6 +90,8 @@ public final class StreamBids implements BidEntry.Stream {
   }
 
   void receive(Fields message, byte[] json) {
+    // Before anything holds the sale's lots open for this bid.
+    var _ = lane.bids();
     if (signIn.unchecked != null) {
       awaitKeys(signIn.unchecked, message.id("sale"), json);
     } else if (signIn.token == null) {
@@ -156,7 +158,7 @@ public final class StreamBids implements BidEntry.Stream {
 
   private void place(Caller caller, Bidders.@Nullable Bidder by, BidRequest bid) {
     long start = lane.loop.nanos();
-    lane.bids.place(caller, bid, this, outcome -> answer(bid, by, start, outcome));
+    lane.bids().place(caller, bid, this, outcome -> answer(bid, by, start, outcome));
   }
 
   private void answer(

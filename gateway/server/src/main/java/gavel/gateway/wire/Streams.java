@@ -17,6 +17,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
@@ -34,7 +35,7 @@ public final class Streams {
   public static final String PATH = "/v1/stream";
 
   /** A browser that offers its token as a subprotocol must be answered with one. */
-  private static final String PROTOCOL = "gavel";
+  public static final String PROTOCOL = "gavel";
 
   static final int CHECKS_A_TIMEOUT = 12;
 
@@ -106,11 +107,7 @@ public final class Streams {
    */
   public void upgrade(
       Channel channel, Places.Place place, FullHttpRequest request, Reads.Http http) {
-    String version = request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION);
-    if (!"13".equals(version)) {
-      String detail = PATH + " takes only a WebSocket handshake, of version 13";
-      throw new Problem(version == null ? 400 : 426, "invalid", detail);
-    }
+    requireVersion(request);
     ChannelFuture handshake;
     try {
       handshake =
@@ -133,6 +130,15 @@ public final class Streams {
     channel.pipeline().replace(WebSocketFrameDecoder.class, "frames", socket.decoder);
     channel.pipeline().addLast("text", new Utf8FrameValidator(false));
     channel.pipeline().addLast("stream", socket);
+  }
+
+  /** Throws a {@link Problem} unless a handshake is of the one version that is spoken. */
+  public static void requireVersion(HttpRequest request) {
+    String version = request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION);
+    if (!"13".equals(version)) {
+      String detail = PATH + " takes only a WebSocket handshake, of version 13";
+      throw new Problem(version == null ? 400 : 426, "invalid", detail);
+    }
   }
 
   public Fanout fanout() {

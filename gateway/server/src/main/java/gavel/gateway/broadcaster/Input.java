@@ -1,4 +1,4 @@
-package gavel.broadcaster;
+package gavel.gateway.broadcaster;
 
 import gavel.gateway.admission.Pressure;
 import gavel.ports.Loop;
@@ -7,7 +7,8 @@ import java.util.Queue;
 
 /**
  * Reads the sockets in short slices, so that neither a crowd's handshakes nor its joins hold up the
- * sweep or the links. Clients who have had a handshake go first, since that work is then not wasted.
+ * sweep or the links. Clients who have had a handshake go first, since that work is then not
+ * wasted.
  */
 final class Input implements Pressure {
   private static final long SLICE_NANOS = 2_000_000;
@@ -18,8 +19,8 @@ final class Input implements Pressure {
   private static final long CROWD_LINGERS_NANOS = 500_000_000;
 
   private final Loop loop;
-  private final Queue<TlsSocket> known = new ArrayDeque<>();
-  private final Queue<TlsSocket> newcomers = new ArrayDeque<>();
+  private final Queue<ClientSocket> known = new ArrayDeque<>();
+  private final Queue<ClientSocket> newcomers = new ArrayDeque<>();
   private final Runnable slice = this::readSlice;
   private boolean planned;
   private long spentNanos;
@@ -30,7 +31,7 @@ final class Input implements Pressure {
     crowdUntil = loop.nanos();
   }
 
-  void add(TlsSocket socket) {
+  void add(ClientSocket socket) {
     if (!socket.awaitsTurn) {
       socket.awaitsTurn = true;
       (socket.isNew() ? newcomers : known).add(socket);
@@ -47,7 +48,7 @@ final class Input implements Pressure {
       crowdUntil = start + CROWD_LINGERS_NANOS;
     }
     // One newcomer is let in however much the others say.
-    TlsSocket next = newcomers.isEmpty() ? known.poll() : newcomers.poll();
+    ClientSocket next = newcomers.isEmpty() ? known.poll() : newcomers.poll();
     while (next != null) {
       next.awaitsTurn = false;
       next.read();

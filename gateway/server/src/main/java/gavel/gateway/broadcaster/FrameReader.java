@@ -1,4 +1,4 @@
-package gavel.broadcaster;
+package gavel.gateway.broadcaster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -75,9 +75,11 @@ final class FrameReader {
         };
     int kind = first & 0x0F;
     boolean last = (first & FINAL) != 0;
-    require(length >= 0 && (kind < CLOSE || (last && length <= MOST_CONTROL_BYTES)));
+    require(length >= (shortLength == 127 ? 1 << 16 : shortLength));
+    require((kind < CLOSE || (last && length <= MOST_CONTROL_BYTES)));
     if (kind < CLOSE && length > mostBytes - heldBytes()) {
-      throw corrupt(WebSocketCloseStatus.MESSAGE_TOO_BIG, "a message may have " + mostBytes + " bytes");
+      throw corrupt(
+          WebSocketCloseStatus.MESSAGE_TOO_BIG, "a message may have " + mostBytes + " bytes");
     }
     if (left < header + length) {
       return from;

@@ -1,5 +1,7 @@
-package gavel.broadcaster;
+package gavel.gateway.broadcaster;
 
+import gavel.gateway.RemoteEnd;
+import gavel.gateway.config.Balancer;
 import gavel.gateway.fanout.Outlet;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
@@ -8,16 +10,18 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** One client's connection, with no Netty channel. At most one write ever waits for room. */
-final class TlsSocket implements EpollIoHandle, Outlet {
+final class ClientSocket implements EpollIoHandle, Outlet {
   /** Bounds what one client adds to a turn. */
   private static final int READ_BYTES = 16 << 10;
 
@@ -41,8 +45,11 @@ final class TlsSocket implements EpollIoHandle, Outlet {
   private final Socket socket;
   private final IoRegistration registration;
 
-  /** Null until its first turn, and once it is closed. */
+  /** Null until its first input, once it is closed, and on a port that has no TLS. */
   private @Nullable Tls tls;
+
+  /** Until a balancer has said whom the connection is from. */
+  private @Nullable ProxyHeader proxy;
 
   private Protocol protocol;
   private @Nullable List<byte[]> queued;
@@ -50,6 +57,7 @@ final class TlsSocket implements EpollIoHandle, Outlet {
   private byte[] unsent = NONE;
   private byte[] unread = NONE;
   private int writes;
+  private boolean isNew = true;
   private boolean blocked;
   private boolean inBatch;
   private boolean readable;
@@ -57,11 +65,14 @@ final class TlsSocket implements EpollIoHandle, Outlet {
   private boolean hungUp;
   private boolean closed;
 
-  TlsSocket(Lane lane, Socket socket) {
+  ClientSocket(Lane lane, Socket socket, InetSocketAddress address) {
     this.lane = lane;
     this.socket = socket;
     buffers = lane.buffers;
-    protocol = new Upgrade(lane, this);
+    Balancer balancer = lane.shared.config.balancer();
+    var peer = new RemoteEnd(balancer, address);
+    proxy = balancer.isAt(address) ? new ProxyHeader(peer) : null;
+    protocol = new Upgrade(lane, this, address, peer);
     registration = lane.register(this, EVENTS);
   }
 
@@ -70,17 +81,9 @@ final class TlsSocket implements EpollIoHandle, Outlet {
     return socket;
   }
 
-  /** Null if it has been reset. */
-  @Nullable InetSocketAddress peer() {
-    return socket.remoteAddress();
-  }
-
+  /** Whether its next input is its first, which costs a handshake. */
   boolean isNew() {
-    return tls == null;
-  }
-
-  boolean isUpgraded() {
-    return protocol instanceof Stream;
+    return isNew;
   }
 
   void speak(Protocol next) {
@@ -91,9 +94,10 @@ final class TlsSocket implements EpollIoHandle, Outlet {
   public void handle(IoRegistration unused, IoEvent event) {
     EpollIoOps ready = ((EpollIoEvent) event).ops();
     hungUp |= ready.contains(EpollIoOps.EPOLLRDHUP) || ready.contains(EpollIoOps.EPOLLERR);
-    if (ready.contains(EpollIoOps.EPOLLERR) || (hungUp && (isNew() || paused))) {
+    if (ready.contains(EpollIoOps.EPOLLERR)
+        || (hungUp && (paused || (isNew && lane.shared.config.tls() != null)))) {
       // A page dials several times in a crowd, and must not cost a handshake for each.
-      lane.loop.execute(this::close);
+      closeLater();
       return;
     }
     if (blocked && ready.contains(EpollIoOps.EPOLLOUT)) {
@@ -136,20 +140,37 @@ final class TlsSocket implements EpollIoHandle, Outlet {
       }
     } catch (IOException gone) {
       close();
+    } catch (RuntimeException bug) {
+      LoggerFactory.getLogger(ClientSocket.class).error("dropped a client after an error", bug);
+      close();
     }
     askForTurn();
   }
 
   /** Returns false if its TLS has ended. */
   private boolean open(Bytes received) throws IOException {
-    if (tls == null) {
-      tls = new Tls(lane.certificates.get());
+    if (proxy != null) {
+      if (proxy.strip(received)) {
+        return true;
+      }
+      proxy.release();
+      proxy = null;
     }
-    Bytes opened = buffers.opened;
-    opened.clear();
-    boolean goesOn = tls.open(received, opened, buffers.sealed);
-    buffers.sealedFor(this);
-    buffers.flush();
+    if (isNew) {
+      isNew = false;
+      lane.arrivals.greeted(this);
+      Supplier<SslContext> certificates = lane.shared.config.tls();
+      tls = certificates == null ? null : new Tls(certificates.get());
+    }
+    Bytes opened = received;
+    boolean goesOn = true;
+    if (tls != null) {
+      opened = buffers.opened;
+      opened.clear();
+      goesOn = tls.open(received, opened, buffers.sealed);
+      buffers.sealedFor(this);
+      buffers.flush();
+    }
     if (opened.size() > 0) {
       byte[] input = opened.copyAfter(unread, 0, opened.size());
       int taken = protocol.receive(input);
@@ -177,6 +198,18 @@ final class TlsSocket implements EpollIoHandle, Outlet {
     queue(bytes);
     if (begin() && end()) {
       buffers.flush();
+    }
+  }
+
+  /** Writes what is queued, and ends the output if that has all gone. */
+  void finish() {
+    send(NONE);
+    try {
+      if (!blocked) {
+        socket.shutdown(false, true);
+      }
+    } catch (IOException gone) {
+      fail();
     }
   }
 
@@ -223,7 +256,9 @@ final class TlsSocket implements EpollIoHandle, Outlet {
     }
     writes++;
     inBatch = true;
-    if (!Objects.requireNonNull(tls).seal(buffers.frames, buffers.sealed)) {
+    if (tls == null) {
+      buffers.sealed.add(buffers.frames);
+    } else if (!tls.seal(buffers.frames, buffers.sealed)) {
       fail();
     }
     buffers.sealedFor(this);
@@ -271,6 +306,11 @@ final class TlsSocket implements EpollIoHandle, Outlet {
 
   private void fail() {
     blocked = true;
+    closeLater();
+  }
+
+  /** For any thread, and for use inside the fan-out's write. */
+  void closeLater() {
     lane.loop.execute(this::close);
   }
 
@@ -290,7 +330,11 @@ final class TlsSocket implements EpollIoHandle, Outlet {
       tls.free();
       tls = null;
     }
+    if (proxy != null) {
+      proxy.release();
+    }
     protocol.closed();
-    lane.listener.socketClosed();
+    lane.arrivals.remove(this);
+    lane.count(-1);
   }
 }

@@ -1,4 +1,4 @@
-package gavel.broadcaster;
+package gavel.gateway.broadcaster;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -50,6 +50,16 @@ final class Bytes {
     System.arraycopy(prefix, 0, both, 0, prefix.length);
     buffer.get(from, both, prefix.length, to - from);
     return both;
+  }
+
+  void add(Bytes other) {
+    reserve(other.size);
+    buffer.put(size, other.buffer, 0, other.size);
+    size += other.size;
+  }
+
+  byte[] copy() {
+    return copyAfter(new byte[0], 0, size);
   }
 
   void clear() {

@@ -1,28 +1,26 @@
-package gavel.broadcaster;
+package gavel.gateway.broadcaster;
 
-import gavel.gateway.admission.Capacity;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.NativeInetAddress;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts connections while there are files for them, and closes those that never upgrade. */
+/** Accepts connections while there are files for them, and deals each to the emptiest lane. */
 final class Listener implements EpollIoHandle {
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
 
   private static final int BACKLOG = 65_535;
   private static final int ACCEPTS_A_TURN = 256;
-  private static final long UPGRADE_MILLIS = 15_000;
-  private static final long TICK_MILLIS = 500;
+  private static final long RETRY_NANOS = 50_000_000;
 
   // From <netinet/tcp.h>. Accepted sockets inherit the listener's options.
   private static final int TCP = 6;
@@ -32,34 +30,45 @@ final class Listener implements EpollIoHandle {
   /** The kernel cannot merge states, so whatever it holds for a slow reader is out of date. */
   private static final int UNSENT_BYTES = 16 << 10;
 
-  private record Accepted(TlsSocket socket, long atMillis) {}
+  private final Shared shared;
+  private final List<Lane> lanes;
 
-  private final Lane lane;
+  /** The lane whose thread it uses. */
+  private final Lane home;
+
   private final Socket socket = Socket.newSocketStream();
-  private final int mostSockets = Capacity.MACHINE.sockets();
-  private final Queue<Accepted> recent = new ArrayDeque<>();
 
-  /** Netty puts a peer's address here. */
+  /** Netty puts a peer's address here, after its length. */
   private final byte[] address = new byte[26];
 
   private @Nullable IoRegistration registration;
-  private int open;
   private boolean planned;
 
-  Listener(Lane lane) {
-    this.lane = lane;
+  Listener(Shared shared, List<Lane> lanes) {
+    this.shared = shared;
+    this.lanes = lanes;
+    home = lanes.getFirst();
+  }
+
+  static IOException cannotListen(InetSocketAddress at, Throwable cause) {
+    return new IOException("cannot listen on " + at + ": " + cause.getMessage(), cause);
   }
 
   /** Returns the address that it got. */
   InetSocketAddress listen(InetSocketAddress at) throws IOException {
-    socket.setReuseAddress(true);
-    socket.setTcpNoDelay(true);
-    socket.setIntOpt(TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES);
-    socket.setIntOpt(TCP, TCP_USER_TIMEOUT, Math.toIntExact(lane.limits.idleTimeout().toMillis()));
-    socket.bind(at);
-    socket.listen(BACKLOG);
-    registration = lane.register(this, EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLET));
-    lane.loop.every(TICK_MILLIS, this::tick);
+    try {
+      socket.setReuseAddress(true);
+      socket.setTcpNoDelay(true);
+      socket.setIntOpt(TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES);
+      int timeout = Math.toIntExact(shared.limits.idleTimeout().toMillis());
+      socket.setIntOpt(TCP, TCP_USER_TIMEOUT, timeout);
+      socket.bind(at);
+      socket.listen(BACKLOG);
+    } catch (IOException e) {
+      close();
+      throw cannotListen(at, e);
+    }
+    registration = home.register(this, EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLET));
     return socket.localAddress();
   }
 
@@ -70,17 +79,7 @@ final class Listener implements EpollIoHandle {
 
   @Override
   public void handle(IoRegistration unused, IoEvent event) {
-    plan();
-  }
-
-  int openSockets() {
-    return open;
-  }
-
-  void socketClosed() {
-    if (open-- == mostSockets) {
-      plan();
-    }
+    plan(0);
   }
 
   @Override
@@ -100,39 +99,38 @@ final class Listener implements EpollIoHandle {
     }
   }
 
-  private void plan() {
+  private void plan(long delayNanos) {
     if (!planned) {
       planned = true;
-      lane.loop.schedule(0, this::accept);
+      home.loop.schedule(delayNanos, this::accept);
     }
   }
 
+  /** No new edge comes for those whom it leaves waiting, so it then plans another turn. */
   private void accept() {
     planned = false;
     try {
-      for (int n = 0; n < ACCEPTS_A_TURN; n++) {
-        int fd = open < mostSockets && socket.isOpen() ? socket.accept(address) : -1;
-        if (fd < 0) {
+      for (int n = 0; n < ACCEPTS_A_TURN && !shared.isOutOfFiles(); n++) {
+        int descriptor = socket.isOpen() ? socket.accept(address) : -1;
+        if (descriptor < 0) {
           return;
         }
-        open++;
-        recent.add(new Accepted(new TlsSocket(lane, new Socket(fd)), lane.loop.millis()));
+        deal(descriptor, NativeInetAddress.address(address, 1, address[0]));
       }
-      plan();
+      plan(shared.isOutOfFiles() ? RETRY_NANOS : 0);
     } catch (IOException e) {
       LOG.atWarn().addKeyValue("cause", e).log("could not accept a connection");
+      plan(RETRY_NANOS);
     }
   }
 
-  private void tick() {
-    long before = lane.loop.millis() - UPGRADE_MILLIS;
-    while (!recent.isEmpty() && recent.element().atMillis() <= before) {
-      TlsSocket oldest = recent.remove().socket();
-      if (!oldest.isUpgraded()) {
-        oldest.close();
-      }
+  private void deal(int descriptor, InetSocketAddress peer) {
+    Lane emptiest = home;
+    for (Lane lane : lanes) {
+      emptiest = lane.sockets.get() < emptiest.sockets.get() ? lane : emptiest;
     }
-    // After an error, no new edge may come for those who wait.
-    plan();
+    emptiest.count(1);
+    Arrivals arrivals = emptiest.arrivals;
+    emptiest.loop.execute(() -> arrivals.add(descriptor, peer));
   }
 }

@@ -1,6 +1,6 @@
-package gavel.broadcaster;
+package gavel.gateway.broadcaster;
 
-/** What a {@link TlsSocket} speaks: first HTTP, and after an upgrade the stream. */
+/** What a {@link ClientSocket} speaks: first HTTP, and after an upgrade the stream. */
 interface Protocol {
   /** Acts on input, and returns how many bytes it took. The rest comes again, with what follows. */
   int receive(byte[] input);

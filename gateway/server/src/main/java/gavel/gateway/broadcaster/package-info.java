@@ -1,5 +1,5 @@
 /** A process that only shows prices: the gateway's fan-out and sessions, on bare sockets. */
 @NullMarked
-package gavel.broadcaster;
+package gavel.gateway.broadcaster;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package gavel.broadcaster;
+package gavel.gateway.broadcaster;
 
 import gavel.gateway.admission.Places;
 import java.time.Duration;
@@ -26,18 +26,16 @@ final class OpenStreams {
     lane.loop.every(TICK_MILLIS, this::tick);
   }
 
-  Stream open(TlsSocket socket, Places.Place place) {
+  Stream open(ClientSocket socket, Places.Place place) {
     var stream = new Stream(lane, socket, place);
     streams.add(stream);
+    lane.shared.metrics.stream.streams.inc();
     return stream;
   }
 
   void closed(Stream stream) {
     streams.remove(stream);
-  }
-
-  int size() {
-    return streams.size();
+    lane.shared.metrics.stream.streams.dec();
   }
 
   /** Acts on all, a few at a time. */
@@ -54,7 +52,7 @@ final class OpenStreams {
     long revocations = lane.sessions.revocationsVersion();
     if (revocations != revocationsTold) {
       revocationsTold = revocations;
-      streams.forEach(stream -> stream.session.tellIfRevoked());
+      List.copyOf(streams).forEach(stream -> stream.session.tellIfRevoked());
     }
     long ticksATimeout = lane.limits.idleTimeout().toMillis() / TICK_MILLIS;
     checksOwed += (double) streams.size() * CHECKS_A_TIMEOUT / ticksATimeout;

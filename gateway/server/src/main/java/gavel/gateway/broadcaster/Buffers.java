@@ -1,12 +1,12 @@
-package gavel.broadcaster;
+package gavel.gateway.broadcaster;
 
 import gavel.gateway.fanout.WriteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The buffers that all sockets share, so that one which keeps up has none. Several writes are sealed
- * and then all sent, which is quicker than alternating.
+ * The buffers that all sockets share, so that one which keeps up has none. Several writes are
+ * sealed and then all sent, which is quicker than alternating.
  */
 final class Buffers implements WriteBuffer {
   private static final int MOST_WRITES = 64;
@@ -22,7 +22,7 @@ final class Buffers implements WriteBuffer {
 
   final Bytes sealed = new Bytes();
 
-  private final @Nullable TlsSocket[] sockets = new TlsSocket[MOST_WRITES];
+  private final @Nullable ClientSocket[] sockets = new ClientSocket[MOST_WRITES];
   private final int[] ends = new int[MOST_WRITES];
   private int writes;
 
@@ -37,7 +37,7 @@ final class Buffers implements WriteBuffer {
   }
 
   /** Notes that what has been sealed since the last call is for this socket. */
-  void sealedFor(TlsSocket socket) {
+  void sealedFor(ClientSocket socket) {
     sockets[writes] = socket;
     ends[writes++] = sealed.size();
     if (writes == MOST_WRITES || sealed.size() > MOST_BYTES) {

@@ -1,4 +1,4 @@
-package gavel.broadcaster;
+package gavel.gateway.broadcaster;
 
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Places;
@@ -11,8 +11,11 @@ import gavel.gateway.fanout.Screen;
 import gavel.gateway.json.Problem;
 import gavel.gateway.session.Connection;
 import gavel.gateway.session.Session;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.util.function.Consumer;
 
 /**
  * One client's WebSocket: control frames, closing, and when it may be read. A client that is ahead
@@ -23,12 +26,10 @@ final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout
   private static final int BYTES_A_UNIT = 256;
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
 
-  private static final Problem NO_READS = Problem.useGateway("this read was not served");
-
   final Session session;
 
   private final Lane lane;
-  private final TlsSocket socket;
+  private final ClientSocket socket;
   private final Places.Place place;
   private final Screen screen;
   private final FrameReader frames;
@@ -43,14 +44,18 @@ final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout
   private int blockedChecks;
   private int writesAtCheck = -1;
 
-  Stream(Lane lane, TlsSocket socket, Places.Place place) {
+  Stream(Lane lane, ClientSocket socket, Places.Place place) {
     this.lane = lane;
     this.socket = socket;
     this.place = place;
     frames = new FrameReader(lane.limits.messageBytes());
-    buffers = lane.memory.new Buffers();
-    session = lane.sessions.open(this, socket, (_, reply) -> reply.accept(Api.response(NO_READS)));
+    buffers = lane.shared.memory.new Buffers();
+    session = lane.sessions.open(this, socket, Stream::refuseRead);
     screen = session.screen;
+  }
+
+  private static void refuseRead(FullHttpRequest request, Consumer<FullHttpResponse> reply) {
+    reply.accept(Api.response(Problem.useGateway("this read was not served")));
   }
 
   @Override
@@ -147,6 +152,7 @@ final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout
   public void throttle(long nanos) {
     if (nanos > 0 && !throttled) {
       throttled = true;
+      lane.shared.metrics.stream.throttled.inc();
       lane.loop.schedule(nanos, this::throttleEnded);
     }
   }
@@ -158,7 +164,9 @@ final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout
     pace();
   }
 
-  /** Output counts against the budget only once the socket is full. Until then it is about to go. */
+  /**
+   * Output counts against the budget only once the socket is full. Until then it is about to go.
+   */
   @Override
   public void pace() {
     if (closed) {

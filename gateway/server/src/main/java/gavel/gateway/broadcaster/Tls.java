@@ -1,4 +1,4 @@
-package gavel.broadcaster;
+package gavel.gateway.broadcaster;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;

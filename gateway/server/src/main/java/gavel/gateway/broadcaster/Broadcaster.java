@@ -1,0 +1,155 @@
+package gavel.gateway.broadcaster;
+
+import gavel.gateway.Access;
+import gavel.gateway.CheckPort;
+import gavel.gateway.ClusterFinder;
+import gavel.gateway.TokenClock;
+import gavel.gateway.admission.RollCall;
+import gavel.gateway.config.GatewayConfig;
+import gavel.gateway.fanout.LaneBalance;
+import gavel.ports.Deadlines;
+import gavel.routing.Cell;
+import gavel.routing.Router;
+import gavel.transport.Identity;
+import gavel.transport.NettyLoop;
+import gavel.transport.NettyNetwork;
+import gavel.transport.Sockets;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A running broadcaster. It takes no bids and so holds no lease: no close ever waits for it. */
+public final class Broadcaster implements AutoCloseable {
+  private static final long SHED_MILLIS_A_STREAM = 5;
+
+  private final Shared shared;
+  private final EventLoopGroup loops;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final Listener listener;
+  private final InetSocketAddress address;
+
+  private Broadcaster(GatewayConfig config) throws IOException {
+    shared = new Shared(config, () -> lanes.stream().mapToInt(Lane::capacity).sum());
+    loops = Sockets.loops("lane", config.lanes());
+    try {
+      startLanes(config);
+      Lane first = lanes.getFirst();
+      Runnable ask = () -> onEach(lane -> lane.streams.spread(RollCall.ASKING, Stream::callRoll));
+      shared.places.onFull(new RollCall(first.loop, shared.places, ask)::request);
+      TokenClock.start(first.loop, shared.tokens, first.router, first.loop);
+      Access.read(shared.tokens, first.router, first.loop);
+      listener = new Listener(shared, lanes);
+      address = call(first.loop, () -> listener.listen(config.listen()));
+      serveChecks(config.balancer().checks());
+      serveChecks(config.balancer().probes());
+    } catch (IOException e) {
+      release();
+      throw e;
+    }
+  }
+
+  /** Returns once it is listening, which it does even if no ledger answers. */
+  public static Broadcaster start(GatewayConfig config) throws IOException {
+    if (!Epoll.isAvailable() || !OpenSsl.isAvailable()) {
+      throw new IOException("a broadcaster needs Linux, on x86-64 or Arm; run a gateway instead");
+    }
+    return new Broadcaster(config);
+  }
+
+  public InetSocketAddress address() {
+    return address;
+  }
+
+  /** What its clients make it hold, in estimated bytes. */
+  public long clientBytes() {
+    return shared.memory.used();
+  }
+
+  /**
+   * Fails {@code /readyz} until the balancer has had time to notice. Then it stops listening, sends
+   * the clients away a few at a time, and returns when they have gone.
+   */
+  @Override
+  public void close() {
+    if (loops.isShuttingDown()) {
+      return;
+    }
+    shared.draining = true;
+    try {
+      Thread.sleep(shared.config.balancer().draining());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    lanes.getFirst().loop.eventLoop().submit(listener::close).awaitUninterruptibly();
+    long millis = Math.min(SHED_MILLIS_A_STREAM * shared.sockets.get(), Deadlines.LONGEST_SHED);
+    onEach(lane -> lane.shed(Duration.ofMillis(millis)));
+    long deadline = System.nanoTime() + (millis + Deadlines.SHED_GRACE) * 1_000_000;
+    while (shared.sockets.get() > 0 && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(5_000_000);
+    }
+    release();
+  }
+
+  private void startLanes(GatewayConfig config) throws IOException {
+    Identity self = config.identity();
+    ClusterFinder.start(new NettyLoop(loops.next()), self, config.ledgers());
+    long id = new SecureRandom().nextLong();
+    var balance = new LaneBalance(config.lanes());
+    for (EventExecutor executor : loops) {
+      var loop = new NettyLoop((EventLoop) executor);
+      LaneBalance.Lane sweep = balance.of(lanes.size());
+      Callable<Lane> make =
+          () -> {
+            var network = new NettyNetwork(loop, self);
+            var router = new Router(loop, network, config.ledgers(), id, Cell.named(config.cell()));
+            // Owners give a lane that is starting no lease, nor count it as a way in for bids.
+            router.setStarting(true);
+            return new Lane(shared, loop, router, sweep);
+          };
+      lanes.add(call(loop, make));
+    }
+  }
+
+  private void serveChecks(@Nullable InetSocketAddress at) throws IOException {
+    if (at == null) {
+      return;
+    }
+    Map<EventExecutor, CheckPort.Checks> checks = new HashMap<>();
+    lanes.forEach(lane -> checks.put(lane.loop.eventLoop(), lane.routes));
+    var bound = CheckPort.bootstrap(loops, checks, _ -> {}).bind(at).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw Listener.cannotListen(at, bound.cause());
+    }
+  }
+
+  private void onEach(Consumer<Lane> task) {
+    lanes.forEach(lane -> lane.loop.execute(() -> task.accept(lane)));
+  }
+
+  private static <T> T call(NettyLoop loop, Callable<T> task) throws IOException {
+    var done = loop.eventLoop().submit(task).awaitUninterruptibly();
+    if (!done.isSuccess()) {
+      throw new IOException(done.cause().getMessage(), done.cause());
+    }
+    return done.getNow();
+  }
+
+  private void release() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

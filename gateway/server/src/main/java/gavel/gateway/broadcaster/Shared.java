@@ -1,0 +1,40 @@
+package gavel.gateway.broadcaster;
+
+import gavel.gateway.Metrics;
+import gavel.gateway.admission.Capacity;
+import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.Limits;
+import gavel.gateway.admission.Places;
+import gavel.gateway.auth.Tokens;
+import gavel.gateway.config.GatewayConfig;
+import java.time.InstantSource;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+
+/** What a broadcaster's lanes have in common. For any thread. */
+final class Shared {
+  final GatewayConfig config;
+  final Limits limits;
+  final Tokens tokens;
+  final ClientMemory memory;
+  final Places places;
+  final Metrics metrics;
+
+  /** Open client sockets, from the moment that each is accepted. */
+  final AtomicInteger sockets = new AtomicInteger();
+
+  volatile boolean draining;
+
+  Shared(GatewayConfig config, IntSupplier capacity) {
+    this.config = config;
+    limits = config.limits();
+    tokens = new Tokens(config.tokenSecrets(), config.providers(), InstantSource.system());
+    memory = new ClientMemory(limits.clientBytes());
+    places = new Places(limits.connections());
+    metrics = new Metrics(config, sockets::get, capacity);
+  }
+
+  boolean isOutOfFiles() {
+    return sockets.get() >= Capacity.MACHINE.sockets();
+  }
+}
