@@ -43,6 +43,8 @@ final class Call {
   /** Whose it is, so that callers can take turns. */
   String caller = "";
 
+  Share share = Share.UNKNOWN;
+
   /** Whether it is a command that must not lose by being delayed. */
   boolean isBid;
 

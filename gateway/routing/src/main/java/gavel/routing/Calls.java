@@ -73,6 +73,7 @@ final class Calls implements Locator.Listener {
     ShardRoute shard = call.house == null ? shards.holding(call.sale) : null;
     long now = loop.millis();
     call.cameAt = watermarks.intake.cameAt();
+    call.share = watermarks.intake.share();
     call.delayed = watermarks.intake.queuedFor() >= DELAYED_MILLIS;
     if (!hasRoomFor(call, shard, now)) {
       boolean ownerless = shard != null && !hasLiveOwner(shard);

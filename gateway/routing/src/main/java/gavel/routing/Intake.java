@@ -2,10 +2,7 @@ package gavel.routing;
 
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +28,10 @@ public final class Intake {
 
     /** For at least how long nothing more has come. It is asked only while the lane lags. */
     long quietFor();
+
+    default Share share() {
+      return Share.UNKNOWN;
+    }
   }
 
   /**
@@ -125,8 +126,8 @@ public final class Intake {
 
   /**
    * Input that the lane has put off, undecoded or even unread, and that may hold bids. No end after
-   * its date becomes final until it is released, however long that takes. So use it only for a wait
-   * that the lane itself is sure to end.
+   * its date becomes final until it is released, however long that takes, unless it is in another
+   * house than its connection's. So use it only for a wait that the lane itself is sure to end.
    */
   public final class Deferral {
     private final Reading reading;
@@ -136,6 +137,9 @@ public final class Intake {
      */
     private final long began;
 
+    private final @Nullable Connection source = connection;
+    private final String house = shareOf(source).house();
+    private boolean holdsEveryHouse = house.isEmpty();
     private boolean released;
 
     private Deferral(Reading reading, long began) {
@@ -155,11 +159,28 @@ public final class Intake {
       }
     }
 
+    /** Call when its connection turns out not to be one house's after all. */
+    public void holdEveryHouse() {
+      if (!holdsEveryHouse && !released) {
+        holdsEveryHouse = true;
+        backlogs.add("", this);
+      }
+    }
+
     public void release() {
       released = true;
-      while (!deferrals.isEmpty() && deferrals.element().released) {
-        deferrals.remove();
+      backlogs.trim(house);
+      if (holdsEveryHouse) {
+        backlogs.trim("");
       }
+    }
+
+    boolean isReleased() {
+      return released;
+    }
+
+    long from() {
+      return reading.from();
     }
   }
 
@@ -167,8 +188,7 @@ public final class Intake {
   final TurnedAway keptOpen = new TurnedAway();
 
   private final Loop loop;
-  private final Queue<Deferral> deferrals =
-      new PriorityQueue<>(Comparator.comparingLong(deferral -> deferral.reading.from()));
+  private final Backlogs backlogs = new Backlogs();
   private final SequencedSet<Hold> holds = new LinkedHashSet<>();
   private final Unread unreadInput;
   private final Unread unaccepted;
@@ -201,8 +221,17 @@ public final class Intake {
     var deferral =
         new Deferral(
             new Reading(from, now.by(), now.at()), unread == null ? now.at() : unread.began);
-    deferrals.add(deferral);
+    backlogs.add(deferral.house, deferral);
     return deferral;
+  }
+
+  /** That of the request in hand. */
+  Share share() {
+    return shareOf(deferred == null ? connection : deferred.source);
+  }
+
+  private static Share shareOf(@Nullable Connection connection) {
+    return connection == null ? Share.UNKNOWN : connection.share();
   }
 
   /** When the request in hand was read. */
@@ -275,13 +304,13 @@ public final class Intake {
         unrouted.add(hold.sale, hold.reading.from());
       }
     }
-    unrouted.addUnread(oldest());
+    unrouted.addUnread(oldestUnread());
+    backlogs.report(unrouted);
   }
 
   /** When the oldest input that has yet to be decoded may have come, or {@code Long.MAX_VALUE}. */
   public long oldest() {
-    long oldest = oldestUnread();
-    return deferrals.isEmpty() ? oldest : Math.min(oldest, deferrals.element().reading.from());
+    return Math.min(oldestUnread(), backlogs.oldest());
   }
 
   /** Whether input or connections may have been waiting long. */

@@ -1,18 +1,14 @@
 package gavel.routing;
 
-import gavel.ports.FairQueue;
 import gavel.ports.Link;
 import gavel.ports.StateMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a lane's short commands for one shard within the credit that its owner has granted. The
- * rest wait here, where sales and callers take turns, and where a refusal costs the owner nothing.
+ * rest wait here, where they take turns, and where a refusal costs the owner nothing.
  */
 final class Window {
-  /** Once so many commands wait, each caller may have an equal share of this, and always one. */
-  static final int WAITING = 8192;
-
   /** Where a call is. */
   enum Place {
     OUTSIDE,
@@ -20,7 +16,7 @@ final class Window {
     SENT
   }
 
-  private final FairQueue<String, Call> waiting = new FairQueue<>();
+  private final WaitingCalls waiting = new WaitingCalls();
   private int sent;
 
   // A grant holds only for the link and the owner that it came from.
@@ -35,8 +31,7 @@ final class Window {
   }
 
   boolean hasRoomFor(Call call) {
-    return waiting.size() < WAITING
-        || (long) waiting.count(call.sale, call.caller) * waiting.callers() < WAITING;
+    return waiting.hasRoomFor(call);
   }
 
   /** Returns whether the call may be sent now. If not, {@link #next} yields it in its turn. */
@@ -46,7 +41,7 @@ final class Window {
       return true;
     }
     call.place = Place.WAITING;
-    waiting.add(call.sale, call.caller, call);
+    waiting.add(call);
     return false;
   }
 
@@ -63,7 +58,7 @@ final class Window {
   void leave(Call call) {
     switch (call.place) {
       case SENT -> sent--;
-      case WAITING -> waiting.remove(call.sale, call.caller, call);
+      case WAITING -> waiting.remove(call);
       case OUTSIDE -> {}
     }
     call.place = Place.OUTSIDE;

@@ -151,7 +151,7 @@ class CommandRoutingTest extends CommandFixture {
 
   @Test
   void aFullLaneDoesNotTakeItsOwnStallForTheOwnersSilence() {
-    bids(StateMachine.FIRST_CREDIT + Window.WAITING);
+    bids(StateMachine.FIRST_CREDIT + WaitingCalls.ROOM);
     cluster.pass(0);
     cluster.execute(() -> router.bid("sale", BID, this::hear));
     cluster.lag(Deadlines.MISSED_HEARTBEATS + 50);
@@ -306,7 +306,7 @@ class CommandRoutingTest extends CommandFixture {
 
   @Test
   void doesNotSayOverloadedOfAnOwnerThatHasFallenSilent() {
-    bids(StateMachine.FIRST_CREDIT + Window.WAITING);
+    bids(StateMachine.FIRST_CREDIT + WaitingCalls.ROOM);
     cluster.pass(0);
     a.silent = true;
     cluster.pass(Deadlines.MISSED_HEARTBEATS + 50);
@@ -315,7 +315,7 @@ class CommandRoutingTest extends CommandFixture {
     assertThat(heard).as("another may yet take over").isEmpty();
     cluster.pass(Deadlines.FAILOVER + 50);
     assertThat(heard)
-        .hasSize(StateMachine.FIRST_CREDIT + Window.WAITING + 1)
+        .hasSize(StateMachine.FIRST_CREDIT + WaitingCalls.ROOM + 1)
         .containsOnly("OUTCOME_UNKNOWN", "NO_QUORUM")
         .endsWith("NO_QUORUM");
   }

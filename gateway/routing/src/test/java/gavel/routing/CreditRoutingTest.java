@@ -45,19 +45,47 @@ class CreditRoutingTest extends RouterFixture {
     bids("hot", "ann", 4);
     bids("hot", "bob", 1);
     bids("quiet", "cat", 2);
+    assertThat(answer(7)).containsExactly("ann0", "ann1", "cat0", "bob0", "cat1", "ann2", "ann3");
+  }
+
+  @Test
+  void sharesTakeTurnsAndACrowdThatFillsTheQueueGetsNobodyElseRefused() {
+    grant(1);
+    for (int i = 0; i <= WaitingCalls.ROOM; i++) {
+      String caller = "crowd" + i + "-";
+      putOff(new Share("north", false)).run(() -> bids("hot", caller, 1));
+    }
+    putOff(new Share("north", true)).run(() -> bids("hot", "ann", 2));
+    putOff(new Share("south", false)).run(() -> bids("quiet", "cat", 2));
+    cluster.pass(0);
+    assertThat(heard).isEmpty();
+    assertThat(answer(7))
+        .containsExactly("crowd0-0", "crowd1-0", "ann0", "cat0", "crowd2-0", "ann1", "cat1");
+  }
+
+  @Test
+  void aCallerWhoseShareChangesDoesNotOvertakeThemselves() {
+    grant(1);
+    putOff(new Share("north", false)).run(() -> bids("hot", "ann", 3));
+    putOff(new Share("north", true)).run(() -> bids("hot", "ann", 1));
+    assertThat(answer(4)).containsExactly("ann0", "ann1", "ann2", "ann0");
+  }
+
+  /** Answers so many requests one by one, and returns them. */
+  private List<String> answer(int count) {
     List<String> order = new ArrayList<>();
-    for (int i = 0; i < 7; i++) {
+    for (int i = 0; i < count; i++) {
       Request request = theRequestAt(a);
       order.add(request.getCommand().toStringUtf8());
       a.answer(request, "receipt");
     }
-    assertThat(order).containsExactly("ann0", "ann1", "cat0", "bob0", "cat1", "ann2", "ann3");
+    return order;
   }
 
   @Test
   void aCallerWhoFillsTheQueueIsRefusedAtOnceAndOthersAreNot() {
     grant(1);
-    bids("hot", "ann", 1 + Window.WAITING + 3);
+    bids("hot", "ann", 1 + WaitingCalls.ROOM + 3);
     bids("hot", "bob", 5);
     cluster.pass(0);
     assertThat(heard).hasSize(3).containsOnly("OVERLOADED");
@@ -66,7 +94,7 @@ class CreditRoutingTest extends RouterFixture {
   @Test
   void aCallerIsHeldToAShareOnlyOnceTheQueueIsFull() {
     grant(1);
-    int crowd = Window.WAITING - 100;
+    int crowd = WaitingCalls.ROOM - 100;
     for (int i = 0; i <= crowd; i++) {
       bids("hot", "bidder" + i, 1);
     }

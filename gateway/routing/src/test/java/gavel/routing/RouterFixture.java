@@ -36,4 +36,14 @@ abstract class RouterFixture {
     assertThat(requests).hasSize(1);
     return requests.getFirst();
   }
+
+  /** Puts off the input of a connection that has this share. */
+  Intake.Deferral putOff(Share share) {
+    record Bound(long openedAt, long acceptedAt, long quietFor, Share share)
+        implements Intake.Connection {}
+    router.intake().swapConnection(new Bound(0, 0, 0, share));
+    Intake.Deferral input = router.intake().defer(null);
+    router.intake().swapConnection(null);
+    return input;
+  }
 }

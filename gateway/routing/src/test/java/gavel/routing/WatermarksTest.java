@@ -12,6 +12,7 @@ import gavel.protocol.wire.Watermark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,6 +156,24 @@ class WatermarksTest extends RouterFixture {
     cluster.pass(2 * Deadlines.CALL);
     assertThat(watermark().getLocating()).isEqualTo(6000);
     input.release();
+    assertThat(watermark().hasLocating()).isFalse();
+  }
+
+  @Test
+  void aHousesInputIsReportedApartButAnOlderOwnerIsToldOfItAsBefore() {
+    Intake.Deferral north = putOff(new Share("north", false));
+    cluster.pass(200);
+    Intake.Deferral unknown = router.intake().defer(null);
+    cluster.pass(200);
+    assertThat(watermark().getLocating()).isEqualTo(6000);
+    assertThat(watermark().getByHouse().getUnreadMap()).isEqualTo(Map.of("north", 6000L));
+    assertThat(watermark().getByHouse().getAnyHouse()).isEqualTo(6200);
+    unknown.release();
+    assertThat(watermark().getByHouse().hasAnyHouse()).isFalse();
+    north.holdEveryHouse();
+    assertThat(watermark().hasByHouse()).isFalse();
+    assertThat(watermark().getLocating()).isEqualTo(6000);
+    north.release();
     assertThat(watermark().hasLocating()).isFalse();
   }
 

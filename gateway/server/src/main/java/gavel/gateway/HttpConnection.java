@@ -3,6 +3,7 @@ package gavel.gateway;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import gavel.auction.state.BidRequest;
+import gavel.gateway.admission.Binding;
 import gavel.gateway.admission.Client;
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.ConnectionErrors;
@@ -13,6 +14,7 @@ import gavel.gateway.admission.ServerHello;
 import gavel.gateway.api.Api;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.json.Problem;
+import gavel.routing.Share;
 import gavel.transport.HttpDate;
 import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBuf;
@@ -130,6 +132,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   }
 
   @Override
+  public Share share() {
+    return place.binding.share();
+  }
+
+  @Override
   public void preview(ByteBuf input) {
     firstPost =
         !hasPosted && ByteBufUtil.equals(input, input.readerIndex(), POST, 0, POST.capacity());
@@ -171,6 +178,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     }
     if (part instanceof HttpRequest request) {
       brief |= isPages(request.headers()) && !peer.isSharing(request.headers());
+      loosenIf(Binding.isPooled(request.headers()));
       peer.vouchFor(request.headers());
       request.setUri(HttpHeads.withoutOrigin(request.uri()));
     }
@@ -221,6 +229,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     return !closing && !answering && !lastRequest && head == null && place.isHeld();
   }
 
+  private void loosenIf(boolean isPooled) {
+    if (isPooled || peer.mayShare()) {
+      place.binding.loosen();
+    }
+  }
+
   /** Places a bid that the shortcut has read, unless it returns false. */
   boolean place(BidRequest bid, String token) {
     Caller caller = lane.bidderWith(token, bid.sale);
@@ -231,10 +245,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     if (!place.isPersonal()) {
       place.countAgainst(Client.of(caller));
     }
+    loosenIf(lane.plainPosts.isPooled());
+    place.actsIn(caller.house());
     awaitAnswer(true);
     overtaking.awaitingBid(true);
     String sale = bid.sale;
-    lane.handleBid(channel, caller, bid, (status, json) -> respondByShortcut(sale, status, json));
+    lane.handleBid(
+        channel, place, caller, bid, (status, json) -> respondByShortcut(sale, status, json));
     return true;
   }
 
@@ -388,7 +405,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   /** It has lost its place, and is now like a connection that never had one. */
   void ousted() {
-    if (!answering && !closing) {
+    if (place.refusalsPutOff > 0) {
+      channel.close();
+    } else if (!answering && !closing) {
       timer.expectProgress();
     }
   }
@@ -411,10 +430,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   }
 
   private void noteAnswer(int status, boolean saysClose) {
+    if (status == 201 && (current == null || Api.isBid(current))) {
+      place.hadReceipt();
+    }
     overtaking.answered(current);
     current = null;
     failing |= status == HttpResponseStatus.SERVICE_UNAVAILABLE.code();
-    if (saysClose || (failing && lane.api().router().leases().isAnyLost())) {
+    if (saysClose || place.isSurplus() || (failing && lane.api().router().leases().isAnyLost())) {
       // The retry then needs a new connection, which a balancer can send elsewhere.
       finish();
     }

@@ -9,6 +9,7 @@ import gavel.gateway.admission.Entrance;
 import gavel.gateway.admission.InputScheduler;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.admission.Places;
+import gavel.gateway.admission.Refusals;
 import gavel.gateway.admission.RequestRates;
 import gavel.gateway.admission.TokenBucket;
 import gavel.gateway.api.Api;
@@ -26,6 +27,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,6 +57,7 @@ final class Lane implements CheckPort.Checks {
   private final Metrics metrics;
   private final WayIn wayIn;
   private final RequestRates rates;
+  private final Refusals refusals = new Refusals();
   private final InputScheduler scheduler;
   private final Set<HttpConnection> connections = new HashSet<>();
   private final SequencedMap<HeldBody, Long> sendingSince = new LinkedHashMap<>();
@@ -147,12 +150,12 @@ final class Lane implements CheckPort.Checks {
         if (api.router().isLeaving() || api.router().leases().areMostLost()) {
           throw new Problem(503, "overloaded", "this gateway takes no new streams; use another");
         }
-        streams.upgrade(channel, place, request, readsOf(channel, request));
+        streams.upgrade(channel, place, request, readsOf(channel, place, request));
       }
       case "/metrics" -> reply.accept(metrics.scrape(request));
       // A balancer's checks must not fail for what its clients do.
       case "/healthz", "/readyz" -> callApi(channel, request, metrics.timed(reply));
-      default -> handleWithinRate(channel, request, metrics.timed(reply));
+      default -> handleWithinRate(channel, place, request, metrics.timed(reply));
     }
   }
 
@@ -169,25 +172,36 @@ final class Lane implements CheckPort.Checks {
   }
 
   /** A stream's reads count against the address that its handshake did. */
-  private Reads.Http readsOf(SocketChannel channel, FullHttpRequest handshake) {
+  private Reads.Http readsOf(SocketChannel channel, Places.Place place, FullHttpRequest handshake) {
     List<String> forwarded = List.copyOf(handshake.headers().getAll(Client.FORWARDED_FOR));
     return (request, reply) -> {
       request.headers().add(Client.FORWARDED_FOR, forwarded);
-      handleWithinRate(channel, request, metrics.timed(reply));
+      handleWithinRate(channel, place, request, metrics.timed(reply));
     };
   }
 
   private void handleWithinRate(
-      SocketChannel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
+      SocketChannel channel,
+      Places.Place place,
+      FullHttpRequest request,
+      Consumer<FullHttpResponse> reply) {
     long now = api.loop().nanos();
     Client client =
         Client.of(request.headers(), channel.remoteAddress().getAddress(), api.tokens());
+    if (client instanceof Client.Person person) {
+      place.actsIn(person.house());
+    } else if (request.headers().contains(HttpHeaderNames.AUTHORIZATION)) {
+      // It may be another house's, with a key that has yet to be fetched.
+      place.binding.loosen();
+    }
     TokenBucket bucket = rates.of(client, now);
     if (!RequestRates.admit(bucket, now)) {
-      if (client instanceof Client.Network) {
-        api.turnedAwayUnchecked(request);
+      Runnable refuse = () -> reply.accept(Api.response(rates.refusal()));
+      if (client instanceof Client.Network && api.turnedAwayUnchecked(request)) {
+        refuse.run();
+      } else {
+        answerInTime(client, place, 429, refuse);
       }
-      reply.accept(Api.response(rates.refusal()));
       return;
     }
     callApi(
@@ -195,8 +209,25 @@ final class Lane implements CheckPort.Checks {
         request,
         response -> {
           RequestRates.chargeAnswer(bucket, response.content().readableBytes(), now);
-          reply.accept(response);
+          answerInTime(client, place, response.status().code(), () -> reply.accept(response));
         });
+  }
+
+  /** Answers at once, unless this is one of a flood of {@link Refusals}. */
+  private void answerInTime(Client client, Places.Place place, int status, Runnable answer) {
+    long delay = status == 429 ? refusals.delay(client, place.isSurplus(), api.loop().nanos()) : 0;
+    if (delay == 0) {
+      answer.run();
+      return;
+    }
+    place.refusalsPutOff++;
+    api.loop()
+        .schedule(
+            delay,
+            () -> {
+              place.refusalsPutOff--;
+              answer.run();
+            });
   }
 
   private void callApi(
@@ -225,7 +256,8 @@ final class Lane implements CheckPort.Checks {
   }
 
   /** Does for a plain bid what {@link #handle} would. */
-  void handleBid(SocketChannel channel, Caller caller, BidRequest bid, BidReply reply) {
+  void handleBid(
+      SocketChannel channel, Places.Place place, Caller caller, BidRequest bid, BidReply reply) {
     wayIn.visitedFrom(channel.remoteAddress(), () -> true);
     long start = System.nanoTime();
     BidReply timed =
@@ -244,7 +276,7 @@ final class Lane implements CheckPort.Checks {
       }
       api.bids().place(caller, bid, null, outcome -> answer(bid, outcome, timed));
     } catch (Problem problem) {
-      refuse(problem, timed);
+      answerInTime(Client.of(caller), place, problem.status(), () -> refuse(problem, timed));
     }
   }
 

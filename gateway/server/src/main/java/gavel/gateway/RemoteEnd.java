@@ -46,6 +46,11 @@ public final class RemoteEnd {
     }
   }
 
+  /** Whether the connection may be a balancer's own, and not one client's. */
+  boolean mayShare() {
+    return forwards;
+  }
+
   /** Whether a request is on a connection that a balancer shares among its clients. */
   boolean isSharing(HttpHeaders request) {
     return forwards && request.contains(Client.FORWARDED_FOR);

@@ -214,7 +214,8 @@ public final class AuctionMachine implements StateMachine {
     return known == null ? null : flat.encode(known);
   }
 
-  private static String saleOf(ByteString command) {
+  /** That of a command which is no flat bid, or "" if it cannot be decoded. */
+  public static String saleOf(ByteString command) {
     try {
       return Command.parseFrom(command).getSale();
     } catch (InvalidProtocolBufferException _) {
@@ -396,12 +397,14 @@ public final class AuctionMachine implements StateMachine {
   }
 
   public boolean holdsSale(String id) {
-    if (!shard.state.hasHeldHouses()) {
-      return awaitsBooks();
-    }
-    Sale sale = workingSet.findUnfoldedSale(id);
+    return shard.state.hasHeldHouses() ? holdsHouse(houseOf(id)) : awaitsBooks();
+  }
+
+  /** It is "" if there is no such sale. */
+  public String houseOf(String saleId) {
+    Sale sale = workingSet.findUnfoldedSale(saleId);
     workingSet.trim();
-    return holdsHouse(sale == null ? "" : sale.record().getHouse());
+    return sale == null ? "" : sale.record().getHouse();
   }
 
   /** The recovery that is over but for the houses that it names, who may be none. */

@@ -216,7 +216,8 @@ final class Clients {
       return (router, done) -> router.staffCommand(command.getSale(), "", bytes, done);
     }
     return command.hasPutSale()
-        ? (router, done) -> router.create(command.getSale(), Messages.HOUSE, bytes, done)
+        ? (router, done) ->
+            router.create(command.getSale(), command.getActor().getHouse(), bytes, done)
         : (router, done) -> router.command(command.getSale(), bytes, done);
   }
 }

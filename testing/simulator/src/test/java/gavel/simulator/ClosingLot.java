@@ -16,8 +16,11 @@ import gavel.protocol.wire.Watermark;
 import gavel.routing.ConfirmedOwner;
 import gavel.routing.Intake;
 import gavel.routing.Outcome;
+import gavel.routing.Router;
+import gavel.routing.Share;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A calm cluster with one timed lot, for faults and bids that are timed against its end. */
@@ -73,13 +76,43 @@ abstract class ClosingLot {
   }
 
   String anotherSaleInTheShard() {
+    return anotherSaleInTheShard(Messages.HOUSE);
+  }
+
+  String anotherSaleInTheShard(String house) {
     List<String> others = new ArrayList<>();
     while (others.isEmpty() || shardOf(others.getLast()) != shardOf(LOT.sale())) {
       others.add("other" + others.size());
-      clients.staff(others.getLast(), Command.newBuilder().setPutSale(terms()), _ -> {});
+      var sale = Command.newBuilder().setPutSale(terms());
+      clients.insist(fromStaffOf(house, others.getLast(), sale), _ -> {});
       world.run(200);
     }
     return others.getLast();
+  }
+
+  Command fromStaffOf(String house, String sale, Command.Builder body) {
+    Command.Builder command = clients.fromStaff(sale, body).toBuilder();
+    command.getActorBuilder().setHouse(house);
+    return command.build();
+  }
+
+  /** Has a gateway leave a connection's input undecoded for a time. Its house may be "". */
+  void putOff(Gateway gateway, String house, long from, long until, Consumer<Router> decode) {
+    record Bound(long openedAt, long acceptedAt, long quietFor, Share share)
+        implements Intake.Connection {}
+    Consumer<Router> defer =
+        router -> {
+          router.intake().swapConnection(new Bound(0, 0, 0, new Share(house, false)));
+          Intake.Deferral input = router.intake().defer(null);
+          router.intake().swapConnection(null);
+          Consumer<Router> resume =
+              _ -> {
+                input.run(() -> decode.accept(router));
+                input.release();
+              };
+          at(until, () -> gateway.tell(resume));
+        };
+    at(from, () -> gateway.tell(defer));
   }
 
   private int shardOf(String sale) {

@@ -91,6 +91,14 @@ class LiveHammerTest extends ClosingLot {
   }
 
   @Test
+  void aHammerWaitsForItsOwnHousesBacklogAlone() {
+    putOff(cluster.gateways.get(1), "another", -300, 1500, _ -> {});
+    putOff(cluster.gateways.get(1), Messages.HOUSE, -200, 700, _ -> {});
+    hammerAtTheEnd();
+    assertThat(answeredAt - end).isBetween(700L, 800L);
+  }
+
+  @Test
   void aHammerWaitsForALostGatewaysBidderToMove() {
     at(-300, () -> cluster.gateways.remove(1).process.kill(false));
     assertTheBidComesFirst(bidAt(2000, 0));

@@ -4,6 +4,7 @@ import gavel.gateway.admission.InputScheduler.Rank;
 import gavel.ports.Deadlines;
 import gavel.routing.Intake;
 import gavel.routing.Intake.Deferral;
+import gavel.routing.Share;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -12,14 +13,15 @@ import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The first handler of a client's connection. It holds what has been read, undecoded, while that
  * must wait at the {@link InputScheduler}, and leaves the rest in the socket.
  *
- * <p>Neither wait may cost a bidder a lot. So each has a {@link Deferral}, which holds closes back
- * and dates any bid from when the wait began.
+ * <p>Neither wait may cost a bidder a lot. So each has a {@link Deferral}, which holds its house's
+ * closes back and dates any bid from when the wait began.
  */
 public final class Inlet extends ChannelDuplexHandler implements Intake.Connection {
   /** With this much held, the socket is not read. */
@@ -52,6 +54,11 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
   /** What the connection is being used for. */
   public interface Reader {
     Rank rank();
+
+    /** If it names a house, no other house's closes wait for this connection. */
+    default Share share() {
+      return Share.UNKNOWN;
+    }
 
     /** Sees the input that is next, before it is ranked. */
     default void preview(ByteBuf input) {}
@@ -180,6 +187,11 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
     if (scheduler.intake.isLagging()) {
       openedAt = acceptedAt - scheduler.socketTimes.apply(context.channel()).age();
     }
+  }
+
+  @Override
+  public Share share() {
+    return reader.share();
   }
 
   @Override
@@ -330,6 +342,8 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
     if (!rank().holdsCloses()) {
       chunks.forEach(Chunk::release);
       releaseUnread();
+    } else if (isBehind() && share().house().isEmpty()) {
+      holdEveryHouse();
     }
     if (!chunks.isEmpty()) {
       joinLine(now, 0);
@@ -340,6 +354,13 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
       resume();
     }
     context().fireChannelReadComplete();
+  }
+
+  /** What waits may have been put off while the connection was still taken for one house's. */
+  private void holdEveryHouse() {
+    Stream.concat(chunks.stream().map(chunk -> chunk.deferral), Stream.ofNullable(unread))
+        .filter(Objects::nonNull)
+        .forEach(Deferral::holdEveryHouse);
   }
 
   private boolean hasRested(long now) {

@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
@@ -17,7 +16,7 @@ import java.util.function.Function;
 /**
  * Bounds the time that clients' input takes in each turn of a lane. Between turns the lane reads
  * the ledgers' answers and writes to its watchers, so no amount of input can keep it from those.
- * Input beyond the bound waits in its {@link Inlet}, and the inlets take turns.
+ * Input beyond the bound waits in its {@link Inlet}, and the inlets take turns in a {@link Line}.
  */
 public final class InputScheduler implements Pressure {
   /** Each rank has its own time in every turn, so none can starve another. */
@@ -67,20 +66,6 @@ public final class InputScheduler implements Pressure {
   /** Time for the last of them, and for those who had given up and dial again. */
   private static final long CROWDS_TAIL_MILLIS = 2_000;
 
-  private record Waiter(Inlet inlet, long since, long serial) implements Comparable<Waiter> {
-    @Override
-    public int compareTo(Waiter other) {
-      return since == other.since
-          ? Long.compare(serial, other.serial)
-          : Long.compare(since, other.since);
-    }
-  }
-
-  private static final class Line {
-    final Queue<Waiter> waiting = new PriorityQueue<>();
-    long spentNanos;
-  }
-
   private record Reminder(long turn, Runnable task) {}
 
   final Loop loop;
@@ -95,7 +80,6 @@ public final class InputScheduler implements Pressure {
   private BooleanSupplier shut = () -> false;
   private BooleanSupplier full = () -> false;
   private long turns;
-  private long serials;
   private long lowerRanksNanos;
   private long chatterNanos;
   private long crowdUntil = Long.MIN_VALUE;
@@ -140,7 +124,7 @@ public final class InputScheduler implements Pressure {
   /** Whether input of this rank may be handled as it is read. */
   boolean isOpen(Rank rank) {
     Line line = line(rank);
-    return line.spentNanos < rank.nanosATurn && line.waiting.isEmpty() && !shut.getAsBoolean();
+    return line.spentNanos < rank.nanosATurn && line.isEmpty() && !shut.getAsBoolean();
   }
 
   void spend(Rank rank, long nanos) {
@@ -166,7 +150,7 @@ public final class InputScheduler implements Pressure {
 
   /** Puts an inlet in its rank's line, as if it had joined at that time. */
   void await(Inlet inlet, long since) {
-    line(inlet.rank()).waiting.add(new Waiter(inlet, since, serials++));
+    line(inlet.rank()).add(inlet, since);
     plan();
   }
 
@@ -200,7 +184,7 @@ public final class InputScheduler implements Pressure {
     }
     planned = !reminders.isEmpty() || !chatter.isEmpty() || !newcomers.isEmpty();
     for (Line line : lines.values()) {
-      planned |= !line.waiting.isEmpty();
+      planned |= !line.isEmpty();
     }
     if (planned) {
       loop.schedule(isShut ? SHUT_TURN_NANOS : 0, endOfTurn);
@@ -208,14 +192,7 @@ public final class InputScheduler implements Pressure {
   }
 
   private void serve(Rank rank, Line line) {
-    line.spentNanos = 0;
-    long start = loop.nanos();
-    long spent = 0;
-    while (!line.waiting.isEmpty() && spent < rank.nanosATurn) {
-      line.waiting.remove().inlet().visit();
-      spent = loop.nanos() - start;
-    }
-    count(rank, spent);
+    count(rank, line.serve(loop, rank.nanosATurn));
   }
 
   private void serveChatter() {
@@ -231,10 +208,9 @@ public final class InputScheduler implements Pressure {
    * up half-way, and a bid on a new connection need not wait for a whole crowd that came before it.
    */
   private void admitNewcomers() {
-    if (line(Rank.HELLOS).waiting.isEmpty()
+    if (line(Rank.HELLOS).isEmpty()
         && (!full.getAsBoolean() || turns % TURNS_AN_ENTRY_WHEN_FULL == 0)) {
-      int most =
-          line(Rank.ARRIVALS).waiting.isEmpty() ? NEWCOMERS_A_TURN : ASSURED_NEWCOMERS_A_TURN;
+      int most = line(Rank.ARRIVALS).isEmpty() ? NEWCOMERS_A_TURN : ASSURED_NEWCOMERS_A_TURN;
       for (int i = 0; i < most && !newcomers.isEmpty(); i++) {
         (i == 0 ? newcomers.pollFirstEntry() : newcomers.pollLastEntry()).getValue().run();
       }

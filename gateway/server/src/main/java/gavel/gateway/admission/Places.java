@@ -1,9 +1,9 @@
 package gavel.gateway.admission;
 
+import gavel.gateway.admission.Holders.Holder;
 import gavel.gateway.auth.Caller;
+import gavel.gateway.json.Problem;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,14 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's room for connections, shared by its lanes. Anyone may take a free place. When none is
- * left, a stream that missed a {@link RollCall} gives its place up. Failing that, whoever holds
- * most gives their oldest up to a client who holds fewer. Their newest may be about to show a
- * token.
+ * left, a stream that missed a {@link RollCall} gives its place up. Failing that, one of the {@link
+ * Holders} may give their oldest up. Their newest may be about to show a token.
  *
  * <p>A stream that gets no place is served as a guest until the end of the next roll call.
  * Meanwhile it may sign in, and so outrank a stranger.
@@ -27,14 +25,15 @@ public final class Places {
   /** A person's first places count for nothing, so that they outrank any stranger's. */
   static final int ASSURED = 16;
 
+  /** A bidder's further streams are refused, and further HTTP connections serve one request. */
+  public static final int MOST_A_BIDDER = 256;
+
   private static final int FEWEST_GUESTS = 8;
 
   /** Once a roll call has left guests without a place, there is one for so many places. */
   private static final int PLACES_A_GUEST = 64;
 
-  private final Map<Client, Holder> holders = new HashMap<>();
-  private final TreeSet<Holder> greediestLast =
-      new TreeSet<>(Comparator.comparingInt(Holder::excess).thenComparingLong(it -> it.serial));
+  private final Holders holders;
   private final Set<Place> unanswered = new HashSet<>();
   private final SequencedSet<Place> absent = new LinkedHashSet<>();
 
@@ -49,11 +48,11 @@ public final class Places {
 
   private volatile boolean trulyFull;
   private int free;
-  private long serials;
 
   public Places(int limit) {
     this.limit = limit;
     free = limit;
+    holders = new Holders(limit);
   }
 
   /** Sets what runs, on any lane, when a client finds no place. */
@@ -104,27 +103,22 @@ public final class Places {
     return place;
   }
 
-  private static int excess(Client client, int held) {
-    return client instanceof Client.Person ? held - ASSURED : held;
+  static Problem tooMany() {
+    String why = "a bidder may have " + MOST_A_BIDDER + " connections to a gateway; close some";
+    return new Problem(429, "rate_limited", why);
   }
 
-  private static final class Holder {
-    final Client client;
-    final long serial;
-    final SequencedSet<Place> places = new LinkedHashSet<>();
-
-    Holder(Client client, long serial) {
-      this.client = client;
-      this.serial = serial;
-    }
-
-    int excess() {
-      return Places.excess(client, places.size());
-    }
+  private static boolean isBidder(Client client) {
+    return client instanceof Client.Person person && !person.staff();
   }
 
   /** One connection's place, which it may not have got. */
   public final class Place {
+    public final Binding binding = new Binding();
+
+    /** How many of its answers are {@link Refusals} that have been put off. Only for its lane. */
+    public int refusalsPutOff;
+
     private final Runnable close;
     private volatile @Nullable Holder holder;
     private volatile boolean doubted;
@@ -150,8 +144,48 @@ public final class Places {
       return now != null && now.client instanceof Client.Person;
     }
 
+    /** Whether it is a bidder's who has more than they may keep. */
+    public boolean isSurplus() {
+      Holder now = holder;
+      return now != null && now.count > MOST_A_BIDDER && isBidder(now.client);
+    }
+
+    /** Call for each good token that it brings. */
+    public void actsIn(String house) {
+      Holder now = holder;
+      binding.bind(house, now != null && now.isEstablished);
+    }
+
+    /** A receipt binds its bidder, so it sets them apart from accounts that cost nothing. */
+    public void hadReceipt() {
+      Holder now = holder;
+      if (now != null && now.client instanceof Client.Person person) {
+        if (!now.isEstablished) {
+          establish();
+        }
+        actsIn(person.house());
+      }
+    }
+
+    private void establish() {
+      synchronized (Places.this) {
+        Holder now = holder;
+        if (now != null) {
+          holders.hadReceipt(now);
+        }
+      }
+    }
+
+    /** Call when its stream signs in. Throws a {@link Problem} if the bidder has too many. */
     public void signedIn(Caller caller) {
       Client client = Client.of(caller);
+      synchronized (Places.this) {
+        if (!sender().equals(client)
+            && isBidder(client)
+            && holders.count(client) >= MOST_A_BIDDER) {
+          throw tooMany();
+        }
+      }
       countAgainst(client);
       if (!isHeld()) {
         synchronized (Places.this) {
@@ -159,6 +193,7 @@ public final class Places {
         }
         claim(client);
       }
+      actsIn(caller.house());
     }
 
     /** Its stream is being pinged in a roll call. */
@@ -235,12 +270,9 @@ public final class Places {
       }
     }
 
-    /** The loser is left with no fewer than the winner, so it cannot win the place back. */
     private @Nullable Place yieldingTo(Client client) {
-      Holder own = holders.get(client);
-      int wanted = excess(client, own == null ? 1 : own.places.size() + 1);
-      Holder most = greediestLast.isEmpty() ? null : greediestLast.last();
-      return most != null && most.excess() > Math.max(0, wanted) ? most.places.getFirst() : null;
+      Holder loser = holders.yieldingTo(client);
+      return loser == null ? null : loser.places.getFirst();
     }
 
     public void leave() {
@@ -253,11 +285,7 @@ public final class Places {
     }
 
     private void take(Client client) {
-      Holder next = holders.computeIfAbsent(client, _ -> new Holder(client, serials++));
-      greediestLast.remove(next);
-      next.places.add(this);
-      greediestLast.add(next);
-      holder = next;
+      holder = holders.add(client, this);
       free--;
     }
 
@@ -266,13 +294,7 @@ public final class Places {
       if (last == null) {
         return;
       }
-      greediestLast.remove(last);
-      last.places.remove(this);
-      if (last.places.isEmpty()) {
-        holders.remove(last.client);
-      } else {
-        greediestLast.add(last);
-      }
+      holders.remove(last, this);
       holder = null;
       free++;
     }

@@ -248,12 +248,17 @@ public final class Api implements AutoCloseable {
       }
     }
 
-    /** Call on telling a request whose token has not been found good to try again. */
-    public void turnedAwayUnchecked(HttpRequest head) {
+    /**
+     * Call on telling a request whose token has not been found good to try again. Returns whether
+     * an end may wait for that retry.
+     */
+    public boolean turnedAwayUnchecked(HttpRequest head) {
       String token = Tokens.bearer(head.headers().get(HttpHeaderNames.AUTHORIZATION));
       if (token != null && isDated(head)) {
         keyWait.turnedAway(saleOfBid(head), token);
+        return true;
       }
+      return false;
     }
 
     private @Nullable Caller clerkOf(HttpRequest head, Collection<HttpRequest> writes) {

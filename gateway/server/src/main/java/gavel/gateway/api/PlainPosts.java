@@ -3,6 +3,8 @@ package gavel.gateway.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import gavel.auction.state.BidRequest;
+import gavel.gateway.admission.Binding;
+import gavel.gateway.admission.Client;
 import gavel.gateway.bids.BidParser;
 import gavel.transport.HttpHeads;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -41,6 +43,8 @@ public final class PlainPosts {
   private static final int MADE_AGO = 1 << 7;
   private static final int CONNECTION = 1 << 8;
   private static final int UNUSUAL = 1 << 9;
+  private static final int PROXY = 1 << 10;
+  private static final int USER_AGENT = 1 << 11;
   private static final int NEEDED = AUTHORIZATION | KEY | LENGTH;
   private static final int CONDITIONS = EDITION | MAX_TOTAL | MADE_AT | MADE_AGO;
 
@@ -55,6 +59,7 @@ public final class PlainPosts {
   private final BidParser plain = new BidParser();
   private final Map<Integer, byte[]> heads = new HashMap<>();
   private BidRequest bid = new BidRequest();
+  private boolean isPooled;
   private int at;
   private int seen;
   private int tokenFrom;
@@ -66,6 +71,7 @@ public final class PlainPosts {
     LONGS.set(bytes, length, 0L);
     at = 0;
     seen = 0;
+    isPooled = false;
     if (!skip("POST /v1/sales/")) {
       return Found.OTHER;
     }
@@ -84,6 +90,11 @@ public final class PlainPosts {
   /** The bid just read, which lacks its house and bidder. */
   public BidRequest bid() {
     return bid;
+  }
+
+  /** As {@link Binding#isPooled} would say of it. */
+  public boolean isPooled() {
+    return isPooled;
   }
 
   /** Its token. If that is the likely one, that very String, whose hash is already known. */
@@ -136,7 +147,9 @@ public final class PlainPosts {
       } while (bytes[at] == ' ');
       int from = at;
       int to = endOfPrintable(from);
-      if (header != 0 && !take(header, from, to)) {
+      if (header == PROXY || header == USER_AGENT) {
+        isPooled |= header == PROXY || skip(Binding.BROWSER);
+      } else if (header != 0 && !take(header, from, to)) {
         return false;
       }
       if (bytes[to] != '\r' || bytes[to + 1] != '\n') {
@@ -154,14 +167,17 @@ public final class PlainPosts {
       at++;
     }
     return switch (at - from) {
+      case 3 -> names(from, "via") ? PROXY : 0;
       case 6 -> names(from, "accept") ? ACCEPT : names(from, "expect") ? UNUSUAL : 0;
       case 7 -> names(from, "edition") ? EDITION : names(from, "made-at") ? MADE_AT : 0;
       case 8 -> names(from, "made-ago") ? MADE_AGO : 0;
-      case 9 -> names(from, "max-total") ? MAX_TOTAL : 0;
-      case 10 -> names(from, "connection") ? CONNECTION : 0;
+      case 9 -> names(from, "max-total") ? MAX_TOTAL : names(from, "forwarded") ? PROXY : 0;
+      case 10 ->
+          names(from, "connection") ? CONNECTION : names(from, "user-agent") ? USER_AGENT : 0;
       case 13 -> names(from, "authorization") ? AUTHORIZATION : 0;
       case 14 -> names(from, "content-length") ? LENGTH : 0;
-      case 15 -> names(from, "idempotency-key") ? KEY : 0;
+      case 15 ->
+          names(from, "idempotency-key") ? KEY : names(from, Client.FORWARDED_FOR) ? PROXY : 0;
       case 17 -> names(from, "transfer-encoding") ? UNUSUAL : 0;
       default -> 0;
     };

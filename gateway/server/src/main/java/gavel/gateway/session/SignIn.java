@@ -89,11 +89,11 @@ final class SignIn {
 
   private void become(@Nullable CheckedToken next) {
     Bidders.Bidder before = bidder;
-    token = next;
     Caller who = next == null ? null : next.caller;
     if (who != null) {
       connection.place().signedIn(who);
     }
+    token = next;
     if (who != null && who.role() == Role.BIDDER) {
       var id = new Bidders.Id(who.house(), who.name());
       bidder = lane.bidders.signIn(id, standings.screen, lane.loop.nanos());

@@ -198,6 +198,7 @@ public final class StreamBids implements BidEntry.Stream {
     Topic lot = lane.lot(bid.sale, bid.lot);
     Bidders.Bidder now = signIn.bidder;
     if (answer.isReceipt() && by != null && now != null && by.id().equals(now.id())) {
+      connection.place().hadReceipt();
       standings.receipt(lot, answer.leading(), answer.version());
     }
     standings.screen.watches.answered(lot, answer.version());

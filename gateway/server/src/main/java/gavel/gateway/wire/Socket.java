@@ -19,6 +19,7 @@ import gavel.gateway.session.Session;
 import gavel.gateway.session.StreamBids;
 import gavel.ports.Deadlines;
 import gavel.routing.Failure;
+import gavel.routing.Share;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -121,6 +122,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     decoder = new SkippingDecoder(lane.decoding, this::takeBids);
     quiet = new TokenBucket(QUIET_FRAMES, QUIET_BURST_SECONDS, lane.loop.nanos());
     sendQueue.await(handshake);
+    place.binding.reset();
     inlet.handTo(this);
   }
 
@@ -255,6 +257,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     return longRead && screen.isJoined() && session.bids.lastSale().isEmpty()
         ? Rank.ONLOOKERS
         : Rank.BIDDERS;
+  }
+
+  @Override
+  public Share share() {
+    return session.isSignedIn() ? place.binding.share() : Share.UNKNOWN;
   }
 
   @Override

@@ -6,6 +6,7 @@ import gavel.gateway.admission.InputScheduler.Rank;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.routing.Intake;
+import gavel.routing.Share;
 import gavel.transport.SocketTimes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -20,6 +21,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +45,7 @@ class InputSchedulerTest implements Loop {
     final ByteBuf socket = Unpooled.buffer();
     final ByteArrayOutputStream got = new ByteArrayOutputStream();
     Rank rank;
+    Share share = Share.UNKNOWN;
     int refused;
     Runnable onRead = () -> {};
 
@@ -90,6 +93,11 @@ class InputSchedulerTest implements Loop {
     }
 
     @Override
+    public Share share() {
+      return share;
+    }
+
+    @Override
     public boolean isChatter(ByteBuf input) {
       return input.readableBytes() == PING_BYTES;
     }
@@ -128,6 +136,31 @@ class InputSchedulerTest implements Loop {
                 Math.round(
                     crowd.stream().mapToInt(it -> it.got.size() - it.refused).sum() / 100_000f))
         .containsExactly(4, 2, 2, 1, 1);
+  }
+
+  @Test
+  void eachShareGetsTheSameTimeHoweverManyConnectionsItHas() {
+    List<Client> many = crowd(Rank.BIDDERS, 2000, 2048);
+    List<Client> few = crowd(Rank.BIDDERS, 200, 2048);
+    many.forEach(client -> client.share = new Share("north", false));
+    few.forEach(client -> client.share = new Share("south", false));
+    while (millis() < 500) {
+      turn();
+    }
+    assertThat(few.stream().mapToInt(it -> it.got.size()).sum()).isBetween(230_000, 260_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"south, false", "north, true"})
+  void aBusyBidderOfAnotherShareWaitsForNoCrowd(String house, boolean isEstablished) {
+    crowd(Rank.BIDDERS, 5000, BID_BYTES).forEach(it -> it.share = new Share("north", false));
+    var bidder = new Client(Rank.BIDDERS);
+    bidder.share = new Share(house, isEstablished);
+    for (int bids = 1; bids <= 20; bids++) {
+      bidder.sending(BID_BYTES);
+      turn();
+      assertThat(bidder.got.size()).isEqualTo(bids * BID_BYTES);
+    }
   }
 
   @Test

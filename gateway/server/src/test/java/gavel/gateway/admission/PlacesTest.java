@@ -2,11 +2,14 @@ package gavel.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.routing.Share;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacesTest {
   private static final int LIMIT = 100;
@@ -51,14 +54,43 @@ class PlacesTest {
     assertThat(connect(new Client.Person("h", "clerk", true), 1)).isOne();
   }
 
-  /** An open limit where anyone may sign up: see journal/signing-up.md. */
+  /** Returns how many places so many new accounts get. */
+  private int signUp(String house, int accounts, int connectionsEach) {
+    return IntStream.range(0, accounts)
+        .map(n -> connect(new Client.Person(house, "made-up " + n, false), connectionsEach))
+        .sum();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, Places.ASSURED})
+  void oneHousesAccountsGiveWayUntilAnotherHasAsMany(int connectionsEach) {
+    signUp("h", LIMIT, connectionsEach);
+    closed.clear();
+    assertThat(signUp("other", LIMIT, 1)).isEqualTo(LIMIT / 2);
+    signUp("h", 2 * LIMIT, connectionsEach);
+    assertThat(closed).allMatch(it -> it instanceof Client.Person who && who.house().equals("h"));
+  }
+
   @Test
-  @Tag("known-limit")
-  void aFewAccountsStillKeepEvenStaffOut() {
+  void theyGiveWayToTheirOwnStaffAndToThoseWhoHaveHadReceiptsButOustNeither() {
+    Places.Place earlier = places.enter(ANN, () -> closed.add(ANN));
+    earlier.hadReceipt();
+    assertThat(earlier.binding.share()).isEqualTo(new Share("h", true));
+    earlier.leave();
+    signUp("h", LIMIT, 1);
+    Client clerk = new Client.Person("h", "clerk", true);
+    assertThat(connect(ANN, 2) + connect(clerk, 5)).isEqualTo(7);
+    signUp("h", 2 * LIMIT, 1);
+    signUp("other", LIMIT, 1);
+    assertThat(closed).doesNotContain(ANN, clerk);
+  }
+
+  @Test
+  void accountsThatHoldMoreThanAPageGiveWayToANewcomerOfTheirOwnHouse() {
     for (int account = 0; account <= LIMIT / Places.ASSURED; account++) {
       connect(new Client.Person("h", "made-up " + account, false), Places.ASSURED);
     }
-    assertThat(connect(new Client.Person("other", "clerk", true), 1)).isZero();
+    assertThat(connect(ANN, 2)).isEqualTo(2);
   }
 
   @Test

@@ -12,6 +12,7 @@ import gavel.ledger.lanes.LaneLinks;
 import gavel.ledger.leases.Gap;
 import gavel.ledger.leases.LaneReport;
 import gavel.ledger.leases.Leases;
+import gavel.ledger.proposing.Completion;
 import gavel.ledger.proposing.Proposer;
 import gavel.ledger.publishing.Publisher;
 import gavel.ports.Deadlines;
@@ -25,6 +26,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,7 @@ public final class Finality implements Leases.Host {
   private final Loop loop;
   private final Publisher publisher;
   private final Leases leases;
+  private final ChangingSales changing = new ChangingSales();
 
   /** On the shard's clock. The other times are the loop's. */
   private SaleTimes through;
@@ -97,7 +100,7 @@ public final class Finality implements Leases.Host {
     boolean shut = auction.lastStamp() - through.shared() >= Deadlines.SILENCE;
     LeaseTable table = logged == null ? presumedLeases() : logged;
     leases = new Leases(this, table, ownedAt, clock.now(), through().earliest() - offset(), shut);
-    followed = leases.watermarks();
+    followed = SaleTimes.all(leases.watermark());
   }
 
   private LeaseTable presumedLeases() {
@@ -158,7 +161,7 @@ public final class Finality implements Leases.Host {
     if (!hasTimedLots() || first > near || auction.isAnyDueBy(through)) {
       return NEVER;
     }
-    long vouched = earliestTime(leases.watermarks().shared());
+    long vouched = earliestTime(leases.sharedWatermark());
     long next = auction.nextDeadlineAfter(vouched);
     return next <= near ? next : vouched;
   }
@@ -177,6 +180,11 @@ public final class Finality implements Leases.Host {
     return isGathering()
         ? "gateways that may not have reached this node yet"
         : leases.awaited(sale, latestDate(end), loop.millis());
+  }
+
+  /** Call for each client's command that is queued, and give it the answer that this returns. */
+  public Completion queued(ByteString command, Completion answer) {
+    return changing.add(command, answer);
   }
 
   public boolean isGivingBack() {
@@ -259,7 +267,7 @@ public final class Finality implements Leases.Host {
             through.shared() - offset(),
             wanted,
             auction.openLots() > 0,
-            auction.nextDeadline() - stamp < CLOSING_MILLIS || now - hammerWaitedAt < Deadlines.GAP,
+            isClosing(auction.nextDeadline()),
             now - strainedAt < STRAINED_MILLIS,
             logsLeases),
         reports());
@@ -292,11 +300,12 @@ public final class Finality implements Leases.Host {
 
   /** Sales part only when one's end would wait for another's bids, so most entries list none. */
   private SaleTimes timedWatermarks() {
-    SaleTimes own = leases.watermarks();
     long offset = offset();
-    if (auction.nextDeadline() > own.shared() + offset) {
-      return SaleTimes.all(own.earliest());
+    long furthest = leases.sharedWatermark() + offset;
+    if (auction.nextDeadline() > furthest) {
+      return SaleTimes.all(leases.watermark());
     }
+    SaleTimes own = leases.watermarks(() -> salesThatMayEndBy(furthest));
     Map<String, Long> straggling = new HashMap<>();
     for (String sale : leases.salesWithStragglers()) {
       long end = auction.nextDeadline(sale);
@@ -309,7 +318,25 @@ public final class Finality implements Leases.Host {
     own = own.combine(new SaleTimes(own.shared(), straggling), Math::min);
     boolean parts =
         auction.features().hasFinalityBySale() && auction.isAnyDueBy(own.map(this::earliestTime));
-    return parts ? own : SaleTimes.all(own.earliest());
+    return parts ? own : SaleTimes.all(Math.min(own.earliest(), leases.watermark()));
+  }
+
+  private List<String> salesThatMayEndBy(long time) {
+    return Stream.concat(auction.salesDueBy(time).stream(), changing.all().stream()).toList();
+  }
+
+  @Override
+  public boolean isClosing(String sale) {
+    return isClosing(auction.nextDeadline(sale));
+  }
+
+  private boolean isClosing(long end) {
+    return end - clock.now() < CLOSING_MILLIS || loop.millis() - hammerWaitedAt < Deadlines.GAP;
+  }
+
+  @Override
+  public String houseOf(String sale) {
+    return auction.houseOf(sale);
   }
 
   @Override

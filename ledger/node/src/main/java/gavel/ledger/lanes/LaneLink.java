@@ -124,7 +124,7 @@ public final class LaneLink {
     Watermark mark = Objects.requireNonNull(watermark);
     boolean isLastWord = closed && mark.getStopping() && mark.getCoversEveryShard();
     long heartbeat = mark.getHeartbeat() > ownedAt || isLastWord ? mark.getHeartbeat() : NEVER;
-    long answered = mark.hasLocating() ? Math.min(heartbeat, mark.getLocating()) : heartbeat;
+    long answered = Math.min(heartbeat, oldestInAnyHouse(mark));
     Map<String, Long> unanswered = new HashMap<>();
     for (Watermark.Unrouted bids : mark.getUnroutedList()) {
       if (hasSale.test(bids.getSale())) {
@@ -155,6 +155,7 @@ public final class LaneLink {
         heartbeat,
         answered,
         unanswered,
+        mark.getByHouse().getUnreadMap(),
         turnedAway,
         bySale(mark.getKeptOpenList(), hasSale),
         leaseLost,
@@ -162,6 +163,13 @@ public final class LaneLink {
         mark.hasVisits(),
         hasDied,
         mark.getSalesInUseList());
+  }
+
+  private static long oldestInAnyHouse(Watermark mark) {
+    if (mark.hasByHouse()) {
+      return mark.getByHouse().hasAnyHouse() ? mark.getByHouse().getAnyHouse() : Long.MAX_VALUE;
+    }
+    return mark.hasLocating() ? mark.getLocating() : Long.MAX_VALUE;
   }
 
   private static Map<String, Long> bySale(List<Watermark.Sale> sales, Predicate<String> hasSale) {

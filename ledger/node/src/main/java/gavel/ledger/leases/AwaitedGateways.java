@@ -4,6 +4,7 @@ import gavel.ports.Deadlines;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Names the gateways whose lanes keep a sale's watermark from an end. */
 final class AwaitedGateways {
@@ -11,10 +12,17 @@ final class AwaitedGateways {
 
   private AwaitedGateways() {}
 
-  static Optional<String> describe(Collection<TrackedLane> lanes, String sale, long end, long now) {
+  static Optional<String> describe(
+      Collection<TrackedLane> lanes,
+      String sale,
+      UnaryOperator<String> houseOf,
+      long end,
+      long now) {
     List<String> awaited =
         lanes.stream()
-            .filter(lane -> lane.isLeased() && lane.report.answered(sale) + Deadlines.SLACK < end)
+            .filter(
+                lane ->
+                    lane.isLeased() && lane.report.answered(sale, houseOf) + Deadlines.SLACK < end)
             .map(lane -> "gateway %s, which %s".formatted(lane.gateway(), fault(lane, end, now)))
             .distinct()
             .sorted()

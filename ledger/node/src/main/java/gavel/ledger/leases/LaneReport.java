@@ -2,6 +2,7 @@ package gavel.ledger.leases;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * What a node knows of one gateway lane, as it concerns one shard. Times are the node's.
@@ -12,7 +13,9 @@ import java.util.Map;
  * @param heartbeat the last heartbeat that it has answered, or {@link #NEVER} if that did not name
  *     the shard
  * @param answeredElsewhere every bid that it read before this has had an answer, but for the next
+ *     two
  * @param unanswered by sale, when it read the oldest bid that has had none
+ * @param unread by house, when the oldest input came that it has yet to decode
  * @param turnedAway by sale, or {@link Gap#EVERY_SALE}, when a bid was last turned away
  * @param keptOpen likewise for bids that are owed time through no fault of the lane's
  * @param leaseLost whether it tells the shard's bidders to go elsewhere
@@ -31,6 +34,7 @@ public record LaneReport(
     long heartbeat,
     long answeredElsewhere,
     Map<String, Long> unanswered,
+    Map<String, Long> unread,
     Map<String, Long> turnedAway,
     Map<String, Long> keptOpen,
     boolean leaseLost,
@@ -57,11 +61,13 @@ public record LaneReport(
 
   /** Every bid that it read before this has had an answer. */
   long answered() {
-    return unanswered.values().stream().reduce(answeredElsewhere, Math::min);
+    long decoded = unread.values().stream().reduce(answeredElsewhere, Math::min);
+    return unanswered.values().stream().reduce(decoded, Math::min);
   }
 
-  long answered(String sale) {
-    return Math.min(answeredElsewhere, unanswered.getOrDefault(sale, Long.MAX_VALUE));
+  long answered(String sale, UnaryOperator<String> houseOf) {
+    long own = Math.min(answeredElsewhere, unanswered.getOrDefault(sale, Long.MAX_VALUE));
+    return unread.isEmpty() ? own : Math.min(own, unread.getOrDefault(houseOf.apply(sale), own));
   }
 
   /** For a lane that the log names, and that this node does not know. */
@@ -75,6 +81,7 @@ public record LaneReport(
         NEVER,
         NEVER,
         NEVER,
+        Map.of(),
         Map.of(),
         Map.of(),
         Map.of(),

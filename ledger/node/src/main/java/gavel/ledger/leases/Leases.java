@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The {@link #watermark} passes a time only when every leased lane has had answers to the
  *       bids that it read {@link Deadlines#SLACK} before, every bid that they turned away by then
  *       has had its gap, and one of them is a way in. A sale's own watermark waits for no other
- *       sale's bids.
+ *       sale's bids, and no other house's input.
  *   <li>Only a log entry ends a lease: after the lane has released it, or with a gap for every
  *       sale.
  *   <li>A lane with no lease delays only its own bidders' sales, {@linkplain Stragglers briefly}.
@@ -54,6 +55,11 @@ public final class Leases {
 
     /** The sales in which a lot may end so soon. */
     List<String> salesDueWithin(long millis);
+
+    /** Whether one of the sale's ends is near enough for bids that are turned away to hold it. */
+    boolean isClosing(String sale);
+
+    String houseOf(String sale);
 
     /** Asks a lane for its watermark ahead of the next heartbeat. */
     void ask(long lane);
@@ -141,12 +147,21 @@ public final class Leases {
 
   /** This sale's ends up to this time may be made final. */
   public long watermark(String sale) {
-    return Math.min(watermarks().of(sale), stragglers.watermark(sale));
+    return Math.min(watermark.of(sale, host::houseOf), stragglers.watermark(sale));
   }
 
-  /** Each sale's ends up to its time need wait for no lane that has a lease. */
-  public SaleTimes watermarks() {
-    return watermark.bySale();
+  /** No sale's own watermark is later. */
+  public long sharedWatermark() {
+    return watermark.shared();
+  }
+
+  /**
+   * Each sale's ends up to its time need wait for no lane that has a lease.
+   *
+   * @param mayEnd gives every sale that may have an end by the {@link #sharedWatermark}
+   */
+  public SaleTimes watermarks(Supplier<Collection<String>> mayEnd) {
+    return watermark.of(mayEnd, host::houseOf);
   }
 
   /** The sales that also wait for a lane that has none. */
@@ -232,7 +247,7 @@ public final class Leases {
     if (committing) {
       return "the commit of a gap, or of a change of leases";
     }
-    return AwaitedGateways.describe(lanes.values(), sale, end, now)
+    return AwaitedGateways.describe(lanes.values(), sale, host::houseOf, end, now)
         .orElseGet(() -> awaitedBesideLanes(sale, end));
   }
 
@@ -299,7 +314,9 @@ public final class Leases {
       listeningSince = now;
     }
     Map<String, Signs> byGateway = new HashMap<>();
-    lanes.values().forEach(lane -> byGateway.merge(lane.gateway(), lane.signs(), Signs::pool));
+    lanes
+        .values()
+        .forEach(lane -> byGateway.merge(lane.gateway(), lane.signs(host::isClosing), Signs::pool));
     for (TrackedLane lane : lanes.values()) {
       Signs pooled = Objects.requireNonNull(byGateway.get(lane.gateway()));
       lane.examine(now, at.isClosing() && !at.isStrained(), pooled);
@@ -382,7 +399,7 @@ public final class Leases {
       long limit = waysIn.isShut() ? NEVER : Math.min(at.now(), owed.settledThrough());
       watermark.advance(lanes.values(), limit);
     } else {
-      watermark.advance(SaleTimes.all(at.now()));
+      watermark.advance(at.now());
     }
     owed.forgetBefore(watermark());
     stragglers.review(at, watermark, lanes.values());

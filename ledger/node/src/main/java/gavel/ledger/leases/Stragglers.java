@@ -57,7 +57,8 @@ final class Stragglers {
     for (TrackedLane lane : passed) {
       long through = lane.report.answered();
       List<String> sales = salesByGateway.getOrDefault(lane.gateway(), List.of());
-      sales.forEach(sale -> answered.merge(sale, lane.report.answered(sale), Math::min));
+      sales.forEach(
+          sale -> answered.merge(sale, lane.report.answered(sale, host::houseOf), Math::min));
       if (!sales.isEmpty() && through + Deadlines.SLACK < at.wanted()) {
         host.ask(lane.id());
       }
@@ -78,7 +79,7 @@ final class Stragglers {
   }
 
   private static boolean isPassed(TrackedLane lane, ShardWatermark watermark) {
-    long furthest = lane.isLeased() ? watermark.everySale() : watermark.bySale().shared();
+    long furthest = lane.isLeased() ? watermark.everySale() : watermark.shared();
     return lane.report.answered() + Deadlines.SLACK < furthest;
   }
 

@@ -8,6 +8,7 @@ import gavel.ports.Deadlines;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** One gateway lane, as one shard's owner sees it. */
 final class TrackedLane {
@@ -120,8 +121,13 @@ final class TrackedLane {
     lease = next;
   }
 
-  Signs signs() {
-    long turnedAwayAt = report.turnedAway().values().stream().reduce(NEVER, Math::max);
+  /** A refusal that can move no end is no reason to send every sale's bidders away. */
+  Signs signs(Predicate<String> isClosing) {
+    long turnedAwayAt =
+        report.turnedAway().entrySet().stream()
+            .filter(sale -> sale.getKey().equals(Gap.EVERY_SALE) || isClosing.test(sale.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .reduce(NEVER, Math::max);
     return new Signs(report.laggedAt(), turnedAwayAt, movedAnEndAt, report.heartbeat());
   }
 

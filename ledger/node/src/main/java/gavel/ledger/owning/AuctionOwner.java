@@ -203,7 +203,7 @@ public final class AuctionOwner implements Owner {
       if (readAt > now && readAt != Long.MAX_VALUE) {
         undecided.datedAhead(new CommandQueue.Waiting(command, answer, now, readAt, sender));
       }
-      proposer.offer(command, readAt, sender, answer);
+      proposer.offer(command, readAt, sender, finality.queued(command, answer));
     }
   }
 

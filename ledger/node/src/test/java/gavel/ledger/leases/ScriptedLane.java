@@ -58,6 +58,7 @@ final class ScriptedLane {
             now,
             Math.min(now, oldestBid),
             Map.of(),
+            Map.of(),
             Map.copyOf(turnedAway),
             Map.of(),
             lease == GatewayHeartbeat.Lease.LOST,

@@ -138,6 +138,16 @@ final class ScriptedShard implements Leases.Host {
   }
 
   @Override
+  public boolean isClosing(String sale) {
+    return true;
+  }
+
+  @Override
+  public String houseOf(String sale) {
+    return "house";
+  }
+
+  @Override
   public void ask(long lane) {
     lane(lane).heartbeat(now, leases.leaseOf(lane));
   }
