@@ -20,3 +20,19 @@ One profile of a watchers' worker, on a busy machine, was flat: 48% Java, 32% th
 
 **The wrong guess** was that a page makes two reads after each bid. By the code, a refusal causes none, and about one bid in twenty is accepted. Those six runs had 3,710 to 3,910 reads for 1,667 bids.
 By arithmetic, most are not the bidders': 25,000 pages that read their registration once a minute make 420 a second, and the flaky pages' 500 redials make two each.
+
+## Three savings, timed
+
+Each build adds one patch to the one above it. The four ran side by side on an otherwise idle 32-core machine, with eight cores each, and changed places after each round. Every run is a new cluster's first storm
+of 12,500 TLS pages at a quota of one core. The bare loop's p99 was 195 to 220 ms in all 24, and no run broke a promise.
+
+| Build | Bid-to-screen p99, ms | Mean | Reads | The tool's µs for each state |
+|---|---|---|---|---|
+| `bc16ae8e` | 429, 403, 392, 409, 377, 456 | 411 | 1,878 to 2,014 | 27, 27, 26, 28, 25, 27 |
+| A cheaper reading of updates in the load tool | 435, 397, 388, 412, 481, 381 | 416 | 1,868 to 1,957 | 28, 27, 26, 28, 30, 26 |
+| The optimising compiler kept on the lane's core | 408, 397, 349, 430, 445, 348 | 396 | 1,897 to 2,022 | |
+| **A page reads less** | 357, 396, 359, 347, 344, 342 | **358** | 1,500 to 1,577 | |
+
+- **Only the last is in the product.** A receipt's version spares a page its read of `my/bids`, and that list carries the registration. I had expected least from it. It saves a fifth of the reads, and about a tenth of the p99, though the ranges overlap.
+- **The curb** cut the compilers' time from 1.0 s to 0.7, but left the p99 inside its parent's range. The prototype's bursts of over a second never came in these 24 storms, so there was nothing for it to prevent. The last patch was timed only on top of it.
+- **The tool's cost did not move.** Both patches are in [experiments/storm-waste](../experiments/storm-waste).

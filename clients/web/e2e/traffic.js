@@ -49,8 +49,7 @@ const watches = (first, version) => {
 const join = (version) => joinSale(`${watches("1", version)},"token":"TOKEN","id":ID`);
 
 const MINE = ["/v1/sales/S/my/bids?limit=1000&after=", "/v1/sales/S/my/registration"];
-const READS = MINE.map((path) => `{"type":"read","id":ID,"path":"${path}"}`);
-const REGISTRATION = READS[1];
+const [BIDS, REGISTRATION] = MINE.map((path) => `{"type":"read","id":ID,"path":"${path}"}`);
 /** @type {(amount: number, total: number) => string} */
 const bid = (amount, total) =>
   `{"type":"bid","sale":"S","lot":"1","key":"KEY","amount":${amount},"kind":"max","edition":EDITION,"max_total":${total}}`;
@@ -73,7 +72,7 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
   const beat = (lateBy = 0) => tap.beat(tap.now - lateBy);
   return [
     ["it is loaded", () => {}, A(DIAL)],
-    ["its stream opens", () => (tap.stalled = []), A(join(1), ...READS)],
+    ["its stream opens", () => (tap.stalled = []), A(join(1), BIDS)],
     ["2 s pass", () => wait(2000), []],
     ["it hears a beat", () => beat(), []],
 
@@ -81,10 +80,10 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
     ["it bids", () => bids(200), A(bid(20_000, 25_880), REGISTRATION)],
     ["it hears the lot's state", () => tap.release(), []],
     ["it leads, and read its bids 2.9 s ago", () => wait(500), []],
-    ["it read them 3 s ago", () => wait(100), A(...READS)],
-    ["it is outbid", () => rivalBids(500), A(...READS, ...READS)],
+    ["it read them 3 s ago", () => wait(100), A(BIDS)],
+    ["it is outbid", () => rivalBids(500), A(BIDS, BIDS)],
     ["its stream lags again", () => tap.hold(), []],
-    ["it bids again, too low to lead", () => bids(300), A(bid(30_000, 38_820), ...READS)],
+    ["it bids again, too low to lead", () => bids(300), A(bid(30_000, 38_820))],
     ["it hears the price", () => tap.release(), []],
     ["a beat is a little late", () => beat(250), []],
     ["a beat is later", () => beat(350), A(PING)],
@@ -96,7 +95,7 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
     ["that dial has its head start", () => wait(590), []],
     ["it has backed off again", () => wait(410), A(DIAL)],
     ["both dials wait", () => wait(900), []],
-    ["one opens", () => (tap.stalled = [0]), B(join(4), ...READS)],
+    ["one opens", () => (tap.stalled = [0]), B(join(4), BIDS)],
 
     ["its gateway falls silent", () => tap.hold(), []],
     ["2.4 s of silence", () => wait(2400), []],
@@ -105,7 +104,7 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
     ["2.9 s of silence", () => wait(200), []],
     ["3 s of silence", () => wait(100), []],
     ["it has backed off from that", () => wait(200), A(DIAL)],
-    ["the other gateway answers", () => (tap.stalled = []), A(join(4), ...READS)],
+    ["the other gateway answers", () => (tap.stalled = []), A(join(4), BIDS)],
 
     ["a lot goes stale", () => tap.say({ type: "stale", sale, lot: "1" }), []],
     ["it notices", () => wait(100), []],
@@ -116,7 +115,7 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
     [
       "that gateway has it",
       () => (tap.stalled = []),
-      B(joinSale('"lots":["1"]'), joinSale(), join(4), ...READS),
+      B(joinSale('"lots":["1"]'), joinSale(), join(4), BIDS),
     ],
 
     ["a minute passes", () => wait(60_000), B(PING, REGISTRATION)],

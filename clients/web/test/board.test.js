@@ -125,6 +125,14 @@ test("an adjustment changes the buyer with no new version", () => {
   assert.equal(board.standing("1"), "won");
 });
 
+test("only a receipt that is newer than every known bid says which bid stands", () => {
+  const board = new Board();
+  assert.equal(board.mayBeOvertaken(receipt(4, 500)), false);
+  board.takeReceipt(receipt(4, 500));
+  const doubts = [3, 4, 5].map((version) => board.mayBeOvertaken(receipt(version, 600)));
+  assert.deepEqual(doubts, [true, true, false]);
+});
+
 test("the bidder's amount is that of their latest bid, not their highest", () => {
   const board = new Board();
   board.takeReceipt(receipt(2, 500));

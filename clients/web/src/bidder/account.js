@@ -66,6 +66,19 @@ export class Account {
     return failed || ["expired", "doubtful"].includes(this.#step);
   }
 
+  /**
+   * Takes the registration that came with the bidder's list. That may have been read before the
+   * form was answered, and a ledger of 0.6.0 gives none.
+   * @param {Registration | null} [listed]
+   */
+  take(listed) {
+    const needsForm = this.#registration === undefined && this.#registering.hasProfile;
+    if (listed === undefined || (!listed && (this.#registration || needsForm)))
+      return void this.refresh();
+    this.#registration = listed;
+    this.#draw();
+  }
+
   /** The token no longer works, so the page carries on as a watcher's. */
   expire() {
     if (!this.#expired) this.onexpired();

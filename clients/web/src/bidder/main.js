@@ -43,9 +43,9 @@ import { WatchList } from "./watch-list.js";
  */
 function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account, news, list }) {
   const { board } = stream;
-  mine.onread = (bids) => {
+  mine.onread = (bids, registration) => {
     news.listed(bids);
-    account.refresh();
+    account.take(registration);
   };
   http.onsignedout = stream.onsignedout = () => account.expire();
   account.onexpired = () => news.signInExpired();
@@ -61,8 +61,7 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
   addEventListener("storage", mine.refresh);
   document.addEventListener("visibilitychange", () => document.hidden || mine.refresh());
   outbox.onreceipt = (receipt) => {
-    // Which of two bids stands is for the ledger to say.
-    if (board.highest(receipt.lot)) mine.refresh();
+    if (board.mayBeOvertaken(receipt)) mine.refresh();
     board.takeReceipt(receipt);
     news.saved(receipt);
     if (!account.paddle) account.refresh();

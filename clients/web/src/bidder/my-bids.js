@@ -3,7 +3,7 @@ import { coalesced } from "../common/page.js";
 
 /** @import { Http } from "../client/http.js" */
 /** @import { Board } from "../client/board.js" */
-/** @import { MyBid } from "../client/types.js" */
+/** @import { MyBid, Registration } from "../client/types.js" */
 /** @import { WatchList } from "./watch-list.js" */
 
 const LEAD_POLL_MS = 3000;
@@ -15,7 +15,7 @@ export class MyBids {
   /** Whether they have been read. Until then, the board's having none means nothing. */
   known = false;
   refresh = coalesced(() => this.read());
-  /** @type {(bids: MyBid[]) => void} */
+  /** @type {(bids: MyBid[], registration?: Registration | null) => void} */
   onread = () => {};
 
   /** The version of each lot for whose standing they were last read. @type {Map<string, unknown>} */
@@ -77,11 +77,13 @@ export class MyBids {
     this.#readAt = performance.now();
     const { sold } = this.#board;
     const since = this.#watchList.answered.length;
-    const bids = await this.#http.all(this.#target, "bids", ({ watching = [] }) =>
-      this.#watchList.take(watching, since),
-    );
+    let registration;
+    const bids = await this.#http.all(this.#target, "bids", (first) => {
+      this.#watchList.take(first.watching ?? [], since);
+      registration = first.registration;
+    });
     this.#board.takeMyBids(bids, sold);
     this.known = true;
-    this.onread(bids);
+    this.onread(bids, registration);
   }
 }

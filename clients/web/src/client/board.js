@@ -195,6 +195,15 @@ export class Board {
   }
 
   /**
+   * Whether a bid that is already known may be later than this one, which only the ledger can say.
+   * A leader's new maximum can leave the lot's version as it was.
+   * @param {Receipt} receipt
+   */
+  mayBeOvertaken({ lot, version }) {
+    return version <= (this.#mine.get(lot)?.version ?? 0);
+  }
+
+  /**
    * A receipt is history: it never sets the lot's state.
    * @param {Receipt} receipt
    */

@@ -2380,6 +2380,9 @@ components:
           type: array
           description: On the first page, the numbers on the bidder's watch list, if there are any.
           items: {$ref: "#/components/schemas/Id"}
+        registration:
+          description: On the first page of my/bids, the caller's registration, or null if they have none. Ledger nodes of 0.6.0 leave it out.
+          oneOf: [$ref: "#/components/schemas/Registration", type: "null"]
     Watch:
       type: object
       required: [lot, watching]

@@ -81,6 +81,11 @@ public final class BidderJson {
     if (page.getWatchingCount() > 0) {
       out.texts("watching", page.getWatchingList());
     }
+    if (!page.getRegistration().getBidder().isEmpty()) {
+      out.nested("registration", inner -> registration(inner, page.getRegistration()));
+    } else if (page.hasRegistration()) {
+      out.textOrNull("registration", "");
+    }
   }
 
   private static void bid(JsonWriter out, MyBid bid) {

@@ -24,6 +24,8 @@ class BiddingApiTest extends ApiFixture {
         .is(201, "standing=leading", "price=10000", "ends_at=2030-01-01T12:01:00.000Z");
     get(LOT + "/settlement", admin).is(404);
     get(SALE + "/my/bids", bidder("a")).is(200, "bids/0/standing=leading", "next=null");
+    get(SALE + "/my/bids", bidder("a")).is(200, "registration/bidder=a", "registration/paddle=1");
+    get(SALE + "/my/bids", bidder("stranger")).is(200, "registration=null");
     ledger.pass(61_000);
     get(LOT + "/settlement", admin)
         .is(200, "buyer=a", "hammer=10000", "premium=2400", "tax=480", "total=12880");

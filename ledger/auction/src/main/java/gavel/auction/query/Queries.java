@@ -381,6 +381,9 @@ public final class Queries {
     var mine = MyBidPage.newBuilder().addAllBids(page.items).setNext(page.next());
     if (query.getAfter().isEmpty()) {
       mine.addAllWatching(new WatchLists(workingSet).numbers(sale, bidder));
+      if (query.getActor().getRole() == Role.BIDDER) {
+        mine.setRegistration(registration(sale, bidder).getRegistration());
+      }
     }
     return Result.newBuilder().setMyBids(mine).build();
   }

@@ -82,7 +82,6 @@ final class Account {
     turn += Math.floorMod(browser.turnOf(gateway) - turn, browser.knownGateways());
   }
 
-  /** Reads the bids, and then the registration. */
   void readBids() {
     bidsReadAt = network.reactor().now();
     bids.refresh();
@@ -102,7 +101,12 @@ final class Account {
   }
 
   private boolean takeBids(int status, JsonNode answer) {
-    registration.refresh();
+    JsonNode listed = answer.path("registration");
+    if (!listed.isObject() && (listed.isMissingNode() || hasPaddle)) {
+      registration.refresh();
+    } else if (!takeRegistration(listed.isNull() ? 404 : 200, listed)) {
+      return false;
+    }
     return status == 200 && answer.path("bids").valueStream().allMatch(board::takeMyBid);
   }
 

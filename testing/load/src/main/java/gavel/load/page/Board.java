@@ -37,11 +37,13 @@ final class Board {
   /** The newest version at which the page showed that they do not lead. */
   private final long[] trailedAt;
 
+  /** The newest version at which a receipt or the bidder's list told of a bid of theirs. */
+  private final long[] bidAt;
+
   /** The watches that have a standing, and those whose standing is a lead. */
   private long stated;
 
   private long leads;
-  private long receipted;
   private long bidOn;
 
   Board(Messages messages, Page.Visit visit, Client.Listener listener) {
@@ -52,6 +54,7 @@ final class Board {
     firstIndex = visit.lots().getFirst().index();
     runLots = visit.lots().size();
     ledAt = new long[runLots + 1];
+    bidAt = new long[runLots + 1];
     trailedAt = new long[runLots + 1];
     // As the catalogue gave them when the page was loaded.
     Arrays.fill(versions, 1);
@@ -160,15 +163,16 @@ final class Board {
     return ended;
   }
 
-  /** Returns whether the bidder already had a receipt for the lot. */
+  /** Returns whether a bid that is already known may be later than this one. */
   boolean takeReceipt(int lot, JsonNode receipt) {
     if (receipt.path("standing").asString("").equals("leading")) {
       ledAt[lot] = Math.max(ledAt[lot], receipt.path("version").asLong());
       endLead(lot);
     }
-    boolean second = (receipted & bit(lot)) != 0;
-    receipted |= bit(lot);
-    return second;
+    long known = bidAt[lot];
+    long version = receipt.path("version").asLong();
+    bidAt[lot] = Math.max(known, version);
+    return version <= known;
   }
 
   void takeNotice(int lot, Message notice) {
@@ -186,6 +190,7 @@ final class Board {
       return false;
     }
     State state = State.of(bid.path("lot"));
+    bidAt[lot] = Math.max(bidAt[lot], state.version());
     messages.sight(firstIndex + lot - 1, state);
     tell(bid.path("standing").asString(""), lot, state.version());
     return true;
