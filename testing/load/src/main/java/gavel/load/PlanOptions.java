@@ -53,14 +53,14 @@ final class PlanOptions {
   @Option(
       names = "--bidders",
       paramLabel = "N",
-      description = "Default: one for ten bids, to 2,000.")
+      description = "Default: one for ten bids, to 2,000; in first-bids, one for each.")
   private @Nullable Integer bidders;
 
   @Option(
       names = "--retries",
       paramLabel = "SHARE",
       description = "The share of bids that repeat an earlier one, from 0 to 0.5.")
-  private double retries = 0.333;
+  private @Nullable Double retries;
 
   @Option(
       names = "--unbounded-retries",
@@ -99,6 +99,7 @@ final class PlanOptions {
   Plan plan(@Nullable Instant startAt, @Nullable Fault fault) {
     long millis = requireNonNullElse(startAt, Instant.now()).toEpochMilli();
     int bidCount = requireNonNullElse(bids, scenario.bids);
+    boolean firstBids = scenario == Scenario.FIRST_BIDS;
     Plan plan =
         new Plan(
             scenario,
@@ -106,10 +107,11 @@ final class PlanOptions {
             requireNonNullElse(seed, new SplittableRandom(millis).nextLong(1_000_000_000)),
             Long.toString(millis, 36),
             watchers,
-            requireNonNullElse(bidders, Math.clamp(bidCount / 10, 10, 2_000)),
+            requireNonNullElse(
+                bidders, firstBids ? bidCount : Math.clamp(bidCount / 10, 10, 2_000)),
             bidCount,
             requireNonNullElse(seconds, (double) scenario.seconds),
-            retries,
+            requireNonNullElse(retries, firstBids ? 0 : 0.333),
             (long) (turn * 1000),
             requireNonNullElse(sales, scenario.sales),
             requireNonNullElse(
@@ -123,6 +125,7 @@ final class PlanOptions {
     require(plan.bids() >= 2 && plan.bidders() >= 2, "--bids and --bidders must be at least 2");
     require(plan.seconds() >= 0.1 && plan.seconds() <= 3_600, "--seconds must be from 0.1 to 3600");
     require(plan.retries() >= 0 && plan.retries() <= 0.5, "--retries must be from 0 to 0.5");
+    require(!firstBids || plan.bidders() >= plan.bids(), "first-bids needs a bidder for each bid");
     require(newcomers >= 0, "a count cannot be negative");
     require(vanishing >= 0 && vanishing <= 1, "--vanishing must be from 0 to 1");
     require(

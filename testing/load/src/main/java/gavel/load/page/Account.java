@@ -56,6 +56,10 @@ final class Account {
     reached.set(visit.home());
   }
 
+  boolean isGuest() {
+    return bidder.equals(Page.GUEST);
+  }
+
   String token() {
     return token;
   }
@@ -137,7 +141,7 @@ final class Account {
 
     void refresh() {
       wanted = running;
-      if (!running) {
+      if (!running && !isGuest()) {
         running = true;
         runs++;
         int at = turn;

@@ -52,7 +52,7 @@ final class JoiningPage extends Page {
     openedAt = heardAt;
     delay = 0;
     board.forgetStandings();
-    askAfresh(scouted, ",\"token\":\"" + account.token() + "\"");
+    askAfresh(scouted, account.isGuest() ? "" : ",\"token\":\"" + account.token() + "\"");
   }
 
   @Override

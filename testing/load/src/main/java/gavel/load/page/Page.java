@@ -26,6 +26,9 @@ import java.util.function.IntConsumer;
  * clients/web/e2e/traffic.js} holds this class and the real page to one script.
  */
 public abstract sealed class Page implements Client permits JoiningPage {
+  /** As a visit's bidder: one who has no token. */
+  public static final String GUEST = "";
+
   static final long NEVER = Long.MAX_VALUE;
 
   static final long SILENCE_MICROS = 3_000_000;
@@ -158,6 +161,10 @@ public abstract sealed class Page implements Client permits JoiningPage {
 
   /** Gets its token, and dials nobody yet. */
   public void load(Runnable then) {
+    if (account.isGuest()) {
+      pages.steer(visit, browser, then);
+      return;
+    }
     pages.issueToken(
         visit,
         token -> {

@@ -29,35 +29,35 @@ final class Bidding {
   }
 
   /** A crowd of which few win, then snipers who each aim closer to the extended end. */
-  void storm(Room room, Lot lot, int requests) {
+  void storm(Room room, Lot lot, int requests, Pace pace) {
     int snipers = Math.min(SNIPERS.length, requests / 10);
-    long amount = crowd(room, lot, requests - snipers, plan.micros(), 0.08);
-    long due = plan.micros();
+    long amount = crowd(room, lot, requests - snipers, pace, 0.08);
+    long due = pace.end();
     for (int i = 0; i < snipers; i++) {
       amount += 10 * STEP;
-      emit(room.firstBidder() + i % room.bidders(), lot, amount, false, due, Mishap.NONE, 0);
+      emit(bidder(room, lot, i % room.bidders()), lot, amount, false, due, Mishap.NONE, 0);
       due += lot.sale().softCloseMillis() * 1000 - SNIPERS[i];
     }
   }
 
   /** An ordinary lot, bid on until it is due. */
   void contest(Room room, Lot lot, int requests) {
-    crowd(room, lot, requests, lot.endsAt(), 0.4);
+    crowd(room, lot, requests, Pace.rising(0, lot.endsAt()), 0.4);
   }
 
   /**
-   * Bids that grow denser toward {@code end}. The quick ones aim at a price that rises with time;
-   * the rest aim at what it was a while ago. Returns the highest amount that anyone aims at.
+   * The quick bids aim at a price that rises with time; the rest aim at what it was a while ago.
+   * Returns the highest amount that anyone aims at.
    */
-  private long crowd(Room room, Lot lot, int requests, long end, double quickShare) {
+  private long crowd(Room room, Lot lot, int requests, Pace pace, double quickShare) {
     double climb = 4 * quickShare * requests;
     for (int left = requests; left > 0; ) {
       double progress = random.nextDouble();
-      long due = (long) (end * Math.pow(progress, 0.8));
+      long due = pace.due().applyAsLong(progress);
       boolean quick = random.nextDouble() < quickShare;
       double aim = quick ? progress : progress - random.nextDouble(0.1, 0.4);
       long amount = Math.max(1, lot.opening() + STEP * (long) (climb * aim));
-      int bidder = room.firstBidder() + (int) (room.bidders() * Math.pow(random.nextDouble(), 1.3));
+      int bidder = bidder(room, lot, (int) (room.bidders() * Math.pow(random.nextDouble(), 1.3)));
       Mishap mishap = left == 1 ? Mishap.NONE : anyMishap();
       long pause = random.nextLong(50_000, 400_000);
       long again =
@@ -65,7 +65,7 @@ final class Bidding {
             case NONE -> 0;
             case LOST_REQUEST -> due - pause;
             case DOUBLE_SEND -> due + random.nextLong(3_000);
-            case LOST_REPLY, KEY_REUSE -> within(due, pause, end);
+            case LOST_REPLY, KEY_REUSE -> within(due, pause, pace.end());
           };
       left -= emit(bidder, lot, amount, random.nextInt(10) < 3, due, mishap, again);
     }
@@ -96,6 +96,12 @@ final class Bidding {
       copies -=
           emit(bidder, lot, lot.opening() + 2 * STEP * (i + 1), false, due, mishap, again) - 1;
     }
+  }
+
+  /** The hot lot's bids are drawn first, so each one's id can name a bidder of its own. */
+  private int bidder(Room room, Lot lot, int drawn) {
+    boolean isFirstBid = plan.scenario() == Scenario.FIRST_BIDS && lot.measured();
+    return room.firstBidder() + (isFirstBid ? nextId : drawn);
   }
 
   private Mishap anyMishap() {

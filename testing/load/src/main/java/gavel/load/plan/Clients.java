@@ -4,6 +4,8 @@ package gavel.load.plan;
 public enum Clients {
   /** As the bundled bidder's page does. */
   PAGES("pages"),
+  /** The same, but watchers have no token. */
+  GUESTS("guests"),
   /** Watchers say nothing but which lots they want, and most bidders bid on a stream. */
   SILENT("silent");
 

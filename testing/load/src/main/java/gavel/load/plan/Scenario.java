@@ -7,6 +7,10 @@ public enum Scenario {
   HOT_LOT(20_000, 3, 1, 0),
   HARD_CLOSE(20_000, 3, 1, 0),
   ALL_ACCEPTED(20_000, 3, 1, 0),
+  FIRST_BIDS(15_000, 3, 1, 0),
+  BURSTS(20_000, 8, 1, 0),
+  LOT_TO_LOT(60_000, 15, 1, 0),
+  WARM_LOTS(20_000, 5, 1, 0),
   EVENING(20_000, 30, 40, 0),
   STEADY(100_000, 5, 40, 0),
   MASS_CLOSE(2_000, 3, 1, 20_000);

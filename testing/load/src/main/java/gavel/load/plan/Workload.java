@@ -17,6 +17,8 @@ public final class Workload {
   public static final int LOTS_A_PAGE = 48;
 
   private static final int LOTS_A_SALE = 5;
+  private static final int WARM_LOTS = 40;
+  private static final int BURSTS = 4;
   private static final int LOTS_A_CLOSING_WATCHER = 25;
   private static final int BACKGROUND_WATCHERS_A_SALE = 25;
   private static final int BACKGROUND_BIDDERS_A_SALE = 10;
@@ -42,7 +44,11 @@ public final class Workload {
     if (plan.scenario() == Scenario.EVENING || plan.scenario() == Scenario.STEADY) {
       addEvening(plan.sales(), plan.watchers(), plan.bidders(), plan.bids(), true);
     } else {
-      addHotLot();
+      switch (plan.scenario()) {
+        case LOT_TO_LOT -> addLotsInTurn();
+        case WARM_LOTS -> addWarmLots();
+        default -> addHotLot();
+      }
       int others = plan.sales() - 1;
       addEvening(
           others,
@@ -58,25 +64,50 @@ public final class Workload {
   private void addHotLot() {
     Room room =
         addRoom("hot", plan.scenario() == Scenario.HARD_CLOSE ? 0 : 500, plan.bidders(), false);
-    // Due just before the bids end, so that the last of them hold it open, or come too late.
-    Lot lot = addLot(room, "1", 0, plan.micros() * 9 / 10, true);
+    Pace pace =
+        plan.scenario() == Scenario.BURSTS
+            ? Pace.bursts(BURSTS, plan.micros())
+            : Pace.rising(0, plan.micros());
+    Lot lot = addLot(room, "1", 0, pace.nearEnd(), true);
     addAudience(plan.watchers(), lot.index());
     contests.add(
         takesTurns()
             ? bidding -> bidding.turns(room, lot, plan.bids())
-            : bidding -> bidding.storm(room, lot, plan.bids()));
+            : bidding -> bidding.storm(room, lot, plan.bids(), pace));
+  }
+
+  /** Each has its storm while the one before it closes. */
+  private void addLotsInTurn() {
+    Room room = addRoom("hot", 500, plan.bidders(), false);
+    for (int i = 0; i < LOTS_A_SALE; i++) {
+      Pace pace =
+          Pace.rising(plan.micros() * i / LOTS_A_SALE, plan.micros() * (i + 1) / LOTS_A_SALE);
+      Lot lot = addLot(room, Integer.toString(i + 1), 0, pace.nearEnd(), true);
+      int bids = share(plan.bids(), (double) i / LOTS_A_SALE, (i + 1.0) / LOTS_A_SALE);
+      contests.add(bidding -> bidding.storm(room, lot, bids, pace));
+    }
+    addAudience(plan.watchers(), IntStream.range(0, LOTS_A_SALE).toArray());
+  }
+
+  /** Every page shows them all, and all are bid on until they close together. */
+  private void addWarmLots() {
+    Room room = addRoom("hot", 1_000, plan.bidders(), false);
+    for (int bids : sharesByRank(plan.bids(), WARM_LOTS)) {
+      Lot lot = addLot(room, Integer.toString(lots.size() + 1), 0, plan.micros(), true);
+      contests.add(bidding -> bidding.contest(room, lot, bids));
+    }
+    addAudience(plan.watchers(), IntStream.range(0, WARM_LOTS).toArray());
   }
 
   /** Sales whose shares of the crowd fall off as 1, 1/2, 1/3 and so on. */
   private void addEvening(int sales, int watching, int bidding, int bids, boolean measured) {
-    double whole = IntStream.rangeClosed(1, sales).mapToDouble(rank -> 1.0 / rank).sum();
+    int[] watchersOf = sharesByRank(watching, sales);
+    int[] biddersOf = sharesByRank(bidding, sales);
+    int[] bidsOf = sharesByRank(bids, sales);
     SplittableRandom random = new SplittableRandom(plan.seed());
-    double before = 0;
     for (int rank = 1; rank <= sales; rank++) {
-      double after = before + 1 / whole / rank;
-      Room room =
-          addRoom("s" + rank, 1_000, Math.max(4, share(bidding, before, after)), plan.pieces());
-      int saleBids = share(bids, before, after);
+      Room room = addRoom("s" + rank, 1_000, Math.max(4, biddersOf[rank - 1]), plan.pieces());
+      int saleBids = bidsOf[rank - 1];
       int[] indexes = new int[LOTS_A_SALE];
       for (int i = 0; i < LOTS_A_SALE; i++) {
         long staggered = (long) (plan.micros() * (i + random.nextDouble(0.5, 1)) / LOTS_A_SALE);
@@ -87,8 +118,7 @@ public final class Workload {
         contests.add(each -> each.contest(room, lot, lotBids));
         indexes[i] = lot.index();
       }
-      addAudience(share(watching, before, after), indexes);
-      before = after;
+      addAudience(watchersOf[rank - 1], indexes);
     }
   }
 
@@ -106,6 +136,19 @@ public final class Workload {
       }
       addAudience(1, indexes);
     }
+  }
+
+  /** Parts of a total that fall off as 1, 1/2, 1/3 and so on. */
+  private static int[] sharesByRank(int total, int ranks) {
+    double whole = IntStream.rangeClosed(1, ranks).mapToDouble(rank -> 1.0 / rank).sum();
+    int[] shares = new int[ranks];
+    double before = 0;
+    for (int rank = 1; rank <= ranks; rank++) {
+      double after = before + 1 / whole / rank;
+      shares[rank - 1] = share(total, before, after);
+      before = after;
+    }
+    return shares;
   }
 
   private static int share(int total, double from, double to) {
@@ -171,6 +214,11 @@ public final class Workload {
   /** Whether the hot lot's bidders bid one after another, in the order of their numbers. */
   public boolean takesTurns() {
     return plan.scenario() == Scenario.ALL_ACCEPTED;
+  }
+
+  /** Whether nobody has bid before, and so has a second connection ready. */
+  public boolean hasOnlyFirstBids() {
+    return plan.scenario() == Scenario.FIRST_BIDS;
   }
 
   /** Another one in 19 falls back on HTTP for retries. */

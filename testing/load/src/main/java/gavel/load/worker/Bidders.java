@@ -143,6 +143,12 @@ final class Bidders implements Crowd {
             new PageLine(sender.page(), copies, this::ended),
             new HttpLine(network, sender.another(List.of(own)), sender, this::ended)));
     if (start != 0) {
+      connectAhead(bidder);
+    }
+  }
+
+  private void connectAhead(int bidder) {
+    if (!workload.hasOnlyFirstBids() || !workload.bidsOnPages()) {
       httpLines(bidder).forEach(HttpLine::connect);
     }
   }
@@ -233,7 +239,7 @@ final class Bidders implements Crowd {
         watching++;
       }
     }
-    lines.keySet().forEach(bidder -> httpLines(bidder).forEach(HttpLine::connect));
+    lines.keySet().forEach(this::connectAhead);
     sendDue();
     if (!anySpeed) {
       expire();

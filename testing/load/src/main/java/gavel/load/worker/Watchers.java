@@ -3,6 +3,7 @@ package gavel.load.worker;
 import gavel.load.page.Page;
 import gavel.load.page.Pages;
 import gavel.load.plan.Arrivals;
+import gavel.load.plan.Clients;
 import gavel.load.plan.Cohort;
 import gavel.load.plan.Lot;
 import gavel.load.plan.Workload;
@@ -153,7 +154,8 @@ final class Watchers implements Crowd {
       awaitedCloses += lots.size();
       int buffer = cohort == Cohort.SLOW ? SLOW_RECEIVE_BUFFER : 0;
       if (onPage) {
-        client = pages.add("w" + id, lots, gateway, buffer, this);
+        boolean isGuest = workload.plan().clients() == Clients.GUESTS;
+        client = pages.add(isGuest ? Page.GUEST : "w" + id, lots, gateway, buffer, this);
       } else {
         silent.add(new SilentClient(network, lots, gateway, buffer, liveness, this));
         client = silent.getLast();

@@ -1,9 +1,13 @@
 package gavel.load.plan;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -16,7 +20,7 @@ class WorkloadTest {
             seed,
             "t",
             100,
-            2_000,
+            scenario == Scenario.FIRST_BIDS ? 20_000 : 2_000,
             20_000,
             3,
             0.333,
@@ -39,6 +43,31 @@ class WorkloadTest {
     List<PlannedBid> bids = bids(scenario, 7);
     assertThat(bids.stream().mapToInt(PlannedBid::requests).sum()).isEqualTo(20_000);
     assertThat(20_000 - bids.size()).isBetween(6_400, 6_900);
+  }
+
+  @Test
+  void nobodyMakesTwoFirstBids() {
+    List<PlannedBid> bids = bids(Scenario.FIRST_BIDS, 7);
+    assertThat(bids.stream().map(PlannedBid::bidder).distinct().count()).isEqualTo(bids.size());
+  }
+
+  @Test
+  void burstsLeaveMostOfEachPeriodQuiet() {
+    Map<Long, Long> byEighth =
+        bids(Scenario.BURSTS, 7).stream()
+            .filter(bid -> bid.due() < 3_000_000)
+            .collect(groupingBy(bid -> (bid.due() - 1) / (3_000_000 / 32), counting()));
+    byEighth.values().removeIf(count -> count < 10);
+    assertThat(byEighth).containsOnlyKeys(7L, 15L, 23L, 31L);
+  }
+
+  @Test
+  void aCrowdLeavesOneLotForTheNext() {
+    assertThat(bids(Scenario.LOT_TO_LOT, 7))
+        .allMatch(bid -> bid.due() >= bid.lot() * 600_000L)
+        .filteredOn(bid -> bid.due() >= (bid.lot() + 1) * 600_000L)
+        .as("the snipers")
+        .hasSize(5 * 6);
   }
 
   @ParameterizedTest
