@@ -144,3 +144,18 @@ export async function tap(page, label) {
   await advance(page, DOUBLE_TAP_MS);
   await press(page, label);
 }
+
+/**
+ * Tabs to a control, and types there.
+ * @param {Page} page
+ * @param {import("playwright-core").Locator} control
+ * @param {string} keys
+ */
+export async function byKeyboard(page, control, keys) {
+  await control.waitFor();
+  for (let tabs = 0; !(await control.evaluate((it) => it === document.activeElement)); tabs++) {
+    assert.ok(tabs < 60, "Tab never reaches it");
+    await page.keyboard.press("Tab");
+  }
+  await page.keyboard.type(keys);
+}

@@ -16,7 +16,7 @@ export const COMMISSIONS = {
       bidding_opens_at: "2090-03-01T09:30",
     });
     const [ada, desk] = [await sale.open("ada"), await world.browser.device()];
-    await sees(ada, ".opening", /Bidding opens on.*2090.*9:30/);
+    await sees(ada, ".opening", /Bidding opens on.*28 February 2090.*19:30/);
     assert.ok(await ada.getByLabel("Your maximum").isHidden());
 
     await desk.goto(`${gateways[0]}/staff#token=${staff.token}`);

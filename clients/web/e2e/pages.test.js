@@ -17,6 +17,7 @@ import {
 import { startCluster } from "./cluster.js";
 import { keepEveryFigure, offerNewLotsInTurn, withdrawDespiteBids } from "./console.js";
 import { COMMISSIONS } from "./commissions.js";
+import { CONDITIONS } from "./conditions.js";
 import { CONFIRMATIONS } from "./confirmations.js";
 import { PHONES } from "./phones.js";
 import { PIECES } from "./pieces.js";
@@ -235,6 +236,7 @@ for (const group of [
   IDENTITIES,
   CORRECTIONS,
   COMMISSIONS,
+  CONDITIONS,
   OFFICE,
   PIECES,
   PHONES,

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { fits, press, sees, startBrowser, tap } from "./browser.js";
+import { byKeyboard, fits, press, sees, startBrowser, tap } from "./browser.js";
 import { startCluster } from "./cluster.js";
 import { CLIENT_SECRET, startOidcProvider } from "./oidc.js";
 import { test } from "./part.js";
@@ -36,21 +36,6 @@ async function inHouse(variables, story) {
     cluster.stop();
     await browser.stop();
   }
-}
-
-/**
- * Tabs to a control, and types there.
- * @param {Page} page
- * @param {import("playwright-core").Locator} control
- * @param {string} keys
- */
-async function byKeyboard(page, control, keys) {
-  await control.waitFor();
-  for (let tabs = 0; !(await control.evaluate((it) => it === document.activeElement)); tabs++) {
-    assert.ok(tabs < 60, "Tab never reaches it");
-    await page.keyboard.press("Tab");
-  }
-  await page.keyboard.type(keys);
 }
 
 /** @type {(page: Page, button: string, account: string) => Promise<void>} */

@@ -6,7 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from . import ends, fencing, promises, replay, restore, sickness
+from . import conditions, ends, fencing, promises, replay, restore, sickness
 from .figures import Phase, measure
 from .groups import groups_extend_together
 from .in_time import (
@@ -190,6 +190,9 @@ def judge(
     if (out / WATCHES).exists():
         steps = json.loads((out / WATCHES).read_text())
         verdict["6 watch lists are kept"] = list(watch_lists_are_kept(steps))
+    if (out / conditions.FILE).exists():
+        record = json.loads((out / conditions.FILE).read_text())
+        verdict["6 conditions bind"] = list(conditions.conditions_bind(record))
     for name, sentences in sorted(verdict.items()):
         print(f"{len(sentences):6} violations of: {name}")
         for sentence in sentences[:EXAMPLES]:

@@ -11,6 +11,7 @@ import random
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
+from .conditions import Reader
 from .net import Http
 from .record import NO_ANSWER, Json
 from .staff import COMMON_TERMS, Plan, Staff
@@ -32,6 +33,7 @@ class _Clerk:
         self.chance = random.Random(f"{plan.options.seed}/slips")
         self.gateways = itertools.cycle([Http(url) for url in plan.options.gateways])
         self.watches: list[Json] = []
+        self.reader = Reader(plan, self.staff, self.twice)
 
     async def offer(self, lot: str) -> list[Json]:
         spec = {"title": f"Lot {lot}", "opening": OPENING}
@@ -41,6 +43,7 @@ class _Clerk:
             steps.append(await self.act(steps[-1]["after"]))
             if self.chance.random() < 0.2:
                 await self.watch(steps[-1]["after"])
+                await self.reader.step()
             await asyncio.sleep(0.05)
         last = steps[-1]["after"]
         if last["status"] != "withdrawn":
@@ -126,10 +129,12 @@ async def correct_slips(plan: Plan) -> None:
     options, clerk = plan.options, _Clerk(plan)
     terms = COMMON_TERMS | {"kind": "live", "increments": [{"from": 0, "step": STEP}]}
     lots = [await clerk.publish(terms)]
+    await clerk.reader.open()
     await asyncio.sleep(plan.start - options.clock.now())
     while options.clock.now() < plan.start + options.seconds:
         lots.append(await clerk.offer(str(len(lots) + 1)))
     lots[0].append(await clerk.end())
+    await clerk.reader.save()
     (options.out / FILE).write_text(json.dumps(lots))
     (options.out / WATCHES).write_text(json.dumps(clerk.watches))
 

@@ -2,6 +2,7 @@ import { Problem } from "../client/http.js";
 import { admission } from "../common/admission.js";
 import { ask, badge, explain, fill, h } from "../common/dom.js";
 import { coalesced, signInOf } from "../common/page.js";
+import { acceptancePrompt } from "./conditions.js";
 import { editProfile } from "./profile.js";
 import { Registering } from "./registering.js";
 import { signUpForm } from "./sign-up.js";
@@ -26,6 +27,7 @@ export class Account {
   /** Undefined until it is known. @type {Registration | null | undefined} */
   #registration;
   #step = "";
+  #conditions = 0;
   #expired = false;
   /** Whether someone whose link failed has said that the device's earlier sign-in is theirs. */
   #owned = false;
@@ -79,6 +81,11 @@ export class Account {
     this.#draw();
   }
 
+  /** Call when the sale has changed. */
+  followConditions() {
+    if (this.#conditions !== (this.#room.sale.conditions_version ?? 0)) this.#draw();
+  }
+
   /** The token no longer works, so the page carries on as a watcher's. */
   expire() {
     if (!this.#expired) this.onexpired();
@@ -130,7 +137,11 @@ export class Account {
     // The house knows nothing of someone who signed themselves up, so it asks even in an open sale.
     const admitted =
       status ?? (sale.registration === "open" && !hasProfile ? "approved" : unlisted);
-    const signedIn = this.#visitor.fault && !this.#owned ? "doubtful" : admitted;
+    this.#conditions = sale.conditions_version ?? 0;
+    const unaccepted = this.#conditions > (this.#registration?.accepted_conditions ?? 0);
+    const accepting = this.#registration === undefined ? "unknown" : "conditions";
+    const due = unaccepted && ["approved", "pending"].includes(admitted) ? accepting : admitted;
+    const signedIn = this.#visitor.fault && !this.#owned ? "doubtful" : due;
     const step = !me ? "anonymous" : this.#expired ? "expired" : signedIn;
     // Drawing the same step again would empty a half-filled form.
     if (step !== this.#step || step === "doubtful") fill(this.obstacle, this.#prompt(step));
@@ -176,10 +187,13 @@ export class Account {
     };
     if (step in notes)
       return h("p", { class: "note", role: "status", "data-tone": step }, notes[step]);
-    if (step !== "unregistered") return null;
-    return this.#registering.form((registration) => {
+    /** @param {Registration} registration */
+    const done = (registration) => {
       this.#registration = registration;
       this.#draw();
-    });
+    };
+    if (step === "conditions")
+      return acceptancePrompt(this.#room, Boolean(this.#registration?.accepted_conditions), done);
+    return step === "unregistered" ? this.#registering.form(done) : null;
   }
 }

@@ -6,6 +6,7 @@ import { fill, setText } from "../common/dom.js";
 import { Editions } from "../common/editions.js";
 import { Money } from "../common/money.js";
 import { boot, keepDrawn, masthead, saleId, saleOfPage } from "../common/page.js";
+import { About } from "./about.js";
 import { Account } from "./account.js";
 import { Aftermath } from "./aftermath.js";
 import { chosenLot, Layout } from "./layout.js";
@@ -69,6 +70,7 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
   outbox.onproblem = (bid, problem) => {
     news.refused(bid, problem);
     if (problem.code === "lot_changed") catalogue.refresh(bid.lot);
+    if (problem.code === "conditions_not_accepted") account.refresh();
     if (problem.status === 401) account.expire();
     else if (problem.status !== 409) mine.refresh();
   };
@@ -78,6 +80,7 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
   const known = { charges: charges(), admission: admission() };
   const editions = new Editions(stream, sale, catalogue, { inCrowd: true });
   editions.onchange = () => {
+    account.followConditions();
     if (known.charges === charges()) return;
     known.charges = charges();
     for (const { key } of outbox.pending) outbox.abandon(key);
@@ -117,6 +120,8 @@ boot(async (http, demo) => {
   watchList.onrefused = (lot, error) => news.notWatched(lot, error);
   const panel = new Panel(room, account, news);
   const list = new LotList(room);
+  const about = new About(room);
+  list.element.prepend(about.element);
   const tray = new Tray(news.toasts.more, news.toasts.element, waiting);
   const aftermath = new Aftermath();
   const top = masthead(sale.title, account.summary);
@@ -149,6 +154,7 @@ boot(async (http, demo) => {
     mine.fillGaps();
     if (lot && !document.hidden) mine.followLead(lot);
     setText(top.children[1], sale.title);
+    about.draw();
     panel.draw(lot);
     list.draw(lot);
     news.toasts.draw((topic, about) => panel.shows(topic, about));

@@ -257,6 +257,8 @@ export class News {
         return ends_at && at >= ends_at
           ? `It arrived at ${instant(at, sale.time_zone)}, and bidding ended at ${instant(ends_at, sale.time_zone)}.`
           : "The lot had closed.";
+      case "conditions_not_accepted":
+        return "The conditions of sale must be accepted first.";
       case "not_open_yet":
         return "Bidding has not opened yet.";
       case "already_leading":

@@ -1,6 +1,14 @@
 import { isClosed } from "../client/board.js";
 import { explain, fill, h, setText } from "../common/dom.js";
-import { count, estimate, headline, lotNumber, progress, when, whole } from "../common/words.js";
+import {
+  count,
+  estimate,
+  headline,
+  lotNumber,
+  progress,
+  readersTime,
+  whole,
+} from "../common/words.js";
 import { confirmBid } from "./confirm.js";
 import { checkMaximum, MaximumForm } from "./maximum.js";
 import { Offer } from "./offer.js";
@@ -29,6 +37,7 @@ export class Panel {
   #label = h("p", { class: "eyebrow" });
   #price = h("p", { class: "figure price" });
   #facts = h("p", { class: "quiet" });
+  #end = h("p", { class: "quiet end" });
   #clockLabel = h("p", { class: "eyebrow" });
   #clock = h("p", { class: "figure clock", role: "timer" });
   #standing = h("p", { class: "note standing", role: "status" });
@@ -86,6 +95,7 @@ export class Panel {
       this.#answer,
       this.#next,
       this.#link,
+      this.#end,
       this.#thumbnails,
       this.#prose,
       this.#details,
@@ -161,6 +171,8 @@ export class Panel {
     const doubtful = standing && stream.stale && !isClosed(state.status);
     setText(this.#standing, doubtful ? `When last heard: ${standing}` : standing);
     this.#standing.dataset.tone = (!doubtful && stream.board.standing(state.lot)) || "plain";
+    const end = !isClosed(state.status) && !state.paused_at && state.ends_at;
+    setText(this.#end, end ? `Due to close on ${readersTime(end)}` : "");
     this.#drawControls(state, total);
     this.#drawLink(state);
     this.#drawNext(state);
@@ -232,7 +244,7 @@ export class Panel {
     const closed = isClosed(state.status);
     const opens = sale.bidding_opens_at;
     const early = !closed && opens && stream.clock.known && stream.clock.now() < Date.parse(opens);
-    setText(this.#opening, early ? `Bidding opens on ${when(opens, sale.time_zone)}.` : "");
+    setText(this.#opening, early ? `Bidding opens on ${readersTime(opens)}.` : "");
     const sending = outbox.pending.find((bid) => bid.lot === state.lot);
     const answer = sending
       ? { text: waitingWords(sending), tone: "pending" }

@@ -20,10 +20,10 @@ export function readProfile(http) {
  * Saves details that differ from the profile, unless another device has changed that meanwhile.
  * @param {Http} http
  * @param {Profile} profile
- * @param {Contact} details
+ * @param {Omit<Profile, "revision">} details
  */
 export async function saveProfile(http, profile, details) {
-  const names = /** @type {(keyof Contact)[]} */ (Object.keys(details));
+  const names = /** @type {(keyof typeof details)[]} */ (Object.keys(details));
   if (names.some((name) => (details[name] ?? "") !== (profile[name] ?? "")))
     await http.write("PUT", `${TARGET}?based_on=${profile.revision}`, details);
 }
@@ -58,7 +58,17 @@ export async function editProfile(http) {
   const { fields, read } = detailsFields(profile);
   const words =
     "The house keeps these for all its sales. Only its staff can change the name or email on a registration that you have already made.";
-  ask("Your details", [h("p", {}, words), ...fields], "Save", () =>
-    saveProfile(http, profile, read()),
+  const email = h("input", { type: "checkbox", checked: profile.email_notices });
+  const text = h("input", { type: "checkbox", checked: profile.text_notices });
+  const choices = [
+    h("label", { class: "check" }, email, "Email me news of my bids and watched lots"),
+    h("label", { class: "check" }, text, "Text me too, if the house sends texts"),
+  ];
+  ask("Your details", [h("p", {}, words), ...fields, ...choices], "Save", () =>
+    saveProfile(http, profile, {
+      ...read(),
+      email_notices: email.checked,
+      text_notices: text.checked,
+    }),
   );
 }

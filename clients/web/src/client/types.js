@@ -60,6 +60,9 @@
  * @property {number} fair_warning_ms
  * @property {string} [time_zone]
  * @property {"draft" | "unlisted" | "public"} [visibility]
+ * @property {string} [starts_at]
+ * @property {string} [venue]
+ * @property {number} [conditions_version]
  * @property {string} [bidding_opens_at]
  * @property {number} edition
  * @property {boolean} paused
@@ -93,7 +96,8 @@
  * @typedef {Debt & {id: string, status: "pending" | "settled", adjustments: Adjustment[]}} Settlement
  * @typedef {{bidder: string, name: string | null, email: string | null, paddle: number | null,
  *   status: "unregistered" | "pending" | "approved" | "declined", limit?: number,
- *   committed?: number, consignor?: string, house_status?: "approved" | "barred"}} Registration
+ *   committed?: number, consignor?: string, house_status?: "approved" | "barred",
+ *   accepted_conditions?: number}} Registration
  * @typedef {{buyer: Registration, totals: Amounts,
  *   lines: (Amounts & {lot: string, number?: string, title: string, adjusted: boolean,
  *   closed_at: string, quantity?: number})[]}} Invoice
@@ -101,7 +105,7 @@
  *   sale: string | null, from_provider?: boolean}} Me
  * @typedef {{house: string, method: "provider" | "email", staff: boolean}} HouseSignIn
  * @typedef {Record<"name" | "email" | "telephone" | "address", string | null>} Contact
- * @typedef {Contact & {revision: number}} Profile
+ * @typedef {Contact & {revision: number, email_notices?: boolean, text_notices?: boolean}} Profile
  */
 
 export {};

@@ -7,6 +7,9 @@ import { coalesced } from "./page.js";
 /** Terms that an edition leaves out when the sale has none. */
 const UNSET = {
   bidding_opens_at: undefined,
+  conditions_version: undefined,
+  starts_at: undefined,
+  venue: undefined,
   description: undefined,
   default_limit: undefined,
   first_online_paddle: undefined,

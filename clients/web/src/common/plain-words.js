@@ -15,6 +15,7 @@ const FIELDS = {
   "premium.bps": "the buyer's premium",
   "premium.from": "the start of a tier of the premium",
   soft_close_ms: "the soft close",
+  starts_at: "the start",
   tax_bps: "the tax on the premium",
   tax_code: "the tax code",
   tax_codes: "the tax codes",

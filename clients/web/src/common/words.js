@@ -126,6 +126,32 @@ export function when(time, timeZone) {
   return new Date(time).toLocaleString(undefined, { ...style, timeZone });
 }
 
+const READERS_TIME = new Intl.DateTimeFormat(undefined, {
+  weekday: "short",
+  day: "numeric",
+  month: "long",
+  year: "numeric",
+  hour: "2-digit",
+  minute: "2-digit",
+  timeZoneName: "short",
+});
+
+/**
+ * A date and time for the public, in the zone of the reader's device.
+ * @param {string} time
+ */
+export function readersTime(time) {
+  return READERS_TIME.format(new Date(time));
+}
+
+/**
+ * When and where a sale is held, as far as it says.
+ * @param {{starts_at?: string, venue?: string}} sale
+ */
+export function occasion({ starts_at, venue }) {
+  return [starts_at && readersTime(starts_at), venue].filter(Boolean).join(" · ");
+}
+
 /**
  * By zone, since a format is too slow to make for each row of an audit trail.
  * @type {Map<string | undefined, Intl.DateTimeFormat>}

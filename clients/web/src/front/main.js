@@ -1,7 +1,7 @@
 import { path } from "../client/http.js";
 import { explain, fill, h, setText } from "../common/dom.js";
 import { boot, loaded, masthead, patiently } from "../common/page.js";
-import { count, when } from "../common/words.js";
+import { count, occasion, readersTime } from "../common/words.js";
 
 /** @import { Http } from "../client/http.js" */
 /** @import { Sale } from "../client/types.js" */
@@ -10,7 +10,7 @@ const SALES_A_PAGE = 48;
 
 /** @param {Sale} listed */
 function card(listed) {
-  const { sale, title, kind, open_lots, bidding_opens_at: opens, time_zone } = listed;
+  const { sale, title, kind, open_lots, bidding_opens_at: opens } = listed;
   const lots = listed.lots - (listed.void_lots ?? 0) - (listed.second_offers ?? 0);
   const early = opens && Date.parse(opens) > loaded.at;
   const left = open_lots > 0 && open_lots < lots ? `, ${open_lots.toLocaleString()} to go` : "";
@@ -19,8 +19,9 @@ function card(listed) {
     { class: "card" },
     h("p", { class: "eyebrow" }, `${kind} sale`),
     h("h3", {}, h("a", { href: path`/sales/${sale}` }, title)),
+    occasion(listed) && h("p", {}, occasion(listed)),
     h("p", { class: "quiet" }, count(lots, "lot") + left),
-    early && h("p", {}, `Bidding opens on ${when(opens, time_zone)}`),
+    early && h("p", {}, `Bidding opens on ${readersTime(opens)}`),
   );
 }
 

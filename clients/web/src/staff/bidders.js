@@ -28,7 +28,11 @@ export async function biddersView(desk) {
   const row = (bidder) => [
     bidder.paddle,
     [bidder.name ?? bidder.bidder, h("div", { class: "quiet" }, bidder.email)],
-    badge(STATUSES[admission(bidder)] ?? "Barred", admission(bidder)),
+    [
+      badge(STATUSES[admission(bidder)] ?? "Barred", admission(bidder)),
+      bidder.accepted_conditions &&
+        h("div", { class: "quiet" }, `Accepted version ${bidder.accepted_conditions}`),
+    ],
     bidder.limit === undefined ? "–" : money.short(bidder.limit),
     bidder.committed === undefined ? "–" : money.short(bidder.committed),
     [

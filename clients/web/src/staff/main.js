@@ -15,6 +15,7 @@ import { invoicesView, invoiceView } from "./invoices.js";
 import { lotsView, resultsView } from "./lots.js";
 import { smallButton } from "./parts.js";
 import { revoke } from "./revoke.js";
+import { conditionsView } from "./conditions.js";
 import { endSale, publish, salesView, termsView } from "./sales.js";
 
 /** @import { Http } from "../client/http.js" */
@@ -44,6 +45,7 @@ const TABS = {
   invoices: ["Invoices", invoicesView],
   history: ["History", historyView],
   terms: ["Terms", termsView],
+  conditions: ["Conditions", conditionsView],
 };
 
 /**

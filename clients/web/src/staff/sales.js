@@ -14,7 +14,7 @@ import {
 import { Money, parseDecimal, parsePercent } from "../common/money.js";
 import { Resender } from "../common/resender.js";
 import { Clash, isOvertaken, mayBeSaved, saveFields } from "../common/revisions.js";
-import { count } from "../common/words.js";
+import { count, occasion } from "../common/words.js";
 import { listing, smallButton } from "./parts.js";
 
 /** @import { Http } from "../client/http.js" */
@@ -31,7 +31,7 @@ const TERMS = [
   ...["title", "description", "kind", "currency", "time_zone", "registration", "default_limit"],
   "first_online_paddle",
   ...["soft_close_ms", "fair_warning_ms", "increments", "premium", "tax_bps", "tax_codes"],
-  ...["max_keys_per_bidder", "visibility", "bidding_opens_at"],
+  ...["max_keys_per_bidder", "visibility", "bidding_opens_at", "starts_at", "venue"],
 ];
 const VISIBILITIES = {
   unlisted: "Unlisted: anyone with its address",
@@ -50,6 +50,7 @@ export async function salesView(http, may) {
     [
       h("a", { href: path`#/sales/${sale.sale}/lots` }, sale.title ?? sale.sale),
       sale.title && h("div", { class: "quiet" }, sale.sale),
+      occasion(sale) && h("div", { class: "quiet" }, occasion(sale)),
     ],
     sale.unavailable
       ? badge("unavailable", "bad")
@@ -185,6 +186,9 @@ function asText(sale) {
   const steps = Array.isArray(sale.increments) ? sale.increments : [];
   return {
     title: sale.title,
+    description: sale.description ?? "",
+    venue: sale.venue ?? "",
+    starts_at: sale.starts_at ? localTime(sale.starts_at, sale.time_zone) : "",
     kind: sale.kind,
     currency: sale.currency,
     time_zone: sale.time_zone ?? "",
@@ -264,10 +268,16 @@ function termsForm(sale, verb, save, first) {
   const visibility = select(sale && !isDraft ? published : { ...published, draft });
   visibility.disabled = isDraft;
   const opens = h("input", { type: "datetime-local", step: 1 });
-  /** The gateway reads a local time in the sale's zone. */
-  const readOpening = () => {
-    if (!opens.value) return undefined;
-    return zone.value ? opens.value : new Date(opens.value).toISOString();
+  const starts = h("input", { type: "datetime-local", step: 1 });
+  const venue = h("input", { maxlength: 1000 });
+  const description = h("textarea", { rows: 2 });
+  /**
+   * The gateway reads a local time in the sale's zone.
+   * @param {HTMLInputElement} input
+   */
+  const readTime = ({ value }) => {
+    if (!value) return undefined;
+    return zone.value ? value : new Date(value).toISOString();
   };
   const limit = h("input", { inputmode: "decimal" });
   const paddles = h("input", { type: "number", min: 1 });
@@ -303,7 +313,10 @@ function termsForm(sale, verb, save, first) {
       visibility,
       () => (sale || visibility.value !== "unlisted" ? visibility.value : undefined),
     ],
-    bidding_opens_at: [opens, readOpening],
+    bidding_opens_at: [opens, () => readTime(opens)],
+    starts_at: [starts, () => readTime(starts)],
+    venue: [venue, () => venue.value],
+    description: [description, () => description.value],
     default_limit: [
       limit,
       (digits) => (limit.value ? parseDecimal(limit.value, digits, currency.value) : undefined),
@@ -368,6 +381,9 @@ function termsForm(sale, verb, save, first) {
     field("Time zone", zone, "Such as Europe/London."),
     field("Visibility", visibility, isDraft ? "To change it, press Publish." : undefined),
     field("Bidding opens", opens, "In that time zone. Empty for at once."),
+    field("Starts", starts, "Likewise. Bidders see it in their own zone."),
+    field("Venue", venue),
+    field("Description", description),
     field("Registration", registration),
     field("First online paddle", paddles, "Such as 5000. Empty to share the room's numbers."),
     field("Spending limit", limit, "For bidders without their own. Empty for none."),

@@ -7,7 +7,12 @@ import { aliases } from "./parts.js";
 
 const AMOUNTS = ["opening", "reserve", "low_estimate", "high_estimate", "default_limit"];
 /** @type {Record<string, string>} */
-const FIELDS = { ends_at: "end", bidding_opens_at: "bidding opens", tax_bps: "tax on the premium" };
+const FIELDS = {
+  ends_at: "end",
+  starts_at: "start",
+  bidding_opens_at: "bidding opens",
+  tax_bps: "tax on the premium",
+};
 
 /** @param {{type: string, with_lot?: string}} event */
 const isRenumbering = ({ type, with_lot }) => type === "lot_deleted" && Boolean(with_lot);
@@ -66,6 +71,7 @@ function particulars({ sale }, event) {
   const moved = sale.kind === "timed" && event.shift_ms;
   const notes = [
     event.source,
+    event.conditions_version && `version ${event.conditions_version}`,
     event.carried_from && !event.code && "carried over",
     event.override && "override",
     moved && `open lots end ${duration(moved)} later`,

@@ -729,6 +729,38 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Invoice"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/conditions:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: getConditions
+      tags: [Bidding]
+      summary: The conditions of sale, or 404 no_conditions
+      security: []
+      parameters:
+        - {name: version, in: query, description: "By default, the one in force.", schema: {type: integer, format: int64, minimum: 1}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Conditions"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putConditions
+      tags: [Bidding]
+      summary: Replace the conditions of sale
+      description: A text that differs is the next version, which bidders must accept before they bid again.
+      security: [bearer: [admin]]
+      parameters:
+        - {name: based_on, in: query, description: "The version in force, or 0 for none. Any other gets 409 edited_meanwhile.", schema: {type: integer, format: int64}}
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConditionsChange"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sale"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/my/registration:
     parameters:
       - $ref: "#/components/parameters/sale"
@@ -1213,6 +1245,22 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/houses/{house}/notices:
+    post:
+      operationId: chooseNotices
+      tags: [Bidding]
+      summary: Stop a bidder's notices, with the link that each notice has
+      security: []
+      parameters:
+        - {name: house, in: path, required: true, schema: {type: string}}
+        - {name: bidder, in: query, required: true, schema: {type: string}}
+        - {name: code, in: query, required: true, schema: {type: string}}
+        - {name: resume, in: query, description: Allow email again instead., schema: {type: boolean}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/NoticeChoice"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/revocations:
     get:
@@ -1846,7 +1894,7 @@ components:
           enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, consignor, closing_group, ends_at, description, condition, images, status, limit, paddle, name, email]
         from: {type: [integer, string, "null"], description: An integer is an amount in minor units.}
         to: {type: [integer, string, "null"]}
-    EventType: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, lot_deleted, opened, put_back, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, charges_released]}
+    EventType: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, lot_deleted, opened, put_back, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, conditions_accepted, charges_released]}
     Event:
       type: object
       required: [type, sequence, at]
@@ -1896,6 +1944,7 @@ components:
         override: {type: boolean}
         carried_from: {type: integer, format: int64, description: This event's sequence on the lot that was re-offered.}
         shift_ms: {type: integer, format: int64}
+        conditions_version: {type: integer, format: int64, description: "With conditions_accepted, and a sale_changed that puts conditions in force."}
         with_lot: {type: string, description: "The lot of its closing group whose extension this follows, or the new id of a deleted lot that was renumbered."}
         name: {type: string, description: "The bidder's, with ?names=true."}
         paddle: {type: integer, format: int64, description: Likewise.}
@@ -2020,6 +2069,8 @@ components:
         kind: {enum: [timed, live]}
         registration: {enum: [approval, open]}
         visibility: {enum: [draft, unlisted, public], description: "A new sale is unlisted by default. Unlike the other terms, it stays as it is if it is left out. Only a new sale can be made a draft."}
+        starts_at: {type: string, description: "When the sale begins, in RFC 3339 or as a local time in its zone. It is only shown."}
+        venue: {type: string, maxLength: 1000}
         bidding_opens_at: {type: string, description: "RFC 3339, or a local time in the sale's zone. Until then a bid is refused as not_open_yet."}
         increments: {oneOf: [{type: string, pattern: ^saleroom$}, {type: array, items: {$ref: "#/components/schemas/Increment"}}]}
         soft_close_ms: {type: integer, format: int64}
@@ -2044,6 +2095,7 @@ components:
         sale: {$ref: "#/components/schemas/Id"}
         house: {type: string}
         minor_digits: {type: integer, format: int64}
+        conditions_version: {type: integer, format: int64, description: "Of the conditions of sale in force, if it has any."}
         edition: {type: integer, format: int64, description: "Rises with each change to the terms or to a lot's entry, each new lot and each adjustment."}
         paused: {type: boolean}
         current_lot: {type: [string, "null"]}
@@ -2231,6 +2283,22 @@ components:
       properties:
         name: {type: string}
         email: {type: string}
+        accepts_conditions: {type: integer, format: int64, minimum: 1, description: "The version that the bidder accepts. Any but the one in force gets 409 conditions_changed."}
+    Conditions:
+      type: object
+      required: [version, text, at]
+      additionalProperties: false
+      properties:
+        version: {type: integer, format: int64}
+        text: {type: string}
+        at: {$ref: "#/components/schemas/Time"}
+    ConditionsChange:
+      type: object
+      required: [text]
+      additionalProperties: false
+      properties:
+        text: {type: string, maxLength: 100000, description: Plain text. An empty one leaves no conditions in force.}
+        reason: {type: string}
     Registration:
       type: object
       required: [sale, bidder, name, email, status, paddle, registered_at]
@@ -2246,6 +2314,7 @@ components:
         limit: {type: integer, format: int64}
         consignor: {type: string}
         committed: {type: integer, format: int64, description: "Left out for a viewer, as the limit is, until all of the sale's lots have closed."}
+        accepted_conditions: {type: integer, format: int64, description: The last version of the conditions of sale that they accepted.}
         registered_at: {type: [string, "null"], format: date-time}
     BidderFields:
       type: object
@@ -2477,6 +2546,14 @@ components:
         email: {type: [string, "null"], maxLength: 254}
         telephone: {type: [string, "null"], maxLength: 40}
         address: {type: [string, "null"], maxLength: 500, description: It may have several lines.}
+        email_notices: {type: boolean, description: "Whether notices may be emailed. True at first. Unlike the details, it stays as it is if it is left out."}
+        text_notices: {type: boolean, description: Likewise for text messages. False at first.}
+    NoticeChoice:
+      type: object
+      required: [email_notices]
+      additionalProperties: false
+      properties:
+        email_notices: {type: boolean}
     ProfileChange:
       type: object
       allOf: [{$ref: "#/components/schemas/ProfileFields"}]

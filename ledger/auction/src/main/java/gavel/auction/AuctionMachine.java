@@ -268,6 +268,7 @@ public final class AuctionMachine implements StateMachine {
           BID_ANSWER,
           HOUSE,
           PROFILE,
+          CONDITIONS,
           UNRECOGNIZED ->
           false;
       case LOTS,

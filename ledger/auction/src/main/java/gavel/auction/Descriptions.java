@@ -5,6 +5,7 @@ import static gavel.protocol.auction.Actor.Role.BIDDER;
 import static gavel.protocol.auction.Actor.Role.CLERK;
 
 import gavel.auction.bidders.Registry;
+import gavel.auction.bidders.SaleConditions;
 import gavel.auction.bidding.Bidding;
 import gavel.auction.bidding.Clerk;
 import gavel.auction.bidding.Corrections;
@@ -142,6 +143,10 @@ final class Descriptions {
           describe(ADMIN, Stage.ANY, Awaits.NO_END, Revision.WRITES_SALE)
               .takesRoom(true)
               .run(sales::update);
+      case PUT_CONDITIONS ->
+          describe(ADMIN, Stage.ANY, Awaits.NO_END, Revision.NONE)
+              .takesRoom(true)
+              .run(new SaleConditions(workingSet)::put);
       case PAUSE ->
           describe(CLERK, Stage.PUBLISHED, Awaits.SALE, Revision.WRITES_SALE)
               .dated(features().datesStaffCommands())

@@ -63,6 +63,7 @@ final class Twin {
   /** What staff have decided about a bidder, and what the bidder watches. */
   static final class Person {
     boolean approved = true;
+    int accepted;
     @Nullable Long limit;
     String consignor = "";
     final Set<String> watching = new TreeSet<>();
@@ -72,6 +73,11 @@ final class Twin {
   long pausedAt;
   long defaultLimit;
   long opensAt;
+
+  /** The version in force, or 0. */
+  int conditions;
+
+  int lastConditions;
   private final Map<String, Person> people = new TreeMap<>();
   private final long step;
   private final long softClose;
@@ -139,7 +145,7 @@ final class Twin {
   }
 
   /** Returns the standing, or the refusal's code. */
-  String bid(Item lot, String bidder, long amount, boolean exact, long now) {
+  String bid(Item lot, String bidder, long amount, boolean exact, boolean byStaff, long now) {
     if (isOver(lot, now)) {
       return "closed";
     }
@@ -152,6 +158,9 @@ final class Twin {
     String objection = objection(lot, bidder, amount);
     if (!objection.isEmpty()) {
       return objection;
+    }
+    if (!byStaff && conditions != 0 && person(bidder).accepted != conditions) {
+      return "conditions_not_accepted";
     }
     boolean valid = step > 0 || amount == lot.opening || LADDER.contains(amount);
     long price = lot.price;

@@ -24,7 +24,9 @@ import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.MyBid;
 import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.PutBidders;
+import gavel.protocol.auction.PutConditions;
 import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Register;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
@@ -121,7 +123,7 @@ class TwinTest {
     }
 
     private void command(Twin twin, Command.Builder command) {
-      int choice = random.nextInt(42);
+      int choice = random.nextInt(46);
       String id = recentLot(twin);
       Twin.Item lot = twin.lots.get(id);
       if (lot == null || choice < 4) {
@@ -161,6 +163,19 @@ class TwinTest {
             spec.setConsignor(pick("", "A", "B", "V1")).setClosingGroup(pick("", "pair")));
         lot.group = twin.isOver(lot, room.now) ? lot.group : spec.getClosingGroup();
         lot.consignor = twin.isOver(lot, room.now) ? lot.consignor : spec.getConsignor();
+      } else if (choice == 42) {
+        twin.conditions = random.nextInt(3) == 0 ? ++twin.lastConditions : 0;
+        String text = twin.conditions == 0 ? "" : "Version " + twin.conditions;
+        command.setPutConditions(PutConditions.newBuilder().setText(text));
+      } else if (choice > 42) {
+        String bidder = pick("A", "B", "C");
+        int version = Math.max(0, twin.lastConditions - pick(0, 0, 0, 1));
+        if (version != 0 && version == twin.conditions) {
+          twin.person(bidder).accepted = version;
+        }
+        command
+            .setActor(room.bidder(bidder).getActor())
+            .setRegister(Register.newBuilder().setAcceptsConditions(version));
       } else if (choice > 38) {
         String bidder = pick("A", "B");
         String number = lot.number.isEmpty() ? id : lot.number;
@@ -193,8 +208,10 @@ class TwinTest {
         long amount =
             pick(twin.ask(lot), lot.maximum + 1, twin.next(random.nextInt(300)), 33L, 150L);
         BidKind kind = pick(BidKind.EXACT, BidKind.MAX);
-        expected.put(entry.size(), twin.bid(lot, bidder, amount, kind == BidKind.EXACT, room.now));
-        if (random.nextInt(4) == 0 && isRegistered(command.getSale(), bidder)) {
+        boolean byStaff = random.nextInt(4) == 0 && isRegistered(command.getSale(), bidder);
+        expected.put(
+            entry.size(), twin.bid(lot, bidder, amount, kind == BidKind.EXACT, byStaff, room.now));
+        if (byStaff) {
           command.setClientBid(
               ClientBid.newBuilder().setLot(id).setBidder(bidder).setAmount(amount).setKind(kind));
         } else {

@@ -148,6 +148,7 @@ final class Simulation {
       saleLives.draftOne();
       duringStorm(SLIP_GAP_MILLIS, commissions::enterSome);
       duringStorm(SLIP_GAP_MILLIS, new WatchLists(world, clients, staff)::changeOne);
+      duringStorm(SLIP_GAP_MILLIS / 4, new Acceptances(world, clients)::takeAStep);
       duringStorm(SLIP_GAP_MILLIS, afterSales::adjustOne);
     }
     SimStore archive = store;

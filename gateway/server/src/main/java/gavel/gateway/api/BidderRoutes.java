@@ -16,9 +16,11 @@ final class BidderRoutes {
   private BidderRoutes() {}
 
   static void register(ApiCall call) {
-    Fields fields = call.request().fields().only("name", "email");
+    Fields fields = call.request().fields().only("name", "email", "accepts_conditions");
     var register =
         Register.newBuilder()
+            .setAcceptsConditions(
+                (int) fields.optionalNumber("accepts_conditions", 1, Integer.MAX_VALUE, 0))
             .setName(fields.optionalText("name", Fields.MAX_LINE_CHARS))
             .setEmail(fields.optionalText("email", Fields.MAX_LINE_CHARS));
     Command command = call.request().command().setRegister(register).build();

@@ -2,10 +2,13 @@ package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
 import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Lineage;
+import gavel.gateway.auth.NoticeCodes;
 import gavel.gateway.auth.Role;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
+import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -13,7 +16,10 @@ import gavel.protocol.house.Profile;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A bidder's profile in a house. The directory places a house's profiles as it would a sale, so
@@ -53,19 +59,61 @@ final class ProfileRoutes {
   static void put(ApiCall call) {
     Request request = call.request();
     Caller caller = request.caller();
-    Fields fields = request.fields().only("name", "email", "telephone", "address");
+    Fields fields =
+        request
+            .fields()
+            .only("name", "email", "telephone", "address", "email_notices", "text_notices");
     var profile =
         Profile.newBuilder()
             .setName(fields.optionalText("name", Fields.MAX_LINE_CHARS))
             .setEmail(fields.optionalText("email", Fields.MAX_LINE_CHARS))
             .setTelephone(fields.optionalText("telephone", Fields.MAX_LINE_CHARS))
             .setAddress(fields.optionalText("address", Fields.MAX_LINE_CHARS));
+    if (fields.has("email_notices")) {
+      profile.setEmailNotices(fields.flag("email_notices"));
+    }
+    if (fields.has("text_notices")) {
+      profile.setTextNotices(fields.flag("text_notices"));
+    }
     Command command = request.commandAt(PLACE + caller.house()).setSaveProfile(profile).build();
+    save(call, caller, command, ProfileRoutes::render);
+  }
+
+  /** For the link in a notice. A mail program posts a form to it (RFC 8058), which is not read. */
+  static void chooseByLink(ApiCall call) {
+    Request request = call.request();
+    String house = request.id("house");
+    String bidder = Fields.checkId("bidder", request.parameter("bidder"));
+    List<String> secrets = call.lane().config().tokenSecrets();
+    if (!NoticeCodes.isGood(request.parameter("code"), secrets, house, bidder)) {
+      throw Problem.forbidden(
+          "this link is incomplete or out of date; use the one in a newer notice");
+    }
+    boolean resume = request.flag("resume");
+    var choice = Profile.newBuilder().setOnlyNotices(true).setEmailNotices(resume);
+    if (!resume) {
+      choice.setTextNotices(false);
+    }
+    Command command =
+        Command.newBuilder()
+            .setActor(
+                Actor.newBuilder().setHouse(house).setSubject(bidder).setRole(Actor.Role.BIDDER))
+            .setSale(PLACE + house)
+            .setKey(UUID.randomUUID().toString())
+            .setSaveProfile(choice)
+            .build();
+    // It has an allowance of its own, so whoever is passed a notice cannot use up the bidder's.
+    var reader = new Caller(house, "\t" + bidder, Role.BIDDER, null, 0, Lineage.UNDATED);
+    save(call, reader, command, _ -> Responses.ok(out -> out.flag("email_notices", resume)));
+  }
+
+  private static void save(
+      ApiCall call, Caller caller, Command command, Function<Result, FullHttpResponse> render) {
     call.lane().bidRates().admit(caller, command.getSerializedSize());
     String place = command.getSale();
     ByteString bytes = command.toByteString();
     Consumer<Outcome<ByteString>> done =
-        call.then(saved -> call.reply(ApiCall.respond(Bids.result(saved), ProfileRoutes::render)));
+        call.then(saved -> call.reply(ApiCall.respond(Bids.result(saved), render)));
     Consumer<Outcome<ByteString>> placeIfNew =
         outcome -> {
           if (outcome.equals(new Outcome.Failed<ByteString>(Failure.NO_SUCH_SALE))) {
@@ -85,6 +133,8 @@ final class ProfileRoutes {
                 .textOrNull("email", profile.getEmail())
                 .textOrNull("telephone", profile.getTelephone())
                 .textOrNull("address", profile.getAddress())
+                .flag("email_notices", profile.getEmailNotices() || !profile.hasEmailNotices())
+                .flag("text_notices", profile.getTextNotices())
                 .number("revision", profile.getRevision()));
   }
 }

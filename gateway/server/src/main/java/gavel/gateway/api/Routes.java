@@ -65,6 +65,8 @@ final class Routes {
           Route.of(POST, SALE + "/end", CLERK, ClerkRoutes::end).conditional(),
           Route.of(GET, SALE, ANYONE, SaleRoutes::get),
           Route.of(PUT, SALE, ADMIN, SaleRoutes::put).conditional(),
+          Route.of(GET, SALE + "/conditions", ANYONE, ConditionsRoutes::get).withQuery("version"),
+          Route.of(PUT, SALE + "/conditions", ADMIN, ConditionsRoutes::put).conditional(),
           Route.of(GET, SALE + "/summary", VIEWER, SaleRoutes::summary),
           Route.of(GET, SALE + "/history", VIEWER, SaleRoutes::history).paged("names"),
           Route.of(GET, SALE + "/owner", VIEWER, SaleRoutes::owner),
@@ -118,6 +120,8 @@ final class Routes {
           Route.of(GET, "/v1/bidders/{bidder}/profile", VIEWER, ProfileRoutes::get),
           Route.of(GET, "/v1/my/profile", BIDDER, ProfileRoutes::get),
           Route.of(PUT, "/v1/my/profile", BIDDER, ProfileRoutes::put).conditional(),
+          Route.of(POST, "/v1/houses/{house}/notices", ANYONE, ProfileRoutes::chooseByLink)
+              .withQuery("bidder", "code", "resume"),
           Route.of(POST, "/v1/tokens", ADMIN, TokenRoutes::issue),
           Route.of(POST, "/v1/revocations", ADMIN, RevocationRoutes::revoke).conditional(),
           Route.of(GET, "/v1/revocations", VIEWER, RevocationRoutes::history).paged(),
@@ -142,6 +146,8 @@ final class Routes {
           Route.of(GET, "/sales/{sale}/room", ANYONE, Pages.page("room")),
           Route.of(GET, "/houses/{house}", ANYONE, Pages.page("front")),
           Route.of(GET, "/houses/{house}/signed-in", ANYONE, Pages.page("signin")),
+          Route.of(GET, "/houses/{house}/notices", ANYONE, Pages.page("notices")),
+          Route.of(POST, "/houses/{house}/notices", ANYONE, ProfileRoutes::chooseByLink),
           Route.of(GET, "/staff", ANYONE, Pages.page("staff")),
           Route.of(GET, "/web/{folder}/{file}", ANYONE, Pages::asset));
 

@@ -29,7 +29,8 @@ public final class BidderJson {
     if (!registration.getCommittedWithheld()) {
       out.number("committed", registration.getCommitted());
     }
-    out.time("registered_at", registration.getRegisteredAt());
+    out.time("registered_at", registration.getRegisteredAt())
+        .numberIfAny("accepted_conditions", registration.getAcceptedConditions());
     if (registration.hasLimit()) {
       out.number("limit", registration.getLimit());
     }

@@ -174,6 +174,7 @@ public final class LotJson {
     out.textIfAny("code", event.getCode())
         .numberIfAny("carried_from", event.getCarriedFrom())
         .textIfAny("with_lot", event.getWithLot())
+        .numberIfAny("conditions_version", event.getConditionsVersion())
         .textIfAny("by", event.getBy())
         .textIfAny("reason", event.getReason())
         .numberIfAny("shift_ms", event.getShiftMs());

@@ -36,6 +36,8 @@ public final class SaleJson {
         "description",
         "visibility",
         "bidding_opens_at",
+        "starts_at",
+        "venue",
         "first_online_paddle");
     var terms =
         SaleTerms.newBuilder()
@@ -49,6 +51,7 @@ public final class SaleJson {
                     List.of(SaleTerms.Admission.APPROVAL, SaleTerms.Admission.OPEN)))
             .setTaxBps(bps(fields, "tax_bps"))
             .setTimeZone(zoneName(fields))
+            .setVenue(fields.optionalText("venue", Fields.MAX_LINE_CHARS))
             .setDescription(fields.optionalText("description", Fields.MAX_PROSE_CHARS));
     readIncrements(fields, terms);
     if (fields.has("visibility")) {
@@ -59,6 +62,9 @@ public final class SaleJson {
                   SaleTerms.Visibility.DRAFT,
                   SaleTerms.Visibility.UNLISTED,
                   SaleTerms.Visibility.PUBLIC)));
+    }
+    if (fields.has("starts_at")) {
+      terms.setStartsAt(fields.time("starts_at", zone(terms.getTimeZone())));
     }
     if (fields.has("bidding_opens_at")) {
       terms.setBiddingOpensAt(fields.time("bidding_opens_at", zone(terms.getTimeZone())));
@@ -171,6 +177,8 @@ public final class SaleJson {
     if (terms.hasVisibility()) {
       out.word("visibility", terms.getVisibility());
     }
+    out.timeIfAny("starts_at", terms.getStartsAt()).textIfAny("venue", terms.getVenue());
+    out.numberIfAny("conditions_version", sale.getConditionsVersion());
     out.timeIfAny("bidding_opens_at", terms.getBiddingOpensAt());
     out.numberIfAny("first_online_paddle", terms.getFirstOnlinePaddle());
     if (terms.hasDefaultLimit()) {

@@ -36,6 +36,7 @@ class AccessApiTest extends ApiFixture {
           case "bids", "maximum" -> "{'amount':90000}";
           case "rostrum" -> "{'action':'open','version':1}";
           case "reserve" -> "{'reserve':0}";
+          case "conditions" -> "{'text':'As seen.'}";
           case "renumber" -> "{'new_lot':'2'}";
           case "adjustments" -> "{'hammer':1}";
           case "release" -> "{'version':1,'withdraw':[]}";

@@ -3,6 +3,7 @@ package gavel.gateway.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.auction.Formats;
+import gavel.gateway.auth.NoticeCodes;
 import gavel.gateway.auth.Role;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.SaleTerms;
@@ -83,6 +84,26 @@ class ProfileApiTest extends HouseFixture {
     save("?based_on=2", "late", DETAILS).is(409);
     get(ADAS, clerk).is(200, "name=null", "email=null", "telephone=null", "address=null");
     assertThat(ledger.stored()).doesNotContain("Quill", "quill", "0207");
+  }
+
+  @Test
+  void aNoticesLinkStopsThemAndNoSaveOrErasureStartsThemAgain() {
+    String code = NoticeCodes.of(SECRETS.getFirst(), "h", "ada");
+    String link = "/v1/houses/h/notices?bidder=ada&code=" + code;
+    save("", "first", DETAILS).is(200, "email_notices=true", "text_notices=false");
+    save("", "second", DETAILS.replace("}", ",'text_notices':true}")).is(200, "text_notices=true");
+    post(link.replace("=ada", "=ben"), NOBODY, "").is(403);
+    post(link.replace("/h/", "/rival/"), NOBODY, "").is(403);
+    get(ADAS, clerk).is(200, "email_notices=true");
+
+    assertThat(post(link, NOBODY, "List-Unsubscribe=One-Click").is(200).text())
+        .doesNotContain("Quill");
+    get(ADAS, clerk).is(200, "name=Ada Quill", "email_notices=false", "text_notices=false");
+    save("", "third", DETAILS).is(200, "email_notices=false");
+    post("/v1/bidders/ada/erase", admin, "").is(200);
+    get(ADAS, clerk).is(200, "email_notices=false");
+    post(link + "&resume=true", NOBODY, "").is(200);
+    get(ADAS, clerk).is(200, "email_notices=true", "text_notices=false");
   }
 
   @Test

@@ -113,6 +113,7 @@ public final class Registry {
     var problems = new Problems();
     checkName(request.getName(), problems);
     problems.line("email", request.getEmail());
+    SaleConditions.checkVersion(sale, request.getAcceptsConditions(), problems);
     Bidder bidder = workingSet.bidder(sale, id);
     if (workingSet.shard.features().guardsBiddersDetails()) {
       requireSame("name", bidder.state.getName(), request.getName(), problems);
@@ -138,6 +139,7 @@ public final class Registry {
       workingSet.history.add(
           sale, event.setCode(bidder.state.getStatus().name().toLowerCase(Locale.ROOT)));
     }
+    new SaleConditions(workingSet).accept(sale, bidder, request.getAcceptsConditions());
     return result(sale, bidder, created);
   }
 
@@ -445,6 +447,7 @@ public final class Registry {
             .setConsignor(state.getConsignor())
             .setCommitted(state.getCommitted())
             .setRegisteredAt(state.getRegisteredAt())
+            .setAcceptedConditions(state.getAcceptedConditions())
             .setHouseStatus(houses.statusOf(sale, bidder));
     long limit = bidder.limit(sale);
     return (limit == SizeLimits.MAX_COMMITTED ? registration : registration.setLimit(limit))

@@ -2,6 +2,7 @@ package gavel.auction.bidding;
 
 import gavel.auction.bidders.Consent;
 import gavel.auction.bidders.Eligibility;
+import gavel.auction.bidders.SaleConditions;
 import gavel.auction.catalogue.Revisions;
 import gavel.auction.settlement.Charges;
 import gavel.auction.settlement.PendingSettlements;
@@ -14,6 +15,7 @@ import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.MaximumCut;
@@ -121,6 +123,9 @@ public final class Bidding {
     if (refusal == null && bidder != null) {
       refusal =
           eligibility.checkNew(sale, lot, bidder, amount - (leading ? lot.state.getMaximum() : 0));
+    }
+    if (refusal == null && bidder != null && event.getSource() == BidSource.INTERNET) {
+      refusal = SaleConditions.checkAccepted(sale, bidder);
     }
     // Or bids that cannot be placed would find the reserve by how they are refused.
     if (refusal == null && leading && workingSet.shard.features().hidesReserves()) {

@@ -145,6 +145,8 @@ public final class Sales {
     problems.title(terms.getTitle());
     problems.text("description", terms.getDescription());
     problems.line("time_zone", terms.getTimeZone());
+    problems.line("venue", terms.getVenue());
+    problems.within("starts_at", terms.getStartsAt(), 0, SizeLimits.MAX_TIME);
     problems.require(
         CURRENCY.matcher(terms.getCurrency()).matches(),
         "currency",

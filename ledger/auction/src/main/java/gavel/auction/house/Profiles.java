@@ -46,6 +46,9 @@ public final class Profiles {
     }
     Keys key = Keys.profile(house, command.getActor().getSubject());
     Profile saved = find(key);
+    if (given.getOnlyNotices()) {
+      return replace(house, key, saved, saved.toBuilder().mergeFrom(choices(given)));
+    }
     if (saved.getKey().equals(command.getKey())) {
       Profile kept = details(saved).build();
       // An erasure has left nothing to compare.
@@ -56,11 +59,27 @@ public final class Profiles {
     if (command.hasBasedOn() && command.getBasedOn() != saved.getRevision()) {
       return Code.EDITED_MEANWHILE.result("the profile has been changed since; read it again");
     }
+    var next = details(given).mergeFrom(choices(saved)).mergeFrom(choices(given));
+    return replace(house, key, saved, next.setKey(command.getKey()));
+  }
+
+  /** Those about notices that have been made. */
+  private static Profile choices(Profile profile) {
+    var choices = Profile.newBuilder();
+    if (profile.hasEmailNotices()) {
+      choices.setEmailNotices(profile.getEmailNotices());
+    }
+    if (profile.hasTextNotices()) {
+      choices.setTextNotices(profile.getTextNotices());
+    }
+    return choices.build();
+  }
+
+  private Result replace(String house, Keys key, Profile saved, Profile.Builder changed) {
     if (saved.getRevision() == 0) {
       workingSet.storedBytes.add(house, BYTES);
     }
-    Profile next =
-        details(given).setRevision(saved.getRevision() + 1).setKey(command.getKey()).build();
+    Profile next = changed.setRevision(saved.getRevision() + 1).build();
     workingSet.records.put(key, next);
     return result(next);
   }

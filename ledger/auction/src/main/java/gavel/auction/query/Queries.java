@@ -2,6 +2,7 @@ package gavel.auction.query;
 
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidders.Registry;
+import gavel.auction.bidders.SaleConditions;
 import gavel.auction.bidding.Outcome;
 import gavel.auction.bidding.WatchLists;
 import gavel.auction.catalogue.Revisions;
@@ -133,6 +134,7 @@ public final class Queries {
     boolean staff = Access.hasRole(actor, Role.VIEWER) && Access.isOfHouse(actor, sale);
     return switch (query.getKind()) {
       case SALE -> Result.newBuilder().setSale(SaleViews.of(workingSet.shard, sale)).build();
+      case CONDITIONS -> new SaleConditions(workingSet).read(sale, query.getConditionsVersion());
       case LOT -> lot(sale, query.getLot(), staff);
       case LOTS -> lots(sale, query, lot -> Views.adjusted(views.entry(sale, lot, staff), lot));
       case RESULTS -> asStaff(sale, query, () -> atMoment(query, dated -> results(sale, dated)));

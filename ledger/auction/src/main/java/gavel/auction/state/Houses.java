@@ -415,6 +415,10 @@ public final class Houses {
     Profile saved = records.find(key, Profile.parser());
     if (saved != null) {
       var erased = Profile.newBuilder().setRevision(saved.getRevision() + 1).setKey(saved.getKey());
+      // An opt-out says nothing of who they are, and must hold if staff enter the address again.
+      if (saved.hasEmailNotices() && !saved.getEmailNotices()) {
+        erased.setEmailNotices(false);
+      }
       records.put(key, erased.build());
     }
   }

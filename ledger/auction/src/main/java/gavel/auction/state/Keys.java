@@ -313,6 +313,11 @@ public final class Keys {
     return new Keys('@').text(house).text(bidder);
   }
 
+  /** One version of a sale's Conditions. */
+  public static Keys conditions(String sale, int version) {
+    return new Keys('$').text(sale).number(version);
+  }
+
   /** By house and bidder: an Erasure that has not finished. */
   public static Keys erasures() {
     return new Keys('z');

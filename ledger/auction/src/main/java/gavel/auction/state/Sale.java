@@ -111,6 +111,16 @@ public final class Sale extends Cached {
     increments = Increments.of(terms);
   }
 
+  /** Puts the next version of the conditions of sale in force, or else none. */
+  public void replaceConditions(boolean any) {
+    int last = record.getLastConditionsVersion() + (any ? 1 : 0);
+    record =
+        record.toBuilder()
+            .setLastConditionsVersion(last)
+            .setConditionsVersion(any ? last : 0)
+            .build();
+  }
+
   public Increments increments() {
     return increments;
   }

@@ -22,6 +22,7 @@ public final class SaleViews {
         .setLots(lots)
         .setOpenLots(lots - sale.closedLots())
         .setCreatedAt(sale.record().getCreatedAt())
+        .setConditionsVersion(sale.record().getConditionsVersion())
         .setEdition(
             shard.features().outranksLostCounts()
                 ? shard.version(state.getEdition())

@@ -1,0 +1,55 @@
+import { path, Problem } from "../client/http.js";
+import { ask, explain, h } from "../common/dom.js";
+
+/** @import { Registration } from "../client/types.js" */
+/** @import { Room } from "./main.js" */
+
+/**
+ * A button that reads the conditions of sale, and shows them in a dialog.
+ * @param {Room} room
+ * @param {Record<string, string>} attributes
+ * @param {string} label
+ * @param {string} verb
+ * @param {(version: number) => unknown} confirm is given the version that was shown
+ */
+function opener({ http, sale }, attributes, label, verb, confirm) {
+  const show = async () => {
+    const { version, text } = await http.get(path`/v1/sales/${sale.sale}/conditions`);
+    // A second press may have come while the first was being answered.
+    if (document.querySelector("dialog")) return;
+    const region = { class: "conditions", role: "region", "aria-label": "Text", tabindex: 0 };
+    const body = [h("p", { class: "quiet" }, `Version ${version}`), h("div", region, text)];
+    ask("Conditions of sale", body, verb, () => confirm(version));
+  };
+  const onclick = () => show().catch((error) => alert(explain(error)));
+  return h("button", { ...attributes, onclick }, label);
+}
+
+/** @param {Room} room */
+export function conditionsButton(room) {
+  return opener(room, { class: "small" }, "Conditions of sale", "Close", () => {});
+}
+
+/**
+ * What stands in place of the bid button until the conditions in force are accepted.
+ * @param {Room} room
+ * @param {boolean} again whether the bidder accepted an earlier version
+ * @param {(registration: Registration) => void} done
+ */
+export function acceptancePrompt(room, again, done) {
+  /** @param {number} accepts_conditions */
+  const accept = (accepts_conditions) =>
+    room.http
+      .write("PUT", path`/v1/sales/${room.sale.sale}/my/registration`, { accepts_conditions })
+      .then(done, (error) => {
+        if (!(error instanceof Problem) || error.code !== "conditions_changed") throw error;
+        throw new Error("The conditions have just changed. Cancel, and read them again");
+      });
+  const words = again
+    ? "The conditions of sale have changed. Your bids stand. To bid again, accept the new ones."
+    : "To bid, accept the conditions of sale.";
+  return [
+    h("p", { class: "note", role: "status", "data-tone": "pending" }, words),
+    opener(room, { class: "primary" }, "Read the conditions", "I accept", accept),
+  ];
+}
