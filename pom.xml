@@ -19,6 +19,7 @@
     <module>ledger/node</module>
     <module>common/files</module>
     <module>common/mail</module>
+    <module>common/sqlite</module>
     <module>ledger/server</module>
     <module>ledger/s3</module>
     <module>accounts</module>
@@ -26,6 +27,7 @@
     <module>clients/web</module>
     <module>gateway/server</module>
     <module>clients/java</module>
+    <module>clients/notify</module>
     <module>testing/load</module>
     <module>testing/simulator</module>
     <module>cli</module>
@@ -42,6 +44,32 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>com.github.ben-manes.caffeine</groupId>
+        <artifactId>caffeine</artifactId>
+        <version>3.3.1</version>
+      </dependency>
+      <dependency>
+        <groupId>com.icegreen</groupId>
+        <artifactId>greenmail</artifactId>
+        <version>2.1.13</version>
+        <exclusions>
+          <exclusion>
+            <groupId>junit</groupId>
+            <artifactId>junit</artifactId>
+          </exclusion>
+          <!-- It is angus-mail and its API again, in one jar. -->
+          <exclusion>
+            <groupId>org.eclipse.angus</groupId>
+            <artifactId>jakarta.mail</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
+        <groupId>com.standardwebhooks</groupId>
+        <artifactId>standardwebhooks</artifactId>
+        <version>1.3.0</version>
+      </dependency>
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>

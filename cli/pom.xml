@@ -46,6 +46,11 @@
     </dependency>
     <dependency>
       <groupId>gavel</groupId>
+      <artifactId>notify</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>gavel</groupId>
       <artifactId>s3</artifactId>
       <version>${project.version}</version>
       <scope>runtime</scope>
@@ -67,6 +72,11 @@
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.icegreen</groupId>
+      <artifactId>greenmail</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

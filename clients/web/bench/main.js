@@ -3,6 +3,7 @@ import { startCluster } from "../e2e/cluster.js";
 import { timeCommands } from "./commands.js";
 import { timeCorrecting } from "./correcting.js";
 import { timeHouse } from "./house.js";
+import { timeNotices } from "./notices.js";
 import { timePages } from "./pages.js";
 import { Plan } from "./plan.js";
 import { timePreparing } from "./preparing.js";
@@ -29,6 +30,7 @@ const PARTS = [
   timePages,
   timeCorrecting,
   timeCommands,
+  timeNotices,
 ];
 
 /** @param {number} lots */
@@ -39,7 +41,7 @@ async function measure(lots) {
   try {
     const staff = caller(cluster.gateways[0], `${cluster.staff.token}`);
     const rig = { cluster, staff, plan: new Plan(lots), watch };
-    for (const part of PARTS) await part(rig);
+    for (const part of PARTS) if (part.name.match(process.env.ONLY ?? "")) await part(rig);
     return watch.rows;
   } finally {
     await watch.stopNeighbour();

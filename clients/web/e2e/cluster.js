@@ -8,7 +8,7 @@ import { fileURLToPath } from "node:url";
 import { Http, newKey, Problem } from "../src/client/http.js";
 import { until } from "./timing.js";
 
-const GAVEL = fileURLToPath(new URL("../../../gavel", import.meta.url));
+export const GAVEL = fileURLToPath(new URL("../../../gavel", import.meta.url));
 const PORTS = 200;
 
 /** Waits out a failover or an import, however long it takes. Any lasting answer is final. */

@@ -1,11 +1,12 @@
 // From a lot's link to a first bid. Each way of signing in needs gateways with options of its own.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { byKeyboard, fits, press, sees, startBrowser, tap } from "./browser.js";
-import { startCluster } from "./cluster.js";
+import { GAVEL, startCluster } from "./cluster.js";
 import { CLIENT_SECRET, startOidcProvider } from "./oidc.js";
 import { test } from "./part.js";
 import { until } from "./timing.js";
@@ -170,6 +171,44 @@ async function shareADeviceAcrossGateways({ cluster, browser }) {
   await isAskedWho(desk, "Use your account");
 }
 
+/**
+ * @param {World} world
+ * @param {Page} page of a bidder who is waiting for approval in "art"
+ * @param {string} profile where staff read theirs
+ */
+async function stopNotices({ cluster, browser }, page, profile) {
+  const options = ["--dir", cluster.dir, "--from=bids@house.example"];
+  const notifier = spawn(GAVEL, ["notify", ...options], { stdio: ["ignore", "ignore", "pipe"] });
+  let log = "";
+  notifier.stderr.on("data", (lines) => (log += lines));
+  const folder = join(cluster.dir, "mail");
+  const letters = () => readdirSync(folder).filter((name) => name.endsWith(".eml"));
+  try {
+    await until(() => log.includes("started"));
+    const target = profile.replace(/^\/v1(.*)\/profile$/, "/v1/sales/art$1");
+    await cluster.staff.write("PUT", target, { status: "approved" });
+    await until(() => letters().length === 2);
+  } finally {
+    notifier.kill();
+  }
+  const notice = readFileSync(join(folder, letters().sort()[1]), "utf8");
+  assert.match(notice, /^Subject: Approved: art/m);
+  const reader = await browser.device();
+  await reader.goto(/^http\S+notices\S+/m.exec(notice)?.[0] ?? "");
+  await sees(reader, "button", "Stop all notices");
+  await fits(reader, "stop-notices");
+  assert.equal((await cluster.staff.get(profile)).email_notices, true);
+  await byKeyboard(reader, reader.getByRole("button"), "\n");
+  await sees(reader, "p", "Stopped");
+
+  await page.unrouteAll();
+  await press(page, "Details");
+  assert.equal(await page.getByLabel("Email me news").isChecked(), false);
+  await fits(page, "notice-choices");
+  await byKeyboard(page, page.getByLabel("Email me news"), " \n");
+  await until(async () => (await cluster.staff.get(profile)).email_notices);
+}
+
 test("a stranger and staff sign in at the house's provider", async () => {
   const provider = await startOidcProvider();
   const { issuer } = provider;
@@ -228,4 +267,5 @@ test("a stranger signs in by an emailed link, which a scanner does not spend", (
 
     await press(scanner, "Sign in on this device");
     await sees(scanner, ".obstacle", /already been used.*Email me a sign-in link/s);
+    await stopNotices({ cluster, browser }, page, profile);
   }));

@@ -3,25 +3,18 @@ package gavel.accounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.files.Folders;
+import gavel.sqlite.Sqlite;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 
 /** One connection to the receiver's SQLite file, for one thread at a time. */
-final class SqliteDatabase implements AutoCloseable {
+final class SqliteDatabase extends Sqlite {
   static final String FILE = "accounts.db";
 
   private static final int FORMAT = 1;
@@ -40,19 +33,8 @@ final class SqliteDatabase implements AutoCloseable {
   private static final String ANNOUNCED =
       "CREATE TABLE IF NOT EXISTS announced (cluster TEXT PRIMARY KEY) STRICT";
 
-  private final Connection connection;
-  private final Map<String, PreparedStatement> statements = new HashMap<>();
-
-  interface RowReader<T> {
-    T read(ResultSet row) throws SQLException;
-  }
-
-  interface Work<T> {
-    T run() throws SQLException;
-  }
-
   private SqliteDatabase(Connection connection) {
-    this.connection = connection;
+    super(connection);
   }
 
   static SqliteDatabase open(Path folder) throws IOException {
@@ -119,69 +101,5 @@ final class SqliteDatabase implements AutoCloseable {
     // A crash can leave a commit written but not synced, and a repeat would be told it is booked.
     // Any commit syncs the whole log. A checkpoint would not, if a backup blocked it.
     script("PRAGMA user_version = " + FORMAT);
-  }
-
-  /** Returns only once the work is on disk. */
-  <T> T transaction(Work<T> work) throws SQLException {
-    script("BEGIN IMMEDIATE");
-    try {
-      T result = work.run();
-      script("COMMIT");
-      return result;
-    } catch (SQLException | RuntimeException e) {
-      try {
-        // The driver closes a statement that meets an I/O error.
-        for (PreparedStatement statement : statements.values()) {
-          statement.close();
-        }
-        statements.clear();
-        script("ROLLBACK");
-      } catch (SQLException alreadyRolledBack) {
-        e.addSuppressed(alreadyRolledBack);
-      }
-      throw e;
-    }
-  }
-
-  void update(String sql, Object... values) throws SQLException {
-    bind(sql, values).executeUpdate();
-  }
-
-  <T> List<T> rows(String sql, RowReader<T> reader, Object... values) throws SQLException {
-    var rows = new ArrayList<T>();
-    try (ResultSet row = bind(sql, values).executeQuery()) {
-      while (row.next()) {
-        rows.add(reader.read(row));
-      }
-    }
-    return rows;
-  }
-
-  <T> @Nullable T first(String sql, RowReader<T> reader, Object... values) throws SQLException {
-    List<T> rows = rows(sql, reader, values);
-    return rows.isEmpty() ? null : rows.getFirst();
-  }
-
-  private int script(String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      return statement.executeUpdate(sql);
-    }
-  }
-
-  private PreparedStatement bind(String sql, Object[] values) throws SQLException {
-    PreparedStatement statement = statements.get(sql);
-    if (statement == null) {
-      statement = connection.prepareStatement(sql);
-      statements.put(sql, statement);
-    }
-    for (int i = 0; i < values.length; i++) {
-      statement.setObject(i + 1, values[i]);
-    }
-    return statement;
-  }
-
-  @Override
-  public void close() throws SQLException {
-    connection.close();
   }
 }

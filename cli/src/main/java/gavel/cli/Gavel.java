@@ -62,6 +62,7 @@ public final class Gavel {
           GatewayCommand.class,
           BroadcasterCommand.class,
           AccountsCommand.class,
+          NotifyCommand.class,
           PrepareCommand.class,
           SecretsCommand.class,
           CaCommand.class,

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -40,7 +41,7 @@ final class NodeOptions {
   }
 
   /** Never returns. SIGTERM or Ctrl-C closes the node, and then the JVM ends. */
-  static int serve(String name, InetSocketAddress listen, AutoCloseable node)
+  static int serve(String name, @Nullable InetSocketAddress listen, AutoCloseable node)
       throws InterruptedException {
     Logger log = LoggerFactory.getLogger("Node");
     Runnable close =
@@ -56,7 +57,7 @@ final class NodeOptions {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> runBounded(close), "shutdown"));
     log.atInfo()
         .addKeyValue("node", name)
-        .addKeyValue("listen", NetUtil.toSocketAddressString(listen))
+        .addKeyValue("listen", listen == null ? "none" : NetUtil.toSocketAddressString(listen))
         .addKeyValue("pid", ProcessHandle.current().pid())
         .log("started");
     new CountDownLatch(1).await();

@@ -64,13 +64,15 @@ class ArchitectureTest {
     "transport, protocol ports",
     "files,     files",
     "mail,      mail",
-    "accounts,  protocol ports files transport",
+    "sqlite,    sqlite",
+    "accounts,  protocol ports files sqlite transport",
     "catalogue, protocol auction",
     "ledger,    protocol ports consensus auction directory",
     "storage,   protocol ports directory ledger transport files",
     "s3,        ports",
     "gateway,   protocol ports auction directory routing transport catalogue mail",
     "client,    client",
+    "notify,    files mail sqlite",
     "load,      client",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {

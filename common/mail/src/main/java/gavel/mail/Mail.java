@@ -1,13 +1,21 @@
 package gavel.mail;
 
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
  * One plain-text message to one person.
  *
  * @param fromName shown beside the sender's address
+ * @param headers more of them, such as a Message-ID, in printable ASCII
  */
-public record Mail(String fromName, String from, String to, String subject, String text) {
+public record Mail(
+    String fromName,
+    String from,
+    String to,
+    String subject,
+    String text,
+    Map<String, String> headers) {
   /** SMTP's own limit. */
   public static final int MAX_ADDRESS_CHARS = 254;
 
@@ -18,12 +26,24 @@ public record Mail(String fromName, String from, String to, String subject, Stri
 
   private static final Pattern BREAKS = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}]+");
 
+  /** A subject with no spaces cannot be folded, and servers refuse a line of 1,000. */
+  private static final Pattern TOO_LONG = Pattern.compile("^(.{200}).+");
+
+  private static final Pattern PRINTABLE = Pattern.compile("\\p{Print}*");
+
   public Mail {
     if (!isAddress(from) || !isAddress(to)) {
       throw new IllegalArgumentException("mail needs two plain addresses");
     }
+    if (!headers.values().stream().allMatch(PRINTABLE.asMatchPredicate())) {
+      throw new IllegalArgumentException("a header must be printable ASCII");
+    }
     fromName = BREAKS.matcher(fromName).replaceAll(" ");
-    subject = BREAKS.matcher(subject).replaceAll(" ");
+    subject = TOO_LONG.matcher(BREAKS.matcher(subject).replaceAll(" ")).replaceFirst("$1...");
+  }
+
+  public Mail(String fromName, String from, String to, String subject, String text) {
+    this(fromName, from, to, subject, text, Map.of());
   }
 
   /** Whether this is one bare address, in ASCII. */

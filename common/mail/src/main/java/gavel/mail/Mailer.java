@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class Mailer {
   public static final String SYNTAX = "smtp://[USER@]HOST[:PORT], smtps://... or file:///FOLDER";
 
-  private static final String TIMEOUT_MILLIS = "2500";
+  /** A visitor waits for a single message. */
+  private static final String BRIEF_MILLIS = "2500";
+
+  /** A server that is slow to confirm a message has it all the same, so a retry would double it. */
+  private static final String PATIENT_MILLIS = "120000";
+
   private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "[::1]");
 
   private final URI url;
@@ -44,42 +49,88 @@ public final class Mailer {
     this.password = password;
   }
 
-  /**
-   * Returns once the server or the folder has the message.
-   *
-   * @return false if the server refuses this recipient for good
-   */
+  /** As {@link Line#send}, on a connection of its own. */
   public boolean send(Mail mail) throws IOException {
-    try {
-      MimeMessage message = compose(mail);
-      if (url.getScheme().equals("file")) {
-        write(message, Path.of(url));
-      } else {
-        Transport.send(message, url.getUserInfo(), password);
-      }
-      return true;
-    } catch (MessagingException e) {
-      if (e instanceof SendFailedException failed
-          && failed.getInvalidAddresses() != null
-          && failed.getInvalidAddresses().length > 0) {
-        return false;
-      }
-      throw new IOException("cannot send mail through " + url + ": " + e.getMessage(), e);
+    try (Line line = new Line(Session.getInstance(settings(mail.from(), BRIEF_MILLIS)))) {
+      return line.send(mail);
     }
   }
 
-  private MimeMessage compose(Mail mail) throws MessagingException, IOException {
-    var message = new MimeMessage(Session.getInstance(settings(mail.from())));
+  /** For many messages from this address. It connects when it has to. */
+  public Line line(String from) {
+    return new Line(Session.getInstance(settings(from, PATIENT_MILLIS)));
+  }
+
+  /** Keeps its connection between messages. For one thread at a time. */
+  public final class Line implements AutoCloseable {
+    private final Session session;
+    private @Nullable Transport transport;
+
+    private Line(Session session) {
+      this.session = session;
+    }
+
+    /**
+     * Returns once the server or the folder has the message.
+     *
+     * @return false if the server refuses this recipient for good
+     */
+    public boolean send(Mail mail) throws IOException {
+      try {
+        MimeMessage message = compose(session, mail);
+        if (url.getScheme().equals("file")) {
+          write(message, Path.of(url));
+          return true;
+        }
+        if (transport == null) {
+          transport = session.getTransport("smtp");
+          transport.connect(url.getUserInfo(), password);
+        }
+        transport.sendMessage(message, message.getAllRecipients());
+        return true;
+      } catch (MessagingException e) {
+        close();
+        if (e instanceof SendFailedException failed
+            && failed.getInvalidAddresses() != null
+            && failed.getInvalidAddresses().length > 0) {
+          return false;
+        }
+        throw new IOException("cannot send mail through " + url + ": " + e.getMessage(), e);
+      }
+    }
+
+    /** The next message connects again. */
+    @Override
+    public void close() {
+      try {
+        if (transport != null) {
+          transport.close();
+        }
+      } catch (MessagingException _) {
+        // The socket is closed all the same, and each message has had its answer.
+      }
+      transport = null;
+    }
+  }
+
+  private static MimeMessage compose(Session session, Mail mail)
+      throws MessagingException, IOException {
+    var message = new MimeMessage(session);
     message.setFrom(new InternetAddress(mail.from(), mail.fromName(), UTF_8.name()));
     message.setRecipient(Message.RecipientType.TO, new InternetAddress(mail.to()));
     message.setSubject(mail.subject(), UTF_8.name());
     message.setHeader("Auto-Submitted", "auto-generated");
     message.setText(mail.text(), UTF_8.name());
+    // This makes up a Message-ID, so it comes before any that is given.
+    message.saveChanges();
+    for (var header : mail.headers().entrySet()) {
+      message.setHeader(header.getKey(), header.getValue());
+    }
     return message;
   }
 
   /** Beyond loopback, mail goes only over TLS. */
-  private Properties settings(String from) {
+  private Properties settings(String from, String answerMillis) {
     boolean implicitTls = url.getScheme().equals("smtps");
     String host = "" + url.getHost();
     boolean startTls = !implicitTls && !LOOPBACK.contains(host);
@@ -94,8 +145,8 @@ public final class Mailer {
     settings.put("mail.smtp.starttls.enable", "" + startTls);
     settings.put("mail.smtp.starttls.required", "" + startTls);
     settings.put("mail.smtp.ssl.checkserveridentity", "true");
-    settings.put("mail.smtp.connectiontimeout", TIMEOUT_MILLIS);
-    settings.put("mail.smtp.timeout", TIMEOUT_MILLIS);
+    settings.put("mail.smtp.connectiontimeout", BRIEF_MILLIS);
+    settings.put("mail.smtp.timeout", answerMillis);
     return settings;
   }
 

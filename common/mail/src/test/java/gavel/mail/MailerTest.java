@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,29 @@ class MailerTest {
     assertThat(((InternetAddress) got.getFrom()[0]).getPersonal()).isEqualTo(got.getSubject());
     assertThat(got.getMessageID()).endsWith("@north.example>");
     assertThat(got.getContent().toString().strip()).isEqualTo(mail.text());
+  }
+
+  @Test
+  void aLineKeepsEachIdAndWaitsForASlowServer() throws Exception {
+    var usual = server.getUserManager().getMessageDeliveryHandler();
+    server
+        .getUserManager()
+        .setMessageDeliveryHandler(
+            (message, address) -> {
+              LockSupport.parkNanos(server.getReceivedMessages().length * 3_000_000_000L);
+              return usual.handle(message, address);
+            });
+    try (Mailer.Line line = new Mailer(url("smtp", ""), null).line(HELLO.from())) {
+      for (String id : List.of("<1@b>", "<2@b>")) {
+        var mail =
+            new Mail("", HELLO.from(), HELLO.to(), "x".repeat(1_000), "", Map.of("Message-ID", id));
+        assertThat(line.send(mail)).isTrue();
+      }
+    }
+    assertThat(server.getReceivedMessages())
+        .extracting(MimeMessage::getMessageID)
+        .containsExactly("<1@b>", "<2@b>");
+    assertThat(server.getReceivedMessages()[0].getSubject()).hasSize(203);
   }
 
   @Test

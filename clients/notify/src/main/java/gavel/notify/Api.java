@@ -1,0 +1,14 @@
+package gavel.notify;
+
+import java.io.IOException;
+import tools.jackson.databind.JsonNode;
+
+/** A house's HTTP interface, as a viewer reads it. Many threads call it at once. */
+public interface Api {
+  /**
+   * The answer, or a missing node for a 404.
+   *
+   * @throws IOException if there is none just now
+   */
+  JsonNode get(String path) throws IOException;
+}

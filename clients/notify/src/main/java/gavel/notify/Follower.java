@@ -1,0 +1,168 @@
+package gavel.notify;
+
+import gavel.notify.Notice.Kind;
+import gavel.notify.Outbox.Interest;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Reads the feed, and notes who may have to be told what. {@link Judge} decides whether it holds.
+ */
+final class Follower {
+  /** Long enough for a bidder who is at the page to answer first. */
+  private static final long OUTBID_DELAY_MS = 1_000;
+
+  private static final int LOTS_AHEAD = 5;
+
+  private record Event(
+      String id, String type, String sale, String lot, String bidder, long at, JsonNode json) {
+    String text(String name) {
+      return json.path(name).asString("");
+    }
+
+    boolean reoffers() {
+      return type.equals("reoffered") || (type.equals("closed") && text("status").equals("void"));
+    }
+  }
+
+  private final Api api;
+  private final Outbox outbox;
+
+  Follower(Api api, Outbox outbox) {
+    this.api = api;
+    this.outbox = outbox;
+  }
+
+  /** Waits a few seconds for a page, and saves all of it or none. */
+  void readPage() throws IOException, SQLException {
+    String cursor = outbox.cursor();
+    JsonNode page = api.get("/v1/events?wait_s=3&after=" + Addresses.escape(cursor));
+    String next = page.path("next").asString("");
+    if (next.isEmpty()) {
+      throw new IOException("that address has no feed; is it a gateway's?");
+    }
+    List<Outbox.Work> changes = new ArrayList<>();
+    for (JsonNode json : page.path("events")) {
+      // After a history_lost, events that happen again have new ids, and the judge drops the rest.
+      if (json.has("at")) {
+        changes.add(plan(event(json)));
+      }
+    }
+    if (!next.equals(cursor)) {
+      outbox.change(
+          () -> {
+            for (Outbox.Work change : changes) {
+              change.run();
+            }
+            outbox.setCursor(next);
+          });
+    }
+  }
+
+  private static Event event(JsonNode json) {
+    UnaryOperator<String> text = name -> json.path(name).asString("");
+    return new Event(
+        text.apply("id"),
+        text.apply("type"),
+        text.apply("sale"),
+        text.apply("lot"),
+        text.apply("bidder"),
+        Judge.time(json, "at"),
+        json);
+  }
+
+  /** Makes the reads that an event needs, so that none is made while the outbox is locked. */
+  private Outbox.Work plan(Event event) throws IOException {
+    if (event.reoffers()) {
+      String next =
+          api.get(Addresses.entry(event.sale, event.lot)).path("reoffered_as").asString("");
+      JsonNode offering = next.isEmpty() ? event.json : api.get(Addresses.entry(event.sale, next));
+      return () -> {
+        for (String watcher : outbox.interested(event.sale, event.lot, Interest.WATCH)) {
+          follow(event, offering, watcher, Interest.WATCH);
+        }
+        take(event);
+      };
+    }
+    if (event.type.equals("opened") && event.at >= outbox.since) {
+      List<String> near = lotsFrom(event.sale, event.lot);
+      return () -> {
+        for (String lot : near) {
+          for (String bidder : outbox.interested(event.sale, lot, Interest.BID, Interest.WATCH)) {
+            outbox.add(event.sale, lot, bidder, Kind.COMING_UP, "", event.at, event.at);
+          }
+        }
+      };
+    }
+    return () -> take(event);
+  }
+
+  /** The lot on the block, and the next few that are still to be sold. */
+  private List<String> lotsFrom(String sale, String lot) throws IOException {
+    List<String> lots = new ArrayList<>(List.of(lot));
+    for (String after = lot; !after.isEmpty() && lots.size() <= LOTS_AHEAD; ) {
+      String query = "/lots?closed=false&limit=" + (LOTS_AHEAD + 1 - lots.size()) + "&after=";
+      JsonNode page = api.get(Addresses.sale(sale) + query + Addresses.escape(after));
+      page.path("lots").forEach(entry -> lots.add(entry.path("lot").asString()));
+      after = page.path("next").asString("");
+    }
+    return lots;
+  }
+
+  private void take(Event event) throws SQLException {
+    switch (event.type) {
+      case "bidder_changed" -> {
+        if (!event.text("code").equals("approved")) {
+          outbox.noteUnapproved(event.sale, event.bidder);
+        } else if (outbox.noteApproved(event.sale, event.bidder)) {
+          tell(event, event.bidder, Kind.APPROVED, 0);
+        }
+      }
+      case "watched" -> follow(event, event.json, event.bidder, Interest.WATCH);
+      case "unwatched" -> outbox.unwatch(event.sale, event.lot, event.bidder);
+      case "bid_accepted" -> bid(event);
+      case "closed", "adjusted" -> {
+        if (!event.bidder.isEmpty()) {
+          outbox.addInterest(event.sale, event.lot, event.bidder, Interest.BOUGHT);
+        }
+        for (String bidder :
+            outbox.interested(event.sale, event.lot, Interest.BID, Interest.BOUGHT)) {
+          tell(event, bidder, Kind.RESULT, 0);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** Someone in the room can see how the bidding goes. */
+  private void bid(Event event) throws SQLException {
+    if (!event.bidder.isEmpty() && !event.text("source").equals("floor")) {
+      follow(event, event.json, event.bidder, Interest.BID);
+    }
+    String beaten = event.text("previous_leader");
+    if (!beaten.equals(event.text("leader")) && outbox.hasBid(event.sale, event.lot, beaten)) {
+      tell(event, beaten, Kind.OUTBID, OUTBID_DELAY_MS);
+    }
+  }
+
+  /** Whoever comes to a lot in its last minutes needs no reminder. */
+  private void follow(Event event, JsonNode state, String bidder, Interest how)
+      throws SQLException {
+    String lot = state.path("lot").asString("");
+    outbox.addInterest(event.sale, lot, bidder, how);
+    long end = Judge.time(state, "ends_at");
+    if (end - Judge.SOON_MS > event.at && end > outbox.since) {
+      outbox.add(event.sale, lot, bidder, Kind.CLOSING_SOON, "", event.at, end - Judge.SOON_MS);
+    }
+  }
+
+  private void tell(Event event, String bidder, Kind kind, long delay) throws SQLException {
+    if (event.at >= outbox.since) {
+      outbox.add(event.sale, event.lot, bidder, kind, event.id, event.at, event.at + delay);
+    }
+  }
+}
