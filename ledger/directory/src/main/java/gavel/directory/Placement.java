@@ -29,6 +29,9 @@ final class Placement {
   /** Looking for a replica to give to a zone that can take none is the one costly search. */
   private static final int MAX_MISSES_PER_ZONE = 3;
 
+  /** In an outage, one replica is rebuilt at a time for this many nodes that are left. */
+  private static final int NODES_PER_REBUILD = 20;
+
   enum Health {
     UP,
     /** It reports, but its release is older than the cluster's format. */
@@ -83,6 +86,9 @@ final class Placement {
   /** Replacing a lost replica waits only for other such repairs, and not for a slow move. */
   private int repairsLeft;
 
+  /** Of those, how many may begin in an outage for nodes that nobody has drained. */
+  private int rebuildsLeft;
+
   /**
    * @param shards all of them, in order, starting with the directory
    * @param settled whether to even things out in a cell, and not only to repair and grow
@@ -91,7 +97,9 @@ final class Placement {
       Policy policy, Collection<Member> members, List<Shard> shards, Predicate<String> settled) {
     Placement placement = new Placement(policy, members, shards, settled);
     boolean outage = placement.outage();
-    shards.forEach(shard -> placement.repair(shard, outage));
+    shards.stream()
+        .sorted(Comparator.comparing(it -> it.record.getShard() != Shards.DIRECTORY && !it.open))
+        .forEach(shard -> placement.repair(shard, outage));
     if (!outage) {
       placement.addShards();
       shards.forEach(placement::gather);
@@ -115,6 +123,7 @@ final class Placement {
     zones = available.stream().map(slot -> slot.member.zone).distinct().count();
     movesLeft = Math.clamp(available.size() / 4, 1, MAX_CHANGES);
     repairsLeft = movesLeft;
+    rebuildsLeft = Math.ceilDiv(available.size(), NODES_PER_REBUILD);
     for (Shard shard : shards) {
       ShardRecord record = shard.record;
       if (record.getState() == State.ABANDONED) {
@@ -132,7 +141,10 @@ final class Placement {
         }
       }
       movesLeft -= progressing ? 1 : 0;
-      repairsLeft -= progressing && isRepair(record) ? 1 : 0;
+      if (progressing && isRepair(record)) {
+        repairsLeft--;
+        rebuildsLeft--;
+      }
     }
   }
 
@@ -152,8 +164,8 @@ final class Placement {
   }
 
   /**
-   * When many nodes vanish together the cause is a zone or the network, and they will be back.
-   * Copying all their data would only load the survivors, so that waits for an operator's drain.
+   * When many nodes vanish together the cause is a zone or the network, and they may be back. The
+   * survivors have their load already, so they rebuild slowly, unless an operator drains.
    */
   private boolean outage() {
     List<Slot> holders =
@@ -175,7 +187,8 @@ final class Placement {
     String leaver = null;
     for (String name : record.getWantedList()) {
       Member member = slot(name).member;
-      boolean gone = member.draining || (member.health == Health.LOST && !outage);
+      boolean rebuilds = !outage || (rebuildsLeft > 0 && record.getState() == State.FORMED);
+      boolean gone = member.draining || (member.health == Health.LOST && rebuilds);
       // A move under way is redirected only if it is the newcomer that has gone, or has stalled.
       if (Shards.moving(record)
           ? !record.getVotersList().contains(name) && (gone || member.stalled)
@@ -198,6 +211,7 @@ final class Placement {
       boolean urgent = hasLostVoter(record);
       if (target != null && !(urgent ? target.repairing : target.receiving)) {
         repairsLeft -= urgent ? 1 : 0;
+        rebuildsLeft -= urgent ? 1 : 0;
         target.repairing |= urgent;
         move(shard, leaver, target);
       }

@@ -139,15 +139,16 @@ class OperatingTest {
   }
 
   @Test
-  void losingAZoneCopiesNothingUntilAnOperatorDrains() {
+  void aLostZoneIsRebuiltWithNoOperator() {
     ToyCluster cluster = serving(9, 3, 3);
     List.of(2, 5, 8).forEach(index -> cluster.node(index).kill());
-    cluster.run(10 * REPLACE_AFTER_MILLIS);
+    cluster.run(REPLACE_AFTER_MILLIS / 2);
     assertThat(cluster.learnersAdded).isZero();
 
-    assertThat(drain(cluster, "n0005").getStatus()).isEqualTo(Answer.Status.OK);
-    cluster.run(60_000);
-    assertThat(cluster.groups.values()).noneMatch(group -> group.voters.contains("n0005"));
+    cluster.run(REPLACE_AFTER_MILLIS + 180_000);
+    assertThat(cluster.groups.values())
+        .allSatisfy(
+            group -> assertThat(group.voters).hasSize(3).doesNotContain("n0002", "n0005", "n0008"));
   }
 
   @Test

@@ -118,13 +118,35 @@ class PlacementTest {
   }
 
   @Test
-  void replacesATenthOfAThousandNodesButNotAZone() {
+  void aLostZoneIsRebuiltOneShardAtATimeAndRunningSalesFirst() {
+    growTo(9, 3);
+    settle();
+    Shard running = shards.getLast();
+    shards.set(
+        shards.size() - 1,
+        new Shard(running.record(), "someone", Load.NONE, true, false, List.of()));
+    List.of(2, 5, 8).forEach(index -> set(index, 3, Health.LOST));
+
+    for (int next : List.of(Shards.DIRECTORY, running.record().getShard(), 1)) {
+      List<Change> changes = Placement.plan(POLICY, members.values(), shards, _ -> true);
+      assertThat(changes).map(change -> change.getMove().getShard()).containsExactly(next);
+      List<String> wanted = Shards.sorted(changes.getFirst().getMove().getWantedList());
+      ShardRecord moving =
+          shards.get(next).record().toBuilder().clearWanted().addAllWanted(wanted).build();
+      shards.set(next, new Shard(moving, "someone", Load.NONE, false, false, List.of()));
+      assertThat(Placement.plan(POLICY, members.values(), shards, _ -> true)).isEmpty();
+      shards.set(next, shard(next, wanted, 0));
+    }
+  }
+
+  @Test
+  void replacesATenthOfAThousandNodes() {
     growTo(1002, 3);
     settle();
     for (int index = 2; index < 1002; index += 3) {
       set(index, 3, Health.LOST);
     }
-    assertThat(settle()).isZero();
+    assertThat(Placement.plan(POLICY, members.values(), shards, _ -> true)).hasSize(34);
 
     for (int index = 0; index < 1002; index++) {
       set(index, 3, index % 10 == 9 ? Health.LOST : Health.UP);
