@@ -15,7 +15,8 @@
  *          CHANGES (allow promotion, removal and tombstones),
  *          GROW (replica 0 founds the group alone and adds the others; then a disk may go back),
  *          WITNESS (replica 0's disk is copied and swapped, and a witness judges it),
- *          VOUCH (an operator names each wiped disk as lost, so a survey may end without it).
+ *          VOUCH (an operator names each wiped disk as lost, so a survey may end without it),
+ *          ABSENTEES (the set that may be logged as absent; see absence.pml).
  * Broken rules, each of which must fail:
  *          NO_RECOVERY, UNSPENT_VOTE, EARLY_READMIT, ASK_QUORUM, ASK_ONCE, OVERLAPPING_CHANGES,
  *          WITNESS_INDEX, WITNESS_COUNT, WAIVE_ANY, OWN_WORD, SKIP_REMOVED.
@@ -45,11 +46,19 @@ typedef Entry {
   byte path;    /* itself and everything before it */
   byte voters;
   byte members; /* voters and learners */
+#if defined(CHANGES) || defined(ABSENTEES)
+  byte change;  /* the entry that made these members, or this absence */
+#endif
 #ifdef CHANGES
-  byte change;  /* the entry that made these members */
   byte former;  /* the voters before that */
 #endif
   byte acked;   /* proven replicas that told its leader they had synced it */
+#ifdef ABSENTEES
+  unsigned absence : 3; /* the entry that named the absent */
+  unsigned confirmed : 1;
+  byte absent;
+  byte released; /* in the store: who is no longer bound by the absence that this entry named */
+#endif
 }
 
 typedef Replica {
@@ -65,6 +74,10 @@ typedef Replica {
   unsigned best : 3;   /* the newest log that a survey has seen */
 #ifdef CHANGES
   unsigned least : 3;  /* the oldest among the others' */
+#endif
+#ifdef ABSENTEES
+  unsigned excused : 1; /* the store has let this survey do without the absent */
+  byte doubted;
 #endif
   byte heard;          /* votes, or answers to a survey's second round */
   byte unsteady;       /* restarted between a survey's rounds */
@@ -101,6 +114,14 @@ inline checkNothingIsLost() {
 #define synced() skip
 #endif
 
+#define TIP tip[r[ME].term]
+#define BEST r[ME].best
+#ifdef ABSENTEES
+#include "absence.pml"
+#else
+#include "no-absence.pml"
+#endif
+
 /* Drops what a role kept in memory. */
 inline forget() {
   if
@@ -113,7 +134,8 @@ inline forget() {
      }
   :: else
   fi;
-  r[ME].role = FOLLOWER; r[ME].commit = 0; r[ME].best = 0; r[ME].heard = 0; r[ME].unsteady = 0
+  r[ME].role = FOLLOWER; r[ME].commit = 0; r[ME].best = 0; r[ME].heard = 0; r[ME].unsteady = 0;
+  forgetSurvey(ME)
 #ifdef CHANGES
   ; r[ME].least = 0
 #endif
@@ -142,8 +164,10 @@ inline store(e) {
 /* ---- Elections. Pre-votes and leases only withhold these steps, so they are left out. ---- */
 
 /* Voters are alike until one has stood, so that one may as well be replica 0. */
-#ifdef WITNESS
+#if defined(WITNESS) || defined(TWIN) || defined(TWO_LOSSES)
 #define IN_TURN true
+#elif defined(NAMED)
+#define IN_TURN (highest > 0 || ME == 0 || HAS(ABSENTEES, ME))
 #else
 #define IN_TURN (highest > 0 || ME == 0)
 #endif
@@ -158,15 +182,17 @@ inline stand(t) {
 
 #define MAY_VOTE(c) \
   (r[c].role == CANDIDATE && r[ME].proven && !NEWER(LAST(ME), r[c].log) && \
+   MAY_BACK(c) && HEEDS(ME, c) && \
    (r[c].term > r[ME].term || (r[c].term == r[ME].term && !r[ME].voted)))
 inline vote(c) {
   follow(r[c].term);
   r[ME].voted = 1; synced();
+  tell(ME, c);
   r[c].heard = r[c].heard | BIT(ME)
 }
 
 /* A candidacy has no timeout: late votes count until the term rises or a leader is heard. */
-#define HAS_WON (r[ME].role == CANDIDATE && QUORUM(r[ME].heard, entry[r[ME].log].voters))
+#define HAS_WON (r[ME].role == CANDIDATE && QUORUM(COUNTED_VOTES, entry[r[ME].log].voters))
 inline lead() {
   assert(tip[r[ME].term] == 0); /* one leader in a term */
   for (i : 1 .. made) {
@@ -182,14 +208,24 @@ inline lead() {
 
 /* ---- Replication. ---- */
 
-#define TIP tip[r[ME].term]
 #define MAY_APPEND (r[ME].role == LEADER && made < ENTRIES)
+#ifdef NO_COMMANDS
+#define MAY_PROPOSE false
+#else
+#define MAY_PROPOSE MAY_APPEND
+#endif
 inline append(newVoters, newMembers) {
+  extend(newVoters, newMembers);
+  commitFor(ME)
+}
+
+inline extend(newVoters, newMembers) {
   made++;
   entry[made].term = r[ME].term;
   entry[made].path = entry[TIP].path | BIT(made);
   entry[made].voters = newVoters;
   entry[made].members = newMembers;
+  inheritAbsence();
 #ifdef CHANGES
   entry[made].change = (newMembers == entry[TIP].members && newVoters == entry[TIP].voters -> entry[TIP].change : made);
   entry[made].former = (entry[made].change == made -> entry[TIP].voters : entry[TIP].former);
@@ -198,27 +234,28 @@ inline append(newVoters, newMembers) {
   for (i : 0 .. REPLICAS - 1) {
     r[i].fresh = (r[i].proven -> 0 : r[i].fresh | BIT(made))
   }
-  commitFor(ME)
 }
 
 inline commitFor(leader) {
   for (i : 1 .. made) {
     if
     :: entry[i].term == r[leader].term &&
-       QUORUM(entry[i].acked, entry[tip[r[leader].term]].voters) ->
+       HAS_SYNCED(leader, i) &&
+       QUORUM(COUNTED_ACKS(leader, i), entry[tip[r[leader].term]].voters) ->
        sealed = sealed | BIT(i);
        r[leader].commit = (i > r[leader].commit -> i : r[leader].commit);
        entry[i].acked = 0
     :: else
     fi
   }
-  checkNothingIsLost()
+  checkNothingIsLost(); checkQuorums()
 }
 
 /* Syncs the log of term t's leader through e, and acknowledges it. That leader does so too. */
 #define MAY_ACCEPT(t, e) \
-  (t <= TERMS && t >= r[ME].term && HOLDS(tip[t], e) && \
-   (t > r[ME].term || !HOLDS(r[ME].log, e) || (r[ME].proven && UNCOUNTED(t, e))))
+  (t <= TERMS && t >= r[ME].term && HOLDS(tip[t], e) && HEEDS_ENTRY(e) && \
+   (t > r[ME].term || !HOLDS(r[ME].log, e) || \
+    (r[ME].proven && (UNCOUNTED(t, e) || WOULD_PLEDGE(t, e)))))
 #define UNCOUNTED(t, e) (entry[e].term == t && !HAS(sealed, e) && !HAS(entry[e].acked, ME))
 hidden byte owner;
 inline accept(t, e) {
@@ -226,10 +263,13 @@ inline accept(t, e) {
   :: r[ME].role != LEADER || t > r[ME].term -> follow(t)
   :: else
   fi;
-  store(e);
+  store(e); readEntry(e);
   for (owner : 0 .. REPLICAS - 1) {
     if
-    :: r[ME].proven && r[owner].role == LEADER && r[owner].term == t ->
+    :: r[ME].proven && r[owner].role == LEADER && r[owner].term == t &&
+       MAY_ACK(owner) && HEEDS(ME, owner) ->
+       tell(ME, owner);
+       r[owner].heard = r[owner].heard | (WOULD_PLEDGE(t, e) -> BIT(ME) : 0);
        for (i : 1 .. made) {
          entry[i].acked = entry[i].acked | (HOLDS(e, i) && UNCOUNTED(t, i) -> BIT(ME) : 0)
        }
@@ -243,6 +283,8 @@ inline accept(t, e) {
 
 #ifdef OVERLAPPING_CHANGES
 #define SETTLED true
+#elif defined(ABSENTEES)
+#define SETTLED (r[ME].commit != 0 && entry[r[ME].commit].change == entry[TIP].change)
 #else
 #define SETTLED \
   (r[ME].commit != 0 && entry[r[ME].commit].voters == entry[TIP].voters && \
@@ -271,12 +313,13 @@ inline retire(e) {
 /* ---- Becoming proven. ---- */
 
 inline prove() {
+  noteProof(); markEmptied(false);
   forget();
   r[ME].proven = 1; r[ME].fresh = 0;
 #ifndef UNSPENT_VOTE
   r[ME].voted = 1;
 #endif
-  damaged = damaged & ~BIT(ME);
+  damaged = damaged & ~BIT(ME); checkQuorums();
   synced()
 }
 
@@ -286,7 +329,8 @@ inline prove() {
 #else
 #define READMITS(e) HAS(sealed, e)
 #endif
-#define MAY_BE_READMITTED(e) (HAS(r[ME].fresh, e) && READMITS(e) && entry[e].term >= r[ME].term)
+#define MAY_BE_READMITTED(e) \
+  (HAS(r[ME].fresh, e) && READMITS(e) && IS_MEANT_FOR_ME(e) && entry[e].term >= r[ME].term)
 inline readmit(e) {
   follow(entry[e].term);
   store(e);
@@ -299,20 +343,21 @@ inline readmit(e) {
  * "unsteady": its answer would show another incarnation.
  */
 #if defined(ONE_ORDER)
-#define IS_NEXT(n) (((EVERYONE & ~BIT(ME) & ~r[ME].heard) >> n) == 1)
+#define IS_NEXT(n) \
+  (n != ME && !HAS(r[ME].heard, n) && ((EVERYONE & ~MAY_BE_SKIPPED & ~BIT(ME) & ~r[ME].heard) >> n) <= 1)
 #elif defined(OTHER_ORDER)
 #define IS_NEXT(n) ((EVERYONE & ~BIT(ME) & ~r[ME].heard & (BIT(n + 1) - 1)) == BIT(n))
 #else
 #define IS_NEXT(n) (n != ME && !HAS(r[ME].heard, n))
 #endif
-#define MAY_ASK(n) (!r[ME].proven && IS_NEXT(n))
+#define MAY_ASK(n) (!r[ME].proven && IS_NEXT(n) && IS_RUNNING(n))
 inline ask(n) {
   if
   :: r[ME].role != SURVEYING ->
      r[ME].role = SURVEYING; r[ME].heard = BIT(ME); r[ME].best = NEWEST(ME)
   :: else
   fi;
-  raise(r[n].term);
+  raise(r[n].term); noteAnswer(n);
 #ifdef CHANGES
   r[ME].least = (r[ME].heard == BIT(ME) || NEWER(r[ME].least, NEWEST(n)) -> NEWEST(n) : r[ME].least);
 #endif
@@ -322,10 +367,9 @@ inline ask(n) {
 
 #if defined(CHANGES) && !defined(SKIP_REMOVED)
 /* A voter whose removal may not have committed is asked too, unless nobody would vote for it. */
-#define BEST entry[r[ME].best]
 #define OUTVOTED \
-  (SIZE(BEST.former) % 2 == 0 && entry[r[ME].least].term == r[ME].term && HOLDS(r[ME].least, BEST.change))
-#define ASKED (BEST.members | (HAS(sealed, BEST.change) || OUTVOTED -> 0 : BEST.former))
+  (SIZE(entry[BEST].former) % 2 == 0 && entry[r[ME].least].term == r[ME].term && HOLDS(r[ME].least, entry[BEST].change))
+#define ASKED (entry[BEST].members | (HAS(sealed, entry[BEST].change) || OUTVOTED -> 0 : entry[BEST].former))
 #else
 #define ASKED entry[r[ME].best].members
 #endif
@@ -337,7 +381,7 @@ inline ask(n) {
 /* A vouch comes after the loss and starts the rounds again, which restart() has done. */
 #define ENOUGH ((ASKED & ~r[ME].heard & ~damaged) == 0)
 #else
-#define ENOUGH ((ASKED & ~r[ME].heard) == 0)
+#define ENOUGH ((ASKED & ~r[ME].heard) == 0 || IS_EXCUSED)
 #endif
 #define SURVEYED (r[ME].role == SURVEYING && ENOUGH && HAS(entry[r[ME].best].members, ME) && ASKED != BIT(ME))
 #ifdef OWN_WORD
@@ -350,11 +394,16 @@ inline ask(n) {
 
 /* ---- Faults. ---- */
 
+#ifdef NAMED
+#define HAS_BEGUN true
+#else
+#define HAS_BEGUN (highest > 0)
+#endif
 #ifdef FAULTS
-#define MAY_FAIL (highest > 0 && HAS(VICTIMS, ME) && faults < FAULTS)
+#define MAY_FAIL (HAS_BEGUN && HAS(VICTIMS, ME) && faults < FAULTS)
 #define countFault() faults++
 #else
-#define MAY_FAIL (highest > 0 && HAS(VICTIMS, ME))
+#define MAY_FAIL (HAS_BEGUN && HAS(VICTIMS, ME))
 #define countFault() skip
 #endif
 #ifdef GROW
@@ -363,11 +412,15 @@ inline ask(n) {
 #else
 #define GROWN true
 #endif
+#ifdef TWO_LOSSES
+#define MAY_LOSE_DATA MAY_FAIL
+#else
 #define MAY_LOSE_DATA (MAY_FAIL && GROWN && 2 * SIZE(damaged | BIT(ME)) < VOTERS)
+#endif
 
 /* A new incarnation. A leader's unsynced entries are gone from it, but not from the network. */
 inline restart() {
-  forget();
+  forget(); noteStart();
   r[ME].fresh = 0;
 #ifndef ASK_ONCE
   for (i : 0 .. REPLICAS - 1) {
@@ -376,8 +429,11 @@ inline restart() {
 #if defined(CHANGES) || defined(GROW)
        r[i].unsteady = r[i].unsteady | BIT(ME)
 #else
-       /* Everyone is a member, so that survey can only start again. */
-       r[i].role = FOLLOWER; r[i].heard = 0; r[i].best = 0
+       if
+       :: HAS(MAY_BE_SKIPPED, ME) -> r[i].unsteady = r[i].unsteady | BIT(ME)
+       :: else -> /* That survey needs this replica, so it can only start again. */
+          r[i].role = FOLLOWER; r[i].heard = 0; r[i].best = 0; r[i].unsteady = 0; forgetSurvey(i)
+       fi
 #endif
     :: else
     fi
@@ -397,22 +453,22 @@ inline distrust() {
 /* This covers rollbacks too: late appends can refill the empty disk with any older log. */
 inline wipe() {
   r[ME].term = 0; r[ME].log = 0; r[ME].tombstone = 0; r[ME].voted = 0;
-  damaged = damaged | BIT(ME)
+  damaged = damaged | BIT(ME); markEmptied(true)
 }
 
 /* ---- Every step that a replica can take, for every replica, entry and term. ---- */
 
-#define STEP(guard, action) :: d_step { guard -> action; skip }
+#define STEP(guard, action) :: d_step { IS_RUNNING(ME) && (guard) -> action; skip }
 
 #ifdef CHANGES
 #define CHANGE_STEPS(n) \
-  STEP(n < REPLICAS && MAY_PROMOTE(n), append(entry[TIP].voters | BIT(n), entry[TIP].members)) \
+  STEP(n < REPLICAS && MAY_PROMOTE(n), changeMembers(entry[TIP].voters | BIT(n), entry[TIP].members)) \
   STEP(n < REPLICAS && MAY_REMOVE(n), \
-       append(entry[TIP].voters & ~BIT(n), entry[TIP].members & ~BIT(n)))
+       changeMembers(entry[TIP].voters & ~BIT(n), entry[TIP].members & ~BIT(n)))
 #elif defined(GROW)
 #define CHANGE_STEPS(n) \
-  STEP(n == 0 && MAY_ADD, append(entry[TIP].voters, EVERYONE)) \
-  STEP(n < REPLICAS && MAY_PROMOTE(n), append(entry[TIP].voters | BIT(n), entry[TIP].members))
+  STEP(n == 0 && MAY_ADD, changeMembers(entry[TIP].voters, EVERYONE)) \
+  STEP(n < REPLICAS && MAY_PROMOTE(n), changeMembers(entry[TIP].voters | BIT(n), entry[TIP].members))
 #else
 #define CHANGE_STEPS(n)
 #endif
@@ -422,10 +478,22 @@ inline wipe() {
   STEP(n < REPLICAS && MAY_ASK(n), ask(n)) \
   CHANGE_STEPS(n)
 
+#if TERMS > 2
+#define THIRD_TERM_STEP(e) STEP(MAY_ACCEPT(3, e), accept(3, e))
+#else
+#define THIRD_TERM_STEP(e)
+#endif
+#ifdef ABSENTEES
+#define OLD_DISK_STEP(e) STEP(MAY_GO_BACK(e), countFault(); goBack(e))
+#else
+#define OLD_DISK_STEP(e)
+#endif
+
 #define ENTRY_STEPS(e) \
   STEP(MAY_ACCEPT(1, e), accept(1, e)) \
   STEP(MAY_ACCEPT(2, e), accept(2, e)) \
-  STEP(MAY_ACCEPT(3, e), accept(3, e)) \
+  THIRD_TERM_STEP(e) \
+  OLD_DISK_STEP(e) \
   STEP(MAY_BE_READMITTED(e), readmit(e)) \
   STEP(MAY_FETCH(e), store(e)) \
   STEP(MAY_RETIRE(e), retire(e))
@@ -436,11 +504,24 @@ proctype replica() {
   STEP(MAY_STAND(2), stand(2))
   STEP(MAY_STAND(3), stand(3))
   STEP(HAS_WON, lead())
-  STEP(MAY_APPEND, append(entry[TIP].voters, entry[TIP].members))
+  ABSENCE_STEPS
+  STEP(MAY_PROPOSE, append(entry[TIP].voters, entry[TIP].members))
   STEP(r[ME].unsteady != 0, forget())
   STEP(HAS_ADOPTED || SEEMS_ALONE, prove())
-  REPLICA_STEPS(0) REPLICA_STEPS(1) REPLICA_STEPS(2) REPLICA_STEPS(3) REPLICA_STEPS(4)
-  ENTRY_STEPS(1) ENTRY_STEPS(2) ENTRY_STEPS(3) ENTRY_STEPS(4) ENTRY_STEPS(5)
+  REPLICA_STEPS(0) REPLICA_STEPS(1) REPLICA_STEPS(2)
+#if REPLICAS > 3
+  REPLICA_STEPS(3) REPLICA_STEPS(4)
+#endif
+  ENTRY_STEPS(1) ENTRY_STEPS(2)
+#if ENTRIES > 2
+  ENTRY_STEPS(3)
+#endif
+#if ENTRIES > 3
+  ENTRY_STEPS(4)
+#endif
+#if ENTRIES > 4
+  ENTRY_STEPS(5)
+#endif
   /* A process crashes. Only a leader has unsynced entries; in others a crash enables nothing. */
   STEP(MAY_FAIL && r[ME].role == LEADER, countFault(); restart())
   /* A machine reboots. */
@@ -462,9 +543,15 @@ init {
 #else
     entry[0].path = 1; entry[0].voters = BIT(VOTERS) - 1; entry[0].members = EVERYONE;
 #endif
+#ifdef NAMED
+    entry[0].absent = ABSENTEES; entry[0].confirmed = 1;
+#endif
     for (i : 0 .. REPLICAS - 1) {
       r[i].proven = 1;
       run replica()
     }
+#ifdef LED
+    beginLed()
+#endif
   }
 }

@@ -1,12 +1,12 @@
 /*
- * A logged absence, which raft.patch hooks into testing/model/raft.pml. journal/logged-absence.md
+ * A logged absence, which raft.pml includes if ABSENTEES is defined. journal/logged-absence.md
  * has the rule. Quorums do not change. An absence withholds steps, and adds one: a short survey.
  *
  * A replica may act on its release as soon as the store has it, and may release at any time. That
  * covers a store that is down or loses replies, a release that a disk forgot, and an absence with
  * no store, from which all but the leaver are released at the outset.
  *
- * Bounds:  ABSENTEES (the set that may be named; everyone if undefined),
+ * Bounds:  ABSENTEES (the set that may be named),
  *          NAMED (the run starts from a confirmed absence of ABSENTEES),
  *          LED (the run starts with replica 0 leading term 1, whose first entry everyone holds),
  *          RELEASERS (the set that may release; everyone if undefined),
@@ -15,19 +15,15 @@
  *          NO_COMMANDS (a leader logs only its first entry and changes, which stand for commands),
  *          KEEP (the absence is never changed),
  *          TWIN (replica 0 is started elsewhere, and later its first machine comes back, proven),
- *          ASK_REMOVED (mends a hole in the full survey, which is no part of this rule),
  *          TWO_LOSSES (replica 0 goes back, and replica 1 is emptied too).
  * Broken rules, each of which must fail:
  *          COUNT_ACK, COUNT_VOTE, GIVE_ACK, GIVE_VOTE, UNSYNCED_LEADER, UNCONFIRMED,
  *          CONFIRM_BY_QUORUM, END_AT_ONCE, END_UNCOMMITTED, RENAME_AT_ONCE, CHANGE_CONFIRMED,
  *          NO_STORE, OWN_RELEASE, READ_EARLY, ABSENT_SURVEYS, SKIP_PRESENT, NO_CLAIM, ONE_WORD,
  *          STORE_FORGETS.
- * Goals, each of which must be reached: see goals.pml.
+ * Goals, each of which must be reached: see absence-goals.pml.
  */
 
-#ifndef ABSENTEES
-#define ABSENTEES EVERYONE
-#endif
 #ifndef RELEASERS
 #define RELEASERS EVERYONE
 #endif
@@ -172,6 +168,9 @@ inline inheritAbsence() {
 
 inline logChange(newVoters, newMembers, isConfirmed) {
   extend(newVoters, newMembers);
+#ifdef CHANGES
+  entry[made].former = (entry[made].change == made -> entry[made].former : entry[made].voters);
+#endif
   entry[made].change = made;
   entry[made].confirmed = isConfirmed;
   r[ME].heard = 0
@@ -251,7 +250,9 @@ inline release() {
 
 /* ---- The short survey. `doubted` is those that answered it as unproven, itself included. ---- */
 
-#define BEST r[ME].best
+#define MAY_BE_SKIPPED ABSENTEES
+#define IS_EXCUSED r[ME].excused
+#define forgetSurvey(n) r[n].doubted = 0; r[n].excused = 0; forgetDisks(n)
 
 #ifdef UNCONFIRMED
 #define IS_IN_FORCE (entry[BEST].absent != 0)
@@ -341,7 +342,7 @@ inline beginLed() {
   }
 }
 
-#include "goals.pml"
+#include "absence-goals.pml"
 
 #define ABSENCE_STEPS \
   STEP(MAY_NAME(BIT(0)), name(BIT(0))) \
