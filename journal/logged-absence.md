@@ -1,6 +1,6 @@
 # A logged absence
 
-**Not in the product yet.** The model, the search for progress and a patch to the consensus core are in [experiments/logged-absence](../experiments/logged-absence).
+**In the product from format 6.** The model is `testing/model/absence.pml`, and the search for progress is in [experiments/logged-absence](../experiments/logged-absence). Below, *today* means 0.6.0.
 
 **Problem.** With C dead, a reboot of A stops every sale until an operator vouches. So does a long pause of both A and B. [The argument for that wait](waiting-for-a-minority.md) assumes that C may have helped A to commit.
 When the faults come one after another, A and B can rule that out beforehand.
@@ -94,7 +94,7 @@ A disk from before the absence changes nothing, since the evidence is on the oth
 | 5 | 2 | 4 | 1 | Naming and confirming | 10,041,382 |
 | 5 | 1 | 3 | 2 | Withdrawing and ending | 28,933,158 |
 
-Each search is exhaustive within its bounds, which `searches` lists in full. They assert one leader in a term, and every commit in every later leader's log. Most also assert that no quorum of proven replicas lacks a commit.
+Each search is exhaustive within its bounds, which `testing/model/long-searches` lists in full. They assert one leader in a term, and every commit in every later leader's log. Most also assert that no quorum of proven replicas lacks a commit.
 A fault is a crash, a reboot, an old disk or an empty one. Most start under a settled leader, and those of five replicas limit who may fail, stand and release. Two more searches show that the aim and the hard case can be reached.
 
 The model leaves out what [the product's does](../docs/consensus.md#the-model), joint quorums, and vouches. An earlier generation returns only after the later one has stopped, and never runs beside it.
@@ -194,47 +194,56 @@ A leave that named the leaver's generation, and lapsed with it, might close the 
 - Those runs at first required every absence to end with no release, once all machines were up. Seeds 1101 and 1231 refuted that: a voter whose disk went back to a tombstone is as good as down. Only in that case do they now allow a release.
 - A bound replica that had missed the end of an absence refused its vote to the returned node, and needed the store for nothing. `progress.py` found it.
 
-## The plan for the product
+## In the product
 
-**First mend the survey's hole,** and then apply `core.patch` and `raft.patch`. Build the leave next, since it trusts nothing new, and the witness last.
-
-**The core** is done in the patch: `Raft.setAbsence`, `releasable`, `release`, `releaseQuery` and `answer`. The module's tests pass with it. Eight guards were broken in turn, and `LoggedAbsenceTest` failed for each.
+The core is `Raft.setAbsence`, `releasable`, `release`, `releaseQuery` and `answer`. Eight of its guards were broken in turn, and its `LoggedAbsenceTest` failed for each.
 Its random runs add joint quorums, snapshots, reads and leaves, but no vouches or generations. In 8,000 runs each, three replicas made 1,388 short surveys and five made 524, and nothing was lost.
 
-| Message | Fields, from 2080 |
+| Class | Its job |
 |---|---|
-| `Membership` | `absence`. So entries, snapshots and surveys carry it, and there is no new kind of entry |
-| `Absence` | `id`, `absent`, `confirmed`, and either `store` or `leaver` |
-| `HardState`, `HeartbeatReply` | `released`, an id. A disk that forgets it only releases again |
-| `RaftMessage` | `withheld` |
-| `VoteRequest` | `absence`, an id |
-| `PeerHeartbeat` (not in the patch) | `store_silent`, `leaving` |
+| `Silences` | Counts silence in this node's running time, so that its own pause releases nothing |
+| `AbsenceLogger` | Tells each owned shard whom to name: voters that have been silent for 5 s, or 1 s beside a leaver, and with them any learner that is still copying. It names the store if every present node reaches it, and otherwise a leaver or nobody |
+| `Releases` | Releases when a present member has been silent for 5 s, or an absent one has been back for 700 ms with no present leader. It writes the release again every 5 s, answers surveys, and probes the store while a voter is silent |
+| `AbsenceRecords` | Writes `CLUSTER/absences/ID/release-NODE` or `claim-NODE-GENERATION`, and then lists. It refuses a store that is sealed or not the one named, and a claim below a vouch's fence or `unbound-SHARD-TOKEN` |
+| `Leave`, `gavel leave` | Says for 30 s that the machine is shutting down, and waits up to 3 s for the confirmations |
 
-| Class | Work |
+**Format 6.** A 0.6.0 node would acknowledge an absence and not be bound by it. So nothing is named until the shard has applied its step to format 6, and `FormatGate` then keeps the log from any older node.
+
+**Quiet shards** pay two entries when a node dies and two when it returns. **A move** withdraws the confirmation at each step, so a reboot within those few commits waits as before.
+
+**A vouch** writes `unbound` before its first waiver. It releases a proven survivor with no write if it does without the archive, or if that survivor is a leaver. Neither is in the model.
+
+### Where the plan changed
+
+- The plan had the unit's `ExecStop` ask whether the system is stopping. A second unit that is ordered after the ledger's stops only with the machine, and so needs to ask nothing.
+- A node that copies its first snapshot sends no peer heartbeats, so every large move would have logged an absence. Only a voter's silence starts one.
+- A new owner has not heard the absent member for only as long as it has run, and would have ended the absence and named it again 5 s later. A name now stays until its node is heard.
+- Just after a quick reboot, a leader may still take the leaver to be proven, and would log a withdrawal that cannot commit. The leaver must first be heard for 1 s.
+- A node that wakes from a pause before its fellow does not count silence until it has been judged. Otherwise it would release, and both would wait.
+- A release whose reply is lost is in the store, but the leader would never name a new absence. So a release that was once tried is finished.
+- The leaver's window is still open. To close it, the fellow must note on its disk that the leave has been used, and a fellow that is itself proven again must assume so. That is a new rule, and was not modelled.
+
+### The simulator
+
+`LoggedAbsenceTest` plays the rows of the table above that matter most, a twin, a vouch beside an absence and a cluster in mid-upgrade. The fault `LONG_ABSENCE` draws reboots, leaves and run 2 at random.
+Five planted bugs each fail a scripted test: a release, a claim or a vouch overlooked, an end with no withdrawal, and no check of the format.
+The twin's test first passed with its bug planted, because C saw that the machine's clock had gone back. That clock now runs on.
+
+## A vouch that pauses nothing
+
+After a power cut from which C never returns, the wait is right, and the vouch paused every sale although nothing was lost.
+
+| Option | Verdict |
 |---|---|
-| `replication/AbsenceLogger`, new | At each tick of an owner, calls `setAbsence`. It wants the members whose nodes have been silent for 5 s, and learners that are still copying a snapshot. With an archive, `store` is the policy's id, and it wants nobody while a present node says `store_silent`. With none, it wants them only while a present node says `leaving`, and until that node is proven again |
-| `archive/Releases`, new | Releases when a present member has been silent for 5 s of this node's running time, or at once if an absent one is heard and nothing commits. It creates the object, always lists, and then calls `release`. A later generation's claim makes the node begin a new one instead. While the absence is in its log, it writes a missing release again |
-| `ArchiveRecovery` | Answers a `ReleaseQuery`: creates the claim, and then lists the folder and the controls. It gives no answer if the store is not the one named, is sealed, or has a fence or an `unbound` above the log's term |
-| `ObjectNames`, `Expiry` | `CLUSTER/absences/ID/release-NODE` and `claim-NODE-GENERATION`, both empty. They are never deleted, since a fellow may be cut off for any time |
-| `Vouching`, `Controls` | Before its first waiver, a vouch writes `unbound-SHARD-TERM`. `--without-archive` cannot, so lost nodes that return before the fence is written could prove each other, which the runbook must say. A vouch also releases proven survivors, with no write |
-| `gavel leave`, new | Makes the local ledger say `leaving`, and waits up to 2 s for its shards to commit the confirmation. The unit's `ExecStop` runs it if the system is stopping, and so does the pod's `preStop` |
-| `OldDiskCheck`, `Absences` | Unchanged. A short survey waits for the same hints as a full one |
-| `gavel status` | Names the absent, and says whether a reboot is safe yet. A bound survivor says that it awaits the store, and gives the vouch that does without it |
+| Pause nothing if the lost are a minority | A survivor may be an old copy, and nobody would look |
+| The operator's word that no disk is old | It shows nothing, and would be given by habit |
+| Each survivor has all that the archive has | If the store was down for an hour, so does any copy from that hour |
+| **That, and its last command is within 12 s of the archive's** | Chosen. 12 s is how far an idle shard's archive may lag. A proven survivor needs neither |
 
-**Format 6.** A 0.6.0 node would acknowledge an absence and not be bound by it. So `AbsenceLogger` does nothing until the shard has applied its step to format 6, which is the one check. No command applies differently.
-`FormatGate` then keeps the log from any older node, so one can neither pledge nor lead. If a node dies in mid-upgrade before that step, today's rule holds.
+It is evidence and no proof. It misses a copy from the archive's last 12 s, and that loses a receipt only if the other survivor lacks it too. A survivor that stopped before the others lacks the archive's end, and so pauses the shard.
+Such a vouch still begins an epoch, so that no token, version or forgotten vote is repeated. Its token only lacks the bit that holds the sales, like that of any other shard that joins the epoch. So no command applies differently.
 
-**Quiet shards** pay two entries when a node dies and two when it returns, and nothing in between. A released follower stops its coalesced heartbeats, so its leader hears of the release and names a new absence.
-**Five replicas** use the same rule, with one or two absent. **A move** withdraws the confirmation at each step, so a reboot within those few commits waits as it does today.
+## A lost zone
 
-**The simulator** needs faults that outlast `Faults.LONGEST_MILLIS`:
-
-| Kind | It does | It requires |
-|---|---|---|
-| `REBOOT_BESIDE_DEAD` | Kills a node. After 10 s it crashes or shuts down another, whose disk is current, old or empty, or pauses both | A receipt within 10 s, wherever the table above says so |
-| `SURVIVOR_SWAP` | The hard case, with the store up, failing later, or failing with B | A receipt within 10 s, in the last case from the store's return |
-| `SWAP_AND_ROLLBACK` | Run 2 | No receipt until C returns, and none lost |
-| `TWIN_BESIDE_DEAD` | Starts A elsewhere, while its first process can reach only C and the store | One history |
-| `VOUCH_BESIDE_ABSENCE` | Pauses A and B, vouches from C, and wakes them | They stay unproven |
-
-Plant `NO_STORE`, `NO_CLAIM`, `END_AT_ONCE` and a missing check of the format. No time was measured here: a short survey adds two election timeouts and two calls to the store to a start.
+When over a fifth of the nodes vanished, nothing was rebuilt until an operator drained them. Now one replica is rebuilt at a time for every 20 nodes that are left, the directory first and then shards with open lots.
+It begins after the usual minute. A longer wait would be one more setting, and a zone that returns has cost only the few copies made meanwhile, which are then spread over the zones again. Only two zones are left, so one of them holds a majority of each rebuilt shard; before the rebuild, the loss of either stopped it.

@@ -1,5 +1,7 @@
 # Why a shard waits for a lost minority after reboots
 
+Since format 6, [a logged absence](logged-absence.md) ends this wait when the faults come one after another. The argument still holds when they come together.
+
 **The complaint.** A and B reboot with whole disks, and C never returns. Only one disk of three is gone, yet the shard refuses bids until an operator vouches.
 
 **The argument, checked by a separate review.** Take two runs.

@@ -92,6 +92,10 @@ spec:
           ports:
             - {name: links, containerPort: 8180}
             - {name: monitor, containerPort: 8181}
+          # Its successor has no witness, and would otherwise wait for any ledger that is down now.
+          lifecycle:
+            preStop:
+              exec: {command: [gavel, leave, --secrets=/etc/gavel/secrets]}
           startupProbe:
             httpGet: {scheme: HTTPS, port: 8181, path: /healthz}
             periodSeconds: 1

@@ -1,6 +1,6 @@
 """A shard should serve while most of its replicas are up with whole disks.
 
-One of three ledgers is destroyed, and later another reboots.
+One of three ledgers is destroyed, and later another's machine crashes. There is no archive.
 """
 
 import time

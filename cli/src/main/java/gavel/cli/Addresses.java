@@ -9,7 +9,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Addresses written as host:port. */
 public final class Addresses {
-  static final String LOOPBACK = "127.0.0.1";
+  public static final String LOOPBACK = "127.0.0.1";
 
   /** Compose and Swarm put underscores in names, which a URI does not allow. */
   private static final Pattern FORM = Pattern.compile("([\\w.-]+|\\[[\\w:.%]+]):(\\d{1,5})");
@@ -62,7 +62,7 @@ public final class Addresses {
     return listen;
   }
 
-  static String format(InetSocketAddress address) {
+  public static String format(InetSocketAddress address) {
     return NetUtil.toSocketAddressString(address.getHostString(), address.getPort());
   }
 }

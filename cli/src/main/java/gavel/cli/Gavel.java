@@ -4,6 +4,7 @@ import gavel.cli.operator.ArchiveCommand;
 import gavel.cli.operator.BackupCommand;
 import gavel.cli.operator.DrainCommand;
 import gavel.cli.operator.InitCommand;
+import gavel.cli.operator.LeaveCommand;
 import gavel.cli.operator.PreferZoneCommand;
 import gavel.cli.operator.ReleasePrefixCommand;
 import gavel.cli.operator.ResendCommand;
@@ -47,6 +48,7 @@ public final class Gavel {
           InitCommand.class,
           StatusCommand.class,
           DrainCommand.class,
+          LeaveCommand.class,
           PreferZoneCommand.class,
           RestartCommand.class,
           VouchCommand.class,

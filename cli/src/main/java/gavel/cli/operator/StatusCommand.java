@@ -47,6 +47,8 @@ import tools.jackson.databind.json.JsonMapper;
       "                 log entries of the owner that it follows.",
       "  waiting        Why this node waits after a start.",
       "  waits_for      The silent members that this shard waits for.",
+      "  vouch          The command that ends those waits, if their disks are gone.",
+      "  absent         Members that this shard can do without after a reboot.",
       "  sick_gateways  Gateways that hold up this shard's closes, or have lost its",
       "                 lease. They do not affect 'healthy'.",
       "  overdue_close  What a close awaits that is 5 s late. Nor does that.",
@@ -56,7 +58,8 @@ import tools.jackson.databind.json.JsonMapper;
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final Status UNKNOWN =
-      new Status(null, false, false, 0, "", 0, List.of(), List.of(), List.of(), List.of(), null);
+      new Status(
+          null, false, false, 0, "", 0, List.of(), List.of(), List.of(), List.of(), null, null);
 
   @Spec CommandSpec spec;
   @Mixin TargetCluster target;
@@ -98,6 +101,7 @@ public final class StatusCommand implements Callable<Integer> {
       List<String> movingTo,
       List<String> behind,
       List<String> waitsFor,
+      List<String> absent,
       int sales,
       long openLots,
       long unsettledLots,
@@ -123,7 +127,8 @@ public final class StatusCommand implements Callable<Integer> {
       List<String> staleDirectory,
       List<Node> nodes,
       List<Shard> shards,
-      @Nullable ArchiveView archive) {}
+      @Nullable ArchiveView archive,
+      @Nullable String vouch) {}
 
   @Override
   public Integer call() throws IOException {
@@ -178,7 +183,8 @@ public final class StatusCommand implements Callable<Integer> {
           survey.staleCopies(cell),
           nodes,
           shards,
-          archive);
+          archive,
+          survey.vouchForAwaited(local.isEmpty()).map(target::command).orElse(null));
     }
   }
 
@@ -257,6 +263,7 @@ public final class StatusCommand implements Callable<Integer> {
         Shards.moving(record) ? record.getWantedList() : List.of(),
         view.getBehindList(),
         survey.awaitedMembers(record.getShard()),
+        survey.absentMembers(record.getShard()),
         record.getSales(),
         view.getOpenLots(),
         view.getUnsettledLots(),
@@ -350,6 +357,7 @@ public final class StatusCommand implements Callable<Integer> {
       }
     }
     printWaits(status, out);
+    printAbsences(status, out);
     printUpgrade(status, out);
     out.println(verdict(status));
   }
@@ -374,9 +382,22 @@ public final class StatusCommand implements Callable<Integer> {
         status.shards.stream().flatMap(s -> s.waitsFor.stream()).distinct().sorted().toList();
     if (!members.isEmpty()) {
       out.printf(
-          "Shards wait for their replicas on %s. Start those nodes, and name any whose disk is gone"
-              + " for good in 'gavel vouch --lost'.%n",
-          String.join(", ", members));
+          "Shards wait for their replicas on %s. Start those nodes, or if their disks are gone for good, run:%n  %s%n",
+          String.join(", ", members), status.vouch);
+    }
+  }
+
+  private static void printAbsences(Status status, PrintWriter out) {
+    for (Node node : status.nodes) {
+      List<Shard> held =
+          status.shards.stream().filter(s -> s.replicas.contains(node.name)).toList();
+      if (status.serving && !node.up && !held.isEmpty()) {
+        out.printf(
+            held.stream().allMatch(shard -> shard.absent.contains(node.name))
+                ? "%s is logged as absent, so shards do not wait for it after another's reboot.%n"
+                : "%s is not logged as absent, so run 'gavel leave' on another ledger before its reboot.%n",
+            node.name);
+      }
     }
   }
 

@@ -186,6 +186,30 @@ public final class Survey {
         .toList();
   }
 
+  /** The members that a shard's owner has logged as absent. */
+  List<String> absentMembers(int shard) {
+    return statuses.values().stream()
+        .flatMap(status -> status.getReplicasList().stream())
+        .filter(replica -> replica.getShard() == shard && replica.getOwner())
+        .flatMap(replica -> replica.getAbsentList().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** The words of the vouch that would do without all the members that shards wait for. */
+  Optional<String> vouchForAwaited(boolean needsBookings) {
+    List<String> lost =
+        shards.stream()
+            .flatMap(shard -> awaitedMembers(shard.getShard()).stream())
+            .distinct()
+            .sorted()
+            .toList();
+    boolean hasArchive = Vouching.hasArchive(statuses);
+    return Optional.of("vouch --lost " + String.join(",", lost))
+        .filter(_ -> !lost.isEmpty())
+        .map(words -> needsBookings && !hasArchive ? words + " --bookings PATH" : words);
+  }
+
   private Optional<ClusterStatus.ShardView> view(int shard) {
     return cluster.getShardsList().stream()
         .filter(view -> view.getRecord().getShard() == shard)

@@ -35,6 +35,13 @@ final class TargetCluster {
     return secrets == null ? folder.secrets() : Secrets.read(secrets);
   }
 
+  /** A command line for the same cluster. */
+  String command(String words) {
+    return ledgers.isEmpty()
+        ? folder.command(words)
+        : "gavel %s --ledger %s --secrets %s".formatted(words, String.join(",", ledgers), secrets);
+  }
+
   boolean hasSecrets() throws IOException {
     return secrets != null || folder.exists();
   }

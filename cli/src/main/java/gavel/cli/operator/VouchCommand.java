@@ -33,8 +33,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "vouch",
     description = {
-      "Lets shards that wait for a lost node or disk go on from the disks that are left, with their"
-          + " unfinished sales paused.",
+      "Lets shards that wait for a lost node or disk go on from the disks that are left. Their"
+          + " unfinished sales are paused, unless those disks are shown to be current.",
       "It waits for every node that is not named. What only the lost disks held is gone, except"
           + " closes that the accounts system booked. If it is interrupted, run it again."
     })
@@ -106,7 +106,8 @@ public final class VouchCommand implements Callable<Integer> {
       boolean needsBooks = !fromArchive || bookings != null || receiverDrained;
       long lastEpoch = needsBooks ? houses.readWith(source()).lastEpoch() : 0;
       var vouching =
-          new Vouching(lost, statuses, survey.shards(), lastEpoch, fromArchive, Instant.now());
+          new Vouching(
+              lost, statuses, survey.shards(), lastEpoch, fromArchive, needsBooks, Instant.now());
       Set<Integer> recovering = new TreeSet<>(vouching.shards());
       recovering.addAll(Vouching.awaitingBooks(statuses));
       if (recovering.isEmpty() && (!lost.isEmpty() || !survey.serving())) {
@@ -123,6 +124,12 @@ public final class VouchCommand implements Callable<Integer> {
       }
       if (!vouching.shards().isEmpty()) {
         vouch(vouching, ledgers, out);
+        if (vouching.paused().isEmpty()
+            && !needsBooks
+            && Vouching.awaitingBooks(ledgers.survey().statuses()).isEmpty()) {
+          out.println("The disks that are left were shown to be current, so no sale was paused.");
+          return 0;
+        }
       }
       if ((!vouching.shards().isEmpty() || wholeArchive)
           && !needsBooks
@@ -199,7 +206,8 @@ public final class VouchCommand implements Callable<Integer> {
   }
 
   private boolean lacksANode(Survey survey) {
-    var vouching = new Vouching(lost, survey.statuses(), survey.shards(), 0, false, Instant.now());
+    var vouching =
+        new Vouching(lost, survey.statuses(), survey.shards(), 0, false, true, Instant.now());
     return survey.statuses().isEmpty() || vouching.absentees(survey.statuses()).isPresent();
   }
 

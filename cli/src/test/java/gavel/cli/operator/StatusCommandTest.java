@@ -28,7 +28,18 @@ class StatusCommandTest {
                 "a", LEDGER, "host:1", "", "", true, true, false, 2, 2, null, overShare, null));
     var status =
         new Status(
-            null, true, true, 1, "", Release.FORMAT, List.of(), List.of(), nodes, List.of(), null);
+            null,
+            true,
+            true,
+            1,
+            "",
+            Release.FORMAT,
+            List.of(),
+            List.of(),
+            nodes,
+            List.of(),
+            null,
+            null);
     var out = new StringWriter();
     StatusCommand.print(status, new PrintWriter(out));
     return out.toString().lines().toList();

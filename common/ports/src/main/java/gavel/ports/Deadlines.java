@@ -246,6 +246,12 @@ public final class Deadlines {
   /** A replica that has not asked for the tail for this long begins another wait. */
   public static final long TAIL_LAPSE = 2 * TAIL_POLL;
 
+  /** A member that has been silent for this long is logged as absent. A restart takes less. */
+  public static final long ABSENT = 5 * STALE;
+
+  /** A node that is still running this long after it said that it is shutting down is not. */
+  public static final long LEAVE = 6 * ABSENT;
+
   /** A call to S3 fails after this much silence. */
   public static final long STORE_CALL = 10_000;
 

@@ -117,6 +117,7 @@ final class Candidate implements RoleState {
     VoteRequest request =
         VoteRequest.newBuilder()
             .setPreVote(preVote)
+            .setAbsence(log.membership().getAbsence().getId())
             .setLastIndex(log.lastIndex())
             .setLastTerm(log.termAt(log.lastIndex()))
             .build();
@@ -192,6 +193,7 @@ final class Candidate implements RoleState {
   }
 
   private boolean isQuorum(Set<String> voters) {
-    return state.mayStand() && Members.isQuorum(state.log.membership(), voters::contains);
+    return state.mayStand()
+        && Members.isQuorum(state.log.membership(), it -> voters.contains(it) && !state.shuns(it));
   }
 }

@@ -183,7 +183,10 @@ final class Follower implements RoleState {
 
   @Override
   public void coalesceHeartbeats(Consumer<String> to) {
-    if (leader != null && state.now() - heardAt < state.settings.coalescedTicks()) {
+    // The leader's own heartbeats then resume, and the replies tell it of the release.
+    if (leader != null
+        && !state.isReleased()
+        && state.now() - heardAt < state.settings.coalescedTicks()) {
       to.accept(leader);
     }
   }
@@ -236,8 +239,12 @@ final class Follower implements RoleState {
       }
     }
     HeartbeatReply.Builder reply =
-        HeartbeatReply.newBuilder().setRound(heartbeat.getRound()).setApplied(log.applied());
-    state.send(from, state.replyTo(message).setHeartbeatReply(reply));
+        HeartbeatReply.newBuilder()
+            .setRound(heartbeat.getRound())
+            .setApplied(log.applied())
+            .setReleased(state.hardState().getReleased());
+    state.send(
+        from, state.replyTo(message).setWithheld(state.shuns(from)).setHeartbeatReply(reply));
   }
 
   /** One acknowledgement covers every append since the last poll. */
@@ -249,7 +256,12 @@ final class Follower implements RoleState {
       state.output.sendOnceSynced(
           toAcknowledge,
           leader,
-          state.message().setEcho(leaderIncarnation).setAppendReply(reply).build());
+          state
+              .message()
+              .setEcho(leaderIncarnation)
+              .setWithheld(state.shuns(leader))
+              .setAppendReply(reply)
+              .build());
     }
     toAcknowledge = NOTHING_TO_ACKNOWLEDGE;
   }

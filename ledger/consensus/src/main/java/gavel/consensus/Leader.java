@@ -1,5 +1,6 @@
 package gavel.consensus;
 
+import gavel.protocol.raft.Absence;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.RaftMessage;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +171,10 @@ final class Leader implements RoleState {
     progressed = false;
     countedSynced = log.synced();
     long index = reachedByQuorum(log.synced(), Peer::provenMatch);
+    if (log.membership().hasAbsence()) {
+      // A survey that skips the absent finds a released leader's commits only on its own disk.
+      index = Math.min(index, log.synced());
+    }
     // Counting replicas commits only entries of this term; earlier ones follow from those.
     if (index >= firstIndex) {
       log.commitThrough(index);
@@ -277,6 +283,53 @@ final class Leader implements RoleState {
     return result;
   }
 
+  /** Takes one step: withdraws what is confirmed, names the absent or nobody, or confirms. */
+  ChangeStatus setAbsence(Absence wanted) {
+    Membership members = log.membership();
+    if (wanted.getAbsentList().contains(state.self)
+        || (wanted.getAbsentCount() > 0) != (wanted.hasStore() || wanted.hasLeaver())) {
+      return ChangeStatus.INVALID;
+    }
+    Absence logged = members.getAbsence();
+    if (!Absentees.areAlike(logged, wanted) || isAnyoneReleased()) {
+      Membership next = Absentees.with(members, wanted, state.random.nextLong() | 1);
+      if (!hasLiveQuorum(next, voter -> !Absentees.isAbsent(next, voter))) {
+        return ChangeStatus.NOT_READY;
+      }
+      return change(logged.getConfirmed() ? members : next);
+    }
+    if (!members.hasAbsence() || logged.getConfirmed()) {
+      return ChangeStatus.ALREADY_SO;
+    }
+    if (isBusy()) {
+      return ChangeStatus.BUSY;
+    }
+    if (!Absentees.present(members).stream().allMatch(this::hasSyncedMembership)) {
+      return ChangeStatus.NOT_READY;
+    }
+    state.append(Entry.newBuilder().setMembership(Absentees.confirmed(members, true)));
+    return ChangeStatus.STARTED;
+  }
+
+  private boolean isAnyoneReleased() {
+    Membership members = log.membership();
+    return state.isReleased()
+        || (members.hasAbsence()
+            && peers.values().stream()
+                .anyMatch(it -> it.hasReleased(members.getAbsence().getId())));
+  }
+
+  private boolean hasSyncedMembership(String name) {
+    long synced = name.equals(state.self) ? log.synced() : peer(name).provenMatch();
+    return synced >= log.membershipIndex();
+  }
+
+  /** What the absent have acknowledged may count now. */
+  void recount() {
+    progressed = true;
+  }
+
+  /** Every change withdraws the confirmation of an absence. */
   private ChangeStatus change(Membership next) {
     if (isBusy()) {
       return ChangeStatus.BUSY;
@@ -289,7 +342,8 @@ final class Leader implements RoleState {
     if (!hasLiveQuorum(next)) {
       return ChangeStatus.NOT_READY;
     }
-    state.append(Entry.newBuilder().setMembership(next));
+    state.append(Entry.newBuilder().setMembership(Absentees.confirmed(next, false)));
+    recount();
     trackMembers();
     return ChangeStatus.STARTED;
   }
@@ -314,7 +368,12 @@ final class Leader implements RoleState {
   }
 
   private boolean hasLiveQuorum(Membership members) {
-    return Members.isQuorum(members, voter -> voter.equals(state.self) || peer(voter).isLive());
+    return hasLiveQuorum(members, _ -> true);
+  }
+
+  private boolean hasLiveQuorum(Membership members, Predicate<String> among) {
+    return Members.isQuorum(
+        members, voter -> among.test(voter) && (voter.equals(state.self) || peer(voter).isLive()));
   }
 
   private long reachedByQuorum(long own, ToLongFunction<Peer> reached) {

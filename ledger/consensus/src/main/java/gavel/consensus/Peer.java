@@ -34,6 +34,11 @@ final class Peer {
   private long incarnation;
   private boolean proven;
   private long match;
+  // The most that it has acknowledged without withholding its support.
+  private long givenMatch;
+  private long released;
+  // In its last reply. Safety does not rest on it.
+  private boolean withholds;
   private long applied;
   private long round;
   private long readmitIndex;
@@ -52,16 +57,24 @@ final class Peer {
 
   /** How far this peer counts toward a commit. */
   long provenMatch() {
-    return proven ? match : 0;
+    return counts() ? givenMatch : 0;
   }
 
   /** The last heartbeat round for which this peer counts toward confirming the leader. */
   long provenRound() {
-    return proven ? round : 0;
+    return counts() ? round : 0;
   }
 
   boolean isLive() {
-    return proven && isActive();
+    return counts() && !withholds && isActive();
+  }
+
+  private boolean counts() {
+    return proven && !state.shuns(name);
+  }
+
+  boolean hasReleased(long absence) {
+    return released == absence;
   }
 
   private boolean isActive() {
@@ -78,19 +91,28 @@ final class Peer {
       incarnation = reply.getIncarnation();
       proven = false;
       match = 0;
+      givenMatch = 0;
+      released = 0;
       applied = 0;
       round = 0;
       readmitIndex = 0;
       forgetCoalesced();
     }
     proven |= reply.getProven();
+    withholds = reply.getWithheld();
     heardAt = state.now();
     if (reply.hasHeartbeatReply()) {
-      round = Math.max(round, reply.getHeartbeatReply().getRound());
+      if (!reply.getWithheld()) {
+        round = Math.max(round, reply.getHeartbeatReply().getRound());
+      }
+      released = reply.getHeartbeatReply().getReleased();
       applied = reply.getHeartbeatReply().getApplied();
       probeIfStuck();
     } else if (reply.getAppendReply().getAccepted()) {
       accepted(reply.getAppendReply().getIndex());
+      if (!reply.getWithheld()) {
+        givenMatch = Math.max(givenMatch, reply.getAppendReply().getIndex());
+      }
     } else {
       refused(reply.getAppendReply());
     }
@@ -114,7 +136,7 @@ final class Peer {
   boolean isQuiet(long neededRound) {
     return state.now() - coalescedAt < state.settings.coalescedTicks()
         && provenRound() >= neededRound
-        && Math.min(match, applied) == log.lastIndex();
+        && Math.min(givenMatch, applied) == log.lastIndex();
   }
 
   /** Logs this incarnation's readmission, once. It does not count toward committing that. */
@@ -166,7 +188,7 @@ final class Peer {
 
   /** The peer answers heartbeats but acknowledges nothing, so a message may have been lost. */
   private void probeIfStuck() {
-    if (match < log.lastIndex()
+    if (givenMatch < log.lastIndex()
         && state.now() - waitingSince >= 2L * state.settings.heartbeatTicks()) {
       probe();
     }

@@ -1,6 +1,7 @@
 package gavel.consensus;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.raft.Absence;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.Position;
@@ -10,6 +11,8 @@ import gavel.protocol.raft.Save;
 import gavel.protocol.raft.Waiver;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -191,6 +194,65 @@ public final class Raft {
     return asLeader(leader -> leader.remove(name));
   }
 
+  /**
+   * Moves the log one entry toward a confirmed absence, or toward none if it names nobody. Call it
+   * until that is already so, and again after any release.
+   *
+   * @param wanted has no id, and is not confirmed
+   */
+  public ChangeStatus setAbsence(Absence wanted) {
+    return asLeader(leader -> leader.setAbsence(wanted));
+  }
+
+  /** The absence from which this replica could be released, by a write to its store. */
+  public Optional<Absence> releasable() {
+    Absence absence = log.membership().getAbsence();
+    return Optional.of(absence).filter(_ -> proven() && state.isBound() && absence.hasStore());
+  }
+
+  public boolean isReleased() {
+    return state.isReleased();
+  }
+
+  /** The members that are not logged as absent. */
+  public List<String> present() {
+    return Absentees.present(log.membership());
+  }
+
+  /** The members without which this replica could be proven again, were it to reboot now. */
+  public List<String> excused() {
+    Absence absence = log.membership().getAbsence();
+    return absence.getConfirmed() && state.isBound() && log.membershipIndex() <= log.commit()
+        ? absence.getAbsentList()
+        : List.of();
+  }
+
+  /** The other voters, and this one, which are not excused. */
+  public List<String> neededAfterReboot() {
+    return log.membership().getVotersList().stream().filter(it -> !excused().contains(it)).toList();
+  }
+
+  /** Reports that the store has this replica's release, and no later generation's claim. */
+  public void release(long absence) {
+    state.release(absence);
+    if (state.roleState() instanceof Leader leader) {
+      leader.recount();
+    }
+  }
+
+  public Optional<ReleaseQuery> releaseQuery() {
+    return state.roleState() instanceof Recovering recovering
+        ? recovering.releaseQuery()
+        : Optional.empty();
+  }
+
+  /** Gives the members whose releases the store had, when it was read after the query was made. */
+  public void answer(ReleaseQuery query, Set<String> released) {
+    if (state.roleState() instanceof Recovering recovering) {
+      recovering.answer(query, released);
+    }
+  }
+
   private ChangeStatus asLeader(Function<Leader, ChangeStatus> request) {
     return state.roleState() instanceof Leader leader
         ? request.apply(leader)
@@ -205,15 +267,30 @@ public final class Raft {
   /**
    * Takes the operator's word that some disks are lost. An unproven replica with no leader then
    * recovers from all the others, in two election timeouts. The word lapses unless it is repeated.
+   * A proven one that is bound to a lost member is released, unless the store can do that.
    *
-   * @return false if the replica is not recovering, and so has no use for it
+   * @return false if the replica has no use for it
    */
   public boolean vouch(Waiver waiver) {
     if (state.roleState() instanceof Recovering recovering) {
       recovering.vouch(waiver);
       return true;
     }
-    return false;
+    Absence absence = log.membership().getAbsence();
+    if (boundTo().stream().noneMatch(waiver.getLostList()::contains)
+        || (waiver.getFromArchive() && absence.hasStore())) {
+      return false;
+    }
+    state.observeTerm(waiver.getTerm());
+    state.release(absence.getId());
+    return true;
+  }
+
+  /** The members that a proven replica with no leader needs, since the absent do not count. */
+  private List<String> boundTo() {
+    return proven() && leader() == null && state.isBound()
+        ? present().stream().filter(name -> !name.equals(state.self)).toList()
+        : List.of();
   }
 
   /**
@@ -246,9 +323,11 @@ public final class Raft {
     return state.output.isHardStateSynced();
   }
 
-  /** The members that a survey is waiting for, other than those vouched to be lost. */
+  /**
+   * The members that a survey or a bound replica waits for, other than those vouched to be lost.
+   */
   public List<String> awaited() {
-    return state.roleState() instanceof Recovering recovering ? recovering.awaited() : List.of();
+    return state.roleState() instanceof Recovering recovering ? recovering.awaited() : boundTo();
   }
 
   /**

@@ -106,6 +106,26 @@ final class RaftState {
     return ++surveyRound;
   }
 
+  boolean isBound() {
+    return Absentees.binds(log.membership(), self) && !isReleased();
+  }
+
+  boolean isReleased() {
+    return log.membership().hasAbsence()
+        && log.membership().getAbsence().getId() == state.getReleased();
+  }
+
+  /** Whether this replica gives that one no vote or acknowledgement, and counts none from it. */
+  boolean shuns(String name) {
+    return Absentees.isAbsent(log.membership(), name) && isBound();
+  }
+
+  void release(long id) {
+    if (isBound() && log.membership().getAbsence().getId() == id) {
+      update(state.toBuilder().setReleased(id));
+    }
+  }
+
   boolean mayStand() {
     return proven() && !stalled && Members.isVoter(log.membership(), self);
   }
@@ -282,6 +302,8 @@ final class RaftState {
     }
     boolean granted =
         proven()
+            // A newer log with another absence, or with none, shows that this one is over.
+            && !(shuns(from) && request.getAbsence() == log.membership().getAbsence().getId())
             && message.getTerm() >= term()
             && compareWithOwnLog(request) >= 0
             && (request.getPreVote()

@@ -16,6 +16,7 @@ import gavel.protocol.raft.Waiver;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -32,11 +33,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A voter whose removal has yet to commit can still win, so it counts as a member.
  *
+ * <p>It can do without those that a confirmed absence names, since the bound have promised them
+ * nothing. That holds only if each unproven member that answers is bound, and was never released.
+ *
  * <p>An old disk may name members that have all gone, or none but itself. So the replica first
  * waits for its host's recovery hints, and never takes its own word that it is alone.
  */
 final class Recovering implements RoleState {
-  private record Answer(String from, long incarnation, SurveyReply holdings) {
+  private record Answer(String from, long incarnation, boolean proven, SurveyReply holdings) {
     Position last() {
       return holdings.getLast();
     }
@@ -68,6 +72,7 @@ final class Recovering implements RoleState {
   private long deadline;
   private @Nullable Answer donor;
   private long fetched;
+  private @Nullable ReleaseQuery query;
 
   Recovering(RaftState state) {
     this.state = state;
@@ -108,6 +113,7 @@ final class Recovering implements RoleState {
     earlier = answers;
     answers = new TreeMap<>();
     donor = null;
+    query = null;
     round = state.nextSurveyRound();
     extendDeadline();
   }
@@ -175,7 +181,8 @@ final class Recovering implements RoleState {
       case SURVEY_REPLY -> {
         SurveyReply reply = message.getSurveyReply();
         if (reply.getRound() == round && donor == null) {
-          answers.putIfAbsent(from, new Answer(from, message.getIncarnation(), reply));
+          answers.putIfAbsent(
+              from, new Answer(from, message.getIncarnation(), message.getProven(), reply));
           contacts.addAll(Members.all(reply.getLast().getMembership()));
           endRoundIfAnswered();
         }
@@ -191,7 +198,7 @@ final class Recovering implements RoleState {
   }
 
   private Answer own() {
-    return new Answer(state.self, state.settings.incarnation(), state.holdings().build());
+    return new Answer(state.self, state.settings.incarnation(), false, state.holdings().build());
   }
 
   private Answer newest() {
@@ -263,12 +270,61 @@ final class Recovering implements RoleState {
     return waiver.getLostList().contains(name);
   }
 
-  /** A lost member has one timeout in which to answer, in case it has something after all. */
+  /** A lost or absent member has one timeout in which to answer, in case it can after all. */
   private boolean isAnswered(Answer newest) {
-    return silent(newest).stream().allMatch(name -> isLost(name) && state.now() >= deadline);
+    return silent(newest).stream()
+        .allMatch(name -> (isLost(name) || isExcusable(newest, name)) && state.now() >= deadline);
+  }
+
+  private boolean isExcusable(Answer newest, String name) {
+    Membership members = newest.last().getMembership();
+    return waiver.equals(Waiver.getDefaultInstance())
+        && members.getAbsence().getConfirmed()
+        && Absentees.isAbsent(members, name)
+        && Absentees.binds(members, state.self);
+  }
+
+  private List<String> unproven(Membership members) {
+    return Absentees.present(members).stream()
+        .filter(name -> !answers.containsKey(name) || !answers.get(name).proven())
+        .toList();
+  }
+
+  /** One unproven disk is not believed alone. */
+  private boolean mayRelyOnAbsence(Membership members) {
+    List<String> unproven = unproven(members);
+    return unproven.stream().allMatch(name -> Absentees.binds(members, name))
+        && (unproven.size() < Absentees.present(members).size()
+            || Members.isQuorum(members, name -> holdsAbsence(name, members)));
+  }
+
+  private boolean holdsAbsence(String name, Membership members) {
+    return answers.containsKey(name)
+        && answers.get(name).last().getMembership().getAbsence().getId()
+            == members.getAbsence().getId();
+  }
+
+  Optional<ReleaseQuery> releaseQuery() {
+    return Optional.ofNullable(query);
+  }
+
+  void answer(ReleaseQuery asked, Set<String> released) {
+    endRoundIfAnswered();
+    if (donor != null || !asked.equals(query)) {
+      return;
+    }
+    if (unproven(newest().last().getMembership()).stream().anyMatch(released::contains)) {
+      startRound();
+    } else {
+      takeFrom(newest());
+    }
   }
 
   private void endRoundIfAnswered() {
+    if (donor != null) {
+      return;
+    }
+    query = null;
     answers.put(state.self, own());
     Answer newest = newest();
     Membership members = newest.last().getMembership();
@@ -286,20 +342,36 @@ final class Recovering implements RoleState {
       }
       return;
     }
+    boolean skipsAbsent = !silent(newest).stream().allMatch(this::isLost);
     if (newest.holdings().getIsTombstone()
         || !Members.includes(members, state.self)
-        || !(mostVotersRemember(members) || quorumIsLost(members))) {
+        || !(skipsAbsent
+            ? mayRelyOnAbsence(members)
+            : mostVotersRemember(members) || quorumIsLost(members))) {
       // Nothing can be adopted yet. The next round waits for its turn.
       startRound();
     } else if (!sameIncarnations(asked(newest))) {
       startRound();
       nextAsk = 0;
+    } else if (skipsAbsent && members.getAbsence().hasStore()) {
+      query =
+          new ReleaseQuery(
+              state.settings.incarnation(),
+              round,
+              members.getAbsence(),
+              Absentees.present(members),
+              newest.last().getTerm());
     } else {
-      donor = newest;
-      fetched = log.commit();
-      extendDeadline();
-      adopt();
+      takeFrom(newest);
     }
+  }
+
+  private void takeFrom(Answer newest) {
+    donor = newest;
+    query = null;
+    fetched = log.commit();
+    extendDeadline();
+    adopt();
   }
 
   /**

@@ -2,6 +2,7 @@ package gavel.consensus;
 
 import com.google.protobuf.ByteString;
 import gavel.consensus.Group.Packet;
+import gavel.protocol.raft.Absence;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.Waiver;
 import java.util.ArrayList;
@@ -35,6 +36,11 @@ final class Storm {
   private final Set<String> damaged = new TreeSet<>();
   // Those of them that an operator names as lost. They stay down until the storm is over.
   private final Set<String> lost = new TreeSet<>();
+  // Machines whose packets are lost for long, so that a leader can log their absence.
+  private final Set<String> exiles = new TreeSet<>();
+  private final List<Runnable> storeReplies = new ArrayList<>();
+  final Store store = new Store();
+  private int steps = STEPS;
   private int commands;
   private int disksDamaged;
 
@@ -109,6 +115,60 @@ final class Storm {
     return this;
   }
 
+  /** Adds long absences, which leaders log, and a store whose replies are late or lost. */
+  Storm withAbsences() {
+    steps = 3 * STEPS;
+    always(4, this::exile);
+    always(1, _ -> exiles.clear());
+    always(8, machine -> ifConfirmed(machine, this::damage));
+    sometimes(4, machine -> ifConfirmed(machine, Machine::powerOff));
+    always(400, Machine::tick);
+    always(6000, _ -> deliver());
+    always(2400, Machine::poll);
+    always(800, this::sync);
+    always(400, this::logAbsence);
+    always(200, machine -> storeReplies.add(store.list(machine)));
+    sometimes(3, machine -> storeReplies.add(store.release(machine)));
+    always(220, _ -> takeStoreReply(Runnable::run));
+    sometimes(10, _ -> takeStoreReply(_ -> {}));
+    return this;
+  }
+
+  private static void ifConfirmed(Machine machine, Consumer<Machine> fault) {
+    if (machine.raft().proven() && machine.raft().membership().getAbsence().getConfirmed()) {
+      fault.accept(machine);
+    }
+  }
+
+  private void exile(Machine machine) {
+    if (exiles.size() >= size / 2) {
+      exiles.remove(anyName());
+    }
+    if (exiles.size() < size / 2) {
+      exiles.add(machine.name);
+    }
+  }
+
+  /** Often leaves the log as it is, so that an absence outlasts the exile. */
+  private void logAbsence(Machine machine) {
+    Absence logged = machine.raft().membership().getAbsence();
+    if (logged.getConfirmed() && random.nextInt(20) != 0) {
+      return;
+    }
+    Absence wanted = Store.absenceOf(exiles);
+    if (!exiles.isEmpty() && (logged.hasLeaver() || random.nextInt(8) == 0)) {
+      boolean stays = logged.hasLeaver() && !logged.getConfirmed();
+      wanted = wanted.toBuilder().setLeaver(stays ? logged.getLeaver() : anyName()).build();
+    }
+    machine.raft().setAbsence(wanted);
+  }
+
+  private void takeStoreReply(Consumer<Runnable> use) {
+    if (!storeReplies.isEmpty()) {
+      use.accept(storeReplies.remove(random.nextInt(storeReplies.size())));
+    }
+  }
+
   private void always(int weight, Consumer<Machine> act) {
     actions.add(new Action(weight, act));
   }
@@ -119,7 +179,7 @@ final class Storm {
 
   Tally run() {
     int total = actions.stream().mapToInt(Action::weight).sum();
-    for (int step = 0; step < STEPS; step++) {
+    for (int step = 0; step < steps; step++) {
       Machine machine = group.machine(anyName());
       if (machine.isUp()) {
         draw(random.nextInt(total)).accept(machine);
@@ -156,9 +216,27 @@ final class Storm {
     }
     names.stream().map(group::machine).forEach(this::mend);
     group.run(4 * Machine.ELECTION_TICKS);
+    group.await(this::endAbsence);
     group.await(group::isLevel);
     group.propose(group.leaders(), "after the storm");
     group.await(() -> group.isLevel() && group.history.commands().contains("after the storm"));
+  }
+
+  /** A voter whose disk has gone back to a tombstone is as good as down until there is a leader. */
+  private boolean lacksAVoter(Machine machine) {
+    return machine.raft().membership().getVotersList().stream()
+        .anyMatch(voter -> group.machine(voter).isUp() && group.raft(voter).removed());
+  }
+
+  /** With every member back, that takes no store. */
+  private boolean endAbsence() {
+    // Otherwise it takes a release: the store's, or for a leaver that is still running, a vouch's.
+    group.running().stream()
+        .filter(this::lacksAVoter)
+        .map(Machine::raft)
+        .forEach(raft -> raft.release(raft.membership().getAbsence().getId()));
+    group.running().forEach(machine -> machine.raft().setAbsence(Absence.getDefaultInstance()));
+    return group.isLevel() && !group.raft(group.leaders()).membership().hasAbsence();
   }
 
   private void recoverWithoutTheLost() {
@@ -207,7 +285,7 @@ final class Storm {
         packet -> {
           if (jammed.contains(packet.link())) {
             strays.add(packet);
-          } else {
+          } else if (!exiles.contains(packet.from()) && !exiles.contains(packet.to())) {
             group.deliver(packet);
           }
         });

@@ -60,6 +60,24 @@ class StormTest {
     assertThat(disksDamaged).isGreaterThan(RUNS / 8);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void loggedAbsencesLoseNothing(int size) {
+    long excused =
+        LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
+            .parallel()
+            .map(
+                seed -> {
+                  Storm storm = new Storm(seed, size).withAbsences();
+                  run(seed, size, storm);
+                  return storm.store.excused;
+                })
+            .sum();
+
+    System.out.printf("%d runs of %d replicas: %d short surveys%n", RUNS, size, excused);
+    assertThat(excused).isGreaterThan(RUNS / 100);
+  }
+
   private static Tally run(long seed, int size, Storm storm) {
     try {
       return storm.run();

@@ -26,6 +26,7 @@ public final class Vouching {
   private final Set<String> lost;
   private final Map<Integer, Waiver> waivers = new TreeMap<>();
   private final Set<Integer> outvoted = new TreeSet<>();
+  private final Set<Integer> paused = new TreeSet<>();
 
   /** Every node whose copy of the directory may hold sales that the directory itself has lost. */
   private final Set<String> copies = new TreeSet<>();
@@ -33,12 +34,14 @@ public final class Vouching {
   private final boolean membersKnown;
   private final long epoch;
   private final boolean fromArchive;
+  private final boolean withBooks;
 
   /**
    * Plans from the nodes' statuses and the shards in the newest copy of the directory.
    *
    * @param afterEpoch the last epoch that is known from elsewhere, such as the books
    * @param fromArchive as in the waiver
+   * @param withBooks whether the shards are to be held until they have been given the bookings
    */
   public Vouching(
       Collection<String> lost,
@@ -46,7 +49,9 @@ public final class Vouching {
       Collection<ShardRecord> records,
       long afterEpoch,
       boolean fromArchive,
+      boolean withBooks,
       Instant now) {
+    this.withBooks = withBooks;
     this.fromArchive = fromArchive;
     this.lost = new TreeSet<>(lost);
     epoch = Recoveries.next(Math.max(afterEpoch, lastEpoch(statuses)), now);
@@ -71,7 +76,7 @@ public final class Vouching {
                 .anyMatch(replica -> replica.getVotersCount() > 0);
   }
 
-  /** The shards that have a history, an unproven replica and no owner. */
+  /** The shards that have a history, an unproven or bound replica, and no owner. */
   public Set<Integer> shards() {
     return waivers.keySet();
   }
@@ -79,6 +84,11 @@ public final class Vouching {
   /** Those of them with no quorum left, which are likely to have lost commits. */
   public Set<Integer> outvoted() {
     return outvoted;
+  }
+
+  /** Those of them whose sales are paused, since their survivors are not shown to be current. */
+  public Set<Integer> paused() {
+    return paused;
   }
 
   /** Every shard that is vouched for starts it, since a disk that is left may be an old copy. */
@@ -203,11 +213,22 @@ public final class Vouching {
     if (electorates.stream().anyMatch(this::hasLostQuorum)) {
       outvoted.add(shard);
     }
+    boolean current =
+        !withBooks
+            && !outvoted.contains(shard)
+            && electorates.stream()
+                .flatMap(List::stream)
+                .filter(voter -> !lost.contains(voter))
+                .map(voter -> replicas.getOrDefault(voter, ReplicaStatus.getDefaultInstance()))
+                .allMatch(ReplicaStatus::getCurrent);
+    if (!current && shard != Shards.DIRECTORY) {
+      paused.add(shard);
+    }
     return Waiver.newBuilder()
         .addAllLost(lost)
         .addAllHolders(holders)
         .setFromArchive(fromArchive)
-        .setTerm(Recoveries.vouchedToken(epoch, now))
+        .setTerm(Recoveries.vouchedToken(epoch, now) - (current ? Epoch.VOUCHED : 0))
         .build();
   }
 
@@ -244,7 +265,8 @@ public final class Vouching {
             .flatMap(replica -> replica.getVotersList().stream())
             .anyMatch(voter -> answering.contains(voter) && !byNode.containsKey(voter));
     return replicas.stream().noneMatch(ReplicaStatus::getOwner)
-        && (someVoterHasNone || replicas.stream().anyMatch(replica -> !replica.getProven()))
+        && (someVoterHasNone
+            || replicas.stream().anyMatch(it -> !it.getProven() || it.getAwaitedCount() > 0))
         && replicas.stream().anyMatch(replica -> replica.getFencingToken() > 0);
   }
 

@@ -28,7 +28,7 @@ class VouchingTest {
   @Test
   void emptiedNodesAloneAreNoGroundForAVouch() {
     var statuses = Map.of("a", holding(ReplicaStatus.newBuilder().setFencingToken(3)));
-    var vouching = new Vouching(List.of("a"), statuses, List.of(), 0, false, Instant.EPOCH);
+    var vouching = new Vouching(List.of("a"), statuses, List.of(), 0, false, true, Instant.EPOCH);
 
     assertThat(vouching.absentees(statuses)).get().asString().contains("--ledger");
   }
@@ -41,9 +41,10 @@ class VouchingTest {
     var statuses = Map.of("b", stuck, "c", stuck);
     List<ShardRecord> records = List.of(directory, other);
 
-    var outvoted = new Vouching(List.of("a", "b", "f"), statuses, records, 0, false, Instant.EPOCH);
+    var outvoted =
+        new Vouching(List.of("a", "b", "f"), statuses, records, 0, false, true, Instant.EPOCH);
     assertThat(outvoted.absentees(statuses)).get().asString().startsWith("no answer from d, e;");
-    var minority = new Vouching(List.of("a"), statuses, records, 0, false, Instant.EPOCH);
+    var minority = new Vouching(List.of("a"), statuses, records, 0, false, true, Instant.EPOCH);
     assertThat(minority.absentees(statuses)).isEmpty();
   }
 

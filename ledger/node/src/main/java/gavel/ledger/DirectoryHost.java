@@ -44,6 +44,7 @@ final class DirectoryHost implements Host {
   private final String accountsUrl;
   private final boolean lacksArchive;
   private final Supplier<Archiver> archiver;
+  private final Supplier<LoggedAbsences> absences;
   private final Function<Control, Message> envelope;
 
   DirectoryHost(
@@ -52,6 +53,7 @@ final class DirectoryHost implements Host {
       String accountsUrl,
       boolean lacksArchive,
       Supplier<Archiver> archiver,
+      Supplier<LoggedAbsences> absences,
       Function<Control, Message> envelope) {
     this.envelope = envelope;
     this.replicas = replicas;
@@ -59,6 +61,7 @@ final class DirectoryHost implements Host {
     this.accountsUrl = accountsUrl;
     this.lacksArchive = lacksArchive;
     this.archiver = archiver;
+    this.absences = absences;
   }
 
   @Override
@@ -107,6 +110,7 @@ final class DirectoryHost implements Host {
             .addAllLearners(raft.membership().getLearnersList())
             .setChanging(!raft.membership().equals(raft.committedMembership()))
             .addAllAwaited(raft.awaited())
+            .setCurrent(raft.leader() == null && archiver.get().recovery().isCurrent(replica))
             .setCommit(raft.commitIndex())
             .setApplied(replica.state().index())
             .setCommands(replica.commands());
@@ -129,6 +133,7 @@ final class DirectoryHost implements Host {
     if (archive != null) {
       status.setArchive(archive);
     }
+    absences.get().describe(replica, status);
     return status.build();
   }
 
@@ -259,10 +264,9 @@ final class DirectoryHost implements Host {
 
   @Override
   public void vouch(int shard, Waiver waiver) {
-    drive(shard, raft -> raft.vouch(waiver));
     Replica replica = replicas.get(shard);
-    if (replica != null && waiver.getFromArchive()) {
-      archiver.get().recovery().vouch(replica);
+    if (replica != null) {
+      archiver.get().recovery().vouch(replica, waiver);
     }
   }
 

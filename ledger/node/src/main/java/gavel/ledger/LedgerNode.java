@@ -27,6 +27,7 @@ import gavel.ledger.peers.Generations;
 import gavel.ledger.peers.NameConflicts;
 import gavel.ledger.peers.Origins;
 import gavel.ledger.peers.Peers;
+import gavel.ledger.peers.Silences;
 import gavel.ledger.peers.Vetting;
 import gavel.ledger.proposing.Proposers;
 import gavel.ledger.publishing.Pace;
@@ -48,6 +49,7 @@ import gavel.ports.Network;
 import gavel.ports.OwnCluster;
 import gavel.ports.SettlementSink;
 import gavel.protocol.cluster.Affiliation;
+import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.wire.Message;
 import java.util.Collection;
@@ -89,6 +91,7 @@ public final class LedgerNode implements Link.Listener {
   private final OwnCluster cluster;
   private final WalWriter walWriter;
   private final Archiver archiver;
+  private final LoggedAbsences loggedAbsences;
   private final PeerHeartbeats peerHeartbeats;
   private final PeerMessages peerMessages;
   private final GatewayHeartbeats gatewayHeartbeats;
@@ -188,6 +191,7 @@ public final class LedgerNode implements Link.Listener {
             accounts.url(),
             archive == null,
             this::archiver,
+            this::loggedAbsences,
             control -> agent().envelope(control));
     agent = new Agent(loop, random, settings.place(), local, host, cluster);
     agent.setFormat(format);
@@ -202,9 +206,19 @@ public final class LedgerNode implements Link.Listener {
     cluster.set(predatesIds ? Affiliations.WITHOUT_ID : recovered.affiliation());
     origins = new Origins(cluster, agent, replicas.all().stream().map(Replica::raft).toList());
     peerHeartbeats =
-        new PeerHeartbeats(format, replication, replicas, diskShares, agent, vetting, origins);
+        new PeerHeartbeats(
+            format,
+            replication,
+            replicas,
+            diskShares,
+            agent,
+            vetting,
+            origins,
+            this::loggedAbsences);
+    var silences = new Silences(loop);
     peerMessages =
-        new PeerMessages(replication, replicas, agent, vetting, nameConflicts, peerHeartbeats);
+        new PeerMessages(
+            replication, replicas, agent, vetting, nameConflicts, peerHeartbeats, silences);
     gatewayHeartbeats = new GatewayHeartbeats(settings, services, replicas, origins);
     var restore =
         new OrderedRestore(archive == null ? null : archive.loader(), services, local, replicas);
@@ -220,6 +234,9 @@ public final class LedgerNode implements Link.Listener {
     loneFounder = new LoneFounder(cluster, agent, joining);
     archiver =
         new Archiver(archive, services, disk.database(), replicas, agent, cluster, joining::hold);
+    loggedAbsences =
+        new LoggedAbsences(
+            name, replicas, vetting, silences, archive, archiver, peerMessages::outlivedInStore);
     joining.start();
   }
 
@@ -228,7 +245,7 @@ public final class LedgerNode implements Link.Listener {
     RevocationSaver.start(loop, agent, keyspaces);
     agent.start();
     archiver.start();
-    replicas.start(peerMessages::ticked, diskShares::tick);
+    replicas.start(peerMessages::ticked, this::tick);
     houseWork.start();
     loop.every(Deadlines.PEER_HEARTBEAT, this::peerHeartbeat);
     publisher.name(agent.holders());
@@ -239,6 +256,11 @@ public final class LedgerNode implements Link.Listener {
     loop.every(HOUSEKEEPING_MILLIS, peers::closeIdle);
     loop.every(HOUSEKEEPING_MILLIS, publisher.lanes()::tidy);
     loop.every(HOUSEKEEPING_MILLIS, relays::closeSilent);
+  }
+
+  private void tick() {
+    diskShares.tick();
+    loggedAbsences.tick();
   }
 
   /** How many replicas a shard should have, by this node's own replica of the directory. */
@@ -257,6 +279,10 @@ public final class LedgerNode implements Link.Listener {
 
   private Archiver archiver() {
     return archiver;
+  }
+
+  private LoggedAbsences loggedAbsences() {
+    return loggedAbsences;
   }
 
   /** This node's part in the control plane. */
@@ -334,6 +360,9 @@ public final class LedgerNode implements Link.Listener {
       exports.received(link, message.getControl());
     } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasReconcile()) {
       Reconciler.serve(replicas, link, message.getControl());
+    } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasLeave()) {
+      var reply = Control.newBuilder().setId(message.getControl().getId());
+      link.send(agent.envelope(reply.setAnswer(loggedAbsences.leave()).build()));
     } else if (message.hasControl()) {
       peers.heardFrom(link.peer());
       nameConflicts.heard(link);

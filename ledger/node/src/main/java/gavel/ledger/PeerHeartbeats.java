@@ -17,6 +17,7 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.PeerHeartbeat;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /** What a node tells other ledger nodes of itself, and which of them it tells. */
 final class PeerHeartbeats {
@@ -30,6 +31,7 @@ final class PeerHeartbeats {
   private final Agent agent;
   private final Vetting vetting;
   private final Origins origins;
+  private final Supplier<LoggedAbsences> absences;
 
   /**
    * They hold a log that a blank replica lacks, and send none until a peer heartbeat names its
@@ -44,7 +46,8 @@ final class PeerHeartbeats {
       DiskShares diskShares,
       Agent agent,
       Vetting vetting,
-      Origins origins) {
+      Origins origins,
+      Supplier<LoggedAbsences> absences) {
     name = services.name();
     this.format = format;
     this.diskShares = diskShares;
@@ -55,6 +58,7 @@ final class PeerHeartbeats {
     this.agent = agent;
     this.vetting = vetting;
     this.origins = origins;
+    this.absences = absences;
     stateOrigin();
   }
 
@@ -130,6 +134,7 @@ final class PeerHeartbeats {
     diskShares.describe(heartbeat);
     vetting.describe(heartbeat, others);
     origins.describe(heartbeat);
+    absences.get().describe(heartbeat);
     return heartbeat;
   }
 }

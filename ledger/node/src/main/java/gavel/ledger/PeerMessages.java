@@ -8,6 +8,7 @@ import gavel.ledger.health.ElectionTimeout;
 import gavel.ledger.peers.Absences;
 import gavel.ledger.peers.NameConflicts;
 import gavel.ledger.peers.Peers;
+import gavel.ledger.peers.Silences;
 import gavel.ledger.peers.Vetting;
 import gavel.ledger.replication.CoalescedHeartbeats;
 import gavel.ledger.replication.Replica;
@@ -35,6 +36,7 @@ final class PeerMessages {
   private final Vetting vetting;
   private final NameConflicts nameConflicts;
   private final PeerHeartbeats heartbeats;
+  private final Silences silences;
 
   PeerMessages(
       ReplicaServices services,
@@ -42,7 +44,8 @@ final class PeerMessages {
       Agent agent,
       Vetting vetting,
       NameConflicts nameConflicts,
-      PeerHeartbeats heartbeats) {
+      PeerHeartbeats heartbeats,
+      Silences silences) {
     name = services.name();
     peers = services.peers();
     snapshots = services.snapshots();
@@ -54,6 +57,7 @@ final class PeerMessages {
     this.vetting = vetting;
     this.nameConflicts = nameConflicts;
     this.heartbeats = heartbeats;
+    this.silences = silences;
   }
 
   void received(Link link, Message message) {
@@ -125,6 +129,11 @@ final class PeerMessages {
         !raft.proven() && !raft.isHardStateSynced());
   }
 
+  void outlivedInStore(long generation) {
+    vetting.outlivedBy(generation, "the archive");
+    distrustDisk();
+  }
+
   private void distrustDisk() {
     replicas.all().forEach(replica -> replica.drive(Raft::distrust));
     heartbeats.sendOnEveryLink();
@@ -155,6 +164,7 @@ final class PeerMessages {
       }
       case PEER_HEARTBEAT -> {
         peers.heard(link, message.getPeerHeartbeat());
+        silences.heard(peer, message.getPeerHeartbeat());
         contention.heard(peer, message.getPeerHeartbeat());
         replicas.diskHealth().heard(peer, message.getPeerHeartbeat());
         long silence = wallClocks.heard(peer, message.getPeerHeartbeat().getWallTime());

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Breaks things, and mends each after a while. Any number of faults overlap, except that disks are
@@ -46,7 +47,8 @@ final class Faults {
     VOUCH_FOR_LAGGARD,
     FAR_GATEWAYS,
     CRASH_IN_SNAPSHOT,
-    STARVATION
+    STARVATION,
+    LONG_ABSENCE
   }
 
   /** Each is a rare case of another kind, so a run has it only if it is asked for by name. */
@@ -56,7 +58,8 @@ final class Faults {
           Kind.VOUCH_FOR_LAGGARD,
           Kind.FAR_GATEWAYS,
           Kind.CRASH_IN_SNAPSHOT,
-          Kind.STARVATION);
+          Kind.STARVATION,
+          Kind.LONG_ABSENCE);
 
   /** The kinds that affect one ledger node only. */
   static final List<Kind> LOCAL =
@@ -86,6 +89,7 @@ final class Faults {
   private final Map<Machine, List<SimDisk.Image>> backups = new LinkedHashMap<>();
   private final SequencedMap<Object, Runnable> repairs = new LinkedHashMap<>();
   private List<Machine> badDisks;
+  private @Nullable LongAbsence absence;
   private int injected;
 
   Faults(World world, Scenario scenario, Cluster cluster, Bidders bidders) {
@@ -179,6 +183,7 @@ final class Faults {
       }
       case SILENT_DROP -> dropGatewayLinks(target());
       case STARVATION -> starve();
+      case LONG_ABSENCE -> beginLongAbsence();
       case HICCUP -> hiccup();
       case UNREACHABLE -> cut(List.of(target().name), gatewayNames());
       case BROKEN_PATH -> cut(List.of(target().name), List.of(world.pick(gatewayNames())));
@@ -186,6 +191,14 @@ final class Faults {
       case GATEWAY_DEATH -> cluster.restartGateway(anyGateway(), world.chance(0.5));
       case SICK_GATEWAY -> sicken(anyGateway());
       case GATEWAY_PAUSE -> pause(List.of(world.pick(cluster.gateways).process));
+    }
+  }
+
+  private void beginLongAbsence() {
+    if (absence == null || absence.isOver()) {
+      Machine a = world.pick(badDisks);
+      absence = new LongAbsence(cluster, operator, a, () -> badDisks.contains(a));
+      repairAfter(LongAbsence.LONGEST_MILLIS, absence::end);
     }
   }
 
@@ -287,7 +300,7 @@ final class Faults {
     repairAfter(nap + 500, () -> cuts.forEach(cluster.network::mend));
   }
 
-  private static List<SimProcess> processes(List<Machine> machines) {
+  static List<SimProcess> processes(List<Machine> machines) {
     return machines.stream()
         .map(Machine::running)
         .filter(Objects::nonNull)

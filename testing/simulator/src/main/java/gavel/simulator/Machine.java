@@ -140,6 +140,25 @@ final class Machine {
     disk.interrupt(machineLives);
   }
 
+  /** Shuts the machine down as its service manager does, and then calls back. */
+  void shutDown(Operator operator, Runnable done) {
+    Running stopping = running;
+    Runnable off =
+        () -> {
+          stop(false);
+          done.run();
+        };
+    operator.leave(
+        name,
+        () -> {
+          if (stopping != null && stopping.process().isRunning()) {
+            stopping.node().agent().handOver(() -> world.after(0, off));
+          } else {
+            off.run();
+          }
+        });
+  }
+
   /** Kills the node first. */
   Snapshot snapshot() {
     stop(true);

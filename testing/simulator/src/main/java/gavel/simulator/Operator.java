@@ -11,6 +11,7 @@ import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Vouch;
 import gavel.protocol.wire.Message;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ import java.util.function.Consumer;
 /** Gives operators' commands. A fault may swallow any request. */
 final class Operator {
   private static final int SURVEY_MILLIS = 200;
+  private static final int LEAVE_MILLIS = 3000;
 
   /** The nodes that answered, and the newest copy of the directory among them. */
   static final class Survey {
@@ -35,6 +37,9 @@ final class Operator {
     }
   }
 
+  /** As the option of {@code gavel vouch}. */
+  boolean withoutArchive;
+
   private final World world;
   private final SimProcess tool;
   private final List<String> ledgers;
@@ -49,6 +54,28 @@ final class Operator {
   void drain(String node, boolean draining) {
     Drain.Builder drain = Drain.newBuilder().setNode(node).setUndo(!draining);
     ask(world.pick(ledgers), Ask.newBuilder().setDrain(drain), _ -> {});
+  }
+
+  /** Runs {@code gavel leave}. */
+  void leave(String node, Runnable done) {
+    leave(node, world.time() + LEAVE_MILLIS, done);
+  }
+
+  private void leave(String node, long deadline, Runnable done) {
+    List<Answer.Status> answers = new ArrayList<>();
+    ask(
+        node,
+        Ask.newBuilder().setLeave(Ask.Empty.getDefaultInstance()),
+        it -> answers.add(it.getStatus()));
+    world.after(
+        SURVEY_MILLIS,
+        () -> {
+          if (answers.contains(Answer.Status.OK) || world.time() >= deadline) {
+            done.run();
+          } else {
+            leave(node, deadline, done);
+          }
+        });
   }
 
   void survey(Consumer<Survey> done) {
@@ -73,13 +100,9 @@ final class Operator {
 
   Vouching plan(List<String> lost, Survey survey) {
     Instant now = Instant.ofEpochMilli(world.time());
+    boolean fromArchive = !withoutArchive && Vouching.hasArchive(survey.statuses);
     return new Vouching(
-        lost,
-        survey.statuses,
-        survey.newest.getShardsList(),
-        0,
-        Vouching.hasArchive(survey.statuses),
-        now);
+        lost, survey.statuses, survey.newest.getShardsList(), 0, fromArchive, !fromArchive, now);
   }
 
   /** Runs {@code gavel vouch}, and again whenever it refuses to begin, while that is wanted. */

@@ -50,7 +50,8 @@ record Scenario(
         (int) world.spread(500, 50_000),
         new SimNetwork.Weather((int) world.spread(100, 10_000), 0, 0),
         oneBadMachine,
-        world.between(4000, 12_000),
+        world.between(4000, 12_000)
+            + (only.contains(Faults.Kind.LONG_ABSENCE) ? LongAbsence.LONGEST_MILLIS : 0),
         (int) world.spread(20, 200),
         (int) world.spread(300, 6000),
         Arrays.stream(Faults.Kind.values())

@@ -1,13 +1,17 @@
 package gavel.ledger.archive;
 
+import gavel.consensus.Raft;
 import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.ShardState;
 import gavel.ledger.services.Services;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.ports.ObjectStore;
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.ArchivePolicy;
 import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RecoveryHints;
+import gavel.protocol.raft.Waiver;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,9 +28,14 @@ public final class ArchiveRecovery {
   /**
    * @param reached the archive has at least this. If its tail is damaged, a name still has the term
    * @param damage why the tail cannot be read, or ""
+   * @param stamp of its last command, or 0 if that cannot be read
    */
   private record Found(
-      Controls controls, Optional<ShardHistory.Tail> tail, Position reached, String damage) {}
+      Controls controls,
+      Optional<ShardHistory.Tail> tail,
+      Position reached,
+      String damage,
+      long stamp) {}
 
   /** One wait for a leader. */
   private static final class Wait {
@@ -36,6 +45,9 @@ public final class ArchiveRecovery {
     boolean looking;
     @Nullable Found found;
     @Nullable CatchUp catchUp;
+    boolean unbinding;
+    long unboundAt;
+    String unbindFailure = "";
     String trouble = "";
   }
 
@@ -71,16 +83,44 @@ public final class ArchiveRecovery {
             .setArchiveRead(
                 found.controls().newest().getGeneration() > 0 && found.damage().isEmpty())
             .setArchived(found.reached());
-    if (found.tail().isPresent()) {
-      ShardHistory.Tail tail = found.tail().get();
-      ArchivePolicy policy = archiver.policyOf(replica);
-      if (found.controls().isNamedBy(policy)
-          && tail.run().getGeneration() == policy.getGeneration()
-          && !found.controls().isSealed()) {
-        more.setAsked(true);
-      }
+    return more.setAsked(more.getAsked() || presentTail(replica, found).isPresent()).build();
+  }
+
+  /** The tail, if it is in the archive that the cluster is writing. */
+  private Optional<ShardHistory.Tail> presentTail(Replica replica, Found found) {
+    ArchivePolicy policy = archiver.policyOf(replica);
+    return found
+        .tail()
+        .filter(tail -> tail.run().getGeneration() == policy.getGeneration())
+        .filter(_ -> found.controls().isNamedBy(policy) && !found.controls().isSealed());
+  }
+
+  /**
+   * Whether a replica's disk is shown to be no old copy: it is proven, or has all of an archive
+   * that was keeping up with it. An earlier vouch must be over, which only the archive can show.
+   */
+  public boolean isCurrent(Replica replica) {
+    Raft raft = replica.raft();
+    boolean vouched = Epoch.isVouched(raft.term());
+    Wait wait = waits.get(replica.shard());
+    Found found = wait == null || isOver(wait) ? null : wait.found;
+    return (raft.proven() && !vouched)
+        || (found != null
+            && presentTail(replica, found)
+                .filter(tail -> !lacks(replica, tail))
+                .filter(
+                    tail -> !vouched || Epoch.of(tail.last().getTerm()) == Epoch.of(raft.term()))
+                .isPresent()
+            && lastStamp(replica) - found.stamp() <= Deadlines.ARCHIVE_IDLE + Deadlines.GAP);
+  }
+
+  private static long lastStamp(Replica replica) {
+    Raft raft = replica.raft();
+    long stamp = 0;
+    for (long at = raft.lastIndex(); stamp == 0 && at > replica.state().index(); at--) {
+      stamp = ShardState.stampOf(raft.entries(at - 1, at, 0).getFirst());
     }
-    return more.build();
+    return Math.max(stamp, replica.state().stamp());
   }
 
   /** Whether this disk may be an old copy, which only the store could tell and has yet to. */
@@ -95,13 +135,24 @@ public final class ArchiveRecovery {
         || (!policy.getId().isEmpty() && !wait.found.controls().isNamedBy(policy));
   }
 
-  /** Call it again and again in a vouch from the archive. */
-  public void vouch(Replica replica) {
-    if (archive == null || archiver.clusterId().isEmpty() || replica.raft().leader() != null) {
+  /**
+   * Passes a waiver on to a replica. From the archive, the store first hears of it, so that the
+   * lost nodes cannot prove each other by an absence. Call it again and again.
+   */
+  public void vouch(Replica replica, Waiver waiver) {
+    if (archive == null
+        || !waiver.getFromArchive()
+        || archiver.clusterId().isEmpty()
+        || replica.raft().leader() != null) {
+      replica.drive(raft -> raft.vouch(waiver));
       return;
     }
     Wait wait = look(archive, replica);
-
+    if (!replica.raft().proven() && wait.unboundAt < waiver.getTerm()) {
+      unbind(archive, replica, wait, waiver);
+      return;
+    }
+    replica.drive(raft -> raft.vouch(waiver));
     ShardHistory.Tail tail = wait.found == null ? null : wait.found.tail().orElse(null);
     // A replica that knows no members copies a survivor instead.
     if (tail != null
@@ -113,11 +164,36 @@ public final class ArchiveRecovery {
     }
   }
 
+  private void unbind(Archive in, Replica replica, Wait wait, Waiver waiver) {
+    if (wait.unbinding) {
+      return;
+    }
+    wait.unbinding = true;
+    var names = new ObjectNames(archiver.clusterId());
+    int shard = replica.shard();
+    in.background()
+        .run(
+            () -> Controls.unbind(in.store(), names, shard, waiver.getTerm()),
+            _ -> {
+              wait.unbinding = false;
+              wait.unboundAt = waiver.getTerm();
+              wait.unbindFailure = "";
+              vouch(replica, waiver);
+            },
+            failure -> {
+              wait.unbinding = false;
+              wait.unbindFailure = LogStream.describe(failure);
+            });
+  }
+
   /** Why the archive keeps a replica waiting, or "". */
   public String trouble(Replica replica) {
     Wait wait = waits.get(replica.shard());
     if (wait == null || isOver(wait) || loop.millis() - wait.began < Deadlines.ARCHIVE_WAIT) {
       return "";
+    }
+    if (!wait.unbindFailure.isEmpty()) {
+      return wait.unbindFailure;
     }
     boolean behind =
         wait.found != null && wait.found.tail().filter(it -> lacks(replica, it)).isPresent();
@@ -176,18 +252,27 @@ public final class ArchiveRecovery {
   private static Found find(Controls controls, ShardHistory history) throws IOException {
     Optional<String> last = history.lastRun();
     if (last.isEmpty()) {
-      return new Found(controls, Optional.empty(), Position.getDefaultInstance(), "");
+      return new Found(controls, Optional.empty(), Position.getDefaultInstance(), "", 0);
     }
     try {
       ShardHistory.Tail tail = history.tail(last.get());
-      return new Found(controls, Optional.of(tail), tail.last(), "");
+      return new Found(controls, Optional.of(tail), tail.last(), "", stampOf(history, last.get()));
     } catch (ObjectStore.DamagedException e) {
       Position term = Position.newBuilder().setTerm(ObjectNames.tokenOfRun(last.get())).build();
       return new Found(
           controls,
           Optional.empty(),
           term,
-          "this disk cannot be compared with the archive (" + e.getMessage() + ")");
+          "this disk cannot be compared with the archive (" + e.getMessage() + ")",
+          0);
+    }
+  }
+
+  private static long stampOf(ShardHistory history, String run) throws IOException {
+    try {
+      return history.lastStamp(run);
+    } catch (ObjectStore.DamagedException _) {
+      return 0;
     }
   }
 

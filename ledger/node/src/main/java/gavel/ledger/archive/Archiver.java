@@ -105,6 +105,11 @@ public final class Archiver {
         || (stream != null && stream.isSurelyOpen());
   }
 
+  /** Whether this node's writes to the store are failing. */
+  boolean cannotWrite() {
+    return stream != null && !stream.trouble().isEmpty();
+  }
+
   private boolean isRequired(Replica replica) {
     return !policyOf(replica).getId().isEmpty()
         || (archive != null && takesNotes(replica) && !awaitsOtherNodes(replica));

@@ -22,6 +22,7 @@ import java.util.TreeSet;
  * <pre>
  * policy-GENERATION-ID-SHARDS    this store is the one that an ArchivePolicy names
  * fence-GENERATION-SHARD-TOKEN   a vouch has shut the shard's lower tokens out
+ * unbound-SHARD-TOKEN            a vouch has begun, so no absence of a lower token holds
  * sealed                         a restore has shut everyone out
  * call-ID, answer-ID             a restore asks whether any node is at work, and one is
  * </pre>
@@ -33,6 +34,7 @@ final class Controls {
 
   private final List<ArchivePolicy> policies = new ArrayList<>();
   private final Map<Fenced, Long> fences = new HashMap<>();
+  private final Map<Long, Long> unbound = new HashMap<>();
   private final Set<String> calls = new TreeSet<>();
   private final Set<String> answers = new TreeSet<>();
   private boolean sealed;
@@ -51,6 +53,7 @@ final class Controls {
         case "fence" ->
             fences.merge(
                 new Fenced(parse(fields[1]), parse(fields[2])), parse(fields[3]), Math::max);
+        case "unbound" -> unbound.merge(parse(fields[1]), parse(fields[2]), Math::max);
         case "call" -> calls.add(fields[1]);
         case "answer" -> answers.add(fields[1]);
         case SEALED -> sealed = true;
@@ -80,6 +83,11 @@ final class Controls {
   static void fence(ObjectStore store, ObjectNames names, int generation, int shard, long token)
       throws IOException {
     create(store, names, "fence", hex(generation), hex(shard), hex(token));
+  }
+
+  static boolean unbind(ObjectStore store, ObjectNames names, int shard, long token)
+      throws IOException {
+    return create(store, names, "unbound", hex(shard), hex(token));
   }
 
   static void call(ObjectStore store, ObjectNames names, String id) throws IOException {
@@ -119,7 +127,11 @@ final class Controls {
   }
 
   boolean isNamedBy(ArchivePolicy policy) {
-    return policies.stream().anyMatch(it -> it.getId().equals(policy.getId()));
+    return hasPolicy(policy.getId());
+  }
+
+  boolean hasPolicy(String id) {
+    return policies.stream().anyMatch(it -> it.getId().equals(id));
   }
 
   /** The policy of the highest generation, with no id if the store has none. */
@@ -134,6 +146,14 @@ final class Controls {
   /** The lowest token that may archive the shard. */
   long fenceOf(int generation, int shard) {
     return fences.getOrDefault(new Fenced(generation, shard), 0L);
+  }
+
+  /** The highest token from which a vouch has gone on in the shard, or may have. */
+  long vouchedTokenOf(int shard) {
+    return fences.entrySet().stream()
+        .filter(fence -> fence.getKey().shard() == shard)
+        .mapToLong(Map.Entry::getValue)
+        .reduce(unbound.getOrDefault((long) shard, 0L), Math::max);
   }
 
   long highestFence() {

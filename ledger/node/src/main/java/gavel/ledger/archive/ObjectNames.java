@@ -11,6 +11,7 @@ import java.util.HexFormat;
  * <pre>
  * clusters/CLUSTER-PARENT                      the cluster has begun to archive
  * CLUSTER/control/...                          see {@link Controls}
+ * CLUSTER/absences/ID/...                      see {@link AbsenceRecords}
  * CLUSTER/log/STREAM/NUMBER-TIME-SHARDS-BYTES  a Segment
  * CLUSTER/runs/SHARD/GENERATION-TOKEN-...      a Run
  * CLUSTER/snapshots/TIME-STREAM-NUMBER/PART    Pairs
@@ -49,6 +50,10 @@ record ObjectNames(String cluster) {
 
   String controls() {
     return cluster + "/control/";
+  }
+
+  String absence(long id) {
+    return cluster + "/absences/" + hex(id) + "/";
   }
 
   String log() {
@@ -130,7 +135,7 @@ record ObjectNames(String cluster) {
     return remarks() + hex(node);
   }
 
-  private static String hex(String node) {
+  static String hex(String node) {
     return HexFormat.of().formatHex(node.getBytes(StandardCharsets.UTF_8));
   }
 

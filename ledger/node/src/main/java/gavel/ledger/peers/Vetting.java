@@ -90,6 +90,21 @@ public final class Vetting {
     return absences.isExcusedBy(group.fellows());
   }
 
+  public long ownGeneration() {
+    return generations.of(self);
+  }
+
+  /**
+   * Begins a generation after one of which a peer or the store has told. Distrust the disk next.
+   */
+  public void outlivedBy(long generation, String informant) {
+    generations.beginAfter(generation);
+    LOG.atWarn()
+        .addKeyValue("says", informant)
+        .log(
+            "this name has since run on another disk or a later state of this one, so this disk must be proven again");
+  }
+
   /** Says who this node is, and what it knows of these others. */
   public void describe(PeerHeartbeat.Builder heartbeat, Iterable<String> others) {
     heartbeat.putGenerations(self, generations.of(self)).setProgress(generations.progressOf(self));
@@ -129,11 +144,7 @@ public final class Vetting {
     noteClocks(link.peer(), heartbeat);
     long own = heartbeat.getGenerationsOrDefault(self, 0);
     if (own > generations.of(self) || (own == generations.of(self) && wentBack(heartbeat))) {
-      generations.beginAfter(own);
-      LOG.atWarn()
-          .addKeyValue("says", link.peer())
-          .log(
-              "this name has since run on another disk or a later state of this one, so this disk must be proven again");
+      outlivedBy(own, link.peer());
       return News.OUTLIVED;
     }
     return news == News.NONE && isOutlived(link) ? News.SENDER_OUTLIVED : news;

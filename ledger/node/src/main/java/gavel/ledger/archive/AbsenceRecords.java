@@ -1,0 +1,78 @@
+package gavel.ledger.archive;
+
+import static gavel.ledger.archive.ObjectNames.hex;
+
+import com.google.protobuf.ByteString;
+import gavel.consensus.ReleaseQuery;
+import gavel.ports.ObjectStore;
+import gavel.protocol.raft.Absence;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * One node's reading and writing of the empty objects by which the store witnesses an absence. Each
+ * side writes and then lists, so of a release and a claim, at least one sees the other. They are
+ * never deleted, since a node may be cut off for any time. Every call blocks.
+ *
+ * <pre>
+ * release-NODE            that node may have made a quorum with the absent
+ * claim-NODE-GENERATION   that generation may have been proven without them
+ * </pre>
+ */
+record AbsenceRecords(ObjectStore store, ObjectNames names, String node) {
+  /** Writes the release, and returns the node's latest generation that has a claim, or 0. */
+  long release(Absence absence) throws IOException {
+    String claims = claims(absence);
+    List<String> found = writeAndList(absence, releaseBy(node, absence));
+    requireOpen(absence.getStore());
+    return found.stream()
+        .filter(name -> name.startsWith(claims))
+        .mapToLong(name -> ObjectNames.parse(name.substring(claims.length())))
+        .reduce(0, Math::max);
+  }
+
+  /** Writes the claim, and returns those of the members that have a release. */
+  Set<String> claim(int shard, ReleaseQuery query, long generation) throws IOException {
+    Absence absence = query.absence();
+    List<String> found = writeAndList(absence, claims(absence) + hex(generation));
+    if (requireOpen(absence.getStore()).vouchedTokenOf(shard) > query.logTerm()) {
+      throw new IOException("a vouch has gone on without this disk");
+    }
+    return released(query.present(), absence, found);
+  }
+
+  /** An empty mount point answers too. */
+  Controls requireOpen(String storeId) throws IOException {
+    Controls controls = Controls.read(store, names);
+    if (!controls.hasPolicy(storeId) || controls.isSealed()) {
+      throw new IOException("this node's --archive is sealed, or is not the cluster's");
+    }
+    return controls;
+  }
+
+  private List<String> writeAndList(Absence absence, String name) throws IOException {
+    store.create(name, ByteString.EMPTY);
+    List<String> found = store.list(names.absence(absence.getId()));
+    if (!found.contains(name)) {
+      throw new IOException("the store does not list " + name + ", which it has just taken");
+    }
+    return found;
+  }
+
+  private Set<String> released(Collection<String> members, Absence absence, List<String> found) {
+    return members.stream()
+        .filter(member -> found.contains(releaseBy(member, absence)))
+        .collect(Collectors.toSet());
+  }
+
+  private String releaseBy(String member, Absence absence) {
+    return names.absence(absence.getId()) + "release-" + hex(member);
+  }
+
+  private String claims(Absence absence) {
+    return names.absence(absence.getId()) + "claim-" + hex(node) + "-";
+  }
+}

@@ -1,0 +1,216 @@
+package gavel.ledger.archive;
+
+import gavel.consensus.Raft;
+import gavel.consensus.ReleaseQuery;
+import gavel.ledger.peers.Silences;
+import gavel.ledger.replication.Replica;
+import gavel.ports.Background;
+import gavel.ports.Deadlines;
+import gavel.protocol.raft.Absence;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the archive's store the witness of this node's logged absences. A bound replica says there
+ * that it is released before it counts the absent again, and a survey looks there before it does
+ * without them. See journal/logged-absence.md.
+ */
+public final class Releases {
+  private static final Logger LOG = LoggerFactory.getLogger(Releases.class);
+
+  /** One kind of call to the store, of which one is under way at a time. */
+  private static final class Calls {
+    boolean calling;
+    long calledAt;
+    long next;
+    String trouble = "";
+  }
+
+  private static final class Shard {
+    final Calls calls = new Calls();
+
+    /** When it last needed nothing of the absent. */
+    long unblockedAt;
+
+    /** The last absence for which the store may have this node's release. */
+    long tried;
+  }
+
+  private final @Nullable Archive archive;
+  private final Archiver archiver;
+  private final String self;
+  private final Silences silences;
+  private final LongSupplier generation;
+  private final LongConsumer outlivedBy;
+  private final Map<Integer, Shard> shards = new HashMap<>();
+  private final Calls probes = new Calls();
+
+  /**
+   * @param generation gives this node's
+   * @param outlivedBy hears of a later one, which has been proven elsewhere
+   */
+  public Releases(
+      @Nullable Archive archive,
+      Archiver archiver,
+      String self,
+      Silences silences,
+      LongSupplier generation,
+      LongConsumer outlivedBy) {
+    this.archive = archive;
+    this.archiver = archiver;
+    this.self = self;
+    this.silences = silences;
+    this.generation = generation;
+    this.outlivedBy = outlivedBy;
+  }
+
+  /**
+   * Whether this node could not write a release now. It finds out only while a fellow is silent.
+   */
+  public boolean isStoreSilent() {
+    return archive == null
+        || !probes.trouble.isEmpty()
+        || (probes.calling && silences.now() - probes.calledAt >= Deadlines.ARCHIVE_WAIT);
+  }
+
+  /** The id of the store that can witness an absence in a shard that this node owns. */
+  public Optional<String> storeOf(Replica replica) {
+    return Optional.of(archiver.policyOf(replica).getId())
+        .filter(id -> !id.isEmpty() && !isStoreSilent() && !archiver.cannotWrite());
+  }
+
+  /** Why the store keeps a replica from going on, or "". */
+  public String trouble(Replica replica) {
+    Shard shard = shards.get(replica.shard());
+    return shard == null || replica.raft().leader() != null ? "" : shard.calls.trouble;
+  }
+
+  public void tick(Replica replica) {
+    if (archive == null || archiver.clusterId().isEmpty()) {
+      return;
+    }
+    Raft raft = replica.raft();
+    Absence absence = raft.membership().getAbsence();
+    String store = archiver.policyOf(replica).getId();
+    if (!store.isEmpty() && isAnySilent(raft.membership().getVotersList(), Deadlines.STALE)) {
+      AbsenceRecords records = records(archive);
+      call(archive, probes, Deadlines.TAIL_POLL, () -> records.requireOpen(store), _ -> {});
+    }
+    Optional<ReleaseQuery> query = raft.releaseQuery();
+    if (query.isEmpty() && !absence.hasStore()) {
+      shards.remove(replica.shard());
+      return;
+    }
+    Shard shard = shards.computeIfAbsent(replica.shard(), _ -> newShard());
+    if (!isBlocked(raft, absence)) {
+      shard.unblockedAt = silences.now();
+    }
+    if (query.isPresent()) {
+      claim(archive, replica, shard, query.get());
+    } else if (wantsRelease(raft, shard) || isDueAgain(raft, shard)) {
+      release(archive, replica, shard, absence);
+    }
+  }
+
+  private Shard newShard() {
+    var shard = new Shard();
+    shard.unblockedAt = silences.now();
+    return shard;
+  }
+
+  private boolean isAnySilent(List<String> nodes, long millis) {
+    return nodes.stream().anyMatch(it -> !it.equals(self) && silences.silentFor(it) >= millis);
+  }
+
+  /** An absent voter is back, and no present leader is left to end its absence. */
+  private boolean isBlocked(Raft raft, Absence absence) {
+    String leader = raft.leader();
+    return (leader == null || leader.equals(self) || absence.getAbsentList().contains(leader))
+        && absence.getAbsentList().stream()
+            .anyMatch(it -> silences.isHeard(it) && raft.membership().getVotersList().contains(it));
+  }
+
+  /**
+   * It does not wait for the absent to return, since the store may be down by then. A write that
+   * failed may have taken effect, so it is finished, and the leader then names a new absence.
+   */
+  private boolean wantsRelease(Raft raft, Shard shard) {
+    return raft.releasable().isPresent()
+        && (shard.tried == raft.membership().getAbsence().getId()
+            || silences.now() - shard.unblockedAt >= Deadlines.USUAL_FAILOVER
+            || (raft.leader() == null && isAnySilent(raft.present(), Deadlines.ABSENT)));
+  }
+
+  /** A store that has lost the release gets it again. */
+  private boolean isDueAgain(Raft raft, Shard shard) {
+    return raft.isReleased() && silences.now() - shard.calls.calledAt >= Deadlines.ABSENT;
+  }
+
+  private void release(Archive in, Replica replica, Shard shard, Absence absence) {
+    AbsenceRecords records = records(in);
+    long incarnation = replica.raft().incarnation();
+    shard.tried = absence.getId();
+    call(
+        in,
+        shard.calls,
+        Deadlines.ARCHIVE_RETRY,
+        () -> records.release(absence),
+        claimant -> {
+          if (claimant > generation.getAsLong()) {
+            outlivedBy.accept(claimant);
+          } else if (replica.raft().incarnation() == incarnation) {
+            if (!replica.raft().isReleased()) {
+              LOG.atInfo().addKeyValue("shard", replica.shard()).log("counting the absent again");
+            }
+            replica.drive(raft -> raft.release(absence.getId()));
+          }
+        });
+  }
+
+  private void claim(Archive in, Replica replica, Shard shard, ReleaseQuery query) {
+    AbsenceRecords records = records(in);
+    long claimant = generation.getAsLong();
+    int id = replica.shard();
+    call(
+        in,
+        shard.calls,
+        Deadlines.TAIL_POLL,
+        () -> records.claim(id, query, claimant),
+        released -> replica.drive(raft -> raft.answer(query, released)));
+  }
+
+  private AbsenceRecords records(Archive in) {
+    return new AbsenceRecords(in.store(), new ObjectNames(archiver.clusterId()), self);
+  }
+
+  private <T> void call(
+      Archive in, Calls calls, long pauseMillis, Background.Job<T> job, Consumer<T> done) {
+    if (calls.calling || silences.now() < calls.next) {
+      return;
+    }
+    calls.calling = true;
+    calls.calledAt = silences.now();
+    Consumer<String> end =
+        trouble -> {
+          calls.calling = false;
+          calls.next = silences.now() + pauseMillis;
+          calls.trouble = trouble;
+        };
+    in.background()
+        .run(
+            job,
+            result -> {
+              end.accept("");
+              done.accept(result);
+            },
+            failure -> end.accept(LogStream.describe(failure)));
+  }
+}
