@@ -6,7 +6,6 @@ import gavel.gateway.metrics.FanoutMetrics;
 import gavel.ports.Loop;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -40,10 +39,11 @@ public final class Fanout {
   final Suspends suspends;
   final Pongs pongs;
   final Feeds feeds = new Feeds(this);
+  final Seats seats = new Seats();
   final Beats beats = new Beats();
 
   /** The lots that the write in hand has found to be as its client holds them. */
-  final List<String> unchanged = new ArrayList<>();
+  final UnchangedLots unchanged = new UnchangedLots();
 
   BiConsumer<Topic, LotView> onNewLeader = (_, _) -> {};
 

@@ -38,14 +38,21 @@ public final class Feed implements Watcher {
 
   public final Topic topic;
   final Renderings renderings;
+  final Audience onlookers;
+  final Audience unconfirmed;
+  private final Audience urgent;
   private final Fanout lane;
+  private final boolean followsLot;
+  private final Runnable afterGap = this::ask;
   private final Runnable afterRest = this::rested;
-  private final Watch.Parked onlookers = new Watch.Parked();
-  private final Watch.Parked urgent = new Watch.Parked();
-  private final Watch.Parked unconfirmed = new Watch.Parked();
 
   private @Nullable LotView view;
   private @Nullable String leader;
+  private int leaderHash;
+
+  /** Whether the view tells a bidder who does not lead nothing about their own standing. */
+  private boolean isPlain;
+
   private long states;
   private int chargedBytes;
   private long statesAtRest;
@@ -75,6 +82,10 @@ public final class Feed implements Watcher {
   Feed(Fanout lane, Topic topic) {
     this.lane = lane;
     this.topic = topic;
+    followsLot = !followsSale() && !followsEditions();
+    onlookers = new Audience(lane, this);
+    unconfirmed = new Audience(lane, this);
+    urgent = new Audience(lane, this);
     renderings = new Renderings(lane, this);
     askedAt = lane.loop.nanos() - NANOS_BETWEEN_CONFIRMATIONS;
     charge(0);
@@ -92,6 +103,8 @@ public final class Feed implements Watcher {
   void end() {
     setStale(false);
     ended = true;
+    onlookers.end();
+    unconfirmed.end();
     lane.memory.charge(-chargedBytes);
   }
 
@@ -112,8 +125,30 @@ public final class Feed implements Watcher {
     return states;
   }
 
+  boolean followsLot() {
+    return followsLot;
+  }
+
+  /** Whether every watch may be taken to be in touch with the owner. */
+  boolean isInTouch() {
+    return !stale && !doubted && !unreachable;
+  }
+
+  /** The view, if it is all that there is to tell anyone but its leader. */
+  @Nullable LotView plainView() {
+    return isPlain && isInTouch() ? view : null;
+  }
+
+  int leaderHash() {
+    return leaderHash;
+  }
+
+  boolean isConfirmed(long confirmation) {
+    return confirmed >= confirmation;
+  }
+
   boolean isConfirmedFor(Watch watch) {
-    return confirmed >= watch.confirmation;
+    return isConfirmed(watch.confirmation);
   }
 
   boolean isStaleFor(Watch watch) {
@@ -171,6 +206,9 @@ public final class Feed implements Watcher {
       return;
     }
     view = next;
+    leaderHash = next.getLeader().hashCode();
+    isPlain =
+        next.getAdjustments() == 0 && next.getTakenBackFromCount() == 0 && !next.getBidsCarried();
     charge(bytes.size());
     renderings.forget();
     states++;
@@ -261,7 +299,7 @@ public final class Feed implements Watcher {
     asking = wanted > confirmed && watches > 0;
     long rest = askedAt + NANOS_BETWEEN_CONFIRMATIONS - lane.loop.nanos();
     if (asking && rest > 0) {
-      lane.loop.schedule(rest, this::ask);
+      lane.loop.schedule(rest, afterGap);
     } else if (asking) {
       askedAt = lane.loop.nanos();
       asked++;

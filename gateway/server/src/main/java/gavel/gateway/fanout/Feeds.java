@@ -5,17 +5,21 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /** A lane's subscriptions. One outlives its last watch briefly, since bidders tend to return. */
 final class Feeds {
   private static final long LINGER_MILLIS = 2_000;
   private static final int MAX_LINGERING = 4_096;
 
-  /** The heap that a watch takes, with its places in its screen and its feed. */
+  /**
+   * The heap that a watch takes, with its places in its screen and its feed. A plain one may come
+   * to.
+   */
   private static final int WATCH_BYTES = 160;
 
   private final Fanout lane;
-  private final Map<Topic, Feed> byTopic = new HashMap<>();
+  private final Map<String, Map<String, Feed>> bySale = new HashMap<>();
   private final SequencedSet<Feed> unused = new LinkedHashSet<>();
 
   private long refs;
@@ -29,15 +33,24 @@ final class Feeds {
     return ++refs;
   }
 
+  @Nullable Feed find(String sale, String lot) {
+    Map<String, Feed> lots = bySale.get(sale);
+    return lots == null ? null : lots.get(lot);
+  }
+
   Feed acquire(Topic topic) {
-    lane.memory.charge(WATCH_BYTES);
-    Feed feed = byTopic.get(topic);
+    Feed feed = find(topic.getSale(), topic.getLot());
     if (feed == null) {
       feed = new Feed(lane, topic);
-      byTopic.put(topic, feed);
+      bySale.computeIfAbsent(topic.getSale(), _ -> new HashMap<>(2)).put(topic.getLot(), feed);
       lane.metrics.feeds.inc();
       lane.upstream.watch(topic, feed);
     }
+    return acquire(feed);
+  }
+
+  Feed acquire(Feed feed) {
+    lane.memory.charge(WATCH_BYTES);
     if (feed.watches++ == 0) {
       unused.remove(feed);
     }
@@ -71,7 +84,12 @@ final class Feeds {
   private void dropOldest() {
     Feed feed = unused.removeFirst();
     feed.end();
-    byTopic.remove(feed.topic);
+    bySale.computeIfPresent(
+        feed.topic.getSale(),
+        (_, lots) -> {
+          lots.remove(feed.topic.getLot());
+          return lots.isEmpty() ? null : lots;
+        });
     lane.metrics.feeds.dec();
     lane.upstream.unwatch(feed.topic);
   }

@@ -1,5 +1,6 @@
 package gavel.gateway.fanout;
 
+import gavel.auction.state.Editions;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
 import gavel.protocol.wire.Topic;
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@code join} message: all that a client wants to hear of one sale.
  *
- * @param watched with the version that the client holds of each, the most important first
+ * @param watched lots as topics name them, with the version that the client holds of each, the most
+ *     important first
  * @param id as JSON
  */
 public record Join(
-    String sale, Map<Topic, Long> watched, Set<Topic> followed, @Nullable String id) {
+    String sale, Map<String, Long> watched, Set<String> followed, @Nullable String id) {
   public static Join of(Fields message, int mostLots) {
     message.only("type", "token", "sale", "lots", "versions", "follow", "editions", "id");
     String sale = message.id("sale");
@@ -26,39 +28,41 @@ public record Join(
     if (message.has("versions") && versions.size() != lots.size()) {
       throw Problem.invalid("versions must have one number for each of lots");
     }
-    Map<Topic, Long> watched = LinkedHashMap.newLinkedHashMap(lots.size() + 1);
+    Map<String, Long> watched = LinkedHashMap.newLinkedHashMap(lots.size() + 1);
     for (int i = 0; i < lots.size(); i++) {
       // A version belongs to one lot, and any may be the current one.
       long version = versions.isEmpty() || lots.get(i).isEmpty() ? 0 : versions.get(i);
-      watched.putIfAbsent(Topics.of(sale, lots.get(i)), version);
+      watched.putIfAbsent(lots.get(i), version);
       if (i == 0 && message.flag("editions")) {
         // Early, since a full lane has room for only a stream's first few.
-        watched.put(Topics.editions(sale), 0L);
+        watched.put(Editions.TOPIC, 0L);
       }
     }
     if (message.flag("editions")) {
-      watched.put(Topics.editions(sale), 0L);
+      watched.put(Editions.TOPIC, 0L);
     }
-    Set<Topic> followed = new LinkedHashSet<>();
+    Set<String> followed = new LinkedHashSet<>();
     for (String lot : message.idsOrEmpty("follow", mostLots)) {
-      followed.add(Topics.of(sale, Fields.checkId("follow", lot)));
+      followed.add(Fields.checkId("follow", lot));
     }
     return new Join(sale, watched, followed, message.has("id") ? message.raw("id") : null);
   }
 
   /** Call {@link Screen#join} first. */
   public void applyTo(Screen screen) {
-    screen.watches.keepOnly(watched.keySet(), followed);
+    screen.watches.keepOnly(sale, watched.keySet(), followed);
+    screen.plain.expect(watched.size());
     var refusals = new JoinRefusals();
     boolean started = false;
-    for (Map.Entry<Topic, Long> topic : watched.entrySet()) {
+    for (Map.Entry<String, Long> lot : watched.entrySet()) {
       try {
-        started |= screen.watches.watchOnce(topic.getKey(), topic.getValue());
+        started |= screen.watches.watchOnce(sale, lot.getKey(), lot.getValue());
       } catch (Problem noRoom) {
-        refusals.add(topic.getKey(), noRoom);
+        refusals.add(Topics.of(sale, lot.getKey()), noRoom);
       }
     }
-    for (Topic lot : followed) {
+    for (String name : followed) {
+      Topic lot = Topics.of(sale, name);
       if (!screen.watches.followOnce(lot)) {
         refusals.add(lot, JoinRefusals.noRoom());
       }

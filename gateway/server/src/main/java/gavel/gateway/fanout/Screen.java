@@ -18,7 +18,14 @@ public final class Screen extends Recipient {
   /** In place of a count of states, for a watch that has been told that there is no current lot. */
   private static final long SHOWN_NO_LOT = -1;
 
+  private static final long NO_VERSION = -1;
+
   public final Watches watches;
+
+  final PlainWatches plain = new PlainWatches(this);
+
+  /** It has one from its first join until it ends. */
+  int seat = Seats.NONE;
 
   /** Null until it watches a sale's current lot. Each write looks, so it is kept here. */
   @Nullable SaleFloors saleFloors;
@@ -88,8 +95,9 @@ public final class Screen extends Recipient {
 
   /** From now on the client is told of this sale in short. Returns whether that is new. */
   public boolean join(String sale) {
-    if (joined == null) {
+    if (joined == null && !ended) {
       lane.beats.add(this);
+      seat = lane.seats.take(this);
     }
     beExplicit();
     boolean isNew = !sale.equals(joined);
@@ -128,6 +136,10 @@ public final class Screen extends Recipient {
   /** Ends its watches for good. What is queued is still written. */
   public void end() {
     watches.endAll();
+    if (seat != Seats.NONE) {
+      lane.seats.leave(seat);
+      seat = Seats.NONE;
+    }
     refusals = null;
     probe = null;
     ended = true;
@@ -178,6 +190,12 @@ public final class Screen extends Recipient {
 
   /** Takes a watch that is no longer parked. */
   void due(Watch watch, Priority priority) {
+    enqueue(watch);
+    plan(priority);
+  }
+
+  /** The same, when a write is planned already. */
+  void enqueue(Watch watch) {
     if (dueCount++ > 0) {
       Objects.requireNonNull(lastDue).nextDue = watch;
       lastDue = watch;
@@ -185,7 +203,6 @@ public final class Screen extends Recipient {
       firstDue = watch;
       lastDue = watch;
     }
-    plan(priority);
   }
 
   int dueCount() {
@@ -230,12 +247,7 @@ public final class Screen extends Recipient {
     if (refusals != null && refusals.tell(buffer, queued + BYTES_A_WRITE)) {
       refusals = null;
     }
-    while (dueCount > 0 && buffer.size() < queued + BYTES_A_WRITE) {
-      Watch watch = nextDue();
-      if (!watch.ended) {
-        catchUp(watch);
-      }
-    }
+    catchUp(queued + BYTES_A_WRITE);
     if (dueCount > 0 || refusals != null) {
       plan(Priority.IN_ORDER);
     }
@@ -245,11 +257,26 @@ public final class Screen extends Recipient {
     return outlet.end();
   }
 
-  private void endJoinedWrite(int queued) {
-    if (!lane.unchanged.isEmpty()) {
-      append(PublicMessages.same(lane.unchanged));
-      lane.unchanged.clear();
+  /** Adds news until the buffer has this size. What is left stays in line, so none can starve. */
+  private void catchUp(int size) {
+    WriteBuffer buffer = lane.buffer;
+    while (true) {
+      boolean hasRoom = buffer.size() < size;
+      if (dueCount > 0 && hasRoom) {
+        Watch watch = nextDue();
+        if (!watch.ended) {
+          catchUp(watch);
+        }
+      } else if (!plain.anyDue()) {
+        return;
+      } else if (!hasRoom || saleFloors != null || !plain.catchUpFirst()) {
+        watches.unfold(plain.firstDue());
+      }
     }
+  }
+
+  private void endJoinedWrite(int queued) {
+    lane.unchanged.tell(lane.buffer);
     if (joinId != null && lane.buffer.size() > queued) {
       if (lane.suspends.isSureOfTime()) {
         append(lane.pongs.frame(joinId, watches.sales()));
@@ -289,10 +316,10 @@ public final class Screen extends Recipient {
       append(PublicMessages.stale(feed.topic));
       watch.toldStale = true;
     }
-    if (watch.expectant || watch.isNeeded()) {
-      feed.park(watch);
-    } else {
+    if (!watch.expectant && !watch.isNeeded()) {
       watches.end(watch);
+    } else if (!watches.fold(watch)) {
+      feed.park(watch);
     }
   }
 
@@ -304,17 +331,11 @@ public final class Screen extends Recipient {
 
   /** Adds a state to the write in hand, in the shortest form that the client can follow. */
   void show(Watch watch, LotView view, boolean stale) {
-    Renderings state = watch.feed.renderings;
     if (joined == null || view.hasEdition()) {
-      append(state.whole(view));
-    } else if (watch.shape == state.shape(view) && !watch.toldStale) {
-      append(state.update(view));
-      quietRounds = 0;
-    } else if (watch.held == view.getVersion() && !stale) {
-      lane.unchanged.add(view.getLot());
+      append(watch.feed.renderings.whole(view));
     } else {
-      append(state.withRef(view));
-      watch.shape = state.shape(view);
+      int shape = watch.toldStale ? 0 : watch.shape;
+      watch.shape = showJoined(watch.feed, view, shape, stale ? NO_VERSION : watch.held);
     }
     watch.held = 0;
     watch.shown = watch.feed.states();
@@ -331,6 +352,24 @@ public final class Screen extends Recipient {
     } else {
       saleFloors.raise(view.getSale(), view.getLot(), view.getVersion());
     }
+  }
+
+  /**
+   * Adds a state for a joined client that has this shape of it, and holds this version, or 0.
+   * Returns the shape that the client has then.
+   */
+  int showJoined(Feed feed, LotView view, int shape, long held) {
+    Renderings state = feed.renderings;
+    if (shape == state.shape(view)) {
+      append(state.update(view));
+      quietRounds = 0;
+    } else if (held == view.getVersion()) {
+      lane.unchanged.add(view.getLot());
+      return shape;
+    } else {
+      append(state.withRef(view));
+    }
+    return state.shape(view);
   }
 
   private void showNoLot(Watch watch) {

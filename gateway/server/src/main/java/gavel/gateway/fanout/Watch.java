@@ -1,8 +1,6 @@
 package gavel.gateway.fanout;
 
 import gavel.protocol.auction.LotView;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  * subclass, through the protected methods, so that a sweep fetches no further object for it.
  */
 public class Watch {
-  private static final int UNPARKED = -1;
+  static final int UNPARKED = -1;
 
   public final Screen screen;
   public final Feed feed;
 
   /** The feed's first confirmation to be asked for after this began. */
-  final long firstConfirmation;
+  long firstConfirmation;
 
   /** False when the lot is followed only to tell a bidder of the outcome. */
   boolean visible;
@@ -52,8 +50,8 @@ public class Watch {
   /** The next in the screen's list of due watches. */
   @Nullable Watch nextDue;
 
-  private @Nullable Parked parkedIn;
-  private int slot = UNPARKED;
+  @Nullable Audience parkedIn;
+  int slot = UNPARKED;
 
   public Watch(Screen screen, Feed feed) {
     this.screen = screen;
@@ -81,6 +79,11 @@ public class Watch {
   /** Whether it might be kept if the screen also watched its sale's current lot. */
   protected boolean mayBeKeptAsCurrentLot() {
     return false;
+  }
+
+  /** Whether a new watch would do all that this one does. It may then be {@link PlainWatches}'. */
+  protected boolean isPlain() {
+    return true;
   }
 
   /** Its client has asked for it, and must be told everything afresh. */
@@ -135,40 +138,7 @@ public class Watch {
     if (parkedIn == null || slot == UNPARKED) {
       return false;
     }
-    List<Watch> list = parkedIn.watches;
-    Watch last = list.removeLast();
-    if (slot < list.size()) {
-      list.set(slot, last);
-      last.slot = slot;
-    }
-    slot = UNPARKED;
+    parkedIn.remove(this);
     return true;
-  }
-
-  /** Watches that wait for the same news, in the order in which they were last written. */
-  static final class Parked {
-    private final List<Watch> watches = new ArrayList<>();
-
-    void add(Watch watch) {
-      // Usually it is the same list, and the store would only make work for the collector.
-      if (!equals(watch.parkedIn)) {
-        watch.parkedIn = this;
-      }
-      watch.slot = watches.size();
-      watches.add(watch);
-    }
-
-    int size() {
-      return watches.size();
-    }
-
-    /** Makes them all due. */
-    void wake(Priority priority) {
-      for (Watch watch : watches) {
-        watch.slot = UNPARKED;
-        watch.screen.due(watch, priority);
-      }
-      watches.clear();
-    }
   }
 }

@@ -1,8 +1,10 @@
 package gavel.gateway.fanout;
 
 import gavel.gateway.json.Problem;
+import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,10 +20,15 @@ public final class Watches {
   private final Fanout lane;
   private final Screen screen;
   private final BiFunction<Screen, Feed, Watch> newWatch;
+
+  /** All but the {@link PlainWatches}, one of which is unfolded whenever it is asked for. */
   private final Map<Topic, Watch> byTopic = new HashMap<>(2);
 
+  /** With the plain ones. */
   private int visible;
+
   private boolean signedIn;
+  private boolean startsPlain = true;
 
   /** The sales that it watches, if they have been worked out since the last change. */
   private @Nullable List<String> sales;
@@ -33,7 +40,12 @@ public final class Watches {
   }
 
   public @Nullable Watch get(Topic topic) {
-    return byTopic.get(topic);
+    Watch watch = byTopic.get(topic);
+    if (watch != null || screen.plain.size() == 0) {
+      return watch;
+    }
+    Feed feed = lane.feeds.find(topic.getSale(), topic.getLot());
+    return feed == null || screen.plain.slotOf(feed) < 0 ? null : unfold(feed);
   }
 
   /** The watch of whichever lot of this sale is current, if there is one. */
@@ -43,33 +55,46 @@ public final class Watches {
 
   /** The action must not begin or end any. */
   public void forEach(Consumer<Watch> action) {
+    screen.plain.feeds().forEach(this::unfold);
     byTopic.values().forEach(action);
   }
 
   public int size() {
-    return byTopic.size();
+    return byTopic.size() + screen.plain.size();
   }
 
   public List<String> sales() {
     if (sales == null) {
-      sales = byTopic.keySet().stream().map(Topic::getSale).distinct().toList();
+      Set<String> all = new LinkedHashSet<>(2);
+      feeds().forEach(feed -> all.add(feed.topic.getSale()));
+      sales = List.copyOf(all);
     }
     return sales;
   }
 
-  /** A client with a token has more room, here and at the owner. */
-  public void setSignedIn(boolean signedIn) {
+  /**
+   * A client with a token has more room, here and at the owner.
+   *
+   * @param bidder for whom a state that names them as its leader is never plain
+   */
+  public void setSignedIn(boolean signedIn, @Nullable String bidder) {
     this.signedIn = signedIn;
-    forEach(watch -> watch.feed.hadSignedInWatch |= signedIn);
+    screen.plain.setBidder(bidder);
+    feeds().forEach(feed -> feed.hadSignedInWatch |= signedIn);
+  }
+
+  /** From now on each new watch is told its first state as a {@link Watch}. */
+  public void startNonePlain() {
+    startsPlain = false;
   }
 
   /** Shows a topic from this version on, or throws a {@link Problem} if there is no room. */
   public void watch(Topic topic, long since) {
-    reveal(byTopic.get(topic), topic, since).held = 0;
+    reveal(get(topic), topic, since).held = 0;
   }
 
   public void unwatch(Topic topic) {
-    Watch watch = byTopic.get(topic);
+    Watch watch = get(topic);
     if (watch != null && watch.visible) {
       hide(watch);
       if (!watch.isNeeded()) {
@@ -91,7 +116,7 @@ public final class Watches {
 
   /** Notes that an answer showed this version, and has the lot follow it without waiting. */
   public void answered(Topic lot, long version) {
-    Watch watch = byTopic.get(lot);
+    Watch watch = get(lot);
     if (watch != null) {
       watch.floor = Math.max(watch.floor, version);
       watch.expect();
@@ -108,19 +133,24 @@ public final class Watches {
   }
 
   /** Ends the watches, and the following, of all other topics. */
-  void keepOnly(Set<Topic> watched, Set<Topic> followed) {
+  void keepOnly(String sale, Set<String> watched, Set<String> followed) {
+    for (Feed feed : screen.plain.feeds()) {
+      if (!feed.topic.getSale().equals(sale) || !watched.contains(feed.topic.getLot())) {
+        endPlain(feed);
+      }
+    }
     for (Watch watch : List.copyOf(byTopic.values())) {
       Topic topic = watch.feed.topic;
-      boolean follows = followed.contains(topic);
+      boolean isOfSale = topic.getSale().equals(sale);
+      boolean follows = isOfSale && followed.contains(topic.getLot());
       watch.followed &= follows;
-      boolean shows = watched.contains(topic);
+      boolean shows = isOfSale && watched.contains(topic.getLot());
       if (watch.visible && !shows) {
         hide(watch);
         watch.followed = false;
       }
       // The watch of the current lot has yet to start.
-      boolean mayBeCurrent =
-          watch.mayBeKeptAsCurrentLot() && watched.contains(Topics.of(topic.getSale(), ""));
+      boolean mayBeCurrent = watch.mayBeKeptAsCurrentLot() && isOfSale && watched.contains("");
       if (!follows && !shows && !mayBeCurrent && !watch.isNeeded()) {
         end(watch);
       }
@@ -128,12 +158,21 @@ public final class Watches {
   }
 
   /** Starts a watch unless it is under way, and returns whether it did. */
-  boolean watchOnce(Topic topic, long heldVersion) {
-    Watch watch = byTopic.get(topic);
-    if (watch != null && watch.visible) {
+  boolean watchOnce(String sale, String lot, long heldVersion) {
+    Feed feed = lane.feeds.find(sale, lot);
+    Watch watch = feed == null ? null : byTopic.get(feed.topic);
+    if (watch != null ? watch.visible : feed != null && screen.plain.slotOf(feed) >= 0) {
       return false;
     }
-    reveal(watch, topic, heldVersion).held = heldVersion;
+    if (watch == null && feed != null && startsPlain && canBePlain(feed) && feed.isInTouch()) {
+      countVisible();
+      screen.plain.start(lane.feeds.acquire(feed), heldVersion);
+      feed.hadSignedInWatch |= signedIn;
+      sales = null;
+    } else {
+      reveal(watch, feed == null ? Topics.of(sale, lot) : feed.topic, heldVersion).held =
+          heldVersion;
+    }
     return true;
   }
 
@@ -160,21 +199,66 @@ public final class Watches {
     lane.feeds.release(watch.feed);
   }
 
+  /** Makes a watch plain, if it can be. It must have just been told its news. */
+  boolean fold(Watch watch) {
+    Feed feed = watch.feed;
+    LotView view = feed.view();
+    boolean isCurrent =
+        watch.visible
+            && view != null
+            && view.getVersion() >= watch.floor
+            && watch.shown == feed.states()
+            && feed.isConfirmedFor(watch);
+    if (!isCurrent || watch.followed || watch.expectant || !canBePlain(feed) || !watch.isPlain()) {
+      return false;
+    }
+    byTopic.remove(feed.topic);
+    watch.ended = true;
+    screen.plain.fold(watch);
+    return true;
+  }
+
+  /** Turns a plain watch into an object, which is parked or due as that was. */
+  Watch unfold(Feed feed) {
+    Watch watch = newWatch.apply(screen, feed);
+    byTopic.put(feed.topic, watch);
+    if (screen.plain.unfold(screen.plain.slotOf(feed), watch)) {
+      screen.enqueue(watch);
+    } else {
+      feed.park(watch);
+    }
+    return watch;
+  }
+
+  private boolean canBePlain(Feed feed) {
+    return screen.seat != Seats.NONE
+        && screen.saleFloors == null
+        && feed.followsLot()
+        && !screen.plain.isFull();
+  }
+
+  private void endPlain(Feed feed) {
+    screen.plain.remove(screen.plain.slotOf(feed));
+    visible--;
+    sales = null;
+    lane.feeds.release(feed);
+  }
+
+  private List<Feed> feeds() {
+    List<Feed> all = screen.plain.feeds();
+    byTopic.values().forEach(watch -> all.add(watch.feed));
+    return all;
+  }
+
   void endAll() {
+    screen.plain.feeds().forEach(this::endPlain);
     List.copyOf(byTopic.values()).forEach(this::end);
   }
 
   private Watch reveal(@Nullable Watch existing, Topic topic, long since) {
     Watch watch = existing;
     if (watch == null || !watch.visible) {
-      if (visible == lane.mostWatches) {
-        throw new Problem(
-            429, "too_many_watches", "a stream may watch " + visible + " lots at once");
-      }
-      if (!hasRoom()) {
-        throw JoinRefusals.noRoom();
-      }
-      visible++;
+      countVisible();
     }
     if (watch == null) {
       watch = start(topic);
@@ -186,6 +270,17 @@ public final class Watches {
     watch.floor = Math.max(watch.floor, since);
     confirm(watch);
     return watch;
+  }
+
+  /** Throws a {@link Problem} if there is no room for another. */
+  private void countVisible() {
+    if (visible == lane.mostWatches) {
+      throw new Problem(429, "too_many_watches", "a stream may watch " + visible + " lots at once");
+    }
+    if (!hasRoom()) {
+      throw JoinRefusals.noRoom();
+    }
+    visible++;
   }
 
   private void hide(Watch watch) {
@@ -200,7 +295,7 @@ public final class Watches {
   }
 
   private @Nullable Watch followIfRoom(Topic lot, long version) {
-    Watch watch = byTopic.get(lot);
+    Watch watch = get(lot);
     if (watch == null && hasRoom()) {
       watch = start(lot);
       watch.floor = version;
@@ -210,11 +305,11 @@ public final class Watches {
   }
 
   private boolean hasRoom() {
-    return lane.memory.hasRoom(signedIn, byTopic.size() < FEW);
+    return lane.memory.hasRoom(signedIn, size() < FEW);
   }
 
   private Watch start(Topic topic) {
-    if (screen.dueCount() > 2 * byTopic.size()) {
+    if (screen.dueCount() > 2 * size()) {
       screen.dropEndedDue();
     }
     Watch watch = newWatch.apply(screen, lane.feeds.acquire(topic));

@@ -227,7 +227,12 @@ public final class Fields {
 
   /** A member as the JSON that was sent, to be echoed; {@code null} when absent. */
   public String raw(String name) {
-    return has(name) ? node.get(name).toString() : "null";
+    JsonNode value = node.path(name);
+    if (value.isIntegralNumber() || (value.isDouble() && Double.isFinite(value.doubleValue()))) {
+      // The same, without a generator.
+      return value.asString();
+    }
+    return has(name) ? value.toString() : "null";
   }
 
   /** A field's full name, for an error. */

@@ -108,6 +108,16 @@ final class BidderWatch extends Watch {
   }
 
   @Override
+  protected boolean isPlain() {
+    return standingVersion == 0
+        && !leading
+        && !won
+        && !bidOn
+        && !toldCarried
+        && !standings.hasStood(feed.topic);
+  }
+
+  @Override
   protected void onAsked() {
     stated = null;
   }

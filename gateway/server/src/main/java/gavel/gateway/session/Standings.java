@@ -47,7 +47,7 @@ final class Standings {
     if (joined != null) {
       announce(joined);
     }
-    screen.watches.setSignedIn(next != null);
+    screen.watches.setSignedIn(next != null, id == null ? null : id.name());
     screen.watches.forEach(watch -> signIn((BidderWatch) watch, same));
   }
 
@@ -89,6 +89,10 @@ final class Standings {
               : Messages.signedIn(bidder == null ? "" : bidder.name()),
           Priority.FIRST);
     }
+  }
+
+  boolean hasStood(Topic topic) {
+    return stood.contains(topic);
   }
 
   boolean areHeldBack() {
@@ -134,6 +138,7 @@ final class Standings {
     }
     if (!standing.isDefault()) {
       stood.add(watch.feed.topic);
+      screen.watches.startNonePlain();
     }
     if (!screen.isJoined() || !watch.isVisible() || stood.contains(watch.feed.topic)) {
       screen.append(Messages.standing(view, bidder.name(), standing));

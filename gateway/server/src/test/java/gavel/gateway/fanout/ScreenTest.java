@@ -162,7 +162,7 @@ class ScreenTest implements Pressure {
   void aBeatGoesOutBeforeItsClientWouldPingThoughTicksAreLateAndTheSweepIsHeldUp() {
     Screen screen = screen();
     screen.join("s");
-    screen.watches.watchOnce(Topics.of("s", "1"), 0);
+    screen.watches.watchOnce("s", "1", 0);
     screen.queuedFirst = false;
     while (!screen.queuedFirst && loop.millis() < 10_000) {
       nanos += 120 * MILLISECOND;

@@ -1,0 +1,217 @@
+package gavel.gateway.fanout;
+
+import gavel.protocol.auction.LotView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A joined screen's watches of lots in which it has no part, as nearly all of a crowd's are. Each
+ * is a slot in two arrays and a bit in its feed's {@link Audience}, a tenth of a {@link Watch}.
+ *
+ * <p>This only shows a confirmed public state. For anything else a slot is unfolded into a watch,
+ * which has all the rules, and which is folded again once it is plain. See
+ * journal/plain-watches.md.
+ */
+final class PlainWatches {
+  private static final int MOST = Long.SIZE;
+
+  /** In place of a shape, which a client that has been told so must be sent afresh anyway. */
+  private static final int TOLD_STALE = -1;
+
+  private static final Feed[] NO_FEEDS = {};
+  private static final int[] NOTHING_TOLD = {};
+
+  private final Screen screen;
+
+  // A bit for each slot.
+  private long used;
+  private long due;
+  private long unanswered;
+
+  private @Nullable Feed[] feeds = NO_FEEDS;
+
+  /** For each slot, {@link Watch#shape} and the low half of {@link Watch#shown}. */
+  private int[] told = NOTHING_TOLD;
+
+  /** For each unanswered slot, {@link Watch#confirmation} and {@link Watch#held}. */
+  private long @Nullable [] asked;
+
+  /** Whether the screen has a bidder, and the hash of their name. */
+  private boolean hasBidder;
+
+  private int bidderHash;
+
+  PlainWatches(Screen screen) {
+    this.screen = screen;
+  }
+
+  void setBidder(@Nullable String name) {
+    hasBidder = name != null;
+    bidderHash = Objects.hashCode(name);
+  }
+
+  int size() {
+    return Long.bitCount(used);
+  }
+
+  boolean isFull() {
+    return used == -1;
+  }
+
+  boolean anyDue() {
+    return due != 0;
+  }
+
+  /** Negative if it has none for that feed. */
+  int slotOf(Feed feed) {
+    for (int slot = 0; slot < feeds.length; slot++) {
+      if (feed.equals(feeds[slot])) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+
+  List<Feed> feeds() {
+    List<Feed> all = new ArrayList<>(size());
+    for (Feed feed : feeds) {
+      if (feed != null) {
+        all.add(feed);
+      }
+    }
+    return all;
+  }
+
+  /** Makes room for so many in all, so that the arrays need not grow. */
+  void expect(int count) {
+    int slots = Math.min(count, MOST);
+    if (slots > feeds.length) {
+      feeds = Arrays.copyOf(feeds, slots);
+      told = Arrays.copyOf(told, 2 * slots);
+      asked = asked == null ? null : Arrays.copyOf(asked, 2 * slots);
+    }
+  }
+
+  /** Starts one for a client that holds this version, or 0. */
+  void start(Feed feed, long held) {
+    int slot = add(feed, 0, 0);
+    if (asked == null) {
+      asked = new long[told.length];
+    }
+    unanswered |= 1L << slot;
+    asked[2 * slot] = feed.confirmAfresh();
+    asked[2 * slot + 1] = held;
+    feed.unconfirmed.add(screen.seat);
+  }
+
+  /** Takes the place of a watch that is up to date, and neither parked nor due. */
+  void fold(Watch watch) {
+    add(watch.feed, watch.toldStale ? TOLD_STALE : watch.shape, watch.shown);
+    watch.feed.onlookers.add(screen.seat);
+  }
+
+  /** Gives a new watch what a slot held, and frees the slot. Returns whether that was due. */
+  boolean unfold(int slot, Watch watch) {
+    watch.visible = true;
+    watch.toldStale = told[2 * slot] == TOLD_STALE;
+    watch.shape = watch.toldStale ? 0 : told[2 * slot];
+    if (isUnanswered(slot)) {
+      watch.confirmation = asked()[2 * slot];
+      watch.held = asked()[2 * slot + 1];
+      watch.floor = watch.held;
+    } else {
+      long states = watch.feed.states();
+      watch.shown = states - ((int) states - told[2 * slot + 1]);
+    }
+    watch.firstConfirmation = watch.confirmation;
+    boolean wasDue = (due & 1L << slot) != 0;
+    remove(slot);
+    return wasDue;
+  }
+
+  void remove(int slot) {
+    Feed feed = feed(slot);
+    (isUnanswered(slot) ? feed.unconfirmed : feed.onlookers).remove(screen.seat);
+    feeds[slot] = null;
+    used &= ~(1L << slot);
+    due &= ~(1L << slot);
+    answered(slot);
+  }
+
+  /** Call when the feed has let go of the screen's seat. */
+  void due(Feed feed) {
+    due |= 1L << slotOf(feed);
+  }
+
+  Feed firstDue() {
+    return feed(Long.numberOfTrailingZeros(due));
+  }
+
+  /**
+   * Adds the news of the first that is due to the write in hand, and parks it. Returns false,
+   * having done nothing, if that needs a {@link Watch}.
+   */
+  boolean catchUpFirst() {
+    int slot = Long.numberOfTrailingZeros(due);
+    Feed feed = feed(slot);
+    LotView view = feed.plainView();
+    int shape = told[2 * slot];
+    if (view == null || shape == TOLD_STALE || (hasBidder && bidderHash == feed.leaderHash())) {
+      return false;
+    }
+    long held = 0;
+    if (isUnanswered(slot)) {
+      held = asked()[2 * slot + 1];
+      if (!feed.isConfirmed(asked()[2 * slot])) {
+        due &= due - 1;
+        feed.unconfirmed.add(screen.seat);
+        return true;
+      }
+      if (view.getVersion() < held) {
+        return false;
+      }
+      answered(slot);
+    }
+    if (told[2 * slot + 1] != (int) feed.states()) {
+      told[2 * slot] = screen.showJoined(feed, view, shape, held);
+      told[2 * slot + 1] = (int) feed.states();
+    }
+    due &= due - 1;
+    feed.onlookers.add(screen.seat);
+    return true;
+  }
+
+  private int add(Feed feed, int shape, long shown) {
+    int slot = Long.numberOfTrailingZeros(~used);
+    if (slot == feeds.length) {
+      expect(2 * slot + 1);
+    }
+    used |= 1L << slot;
+    feeds[slot] = feed;
+    told[2 * slot] = shape;
+    told[2 * slot + 1] = (int) shown;
+    return slot;
+  }
+
+  private Feed feed(int slot) {
+    return Objects.requireNonNull(feeds[slot]);
+  }
+
+  private long[] asked() {
+    return Objects.requireNonNull(asked);
+  }
+
+  private boolean isUnanswered(int slot) {
+    return (unanswered & 1L << slot) != 0;
+  }
+
+  private void answered(int slot) {
+    unanswered &= ~(1L << slot);
+    if (unanswered == 0) {
+      asked = null;
+    }
+  }
+}
