@@ -2,6 +2,8 @@ package gavel.gateway.broadcaster;
 
 import io.netty.channel.unix.Socket;
 import java.net.InetSocketAddress;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -15,6 +17,9 @@ final class Arrivals {
 
   private static final long TICK_MILLIS = 250;
 
+  final RequestReader requests = new RequestReader();
+  final MessageDigest sha1;
+
   private final Lane lane;
 
   /** Since when the client has had to act. The one that has had longest is first. */
@@ -22,6 +27,11 @@ final class Arrivals {
 
   Arrivals(Lane lane) {
     this.lane = lane;
+    try {
+      sha1 = MessageDigest.getInstance("SHA-1");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-1", e);
+    }
     lane.loop.every(TICK_MILLIS, this::tick);
   }
 

@@ -12,19 +12,16 @@ import gavel.transport.HttpDate;
 import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.InetSocketAddress;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +30,6 @@ final class Upgrade implements Protocol {
   /** RFC 6455, section 1.3. */
   private static final String KEY_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 
-  private static final byte[] END_OF_HEAD = "\r\n\r\n".getBytes(ISO_8859_1);
-
   /** Closing at once, with a body unread, could reset the answer. */
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
 
@@ -42,9 +37,6 @@ final class Upgrade implements Protocol {
   private final ClientSocket socket;
   private final InetSocketAddress address;
   private final RemoteEnd peer;
-
-  /** Netty's parser, from the first input until the request has been read. */
-  private @Nullable EmbeddedChannel codec;
 
   private boolean answered;
 
@@ -60,34 +52,25 @@ final class Upgrade implements Protocol {
     if (answered) {
       return input.length;
     }
-    if (codec == null) {
-      codec = new EmbeddedChannel(new HttpServerCodec(HttpHeads.limits()));
+    int end = RequestReader.endOfHead(input);
+    if (end == 0) {
+      return 0;
     }
-    // What follows the head is not the parser's.
-    int end =
-        ByteBufUtil.indexOf(Unpooled.wrappedBuffer(END_OF_HEAD), Unpooled.wrappedBuffer(input));
-    int head = end < 0 ? input.length : end + END_OF_HEAD.length;
-    codec.writeInbound(Unpooled.wrappedBuffer(input, 0, head));
-    if (codec.readInbound() instanceof HttpRequest request) {
-      answered = true;
-      try {
-        serve(codec, request, head < input.length);
-      } catch (Problem problem) {
-        answer(codec, Api.response(problem));
-      }
-      closed();
+    answered = true;
+    HttpRequest request = null;
+    try {
+      request = lane.arrivals.requests.read(input, end);
+      serve(request, end < input.length);
+    } catch (Problem problem) {
+      answer(request, Api.response(problem));
     }
     return input.length;
   }
 
-  private void serve(EmbeddedChannel http, HttpRequest request, boolean hasMore) {
-    if (request.decoderResult().isFailure()) {
-      throw Problem.invalid(
-          "this is not valid HTTP: " + request.decoderResult().cause().getMessage());
-    }
+  private void serve(HttpRequest request, boolean hasMore) {
     String path = new QueryStringDecoder(HttpHeads.withoutOrigin(request.uri())).rawPath();
     if (!path.equals(Streams.PATH)) {
-      answer(http, lane.routes.answer(path, request));
+      answer(request, lane.routes.answer(path, request));
     } else if (hasMore) {
       throw Problem.invalid("a client must wait for the answer to its WebSocket handshake");
     } else {
@@ -136,20 +119,20 @@ final class Upgrade implements Protocol {
     return place;
   }
 
-  private static String accept(String key) {
-    try {
-      byte[] text = (key + KEY_SUFFIX).getBytes(ISO_8859_1);
-      return Base64.getEncoder().encodeToString(MessageDigest.getInstance("SHA-1").digest(text));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-1", e);
-    }
+  private String accept(String key) {
+    byte[] text = (key + KEY_SUFFIX).getBytes(ISO_8859_1);
+    return Base64.getEncoder().encodeToString(lane.arrivals.sha1.digest(text));
   }
 
-  private void answer(EmbeddedChannel http, FullHttpResponse response) {
+  private void answer(@Nullable HttpRequest request, FullHttpResponse response) {
     HttpUtil.setKeepAlive(response, false);
     HttpDate.stamp(response);
-    http.writeOutbound(response);
-    for (ByteBuf part; (part = http.readOutbound()) != null; part.release()) {
+    if (request != null && request.method().equals(HttpMethod.HEAD)) {
+      response.content().clear();
+    }
+    var encoder = new EmbeddedChannel(new HttpResponseEncoder());
+    encoder.writeOutbound(response);
+    for (ByteBuf part; (part = encoder.readOutbound()) != null; part.release()) {
       socket.queue(ByteBufUtil.getBytes(part));
     }
     socket.finish();
@@ -172,10 +155,5 @@ final class Upgrade implements Protocol {
   }
 
   @Override
-  public void closed() {
-    if (codec != null) {
-      codec.finishAndReleaseAll();
-      codec = null;
-    }
-  }
+  public void closed() {}
 }
