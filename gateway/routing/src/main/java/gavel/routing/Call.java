@@ -54,6 +54,11 @@ final class Call {
   /** For a bid, when it reached the lane. */
   Reading reading = Reading.NONE;
 
+  /** For a watch, as in {@link CatchUps}: whether it asks, and whether the owner did so. */
+  boolean asksToCatchUp;
+
+  boolean caughtUp;
+
   long serial;
 
   /** When its request was read. The lane's timeout runs from then. */
@@ -137,7 +142,11 @@ final class Call {
           Request.newBuilder()
               .setCommand(isFlat() ? FlatBid.read(bytes).toCommand().toByteString() : bytes);
       case QUERY -> Request.newBuilder().setQuery(bytes);
-      case WATCH -> Request.newBuilder().setWatch(topic).setForStrangers(isForStrangers);
+      case WATCH ->
+          Request.newBuilder()
+              .setWatch(topic)
+              .setForStrangers(isForStrangers)
+              .setCatchUp(asksToCatchUp);
     };
   }
 

@@ -178,6 +178,7 @@ final class Calls implements Locator.Listener {
       case OK -> {
         if (reply.getFencingToken() >= shard.fencingToken) {
           call.fencingToken = reply.getFencingToken();
+          call.caughtUp = reply.getCaughtUp();
           shard.stamp = reply.getStamp() == 0 ? shard.stamp : reply.getStamp();
           remove(call);
           shards.admit(shard, link, reply.getFencingToken());

@@ -304,7 +304,10 @@ public final class Router {
     subscriptions.confirm(topic, true, done);
   }
 
-  /** Like {@link #confirm}, for a watch. However many of these wait, reads have their turns. */
+  /**
+   * Like {@link #confirm}, for a watch, but the view may be older than one that the watcher has had
+   * by then. However many of these wait, reads have their turns.
+   */
   public void confirmWatch(Topic topic, Consumer<Outcome<ByteString>> done) {
     subscriptions.confirm(topic, false, done);
   }

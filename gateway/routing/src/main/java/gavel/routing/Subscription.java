@@ -5,6 +5,7 @@ import gavel.ports.Link;
 import gavel.protocol.wire.Topic;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,12 @@ final class Subscription {
   /** Whether the present owner sends its updates, as far as this lane knows. */
   boolean subscribed;
 
+  /** That of the owner who last confirmed it. */
+  long fencingToken;
+
+  /** What that owner found. It need not follow a lot that it did not find. */
+  ByteString confirmedView = ByteString.EMPTY;
+
   long updatedAt = Long.MIN_VALUE;
   @Nullable ShardRoute shard;
 
@@ -64,6 +71,22 @@ final class Subscription {
 
   boolean isForStrangers() {
     return watcher != null && watcher.isForStrangers();
+  }
+
+  /** Whether its watcher has had all that its owner has sent, and no read needs the view itself. */
+  boolean canCatchUp() {
+    return subscribed && !stale && watcher != null && reads == 0 && !confirmedView.isEmpty();
+  }
+
+  /** Whether the owner who answered a call sends its updates on that call's link. */
+  boolean isFollowedByOwnerOf(Call call) {
+    return subscribed
+        && !stale
+        && watcher != null
+        && !confirmedView.isEmpty()
+        && fencingToken == call.fencingToken
+        && Objects.equals(shard, call.shard)
+        && Objects.equals(link, call.link);
   }
 
   /** Its round has been queued for long. */

@@ -34,6 +34,7 @@ final class Subscriptions {
   private final ShardRoutes shards;
   private final Calls calls;
   private final Rounds rounds;
+  private final CatchUps catchUps;
   private final Map<Topic, Subscription> byTopic = new HashMap<>();
 
   /** In the order of their deadlines. */
@@ -55,11 +56,14 @@ final class Subscriptions {
     this.shards = shards;
     this.calls = calls;
     rounds = new Rounds(loop, this::start);
+    catchUps = new CatchUps(loop, calls, this::caughtUp, this::needsOwnRound);
   }
 
   void watch(Topic topic, Watcher watcher) {
     Subscription subscription = byTopic.computeIfAbsent(topic, Subscription::new);
     subscription.watcher = watcher;
+    // This watcher has missed any updates so far.
+    subscription.confirmedView = ByteString.EMPTY;
     subscription.stale = false;
     ask(subscription);
   }
@@ -140,8 +144,17 @@ final class Subscriptions {
     leaving.remove(subscription);
     if (!subscription.asking) {
       subscription.asking = true;
-      rounds.add(subscription);
+      catchUps.add(subscription);
     }
+  }
+
+  private void needsOwnRound(Subscription subscription) {
+    rounds.add(subscription);
+    endIfUnwanted(subscription);
+  }
+
+  private void caughtUp(Subscription subscription) {
+    endRound(subscription, new Outcome.Done<>(subscription.confirmedView));
   }
 
   private void start(Subscription subscription) {
@@ -168,6 +181,8 @@ final class Subscriptions {
     }
     switch (outcome) {
       case Outcome.Done<ByteString>(ByteString view) -> {
+        subscription.fencingToken = call.fencingToken;
+        subscription.confirmedView = subscription.watcher == null ? ByteString.EMPTY : view;
         show(subscription, view);
         if (shard != null && shard.stale) {
           subscription.goStale();
@@ -185,6 +200,10 @@ final class Subscriptions {
         }
       }
     }
+    endRound(subscription, outcome);
+  }
+
+  private void endRound(Subscription subscription, Outcome<ByteString> outcome) {
     while (!subscription.waiters.isEmpty()
         && subscription.waiters.getFirst().round <= subscription.rounds) {
       answerFirst(subscription, outcome);

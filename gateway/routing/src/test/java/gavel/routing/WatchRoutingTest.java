@@ -31,6 +31,80 @@ class WatchRoutingTest extends RouterFixture implements Watcher {
   }
 
   @Test
+  void oneRoundConfirmsAllThatTheOwnerFollowsButServesNoRead() {
+    List<Topic> page = followed(6);
+    Topic absent = LOT.toBuilder().setLot("absent").build();
+    router.watch(absent, this);
+    a.answer(theRequestAt(a), "");
+    List<Request> sent =
+        together(
+            () -> {
+              page.forEach(topic -> router.confirmWatch(topic, this::hear));
+              router.confirmWatch(absent, this::hear);
+              router.confirm(page.getLast(), this::hear);
+            });
+    assertThat(sent)
+        .filteredOn(request -> !request.getCatchUp())
+        .extracting(Request::getWatch)
+        .containsExactlyInAnyOrder(absent, page.getLast());
+    Request round = sent.stream().filter(Request::getCatchUp).findAny().orElseThrow();
+    router.confirmWatch(page.getFirst(), this::hear);
+    assertThat(sent).hasSize(3);
+    assertThat(heard).isEmpty();
+
+    a.reply(round, caughtUp(1));
+    assertThat(heard).as("not the one who came after it began").hasSize(5);
+    assertThat(theRequestAt(a).getWatch()).isEqualTo(page.getFirst());
+  }
+
+  @Test
+  void eachTopicHasItsOwnRoundIfTheOwnerHasNotCaughtUp() {
+    List<Topic> page = followed(6);
+    a.answer(confirmTogether(page), "v1");
+    assertThat(heard).isEmpty();
+    assertThat(a.requests()).hasSize(6).noneMatch(Request::getCatchUp);
+  }
+
+  @Test
+  void aNewOwnersCatchingUpSaysNothingOfWhatTheOldOneFollowed() {
+    confirmTogether(followed(6));
+    b.own(2);
+    b.reply(theRequestAt(b), caughtUp(2));
+    assertThat(heard).isEmpty();
+    assertThat(b.requests()).hasSize(6).noneMatch(Request::getCatchUp);
+  }
+
+  private List<Topic> followed(int count) {
+    List<Topic> topics =
+        IntStream.range(0, count).mapToObj(n -> LOT.toBuilder().setLot("" + n).build()).toList();
+    for (Topic topic : topics) {
+      router.watch(topic, this);
+      a.answer(theRequestAt(a), "v1");
+    }
+    heard.clear();
+    return topics;
+  }
+
+  private Request confirmTogether(List<Topic> topics) {
+    List<Request> sent = together(() -> topics.forEach(it -> router.confirmWatch(it, this::hear)));
+    assertThat(sent).singleElement().matches(Request::getCatchUp);
+    return sent.getFirst();
+  }
+
+  private List<Request> together(Runnable turn) {
+    heard.clear();
+    turn.run();
+    return a.requests();
+  }
+
+  private static Reply.Builder caughtUp(long fencingToken) {
+    return Reply.newBuilder()
+        .setFencingToken(fencingToken)
+        .setResult(ByteString.copyFromUtf8("v1"))
+        .setCaughtUp(true);
+  }
+
+  @Test
   void aLateWaiterGetsItsOwnThreeSeconds() {
     router.confirm(LOT, this::hear);
     cluster.pass(2000);

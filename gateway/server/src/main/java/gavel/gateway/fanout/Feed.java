@@ -34,7 +34,7 @@ public final class Feed implements Watcher {
   /** A state is held decoded and rendered, and so takes this much more than a few of its size. */
   private static final int STATE_BYTES = 800;
 
-  private static final int STATE_COPIES = 4;
+  private static final int STATE_COPIES = 5;
 
   public final Topic topic;
   final Renderings renderings;
@@ -47,6 +47,10 @@ public final class Feed implements Watcher {
   private final Runnable afterRest = this::rested;
 
   private @Nullable LotView view;
+
+  /** The next confirmation usually yields these again, and they need not be parsed. */
+  private ByteString lastConfirmed = ByteString.EMPTY;
+
   private @Nullable String leader;
   private int leaderHash;
 
@@ -201,6 +205,9 @@ public final class Feed implements Watcher {
 
   @Override
   public void updated(ByteString bytes) {
+    if (view != null && bytes.equals(lastConfirmed)) {
+      return;
+    }
     LotView next = LotJson.view(bytes);
     if (ended || (view != null && !isNewer(next, view))) {
       return;
@@ -313,6 +320,7 @@ public final class Feed implements Watcher {
     switch (outcome) {
       case Outcome.Done<ByteString>(ByteString found) when !found.isEmpty() -> {
         updated(found);
+        lastConfirmed = found;
         settle(false, doubted);
       }
       // A sale may have no current lot yet, and is still worth following.
@@ -336,6 +344,7 @@ public final class Feed implements Watcher {
       return false;
     }
     view = null;
+    lastConfirmed = ByteString.EMPTY;
     renderings.forget();
     return true;
   }

@@ -66,9 +66,10 @@ final class PlainWatches {
   }
 
   /** Negative if it has none for that feed. */
+  @SuppressWarnings("ReferenceEquality") // The quick compiler would make a call of each equals.
   int slotOf(Feed feed) {
     for (int slot = 0; slot < feeds.length; slot++) {
-      if (feed.equals(feeds[slot])) {
+      if (feeds[slot] == feed) {
         return slot;
       }
     }

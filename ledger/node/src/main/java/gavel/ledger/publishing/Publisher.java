@@ -339,6 +339,12 @@ public final class Publisher {
     }
   }
 
+  /** Sends what a gateway is owed, and returns whether it now has every topic's newest state. */
+  boolean catchUp(Gateway gateway) {
+    gateway.pay();
+    return gateway.owed.isEmpty() && changing.isEmpty();
+  }
+
   /** Notes that a gateway lacks a topic's newest state. */
   void owe(Gateway gateway, Watch watch) {
     gateway.owed.add(watch);

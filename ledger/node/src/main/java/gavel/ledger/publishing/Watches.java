@@ -145,6 +145,11 @@ public final class Watches implements AuctionMachine.Listener {
     return true;
   }
 
+  /** As {@link Publisher#catchUp}. */
+  public boolean catchUp(Publisher.Gateway gateway) {
+    return publisher.catchUp(gateway);
+  }
+
   private void charge(String sale, long bytes) {
     bytesBySale.merge(sale, bytes, (held, more) -> held + more == 0 ? null : held + more);
     publisher.chargeWatches(bytes);

@@ -222,13 +222,17 @@ public final class GatewayRequests {
     return (status, result) -> {
       var reply = Reply.newBuilder().setId(id).setStatus(status).setResult(result);
       if (status == Status.OK) {
-        reply(
-            gateway,
-            reply.setFencingToken(owner.fencingToken()).setStamp(owner.proposer().lastStamp()));
+        confirm(gateway, owner, reply);
       } else {
         refuse(gateway, owner.shard(), reply);
       }
     };
+  }
+
+  private static void confirm(Publisher.Gateway gateway, AuctionOwner owner, Reply.Builder reply) {
+    reply(
+        gateway,
+        reply.setFencingToken(owner.fencingToken()).setStamp(owner.proposer().lastStamp()));
   }
 
   private int disown(Publisher.Gateway gateway, Request request) {
@@ -316,7 +320,9 @@ public final class GatewayRequests {
               } else if (watches.add(
                       topic, gateway, isMissing(topic, view), request.getForStrangers())
                   || isMissing(topic, view)) {
-                answer.give(status, view);
+                boolean caughtUp = request.getCatchUp() && watches.catchUp(gateway);
+                var reply = Reply.newBuilder().setId(request.getId()).setResult(view);
+                confirm(gateway, owner, reply.setCaughtUp(caughtUp));
               } else {
                 answer.fail(Status.OVERLOADED);
               }

@@ -39,13 +39,7 @@ class WatchesTest {
   void everyChangeIsSentHoweverManyWentBefore(int lots) throws InvalidProtocolBufferException {
     watches.serve(auction, 1, () -> {});
     Publisher.Gateway gateway = gateway();
-    apply(
-        staff()
-            .setPutSale(
-                SaleTerms.newBuilder()
-                    .setTitle("Sale")
-                    .setCurrency("GBP")
-                    .setKind(SaleTerms.Kind.LIVE)));
+    putSale();
     for (int lot = 0; lot < lots; lot++) {
       name(lot, "new");
       watches.add(Topic.newBuilder().setSale("s").setLot("" + lot).build(), gateway, false, false);
@@ -57,6 +51,23 @@ class WatchesTest {
       assertThat(LotView.parseFrom(sent.getLast().getUpdate().getView()).getTitle())
           .isEqualTo("title " + change);
     }
+  }
+
+  @Test
+  void aGatewayHasCaughtUpOnlyOnceItHasBeenSentEveryChange() {
+    watches.serve(auction, 1, () -> {});
+    Publisher.Gateway gateway = gateway();
+    putSale();
+    int lots = 200;
+    for (int lot = 0; lot < lots; lot++) {
+      name(lot, "new");
+      watches.add(Topic.newBuilder().setSale("s").setLot("" + lot).build(), gateway, false, false);
+      name(lot, "changed");
+    }
+    sent.clear();
+    assertThat(watches.catchUp(gateway)).isFalse();
+    assertThat(watches.catchUp(gateway)).isTrue();
+    assertThat(sent).filteredOn(Message::hasUpdate).hasSize(lots);
   }
 
   @Test
@@ -100,6 +111,16 @@ class WatchesTest {
       loop.lastScheduled.run();
     }
     assertThat(fill(gateway())).isEqualTo(room);
+  }
+
+  private void putSale() {
+    apply(
+        staff()
+            .setPutSale(
+                SaleTerms.newBuilder()
+                    .setTitle("Sale")
+                    .setCurrency("GBP")
+                    .setKind(SaleTerms.Kind.LIVE)));
   }
 
   private int fill(Publisher.Gateway gateway) {
