@@ -126,12 +126,17 @@ abstract class GatewayFixture {
     gateway = Gateway.start(config, time);
   }
 
+  /** Where the test's clients connect. */
+  InetSocketAddress address() {
+    return gateway.address();
+  }
+
   /** A connected socket whose small buffer soon fills if it is not read. */
   Socket socket() throws IOException {
     var socket = new Socket();
     opened.add(socket);
     socket.setReceiveBufferSize(16 << 10);
-    socket.connect(gateway.address());
+    socket.connect(address());
     return socket;
   }
 

@@ -103,6 +103,48 @@ class StreamJoinTest extends GatewayFixture {
   }
 
   @Test
+  void aPageThatJoinsLotsWhichOthersFollowIsStillToldItsOwnStandings() throws IOException {
+    owner.set(lot("1", 2).setLeader("a"));
+    owner.set(lot("2", 2).setLeader("c").addTakenBackFrom("a"));
+    owner.set(lot("3", 2).setLeader("c").setAdjustments(1));
+    owner.set(lot("4", 2).setLeader("c"));
+    BlockingStream other = stream();
+    for (String lot : List.of("1", "2", "3", "4")) {
+      watching(other, lot);
+    }
+    for (String lot : List.of("1", "2", "3")) {
+      String state = lot + " v2";
+      joined(
+          token("a") + ",'lots':['" + lot + "']", "signed_in", "standing " + state, "lot " + state);
+    }
+    BlockingStream early = joined(token("d") + ",'lots':['4'],'versions':[3]", "signed_in");
+    expectNothing(early);
+    owner.change(lot("4", 3).setLeader("c"));
+    expect(early, "same");
+    owner.change(lot("4", 4).setLeader("d"));
+    expect(early, "standing 4 v4", "lot 4 v4", "leading 4 v4");
+  }
+
+  @Test
+  void aPageMayWatchMoreLotsThanCanBePlain() throws IOException {
+    List<String> lots = IntStream.rangeClosed(1, 70).mapToObj(String::valueOf).toList();
+    lots.forEach(lot -> owner.set(lot(lot, 1)));
+    String all = "'lots':['" + String.join("','", lots) + "']";
+    List<BlockingStream> pages = new ArrayList<>();
+    while (pages.size() < 2) {
+      pages.add(joined(all));
+      for (int n = 0; n < lots.size(); n++) {
+        assertThat(next(pages.getLast())).startsWith("lot ");
+      }
+    }
+    for (String lot : lots) {
+      owner.change(lot(lot, 2));
+      expect(pages.getFirst(), "update v2");
+      expect(pages.getLast(), "update v2");
+    }
+  }
+
+  @Test
   void anExpiryIsToldWithoutAPingAndARenewalRepeatsTheStates() throws IOException {
     var issuer = new Tokens(List.of(SECRET), List.of(), time::now);
     String brief = issuer.issue("h", "a", Role.BIDDER, Duration.ofSeconds(3));

@@ -174,7 +174,8 @@ final class ClientSocket implements EpollIoHandle, Outlet {
     if (opened.size() > 0) {
       byte[] input = opened.copyAfter(unread, 0, opened.size());
       int taken = protocol.receive(input);
-      unread = taken == input.length ? NONE : Arrays.copyOfRange(input, taken, input.length);
+      boolean isDone = closed || taken == input.length;
+      unread = isDone ? NONE : Arrays.copyOfRange(input, taken, input.length);
       protocol.heldBytesChanged();
     }
     return goesOn;

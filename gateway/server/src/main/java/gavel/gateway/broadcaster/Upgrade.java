@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import gavel.gateway.RemoteEnd;
 import gavel.gateway.admission.Client;
+import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Places;
 import gavel.gateway.api.Api;
 import gavel.gateway.json.Problem;
@@ -37,6 +38,7 @@ final class Upgrade implements Protocol {
   private final ClientSocket socket;
   private final InetSocketAddress address;
   private final RemoteEnd peer;
+  private final ClientMemory.Buffers held;
 
   private boolean answered;
 
@@ -45,6 +47,7 @@ final class Upgrade implements Protocol {
     this.socket = socket;
     this.address = address;
     this.peer = peer;
+    held = lane.shared.memory.new Buffers();
   }
 
   @Override
@@ -57,6 +60,7 @@ final class Upgrade implements Protocol {
       return 0;
     }
     answered = true;
+    held.release();
     HttpRequest request = null;
     try {
       request = lane.arrivals.requests.read(input, end);
@@ -145,7 +149,11 @@ final class Upgrade implements Protocol {
   }
 
   @Override
-  public void heldBytesChanged() {}
+  public void heldBytesChanged() {
+    if (!held.resize(socket.unreadBytes(), false)) {
+      socket.close();
+    }
+  }
 
   @Override
   public void drained() {
@@ -155,5 +163,7 @@ final class Upgrade implements Protocol {
   }
 
   @Override
-  public void closed() {}
+  public void closed() {
+    held.release();
+  }
 }

@@ -1,0 +1,98 @@
+package gavel.gateway.fanout;
+
+import static gavel.gateway.fanout.SeededLane.LOTS;
+import static gavel.gateway.fanout.SeededLane.MILLISECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.json.Fields;
+import gavel.gateway.metrics.FanoutMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlainWatchesTest {
+  private final SeededLane lane = new SeededLane(1);
+  private final FakeSockets sockets = new FakeSockets();
+  private final Fanout fanout =
+      new Fanout(
+          lane,
+          lane,
+          sockets,
+          lane,
+          new LaneBalance(1).of(0),
+          new ClientMemory(1 << 30),
+          LOTS,
+          new FanoutMetrics(new PrometheusRegistry()));
+
+  private int objectsMade;
+
+  @Test
+  void aPageOfFollowedLotsNeedsNoObjectToJoinOrToHearOfBids() {
+    join(LOTS, _ -> {});
+    lane.run(100, () -> {});
+    objectsMade = 0;
+    List<byte[]> frames = new ArrayList<>();
+    join(LOTS, frames::addAll);
+    lane.run(100, () -> {});
+    IntStream.range(0, LOTS).forEach(lane::bid);
+    lane.run(100, () -> {});
+    assertThat(frames).hasSize(2 * LOTS);
+    assertThat(objectsMade).isZero();
+  }
+
+  @Test
+  void anOutageLeavesNoObjectBehind() {
+    Screen screen = join(LOTS, _ -> {});
+    lane.run(100, () -> {});
+    for (boolean reachable : List.of(false, true)) {
+      lane.setReachable(reachable);
+      lane.run(100, () -> {});
+      assertThat(screen.plain.size()).isEqualTo(LOTS);
+    }
+  }
+
+  @Test
+  void everyLapOfAStormHasTheSameOrder() {
+    int pages = 500;
+    List<Integer> written = new ArrayList<>();
+    // Until then the lane says that a crowd is arriving.
+    lane.run(1_000, () -> {});
+    for (int n = 0; n < pages; n++) {
+      int page = n;
+      join(
+          1,
+          _ -> {
+            written.add(page);
+            lane.spend(MILLISECOND / 10);
+          });
+    }
+    lane.run(200, () -> {});
+    written.clear();
+    lane.run(400, () -> lane.bid(0));
+    // Probes are also written when they are timed.
+    written.removeIf(page -> page % Pacer.SOCKETS_A_PROBE == Pacer.SOCKETS_A_PROBE - 1);
+    int lap = (int) written.stream().distinct().count();
+    assertThat(written).hasSizeGreaterThan(5 * lap);
+    assertThat(written.subList(lap, 5 * lap)).isEqualTo(written.subList(0, 4 * lap));
+  }
+
+  private Screen join(int lots, Consumer<List<byte[]>> written) {
+    Screen screen =
+        fanout.open(
+            sockets.new Socket(written),
+            (on, feed) -> {
+              objectsMade++;
+              return new Watch(on, feed);
+            });
+    List<String> ids = IntStream.range(0, lots).mapToObj("\"%d\""::formatted).toList();
+    screen.join(SeededLane.SALE);
+    String join = "{\"sale\":\"s\",\"lots\":" + ids + "}";
+    Join.of(Fields.parse(join.getBytes(UTF_8)), lots).applyTo(screen);
+    return screen;
+  }
+}
