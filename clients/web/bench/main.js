@@ -9,6 +9,7 @@ import { Plan } from "./plan.js";
 import { timePreparing } from "./preparing.js";
 import { timeReading } from "./reading.js";
 import { timeRunning } from "./running.js";
+import { timeSealedBook } from "./sealed.js";
 import { Stopwatch } from "./stopwatch.js";
 import { caller } from "./wire.js";
 
@@ -29,6 +30,7 @@ const PARTS = [
   timeHouse,
   timePages,
   timeCorrecting,
+  timeSealedBook,
   timeCommands,
   timeNotices,
 ];

@@ -46,17 +46,27 @@ export async function timeRunning(rig) {
 }
 
 /**
+ * Makes a sale that has the same owner as the planned one, and returns its path.
+ * @param {Rig} rig
+ * @param {string} name
+ * @param {object} terms
+ */
+export async function besideTimed({ staff }, name, terms) {
+  const owner = async (/** @type {string} */ sale) => (await staff.get(`${sale}/owner`)).node;
+  for (let attempt = 1; ; attempt++) {
+    const sale = `/v1/sales/${name}-${attempt}`;
+    await staff.send("PUT", sale, { ...TERMS, ...terms });
+    if ((await owner(sale)) === (await owner(TIMED))) return sale;
+  }
+}
+
+/**
  * Starts the bidding in a sale that has the same owner and gateway as the planned one.
  * @param {Rig} rig
  */
-async function startNeighbour({ cluster, staff, watch }) {
-  const owner = async (/** @type {string} */ sale) => (await staff.get(`${sale}/owner`)).node;
-  let sale;
-  let attempts = 0;
-  do {
-    sale = `/v1/sales/neighbour-${++attempts}`;
-    await staff.send("PUT", sale, { ...TERMS, registration: "open" });
-  } while ((await owner(sale)) !== (await owner(TIMED)));
+async function startNeighbour(rig) {
+  const { cluster, staff, watch } = rig;
+  const sale = await besideTimed(rig, "neighbour", { registration: "open" });
   const lot = `${sale}/lots/1`;
   await staff.send("PUT", lot, { title: "Chair", opening: STEP, ends_at: NEVER });
   const tokens = await forAll(upTo(10), async (n) => (await staff.as(`neighbour-${n}`)).token);

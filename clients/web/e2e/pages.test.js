@@ -16,8 +16,10 @@ import {
 } from "./changes.js";
 import { startCluster } from "./cluster.js";
 import { keepEveryFigure, offerNewLotsInTurn, withdrawDespiteBids } from "./console.js";
+import { CHARGES } from "./charges.js";
 import { COMMISSIONS } from "./commissions.js";
 import { CONDITIONS } from "./conditions.js";
+import { SEALED } from "./sealed.js";
 import { CONFIRMATIONS } from "./confirmations.js";
 import { PHONES } from "./phones.js";
 import { PIECES } from "./pieces.js";
@@ -237,6 +239,8 @@ for (const group of [
   CORRECTIONS,
   COMMISSIONS,
   CONDITIONS,
+  SEALED,
+  CHARGES,
   OFFICE,
   PIECES,
   PHONES,

@@ -26,6 +26,42 @@ test("the total shown before a bid is the one that would be charged", () => {
   assert.equal(pounds([[0, 1225]], 0).owed(110_00).premium, 13_48);
 });
 
+test("a quote has the lines that the lot and the bidder's class call for", () => {
+  const charge = { title: "", every_lot: false, sources: [], replaces_premium: false, tiers: [] };
+  const money = new Money({
+    currency: "GBP",
+    minor_digits: 2,
+    premium: [{ from: 0, bps: 1500 }],
+    tax_bps: 0,
+    tax_codes: [{ code: "all", hammer_bps: 700, premium_bps: 700 }],
+    charges: [
+      {
+        ...charge,
+        code: "least",
+        replaces_premium: true,
+        tiers: [{ from: 0, bps: 2000 }],
+        minimum: 29_00,
+      },
+      {
+        ...charge,
+        code: "royalty",
+        tiers: [{ from: 0, bps: 400 }],
+        threshold: 1000_00,
+        cap: 50_00,
+      },
+      { ...charge, code: "room", every_lot: true, sources: ["floor"], flat: 1 },
+    ],
+    buyer_classes: [{ code: "resale", exempt_from: ["tax"] }],
+  });
+  assert.equal(money.owed(100_00, "", ["least"]).total, 129_00);
+  const royalty = (/** @type {number} */ price) =>
+    money.owed(price, "", ["royalty"]).lines.find(({ code }) => code === "royalty")?.amount;
+  assert.deepEqual([950_00, 1000_00, 2000_00].map(royalty), [undefined, 40_00, 50_00]);
+  assert.equal(money.owed(1000_00, "all").total, 1230_50);
+  money.buyerClass = "resale";
+  assert.equal(money.owed(1000_00, "all").total, 1150_00);
+});
+
 test("amounts are read exactly, or not at all", () => {
   const good = { 1200: 120_000, "£1,200.50": 120_050, "12,5": 1250, "1 200": 120_000, 19.99: 1999 };
   for (const [text, minor] of Object.entries(good)) assert.equal(parseDecimal(text, 2), minor);

@@ -14,6 +14,7 @@ from .in_time import Frozen
 from .judge import judge
 from .owners import takeovers_under
 from .record import Clock, Recorder
+from .sealed import keep_a_sealed_book
 from .slips import correct_slips
 from .staff import Options, collect, prepare
 from .stream import LOTS_IN_PLAY
@@ -36,7 +37,7 @@ async def record(options: Options, slips: bool) -> None:
         await asyncio.gather(
             *(loop.run_in_executor(pool, run_bidders, plan, i) for i in range(options.workers)),
             *(conduct(plan, sale, recorder) for sale in plan.sales if sale.terms["kind"] == "live"),
-            *([correct_slips(plan)] if slips else []),
+            *([correct_slips(plan), keep_a_sealed_book(plan)] if slips else []),
         )
     staff.cancel()
     with suppress(asyncio.CancelledError):
@@ -61,7 +62,7 @@ def _arguments() -> argparse.Namespace:
     run.add_argument(
         "--pieces", action="store_true", help="price some lots by the piece, and link some"
     )
-    run.add_argument("--slips", action="store_true", help="add a sale whose clerk strikes bids")
+    run.add_argument("--slips", action="store_true", help="add sales with strikes and sealed bids")
     run.add_argument("--seed", type=int, default=random.randrange(10**9))
     run.add_argument("--start", type=float, help="Unix time of the first bid")
     run.add_argument("--one-end", action="store_true", help="one lot a sale, due after --seconds")

@@ -28,6 +28,8 @@ from .owners import (
     without_hand_overs,
 )
 from .record import Delivery, Json, SaleRecord, Window
+from .sealed import FILE as SEALED
+from .sealed import sealed_books_follow_the_rules
 from .slips import FILE as SLIPS
 from .slips import corrections_follow_the_rules
 from .watch_lists import FILE as WATCHES
@@ -187,6 +189,9 @@ def judge(
     if (out / SLIPS).exists():
         lots = json.loads((out / SLIPS).read_text())
         verdict["6 corrections follow the rules"] = list(corrections_follow_the_rules(lots))
+    if (out / SEALED).exists():
+        lots = json.loads((out / SEALED).read_text())
+        verdict["6 sealed books follow the rules"] = list(sealed_books_follow_the_rules(lots))
     if (out / WATCHES).exists():
         steps = json.loads((out / WATCHES).read_text())
         verdict["6 watch lists are kept"] = list(watch_lists_are_kept(steps))

@@ -25,12 +25,12 @@ MOST_WATCHED = 500
 FIRST_BID: Json = {"amount": OPENING, "kind": "max"}
 
 
-class _Clerk:
-    def __init__(self, plan: Plan) -> None:
+class Clerk:
+    def __init__(self, plan: Plan, name: str) -> None:
         self.plan = plan
-        self.sale = f"/v1/sales/check-{plan.options.seed}-slips"
+        self.sale = f"/v1/sales/check-{plan.options.seed}-{name}"
         self.staff = Staff(plan.options.gateways, plan.options)
-        self.chance = random.Random(f"{plan.options.seed}/slips")
+        self.chance = random.Random(f"{plan.options.seed}/{name}")
         self.gateways = itertools.cycle([Http(url) for url in plan.options.gateways])
         self.watches: list[Json] = []
         self.reader = Reader(plan, self.staff, self.twice)
@@ -126,7 +126,7 @@ class _Clerk:
 
 
 async def correct_slips(plan: Plan) -> None:
-    options, clerk = plan.options, _Clerk(plan)
+    options, clerk = plan.options, Clerk(plan, "slips")
     terms = COMMON_TERMS | {"kind": "live", "increments": [{"from": 0, "step": STEP}]}
     lots = [await clerk.publish(terms)]
     await clerk.reader.open()

@@ -125,6 +125,7 @@ export class Account {
     const { name, paddle, limit } = this.#registration ?? {};
     const status = this.#registration && admission(this.#registration);
     const { hasProfile } = this.#registering;
+    money.buyerClass = this.#registration?.buyer_class;
     fill(
       this.summary,
       h("span", { class: "who" }, me ? (name ?? (hasProfile ? "Signed in" : me.name)) : "Watching"),

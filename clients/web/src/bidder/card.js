@@ -39,7 +39,10 @@ export function lotCard(room, lot) {
     const mine = stream.board.standing(lot) ?? "";
     setText(price, headline(state, money, entry).figure);
     setText(clock, text);
-    setText(standing, mine === "unknown" ? "" : mine === "lost" ? "not won" : mine);
+    setText(
+      standing,
+      mine === "unknown" ? "" : mine === "lost" ? "not won" : mine === "held" ? "sealed" : mine,
+    );
     clock.dataset.tone = mine === "lost" ? "plain" : tone;
     standing.dataset.tone = mine;
     watch.draw(lot);

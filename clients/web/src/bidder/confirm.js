@@ -24,8 +24,8 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
   const isMax = kind === "max";
   const sum = h("dl", { class: "sum" });
   /** @param {LotEntry} entry */
-  const drawSum = ({ tax_code, title, description, condition, quantity }) => {
-    const owed = money.owed(whole(amount, { quantity }), tax_code);
+  const drawSum = ({ tax_code, charges, title, description, condition, quantity }) => {
+    const owed = money.owed(whole(amount, { quantity }), tax_code, charges);
     const yours = isMax ? "Your maximum" : "Your bid";
     /** @type {[string, number][]} */
     const bid = quantity
@@ -36,8 +36,7 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
       : [[yours, amount]];
     const lines = /** @type {const} */ ([
       ...bid,
-      ["Buyer's premium", owed.premium],
-      ["Tax", owed.tax],
+      ...owed.lines.map(({ title, amount }) => /** @type {const} */ ([title, amount])),
       [isMax ? "The most you would pay" : "You would pay", owed.total],
     ]);
     fill(

@@ -70,12 +70,13 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
   outbox.onproblem = (bid, problem) => {
     news.refused(bid, problem);
     if (problem.code === "lot_changed") catalogue.refresh(bid.lot);
-    if (problem.code === "conditions_not_accepted") account.refresh();
+    if (["conditions_not_accepted", "charges_changed"].includes(problem.code)) account.refresh();
     if (problem.status === 401) account.expire();
     else if (problem.status !== 409) mine.refresh();
   };
 
-  const charges = () => JSON.stringify([sale.premium, sale.tax_bps, sale.tax_codes]);
+  const charges = () =>
+    JSON.stringify([sale.premium, sale.tax_bps, sale.tax_codes, sale.charges, sale.buyer_classes]);
   const admission = () => `${sale.registration} ${sale.default_limit}`;
   const known = { charges: charges(), admission: admission() };
   const editions = new Editions(stream, sale, catalogue, { inCrowd: true });

@@ -50,12 +50,13 @@ export class MyBids {
   }
 
   /**
-   * Reads them now and then while the bidder leads a lot: a maximum that is raised on another
-   * device, or lowered by staff, changes nothing that the stream tells.
+   * Reads them now and then while the bidder leads a lot or has a sealed bid: a maximum that is
+   * raised on another device, or lowered or cancelled by staff, changes nothing that the stream tells.
    * @param {string} shown the lot on show
    */
   followLead(shown) {
-    const leads = (/** @type {string} */ lot) => this.#board.standing(lot) === "leading";
+    const leads = (/** @type {string} */ lot) =>
+      ["leading", "held"].includes(this.#board.standing(lot) ?? "");
     if (leads(shown)) this.#refreshAfter(LEAD_POLL_MS);
     else if (this.#board.bidOn.some(leads)) this.#refreshAfter(OTHER_LEAD_POLL_MS);
   }

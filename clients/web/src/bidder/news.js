@@ -11,6 +11,7 @@ import { Toasts } from "./toasts.js";
 /** Why a bid was not carried over to a lot's new offering. @type {Record<string, string>} */
 const DROPPED = {
   struck: "The auction house has struck it out.",
+  retracted: "You cancelled it.",
   cancelled: "Its sale to you was cancelled, and the lot is offered again.",
   wrong_paddle: "It was another bidder's, and had been entered as yours.",
   not_approved: "The lot was offered again, and you are not approved to bid.",
@@ -18,6 +19,13 @@ const DROPPED = {
   own_lot: "The lot was offered again, and a seller may not bid on it.",
   too_low: "The lot was offered again at a higher opening price.",
   already_leading: "You already lead with a higher one.",
+};
+
+/** Why a sealed bid was not played when its lot opened. @type {Record<string, string>} */
+const UNPLAYED = {
+  not_approved: "When the lot opened, you were not approved to bid.",
+  over_limit: "When the lot opened, it would have taken you over your spending limit.",
+  own_lot: "A seller may not bid on their own lot.",
 };
 
 /** Why a maximum was cut. @type {Record<string, string>} */
@@ -211,6 +219,8 @@ export class News {
         return highest === price
           ? "You have been outbid. Another bid of the same amount came first."
           : "You have been outbid.";
+      case "held":
+        return `Your maximum of ${money.each(stream.board.held(lot) ?? 0, state)} is sealed until the lot opens.`;
       case "reopened":
         return "The auctioneer has reopened this lot, and you are not leading.";
       case "won":
@@ -222,7 +232,8 @@ export class News {
       }
       case "dropped": {
         const bid = /** @type {DroppedBid} */ (stream.board.dropped(lot));
-        return `Your ${this.label(bid)} no longer stands. ${DROPPED[bid.code]}`;
+        const why = (!state.bids_carried && UNPLAYED[bid.code]) || DROPPED[bid.code];
+        return `Your ${this.label(bid)} no longer stands. ${why}`;
       }
       case "unknown":
         return http.token
@@ -261,6 +272,8 @@ export class News {
         return "The conditions of sale must be accepted first.";
       case "not_open_yet":
         return "Bidding has not opened yet.";
+      case "already_held":
+        return "You have already left that much. To leave less, cancel your maximum first.";
       case "already_leading":
         return "You already lead. You can raise your maximum.";
       case "over_limit":

@@ -4,11 +4,13 @@ import {
   count,
   estimate,
   headline,
+  isSealed,
   lotNumber,
   progress,
   readersTime,
   whole,
 } from "../common/words.js";
+import { askToCancel } from "./cancel.js";
 import { confirmBid } from "./confirm.js";
 import { checkMaximum, MaximumForm } from "./maximum.js";
 import { Offer } from "./offer.js";
@@ -16,7 +18,7 @@ import { cover, thumbnails } from "./photographs.js";
 import { star } from "./star.js";
 import { waitingWords } from "./waiting.js";
 
-/** @import { Bid, LotEntry, LotState } from "../client/types.js" */
+/** @import { Amounts, Bid, LotEntry, LotState } from "../client/types.js" */
 /** @import { Account } from "./account.js" */
 /** @import { Room } from "./main.js" */
 /** @import { News } from "./news.js" */
@@ -50,6 +52,11 @@ export class Panel {
   });
   #total = h("p", { class: "quiet total" });
   #opening = h("p", { class: "note opening", role: "status" });
+  #cancel = h(
+    "button",
+    { class: "small", onclick: () => this.#askToCancel() },
+    "Cancel my maximum",
+  );
   #maximum;
   #star;
   #controls = h("div", { class: "controls" });
@@ -92,6 +99,7 @@ export class Panel {
       this.#opening,
       account.obstacle,
       this.#standing,
+      this.#cancel,
       this.#answer,
       this.#next,
       this.#link,
@@ -144,7 +152,8 @@ export class Panel {
     if (!entry || !state) return this.#drawAbsent(lot);
     this.element.classList.remove("absent");
     const before = this.#shown;
-    const { total } = money.owed(whole(state.ask, state), entry.tax_code);
+    const owed = money.owed(whole(state.ask, state), entry.tax_code, entry.charges);
+    const { total } = owed;
     this.#maximum.show(lotNumber(entry), state.quantity);
     if (before?.entry !== entry) this.#drawEntry(entry);
     const edition = catalogue.isCurrent(entry.lot) ? sale.edition : undefined;
@@ -155,10 +164,9 @@ export class Panel {
     const counting = /^\d/.test(text);
     setText(this.#label, label);
     setText(this.#price, figure);
-    setText(
-      this.#facts,
-      count(state.bids, "bid") + (state.reserve_met ? "" : " · Reserve not met"),
-    );
+    const bids = count(state.bids, "bid") + (state.reserve_met ? "" : " · Reserve not met");
+    setText(this.#facts, isSealed(sale, state) ? "Bids are sealed" : bids);
+    this.#cancel.hidden = !stream.board.held(state.lot);
     setText(this.#clockLabel, counting ? "Closes in" : "Status");
     setText(this.#clock, text);
     this.#clock.dataset.tone = tone;
@@ -173,7 +181,7 @@ export class Panel {
     this.#standing.dataset.tone = (!doubtful && stream.board.standing(state.lot)) || "plain";
     const end = !isClosed(state.status) && !state.paused_at && state.ends_at;
     setText(this.#end, end ? `Due to close on ${readersTime(end)}` : "");
-    this.#drawControls(state, total);
+    this.#drawControls(state, owed);
     this.#drawLink(state);
     this.#drawNext(state);
     this.#star.draw(state.lot);
@@ -237,9 +245,9 @@ export class Panel {
 
   /**
    * @param {LotState} state
-   * @param {number} total what a bid of the ask would come to
+   * @param {Required<Amounts>} owed what a bid of the ask would come to
    */
-  #drawControls(state, total) {
+  #drawControls(state, { total, lines }) {
     const { money, outbox, stream, sale } = this.#room;
     const closed = isClosed(state.status);
     const opens = sale.bidding_opens_at;
@@ -261,7 +269,11 @@ export class Panel {
     this.#tap.ariaDisabled = `${Boolean(barred)}`;
     setText(this.#tap, `Bid ${money.each(state.ask, state)}`);
     const pieces = state.quantity ? ` for all ${count(state.quantity, "piece")},` : "";
-    setText(this.#total, `${money.exact(total)}${pieces} with premium and tax`);
+    const parts =
+      sale.charges || sale.buyer_classes
+        ? lines.map(({ title, amount }) => `${title}\u00a0${money.exact(amount)}`).join(" · ")
+        : "premium and tax";
+    setText(this.#total, `${money.exact(total)}${pieces} with ${parts}`);
   }
 
   /** @param {LotState} state */
@@ -290,6 +302,12 @@ export class Panel {
     if (!next) return;
     this.#next.href = `#${new URLSearchParams({ lot: next })}`;
     setText(this.#next, `Next of your lots: lot ${this.#room.stream.board.number(next)}`);
+  }
+
+  #askToCancel() {
+    if (!this.#shown) return;
+    const { state } = this.#shown;
+    askToCancel(this.#room, state, () => this.#news.answers.delete(state.lot));
   }
 
   #bidAsk() {

@@ -43,6 +43,13 @@ export class Standings {
   #change(lot) {
     const [before, standing] = [this.#told.get(lot), this.#standing(lot)];
     if (!standing || standing === "unknown") return [];
+    if (
+      standing === "held" ||
+      (standing === "dropped" && this.#board.dropped(lot)?.code === "retracted")
+    ) {
+      this.#told.set(lot, "held");
+      return [];
+    }
     if (standing === "carried") {
       if (before?.startsWith(standing)) return [];
       this.#told.set(lot, `carried ${before ?? ""}`);

@@ -3,7 +3,7 @@ import { coalesced } from "../common/page.js";
 /** @import { Http } from "../client/http.js" */
 /** @import { LotState } from "../client/types.js" */
 
-/** @typedef {LotState & {maximum: number, reserve?: number, leader?: string, paddle?: number, name?: string, source?: string}} BookLine */
+/** @typedef {LotState & {maximum: number, reserve?: number, leader?: string, paddle?: number, name?: string, source?: string, sealed_bids?: number}} BookLine */
 
 /** The auctioneer's book. A raised maximum is on no stream, so it has to be read again and again. */
 export class Book {

@@ -182,8 +182,9 @@ boot(async (http) => {
         number,
       ),
       h("span", {}, title),
-      price !== null &&
-        badge(maximum ? `Book ${money.each(maximum, state)}` : `Bid ${money.each(price, state)}`),
+      maximum
+        ? badge(`Book ${money.each(maximum, state)}`)
+        : price !== null && badge(`Bid ${money.each(price, state)}`),
     );
   };
 

@@ -36,6 +36,10 @@ export class Board {
   /** @type {Map<string, DroppedBid>} */
   #dropped = new Map();
 
+  /** The bidder's maximum in each sealed book. @type {Map<string, number>} */
+  #held = new Map();
+  /** Lots on which their only bid has left a sealed book unplayed. @type {Set<string>} */
+  #unplayed = new Set();
   /** The sale's current lot. @type {string | null} */
   current = null;
 
@@ -114,6 +118,14 @@ export class Board {
     return this.#dropped.get(lot);
   }
 
+  /**
+   * This bidder's maximum in the lot's sealed book, until the lot opens.
+   * @param {string} lot
+   */
+  held(lot) {
+    return this.#lots.get(lot)?.status === "upcoming" ? this.#held.get(lot) : undefined;
+  }
+
   /** The lots on which this bidder has a saved bid. */
   get bidOn() {
     return [...this.#mine.keys()];
@@ -158,6 +170,10 @@ export class Board {
     const state = this.#lots.get(lot);
     if (!this.#mine.has(lot) || !word || !state) return null;
     if (state.bids_carried) return this.dropped(lot) ? "dropped" : "carried";
+    if (this.held(lot)) return "held";
+    if (this.#unplayed.has(lot) && !word.leads && !isClosed(state.status)) return "dropped";
+    // The opening may have dropped a sealed bid, which only the bidder's list tells.
+    if (this.#held.has(lot) && !word.leads) return "unknown";
     if (word.version < state.version || this.#doubted.has(lot)) return "unknown";
     if (!isClosed(state.status)) return word.leads ? "leading" : (word.reason ?? "outbid");
     return word.leads && this.#isSold(lot) ? "won" : "lost";
@@ -208,6 +224,7 @@ export class Board {
    * @param {Receipt} receipt
    */
   takeReceipt({ lot, standing, version, amount }) {
+    this.#takeHeld(lot, standing === "held" ? amount : undefined, false);
     this.#cuts.delete(lot);
     this.#takeAmount(lot, version, amount);
     this.takeWord({ lot, version, leads: standing === "leading" });
@@ -241,7 +258,7 @@ export class Board {
   }
 
   /** @param {MyBid} bid */
-  takeMyBid({ standing, amount, lot: state, cut_to, dropped }) {
+  takeMyBid({ standing, amount, lot: state, cut_to, dropped, held }) {
     const { lot, version } = state;
     const leads = standing === "leading" || standing === "won";
     // The list counts no adjustments, but has every one that was made before it was read.
@@ -249,6 +266,7 @@ export class Board {
     if (known?.version === version) known.leads = leads;
     if (standing === "won") this.#boughtAfter.add(lot);
     this.#cuts.set(lot, cut_to);
+    this.#takeHeld(lot, held, standing === "dropped");
     if (dropped) this.#dropped.set(lot, dropped);
     this.#takeAmount(lot, version, amount);
     this.takeWord({ lot, version, leads });
@@ -276,5 +294,17 @@ export class Board {
    */
   #takeAmount(lot, version, amount) {
     if (version >= (this.#mine.get(lot)?.version ?? 0)) this.#mine.set(lot, { version, amount });
+  }
+
+  /**
+   * @param {string} lot
+   * @param {number | undefined} amount
+   * @param {boolean} unplayed
+   */
+  #takeHeld(lot, amount, unplayed) {
+    if (amount) this.#held.set(lot, amount);
+    else this.#held.delete(lot);
+    if (unplayed) this.#unplayed.add(lot);
+    else this.#unplayed.delete(lot);
   }
 }

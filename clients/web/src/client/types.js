@@ -31,6 +31,7 @@
  * @property {number} [high_estimate]
  * @property {string[]} [images]
  * @property {string} [tax_code]
+ * @property {string[]} [charges] The codes of the sale's charges that it names.
  * @property {string} [closing_group] The name of the lots with which it extends.
  * @property {number} [adjusted_hammer] What it sold for, if staff have corrected that.
  * @property {number} [reserve] This and the rest are for staff only.
@@ -54,6 +55,8 @@
  * @property {{from: number, bps: number}[]} premium
  * @property {number} tax_bps
  * @property {{code: string, hammer_bps: number, premium_bps: number}[]} tax_codes
+ * @property {Charge[]} [charges]
+ * @property {{code: string, exempt_from: string[]}[]} [buyer_classes]
  * @property {number} [default_limit]
  * @property {number} [first_online_paddle]
  * @property {number} max_keys_per_bidder
@@ -64,6 +67,7 @@
  * @property {string} [venue]
  * @property {number} [conditions_version]
  * @property {string} [bidding_opens_at]
+ * @property {"sealed"} [book] An upcoming lot then holds its maximums unseen.
  * @property {number} edition
  * @property {boolean} paused
  * @property {string | null} current_lot
@@ -79,25 +83,30 @@
  *   total?: number, edition?: number}} Bid `total` is what the bidder was shown, with premium and
  *   tax, and `edition` is one in which the sale's terms and the lot's entry were as shown
  * @typedef {Bid & {key: string}} KeyedBid
- * @typedef {KeyedBid & {receipt: string, standing: "leading" | "outbid", price: number,
+ * @typedef {KeyedBid & {receipt: string, standing: "leading" | "outbid" | "held", price: number | null,
  *   version: number, at: string}} Receipt
- * @typedef {"leading" | "outbid" | "reopened" | "won" | "lost" | "carried" | "dropped"} Standing
+ * @typedef {"leading" | "outbid" | "reopened" | "won" | "lost" | "carried" | "dropped" | "held"} Standing
  * @typedef {{standing: Standing, amount: number, kind: Bid["kind"], lot: LotState,
- *   cut_to?: number, cut_code?: string, lowered_from?: number, dropped?: DroppedBid}} MyBid
+ *   cut_to?: number, cut_code?: string, lowered_from?: number, held?: number, dropped?: DroppedBid}} MyBid
  * @typedef {{amount: number, kind: Bid["kind"], code: string}} DroppedBid
  * @typedef {{lot: string, version: number, leads: boolean, adjustments?: number,
  *   reason?: "reopened"}} Word
  * @typedef {{type: string, sale: string, lot: string, version: number, price: number,
  *   reason?: "reopened"} & Partial<DroppedBid>} Notice
  *
- * @typedef {{hammer: number, premium: number, tax: number, total: number}} Amounts
+ * @typedef {{code: string, title: string, every_lot: boolean, sources: string[],
+ *   replaces_premium: boolean, tiers: {from: number, bps: number}[], threshold?: number,
+ *   flat?: number, minimum?: number, cap?: number, tax_bps?: number}} Charge
+ * @typedef {{code: string, title: string, amount: number}} ChargeLine
+ * @typedef {{hammer: number, premium: number, tax: number, total: number,
+ *   lines?: ChargeLine[]}} Amounts With lines, `premium` is all of them but the tax.
  * @typedef {Amounts & {buyer: string | null, paddle: number | null}} Debt
  * @typedef {Debt & {premium_stated?: boolean, tax_stated?: boolean}} Adjustment
  * @typedef {Debt & {id: string, status: "pending" | "settled", adjustments: Adjustment[]}} Settlement
  * @typedef {{bidder: string, name: string | null, email: string | null, paddle: number | null,
  *   status: "unregistered" | "pending" | "approved" | "declined", limit?: number,
  *   committed?: number, consignor?: string, house_status?: "approved" | "barred",
- *   accepted_conditions?: number}} Registration
+ *   buyer_class?: string, accepted_conditions?: number}} Registration
  * @typedef {{buyer: Registration, totals: Amounts,
  *   lines: (Amounts & {lot: string, number?: string, title: string, adjusted: boolean,
  *   closed_at: string, quantity?: number})[]}} Invoice

@@ -1,12 +1,19 @@
 import { path } from "../client/http.js";
 import { h, table } from "./dom.js";
+import { linesOf } from "./money.js";
 import { count, lotNumber } from "./words.js";
 
 /** @import { Http } from "../client/http.js" */
 /** @import { Amounts, Invoice, LotEntry, Sale } from "../client/types.js" */
 /** @import { Money } from "./money.js" */
 
-export const AMOUNT_HEADINGS = [">Hammer", ">Premium", ">Tax", ">Total"];
+/**
+ * The headings for `amountCells`. A sale's other charges are counted with its premium.
+ * @param {Sale} sale
+ */
+export function amountHeadings({ charges }) {
+  return [">Hammer", charges ? ">Charges" : ">Premium", ">Tax", ">Total"];
+}
 
 /**
  * Who owes what for a closed lot, after any adjustments. Only staff are told.
@@ -53,6 +60,24 @@ function pieces({ quantity, hammer }, money) {
   return `, ${count(quantity, "piece")}${each}`;
 }
 
+/**
+ * One line for each charge that any of these lots bears, with the tax last.
+ * @param {Amounts[]} lots
+ */
+function chargeColumns(lots) {
+  const byCode = new Map(lots.flatMap(linesOf).map((line) => [line.code, line]));
+  return [...byCode.values()].sort((a, b) => Number(a.code === "tax") - Number(b.code === "tax"));
+}
+
+/**
+ * @param {string} code
+ * @param {Amounts[]} lots
+ */
+function sumOf(code, lots) {
+  const lines = lots.flatMap(linesOf).filter((line) => line.code === code);
+  return lines.reduce((sum, { amount }) => sum + BigInt(amount), 0n);
+}
+
 /** @param {string} caveat */
 export function caveatNote(caveat) {
   return caveat && h("p", { class: "note", "data-tone": "pending" }, caveat);
@@ -68,10 +93,13 @@ export function caveatNote(caveat) {
 export function invoiceSheet({ reference, buyer, lines, totals }, sale, money, caveat) {
   // A gateway of 0.6.0 gives none.
   reference ??= `${sale.sale}/${buyer.paddle}`;
+  const columns = chargeColumns(lines);
+  const exact = (/** @type {number | bigint} */ amount) => money.exact(amount);
+  const headings = columns.map(({ code, title }) => `>${code === "premium" ? "Premium" : title}`);
   const rows = lines.map((line) => [
     lotNumber(line),
     line.title + pieces(line, money) + (line.adjusted ? " (adjusted)" : ""),
-    ...amountCells(line, money),
+    ...[line.hammer, ...columns.map(({ code }) => sumOf(code, [line])), line.total].map(exact),
   ]);
   const lastClose = lines.reduce((last, line) => Math.max(last, Date.parse(line.closed_at)), 0);
   const style = /** @type {const} */ ({ dateStyle: "long", timeZone: sale.time_zone });
@@ -99,10 +127,10 @@ export function invoiceSheet({ reference, buyer, lines, totals }, sale, money, c
       ),
     ),
     caveatNote(caveat),
-    table("Lots bought", ["Lot", "Title", ...AMOUNT_HEADINGS], rows, [
+    table("Lots bought", ["Lot", "Title", ">Hammer", ...headings, ">Total"], rows, [
       "All",
       "",
-      ...amountCells(totals, money),
+      ...[totals.hammer, ...columns.map(({ code }) => sumOf(code, lines)), totals.total].map(exact),
     ]),
     h("p", { class: "due" }, "Amount due ", h("strong", {}, money.exact(totals.total))),
   );

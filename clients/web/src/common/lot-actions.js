@@ -5,6 +5,7 @@ import { Correction } from "./correction.js";
 import { ask, explain, field, h } from "./dom.js";
 import { amountCells, debt } from "./invoice.js";
 import { holder, limitWarning } from "./limits.js";
+import { linesOf } from "./money.js";
 import { nameOf } from "./paddles.js";
 import { isOvertaken } from "./revisions.js";
 import { count, lotNumber, whole } from "./words.js";
@@ -180,7 +181,8 @@ export class LotActions {
     const kept = new Map();
     if (last) {
       // Where the adjustment does not say, a charge of nothing is taken for a waiver.
-      if (last.premium_stated ?? !last.premium) kept.set(premium, this.#money.plain(last.premium));
+      const [{ amount: own }] = linesOf(last);
+      if (last.premium_stated ?? !own) kept.set(premium, this.#money.plain(own));
       if (last.tax_stated ?? !last.tax) kept.set(tax, this.#money.plain(last.tax));
     }
     const stated = [...kept.keys()];
@@ -203,7 +205,7 @@ export class LotActions {
       h(
         "p",
         {},
-        `${owed?.buyer} now owes ${sold}, with a premium of ${charged} and tax of ${taxed}.`,
+        `${owed?.buyer} now owes ${sold}, with ${owed?.lines ? "charges" : "a premium"} of ${charged} and tax of ${taxed}.`,
       ),
       field("The right paddle", paddle),
       field(

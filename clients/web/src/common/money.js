@@ -1,6 +1,6 @@
 import { decimalMark, readDecimal } from "./numerals.js";
 
-/** @import { Amounts, Sale } from "../client/types.js" */
+/** @import { Amounts, Charge, ChargeLine, Sale } from "../client/types.js" */
 
 /** A bid of this many times the ask may be a slip of the finger. */
 export const LARGE_JUMP = 5;
@@ -9,12 +9,15 @@ const BASIS = 10_000n;
 
 /** A sale's money: how it is written and read, and what a hammer price comes to. */
 export class Money {
+  /** That of the bidder whose page this is. @type {string | undefined} */
+  buyerClass;
   #sale;
   #whole;
   #exact;
 
   /**
-   * @param {Pick<Sale, "currency" | "minor_digits" | "premium" | "tax_bps" | "tax_codes">} sale
+   * @param {Pick<Sale, "currency" | "minor_digits" | "premium" | "tax_bps" | "tax_codes" |
+   *   "charges" | "buyer_classes">} sale
    * @param {string} [locale] the device's, unless given
    */
   constructor(sale, locale) {
@@ -81,30 +84,93 @@ export class Money {
   }
 
   /**
-   * What the buyer would owe. The ledger works out the real charge in the same way.
+   * What the buyer would owe after a bid online. The ledger's ChargeLines works in the same way.
    * @param {number} price
    * @param {string} [taxCode]
-   * @returns {Amounts}
+   * @param {string[]} named the lot's charges
+   * @returns {Required<Amounts>}
    */
-  owed(price, taxCode) {
-    const { premium: tiers, tax_bps, tax_codes } = this.#sale;
-    const shares = tiers.map(({ from, bps }, i) => {
-      const within = Math.min(price, tiers[i + 1]?.from ?? price) - from;
-      return BigInt(Math.max(0, within)) * BigInt(bps);
-    });
-    const premium = rounded(shares.reduce((sum, share) => sum + share, 0n));
+  owed(price, taxCode, named = []) {
+    const { premium: tiers, tax_bps, tax_codes, charges = [], buyer_classes = [] } = this.#sale;
+    const exempt = buyer_classes.find(({ code }) => code === this.buyerClass)?.exempt_from ?? [];
+    const due = charges
+      .filter(
+        ({ code, every_lot }) => (every_lot || named.includes(code)) && !exempt.includes(code),
+      )
+      .filter(({ sources }) => !sources.length || sources.includes("internet"))
+      .filter(({ threshold = 0 }) => price >= threshold)
+      .map((charge) => ({ ...charge, amount: amountOf(charge, price) }));
+    const own = due.findLast((charge) => charge.replaces_premium)?.amount ?? byTiers(tiers, price);
+    const premium = exempt.includes("premium") ? 0 : own;
+    const others = due.filter((charge) => !charge.replaces_premium && charge.amount);
     const rates = tax_codes.find(({ code }) => code === taxCode);
-    const tax = rounded(
-      BigInt(price) * BigInt(rates?.hammer_bps ?? 0) +
-        BigInt(premium) * BigInt(rates?.premium_bps ?? tax_bps),
-    );
-    return { hammer: price, premium, tax, total: price + premium + tax };
+    const taxed = [
+      [price, rates?.hammer_bps ?? 0],
+      [premium, rates?.premium_bps ?? tax_bps],
+      ...others.map(({ amount, tax_bps = 0 }) => [amount, tax_bps]),
+    ];
+    const tax = exempt.includes("tax") ? 0 : sumOfShares(taxed);
+    const all = others.reduce((sum, { amount }) => sum + amount, premium);
+    return {
+      hammer: price,
+      premium: all,
+      tax,
+      total: price + all + tax,
+      lines: lines(premium, others, tax),
+    };
   }
 }
 
-/** @param {bigint} inBasisPoints */
-function rounded(inBasisPoints) {
-  return Number((inBasisPoints + BASIS / 2n) / BASIS);
+/**
+ * What is owed on top of the hammer price, whether or not the sale lists it.
+ * @param {Amounts} amounts
+ */
+export function linesOf(amounts) {
+  return amounts.lines ?? lines(amounts.premium, [], amounts.tax);
+}
+
+/**
+ * @param {number} premium
+ * @param {ChargeLine[]} others
+ * @param {number} tax
+ * @returns {ChargeLine[]}
+ */
+function lines(premium, others, tax) {
+  return [
+    { code: "premium", title: "Buyer's premium", amount: premium },
+    ...others.map(({ code, title, amount }) => ({ code, title, amount })),
+    { code: "tax", title: "Tax", amount: tax },
+  ];
+}
+
+/**
+ * @param {Charge} charge
+ * @param {number} price
+ */
+function amountOf({ tiers, flat = 0, minimum = 0, cap = Infinity }, price) {
+  return Math.min(cap, Math.max(minimum, byTiers(tiers, price) + flat));
+}
+
+/**
+ * @param {Sale["premium"]} tiers
+ * @param {number} price
+ */
+function byTiers(tiers, price) {
+  return sumOfShares(
+    tiers.map(({ from, bps }, i) => [
+      Math.max(0, Math.min(price, tiers[i + 1]?.from ?? price) - from),
+      bps,
+    ]),
+  );
+}
+
+/**
+ * Rounded once, half up.
+ * @param {number[][]} shares each an amount and a rate in basis points
+ */
+function sumOfShares(shares) {
+  const sum = shares.reduce((sum, [amount, bps]) => sum + BigInt(amount) * BigInt(bps), 0n);
+  return Number((sum + BASIS / 2n) / BASIS);
 }
 
 /**

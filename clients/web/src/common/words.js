@@ -70,6 +70,15 @@ export function outcome({ status }, entry) {
 }
 
 /**
+ * Whether a maximum on this lot would be held unseen.
+ * @param {{book?: string}} sale
+ * @param {LotState} state
+ */
+export function isSealed({ book }, { status }) {
+  return book === "sealed" && status === "upcoming";
+}
+
+/**
  * The figure to show large, and what to call it.
  * @param {LotState} state
  * @param {Money} money

@@ -1,7 +1,7 @@
 import { isClosed } from "../client/board.js";
 import { path } from "../client/http.js";
 import { ask, badge, explain, field, h, table } from "../common/dom.js";
-import { AMOUNT_HEADINGS, amountCells, debt } from "../common/invoice.js";
+import { amountCells, amountHeadings, debt } from "../common/invoice.js";
 import { LotActions } from "../common/lot-actions.js";
 import { Resender } from "../common/resender.js";
 import { isOvertaken } from "../common/revisions.js";
@@ -65,7 +65,7 @@ export async function auditView(desk, id) {
  * @param {Desk} desk
  * @param {LotEntry} lot
  */
-function adjustments({ money }, { settlement }) {
+function adjustments({ sale, money }, { settlement }) {
   if (!settlement?.adjustments.length) return null;
   const rows = [settlement, ...settlement.adjustments].map((owed, at) => [
     at ? `After adjustment ${at}` : "At the close",
@@ -75,7 +75,7 @@ function adjustments({ money }, { settlement }) {
   return h(
     "section",
     { class: "card" },
-    table("Adjustments", ["Owed", "By", ...AMOUNT_HEADINGS], rows),
+    table("Adjustments", ["Owed", "By", ...amountHeadings(sale)], rows),
   );
 }
 

@@ -102,6 +102,11 @@ function edit(desk, bidder) {
   const before = bidder?.limit === undefined ? "" : money.plain(bidder.limit);
   const limit = h("input", { inputmode: "decimal", value: before });
   const consignor = h("input", { value: bidder?.consignor });
+  const codes = (desk.sale.buyer_classes ?? []).map(({ code }) => [code, code]);
+  const buyerClass = select(
+    { "": "None", ...Object.fromEntries(codes) },
+    bidder?.buyer_class ?? "",
+  );
   const fields = [
     !bidder && field("Id", id, "As in the house's own records."),
     field("Name", name),
@@ -110,9 +115,10 @@ function edit(desk, bidder) {
     field("Paddle", paddle),
     field("Spending limit", limit, "Empty for the sale's own."),
     field("Consignor", consignor, "As in the catalogue, if they are selling under another id."),
+    codes.length > 0 && field("Buyer class", buyerClass, "It may exempt them from tax or charges."),
   ];
   const shown = new Map(
-    [name, email, status, paddle, limit, consignor].map((each) => [each, each.value]),
+    [name, email, status, paddle, limit, consignor, buyerClass].map((each) => [each, each.value]),
   );
   /**
    * Only what was edited is sent. The rest may be out of date, and a limit shown may be the sale's.
@@ -131,6 +137,7 @@ function edit(desk, bidder) {
       ...(edited(paddle) && paddle.value && { paddle: paddle.valueAsNumber }),
       ...(edited(limit) && newLimit()),
       ...(edited(consignor) && { consignor: consignor.value }),
+      ...(edited(buyerClass) && { buyer_class: buyerClass.value }),
     };
   };
   /** What a save in doubt sent. Until that is settled, nobody knows what counts as an edit. */

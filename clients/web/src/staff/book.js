@@ -1,10 +1,11 @@
 import { path } from "../client/http.js";
 import { readByNumber, sayHowItClosed } from "../common/closed-lots.js";
-import { ask, field, fill, finalForm, h, select, setText, table } from "../common/dom.js";
+import { ask, explain, field, fill, finalForm, h, select, setText, table } from "../common/dom.js";
 import { Resender } from "../common/resender.js";
 import { count, lotNumber, whole } from "../common/words.js";
 import { bidImporter } from "./import.js";
-import { listing } from "./parts.js";
+import { listing, smallButton } from "./parts.js";
+import { sealedBids } from "./sealed-bids.js";
 
 /** @import { BookLine } from "../clerk/book.js" */
 /** @import { LotState } from "../client/types.js" */
@@ -16,6 +17,15 @@ import { listing } from "./parts.js";
  */
 export async function bookView(desk) {
   const { http, money, api, home } = desk;
+  const sealed = h("div", {});
+  /** @param {LotState} lot */
+  const showSealed = async (lot) => {
+    const changed = () => reread().then(() => showSealed(lot));
+    const fault = (/** @type {unknown} */ error) =>
+      h("p", { class: "fault", role: "alert" }, explain(error));
+    fill(sealed, await sealedBids(desk, lot, changed).catch(fault));
+    sealed.scrollIntoView({ block: "nearest" });
+  };
   /** @param {BookLine} line */
   const row = (line) => [
     lotNumber(line),
@@ -25,8 +35,18 @@ export async function bookView(desk) {
     ...[line.price, line.maximum, line.reserve].map((amount) =>
       amount ? money.each(amount, line) : "–",
     ),
+    line.sealed_bids && smallButton(count(line.sealed_bids, "sealed bid"), () => showSealed(line)),
   ];
-  const headings = ["Lot", "Title", "Leader", "Source", ">Price", ">Maximum", ">Reserve"];
+  const headings = [
+    "Lot",
+    "Title",
+    "Leader",
+    "Source",
+    ">Price",
+    ">Maximum",
+    ">Reserve",
+    ">Sealed",
+  ];
   const draw = (/** @type {BookLine[]} */ lines) => table("Book", headings, lines.map(row));
   const none = "No lot that is still to be sold has a bid.";
   const book = h("div", {});
@@ -34,7 +54,7 @@ export async function bookView(desk) {
     fill(book, await listing({ http, target: `${api}/book`, name: "book", none, draw }));
   await read();
   const reread = () => read().catch(console.warn);
-  return [bidForm(desk, reread), book, bidImporter({ ...desk, redrawHeading: reread })];
+  return [bidForm(desk, reread), book, sealed, bidImporter({ ...desk, redrawHeading: reread })];
 }
 
 /**
@@ -76,10 +96,11 @@ function bidForm({ http, money, api }, done) {
       .write("POST", api + path`/lots/${state.lot}/bids`, bid)
       .catch((error) => sayHowItClosed(http, state, error));
     const entered = `Lot ${lotNumber(state)}, ${state.title}: paddle ${bid.paddle}'s ${money.each(bid.amount, state)}`;
-    setText(
-      answer,
-      `${entered} ${standing === "leading" ? "leads" : "is outbid"} at ${money.each(price, state)}.`,
-    );
+    const outcome =
+      standing === "held"
+        ? "is sealed"
+        : `${standing === "leading" ? "leads" : "is outbid"} at ${money.each(price, state)}`;
+    setText(answer, `${entered} ${outcome}.`);
     answer.dataset.tone = standing;
     lot.value = amount.value = "";
     lot.focus();

@@ -1,6 +1,6 @@
 import { path } from "../client/http.js";
 import { badge, form, h, table } from "../common/dom.js";
-import { AMOUNT_HEADINGS, amountCells, debt } from "../common/invoice.js";
+import { amountCells, amountHeadings, debt } from "../common/invoice.js";
 import { headline, outcome, when } from "../common/words.js";
 import { aliases, searchable, tiles } from "./parts.js";
 
@@ -59,7 +59,7 @@ export async function resultsView(desk) {
   const row = (lot) => {
     const { settlement, buyer_name: name, buyer_paddle: paddle } = lot;
     const owed = debt(lot);
-    const amounts = owed?.buyer ? amountCells(owed, money) : AMOUNT_HEADINGS.map(() => "–");
+    const amounts = owed?.buyer ? amountCells(owed, money) : amountHeadings(sale).map(() => "–");
     const buyer = owed?.buyer && [
       h("a", { href: desk.home + path`/invoices/${owed.buyer}` }, name ?? owed.buyer),
       aliases({ bidder: owed.buyer, name, paddle }),
@@ -71,7 +71,7 @@ export async function resultsView(desk) {
     h("a", { href, download: `${sale.sale}-results.csv` }).click();
     URL.revokeObjectURL(href);
   };
-  const headings = ["Lot", "Title", "Status", "Buyer", ...AMOUNT_HEADINGS, ">Accounts"];
+  const headings = ["Lot", "Title", "Status", "Buyer", ...amountHeadings(sale), ">Accounts"];
   const { sold, passed, unsettled, totals } = summary;
   const sums = totals
     ? { Hammer: money.exact(totals.hammer), Invoiced: money.exact(totals.total) }

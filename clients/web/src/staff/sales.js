@@ -15,6 +15,13 @@ import { Money, parseDecimal, parsePercent } from "../common/money.js";
 import { Resender } from "../common/resender.js";
 import { Clash, isOvertaken, mayBeSaved, saveFields } from "../common/revisions.js";
 import { count, occasion } from "../common/words.js";
+import {
+  chargesAsText,
+  chargesEditor,
+  classesEditor,
+  readBuyerClass,
+  readCharge,
+} from "./charges.js";
 import { listing, smallButton } from "./parts.js";
 
 /** @import { Http } from "../client/http.js" */
@@ -30,7 +37,9 @@ import { listing, smallButton } from "./parts.js";
 const TERMS = [
   ...["title", "description", "kind", "currency", "time_zone", "registration", "default_limit"],
   "first_online_paddle",
+  "book",
   ...["soft_close_ms", "fair_warning_ms", "increments", "premium", "tax_bps", "tax_codes"],
+  ...["charges", "buyer_classes"],
   ...["max_keys_per_bidder", "visibility", "bidding_opens_at", "starts_at", "venue"],
 ];
 const VISIBILITIES = {
@@ -38,7 +47,7 @@ const VISIBILITIES = {
   public: "Public: listed on the front page",
   draft: "Draft: only staff, until it is published",
 };
-const AMOUNTS = ["default_limit", "premium", "increments"];
+const AMOUNTS = ["default_limit", "premium", "increments", "charges"];
 
 /**
  * @param {Http} http
@@ -183,6 +192,8 @@ function asText(sale) {
   /** @param {[number, string | number][]} rows */
   const bands = (rows) =>
     rows.map(([from, value]) => `${value}${from ? ` from ${money.plain(from)}` : ""}`).join("\n");
+  /** @param {Sale["premium"]} tiers */
+  const rates = (tiers) => bands(tiers.map(({ from, bps }) => [from, bps / 100]));
   const steps = Array.isArray(sale.increments) ? sale.increments : [];
   return {
     title: sale.title,
@@ -190,6 +201,7 @@ function asText(sale) {
     venue: sale.venue ?? "",
     starts_at: sale.starts_at ? localTime(sale.starts_at, sale.time_zone) : "",
     kind: sale.kind,
+    book: sale.book ?? "open",
     currency: sale.currency,
     time_zone: sale.time_zone ?? "",
     registration: sale.registration,
@@ -204,7 +216,8 @@ function asText(sale) {
         ({ code, hammer_bps, premium_bps }) => `${code} ${hammer_bps / 100} ${premium_bps / 100}`,
       )
       .join("\n"),
-    premium: bands(sale.premium.map(({ from, bps }) => [from, bps / 100])),
+    premium: rates(sale.premium),
+    ...chargesAsText(sale, (amount) => money.plain(amount), rates),
     increments: bands(steps.map(({ from, step }) => [from, money.plain(step)])),
   };
 }
@@ -257,6 +270,18 @@ function termsForm(sale, verb, save, first) {
     timed: "Timed: lots close by the clock",
     live: "Live: led by an auctioneer",
   });
+  const book = select({
+    sealed: "Sealed: bids show when the lot opens",
+    open: "Open: bids show at once",
+  });
+  const bookField = field("Book", book, "For maximums that are left before a lot is on the block.");
+  const showBook = () => (bookField.hidden = kind.value !== "live");
+  kind.addEventListener("change", showBook);
+  /** Only a live sale has a book. During an upgrade, a sale can be made only if this is unsaid. */
+  const readBook = () => {
+    if (kind.value === "live" && book.value === "sealed") return "sealed";
+    return sale?.book && "open";
+  };
   const currency = h("input", { required: true, pattern: "[A-Za-z]{3}", value: "GBP" });
   const zone = h("input", { value: Intl.DateTimeFormat().resolvedOptions().timeZone });
   const registration = select({
@@ -295,16 +320,27 @@ function termsForm(sale, verb, save, first) {
     }));
     return table.length ? table : "saleroom";
   };
-  /** @param {number} digits of the currency */
-  const readPremium = (digits) =>
-    readBands(premium.value, digits, currency.value).map(({ from, value }) => ({
+  /** @type {(text: string, digits: number) => Sale["premium"]} */
+  const readTiers = (text, digits) =>
+    readBands(text, digits, currency.value).map(({ from, value }) => ({
       from,
       bps: parsePercent(value),
     }));
+  const [charges, classes] = [chargesEditor(), classesEditor()];
+  /** @param {number} digits of the currency */
+  const readCharges = (digits) =>
+    charges.rows().map((row) =>
+      readCharge(
+        row,
+        (text) => parseDecimal(text, digits, currency.value),
+        (text) => readTiers(text, digits),
+      ),
+    );
   /** @type {Record<string, [{value: string}, (digits: number) => unknown]>} */
   const terms = {
     title: [title, () => title.value],
     kind: [kind, () => kind.value],
+    book: [book, readBook],
     currency: [currency, () => currency.value.toUpperCase()],
     time_zone: [zone, () => zone.value],
     registration: [registration, () => registration.value],
@@ -325,7 +361,9 @@ function termsForm(sale, verb, save, first) {
     soft_close_ms: [softClose, () => parseDecimal(softClose.value, 3)],
     tax_bps: [tax, () => parsePercent(tax.value)],
     tax_codes: [taxCodes, () => readTaxCodes(taxCodes.value)],
-    premium: [premium, readPremium],
+    premium: [premium, (digits) => readTiers(premium.value, digits)],
+    charges: [charges, readCharges],
+    buyer_classes: [classes, () => classes.rows().map(readBuyerClass)],
     increments: [increments, readIncrements],
   };
   const typed = () => new Map(Object.entries(terms).map(([name, [{ value }]]) => [name, value]));
@@ -343,13 +381,17 @@ function termsForm(sale, verb, save, first) {
     for (const [name, text] of before) if (unsaved(name)) terms[name][0].value = text;
   };
   if (sale) show(sale);
+  showBook();
   /** @type {Put} */
   const put = async (to) => {
     const now = typed();
     const edited = (/** @type {string} */ name) => now.get(name) !== saved.get(name);
     // Another currency may have other minor units.
     const sent = Object.keys(terms).filter(
-      (name) => edited(name) || (edited("currency") && AMOUNTS.includes(name)),
+      (name) =>
+        edited(name) ||
+        (edited("currency") && AMOUNTS.includes(name)) ||
+        (edited("kind") && name === "book"),
     );
     const read = (/** @type {number} */ digits) =>
       Object.fromEntries(sent.map((name) => [name, terms[name][1](digits)]));
@@ -377,6 +419,7 @@ function termsForm(sale, verb, save, first) {
     first,
     field("Title", title),
     field("Kind", kind),
+    bookField,
     field("Currency", currency),
     field("Time zone", zone, "Such as Europe/London."),
     field("Visibility", visibility, isDraft ? "To change it, press Publish." : undefined),
@@ -403,6 +446,8 @@ function termsForm(sale, verb, save, first) {
   ];
   const parts = [
     h("div", { class: "fields" }, fields),
+    charges.element,
+    classes.element,
     h("div", {}, h("button", { class: "primary" }, verb)),
   ];
   return (sale ? form : finalForm)(() => save(put), parts);

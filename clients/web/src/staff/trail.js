@@ -74,6 +74,7 @@ function particulars({ sale }, event) {
     event.conditions_version && `version ${event.conditions_version}`,
     event.carried_from && !event.code && "carried over",
     event.override && "override",
+    event.was_held && "from the sealed book",
     moved && `open lots end ${duration(moved)} later`,
     result.replaceAll("_", " "),
     event.with_lot && `${isRenumbering(event) ? "now" : "with"} lot ${event.with_lot}`,
@@ -111,6 +112,24 @@ function valueInWords({ sale, money }, field, value) {
   };
   if (value === null || value.length === 0)
     return field === "increments" ? "the saleroom ladder" : "none";
+  /** @param {any} each a lot's code, a buyer class or a charge */
+  const charge = (each) => {
+    if (typeof each === "string") return each;
+    if (each.exempt_from)
+      return `${each.code} (exempt from ${each.exempt_from.join(", ") || "nothing"})`;
+    const parts = [
+      ...each.tiers.map(band),
+      ...["flat", "threshold", "minimum", "cap"].map(
+        (name) => each[name] && `${name} ${money.short(each[name])}`,
+      ),
+      each.tax_bps && `tax ${percent(each.tax_bps)}`,
+      each.every_lot && "every lot",
+      each.replaces_premium && "as the premium",
+      ...each.sources,
+    ];
+    return `${each.title} (${parts.filter(Boolean).join(", ")})`;
+  };
+  if (["charges", "buyer_classes"].includes(field)) return value.map(charge).join(", ");
   if (Array.isArray(value)) return value.map(band).join(", ");
   if (AMOUNTS.includes(field)) return money.short(value);
   if (field.endsWith("_at")) return when(value, sale.time_zone);

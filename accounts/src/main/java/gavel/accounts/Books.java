@@ -197,7 +197,12 @@ final class Books {
     String currency = charge.currency();
     postings.add(new Posting("buyer:" + charge.buyer(), currency, sign * charge.total()));
     postings.add(new Posting("sellers", currency, -sign * charge.hammer()));
-    postings.add(new Posting("premium", currency, -sign * charge.premium()));
+    long premium = charge.premium();
+    for (Charge.Line other : charge.otherCharges()) {
+      postings.add(new Posting("charge:" + other.code(), currency, -sign * other.amount()));
+      premium -= other.amount();
+    }
+    postings.add(new Posting("premium", currency, -sign * premium));
     postings.add(new Posting("tax", currency, -sign * charge.tax()));
     postings.removeIf(posting -> posting.amount() == 0);
   }

@@ -3,12 +3,14 @@ package gavel.accounts;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import gavel.protocol.Outcomes;
+import gavel.protocol.auction.ChargeLine;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -41,7 +43,8 @@ import tools.jackson.databind.node.ObjectNode;
   "total",
   "at",
   "consignor",
-  "quantity"
+  "quantity",
+  "lines"
 })
 record Charge(
     String id,
@@ -60,7 +63,19 @@ record Charge(
     long total,
     String at,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String consignor,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer quantity) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer quantity,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Line> lines) {
+  /** The premium is the sum of all of these but the tax. */
+  @JsonPropertyOrder({"code", "title", "amount"})
+  record Line(String code, String title, long amount) {
+    static Line of(ChargeLine line) {
+      return new Line(line.getCode(), line.getTitle(), line.getAmount());
+    }
+
+    ChargeLine toChargeLine() {
+      return ChargeLine.newBuilder().setCode(code).setTitle(title).setAmount(amount).build();
+    }
+  }
 
   private static final DateTimeFormatter MILLISECONDS =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
@@ -85,7 +100,10 @@ record Charge(
         settlement.getTotal(),
         MILLISECONDS.format(Instant.ofEpochMilli(settlement.getClosedAt())),
         settlement.getConsignor().isEmpty() ? null : settlement.getConsignor(),
-        settlement.getQuantity() == 0 ? null : settlement.getQuantity());
+        settlement.getQuantity() == 0 ? null : settlement.getQuantity(),
+        settlement.getLinesCount() == 0
+            ? null
+            : settlement.getLinesList().stream().map(Line::of).toList());
   }
 
   /**
@@ -104,6 +122,10 @@ record Charge(
       if (!it.balances()) {
         throw new IllegalArgumentException("a buyer must owe the sum of hammer, premium and tax");
       }
+      if (!it.linesAddUp()) {
+        throw new IllegalArgumentException(
+            "lines must be the premium, any other charges and the tax, and add up to those");
+      }
       var _ = it.toSettlement();
       return it;
     } catch (JacksonException e) {
@@ -113,11 +135,13 @@ record Charge(
     }
   }
 
-  /** Every member must be there but the consignor and the quantity. */
+  /** Every member must be there but the consignor, the quantity and the lines. */
   static Charge read(String body) {
     JsonNode members = AccountsJson.MAPPER.readTree(body);
     if (members instanceof ObjectNode object) {
-      Stream.of("consignor", "quantity").filter(it -> !object.has(it)).forEach(object::putNull);
+      Stream.of("consignor", "quantity", "lines")
+          .filter(it -> !object.has(it))
+          .forEach(object::putNull);
     }
     return AccountsJson.MAPPER.treeToValue(members, Charge.class);
   }
@@ -143,6 +167,7 @@ record Charge(
         .setPremium(premium)
         .setTax(tax)
         .setTotal(total)
+        .addAllLines(lines == null ? List.of() : lines.stream().map(Line::toChargeLine).toList())
         .setClosedAt(Instant.parse(at).toEpochMilli())
         .build();
   }
@@ -150,6 +175,26 @@ record Charge(
   /** The id that a settlement shares with its adjustments. */
   String settlement() {
     return adjusts == null ? id : adjusts;
+  }
+
+  /** Those between the premium's line and the tax's. */
+  List<Line> otherCharges() {
+    return lines == null ? List.of() : lines.subList(1, lines.size() - 1);
+  }
+
+  private boolean linesAddUp() {
+    return lines == null
+        || (lines.size() >= 2
+            && lines.stream()
+                .allMatch(
+                    it ->
+                        it != null
+                            && it.code != null
+                            && it.title != null
+                            && it.amount >= 0
+                            && it.amount <= total)
+            && lines.getLast().amount == tax
+            && lines.stream().mapToLong(Line::amount).sum() == premium + tax);
   }
 
   /** Whether the charge can be booked by double entry. */

@@ -65,6 +65,21 @@ class ReceiverTest extends ReceiverFixture {
   }
 
   @Test
+  void otherChargesHaveTheirOwnAccountsAndReadBack() throws Exception {
+    var sold = sold(1);
+    sold.addLinesBuilder().setCode("premium").setTitle("Premium").setAmount(2_000);
+    sold.addLinesBuilder().setCode("royalty").setTitle("Royalty").setAmount(400);
+    sold.addLinesBuilder().setCode("tax").setTitle("Tax").setAmount(480);
+    assertThat(send(1, sold.clone().removeLines(1))).isNotEqualTo(BOOKED);
+    assertThat(send(1, sold)).isEqualTo(BOOKED);
+    assertThat(balances())
+        .containsEntry("premium", -2_000L)
+        .containsEntry("charge:royalty", -400L)
+        .containsEntry("buyer:ann", 12_880L);
+    assertThat(Bookings.read(data)).containsExactly(sold.build());
+  }
+
+  @Test
   void aBalanceMayPassSixtyFourBits() throws Exception {
     long hammer = Long.MAX_VALUE - 1;
     for (int lot = 1; lot <= 3; lot++) {

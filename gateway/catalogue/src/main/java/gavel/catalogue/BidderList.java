@@ -44,6 +44,8 @@ public final class BidderList {
       Field.of(
           "consignor", OPTIONAL, "Consignor, Consigner, Seller Code, " + Catalogue.CODE_HEADINGS);
 
+  private static final Field BUYER_CLASS =
+      Field.of("buyer_class", OPTIONAL, "Buyer Class, Tax Class");
   private static final List<Field> FIELDS =
       List.of(
           BIDDER,
@@ -57,6 +59,7 @@ public final class BidderList {
           BARRED,
           LIMIT,
           CONSIGNOR,
+          BUYER_CLASS,
           Amounts.CURRENCY);
   private static final Set<String> NO_LIMIT = Set.of("none", "no limit", "unlimited");
   private static final Set<String> YES = Set.of("yes", "y", "true", "1");
@@ -135,6 +138,8 @@ public final class BidderList {
     }
     table.value(row, PADDLE, cell -> bidder.setPaddle(paddle(cell, row)));
     table.value(row, CONSIGNOR, cell -> withConsignor(bidder, cell));
+    table.value(
+        row, BUYER_CLASS, cell -> bidder.setBuyerClass(cell.text().toLowerCase(Locale.ROOT)));
     table.value(row, STATUS, cell -> bidder.setStatus(status(cell)));
     table.value(
         row,

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -73,6 +74,8 @@ public final class Catalogue {
       Field.of("consignor", OPTIONAL, "Consignor, Consigner, Seller, Vendor, Seller Code");
   private static final Field CONSIGNOR_CODE = Field.of("consignor_code", OPTIONAL, CODE_HEADINGS);
   private static final Field TAX_CODE = Field.of("tax_code", OPTIONAL, "Tax Code, VAT Code");
+  private static final Field CHARGES = Field.of("charges", OPTIONAL, "Charges, Charge Codes");
+  private static final Pattern BETWEEN_CODES = Pattern.compile("[\\s,;]+");
 
   /** Many files count pieces that are sold together, so a heading alone does not say "each". */
   static final Field QUANTITY = Field.of("quantity", MAPPED, "Quantity");
@@ -96,6 +99,7 @@ public final class Catalogue {
           CONSIGNOR,
           CONSIGNOR_CODE,
           TAX_CODE,
+          CHARGES,
           QUANTITY,
           GROUP,
           IMAGES,
@@ -237,7 +241,7 @@ public final class Catalogue {
   /** Says which fields the file has no column for, so that the sale's lots keep them. */
   private CatalogueFile.Builder columns() {
     var about = CatalogueFile.newBuilder().setImageColumns(table.count(IMAGES));
-    about.setHasQuantities(table.has(QUANTITY));
+    about.setHasQuantities(table.has(QUANTITY)).setHasCharges(table.has(CHARGES));
     boolean range = table.has(ESTIMATE) && !table.has(LOW) && !table.has(HIGH);
     for (Field field : List.of(RESERVE, LOW, HIGH, DESCRIPTION, CONDITION, CONSIGNOR, TAX_CODE)) {
       if (!table.has(field.equals(CONSIGNOR) ? seller : field)
@@ -253,6 +257,14 @@ public final class Catalogue {
     return hints.zone() != null || ofSale.isEmpty() ? hints.zone() : ZoneId.of(ofSale);
   }
 
+  private List<String> charges(Row row) {
+    return BETWEEN_CODES
+        .splitAsStream(table.text(row, CHARGES).toLowerCase(Locale.ROOT))
+        .filter(code -> !code.isEmpty())
+        .sorted()
+        .toList();
+  }
+
   private LotSpec.Builder lot(Row row) {
     LotSpec.Builder lot =
         LotSpec.newBuilder()
@@ -264,6 +276,7 @@ public final class Catalogue {
             .setCondition(table.text(row, CONDITION))
             .setConsignor(Objects.requireNonNullElse(table.value(row, seller, codes::seller), ""))
             .setTaxCode(table.text(row, TAX_CODE))
+            .addAllCharges(charges(row))
             .setQuantity(
                 Objects.requireNonNullElse(table.value(row, QUANTITY, Catalogue::quantity), 0))
             .addAllImages(table.texts(row, IMAGES));

@@ -317,6 +317,63 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/BookPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/sealed-bids:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    get:
+      operationId: listSealedBids
+      tags: [Bidding]
+      summary: The bids in a lot's sealed book, highest first
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SealedBidPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/sealed-bids/cancel:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: cancelClientBid
+      tags: [Bidding]
+      summary: Take a client's maximum out of a sealed book
+      description: It gets 409 no_sealed_bid if the lot has opened, or the amount is not that of the bid.
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CancelClientBid"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/DroppedBid"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/my/bids/{lot}/cancel:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: cancelMyBid
+      tags: [Bidding]
+      summary: Take your maximum out of a sealed book
+      description: It gets 409 no_sealed_bid if the lot has opened, or the amount is not that of the bid.
+      security: [bearer: [bidder]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CancelBid"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/DroppedBid"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/lots/{lot}/rostrum:
     parameters:
       - $ref: "#/components/parameters/sale"
@@ -1718,8 +1775,8 @@ components:
         key: {type: string}
         amount: {$ref: "#/components/schemas/Money"}
         kind: {$ref: "#/components/schemas/BidKind"}
-        standing: {enum: [leading, outbid]}
-        price: {type: integer, format: int64}
+        standing: {enum: [leading, outbid, held], description: "A bid in a sealed book is held, and has no price."}
+        price: {type: [integer, "null"], format: int64}
         version: {type: integer, format: int64}
         ends_at: {type: [string, "null"], format: date-time}
         at: {$ref: "#/components/schemas/Time"}
@@ -1826,6 +1883,7 @@ components:
         images: {type: array, items: {type: string}}
         closing_group: {type: string, description: An extension of any lot with this name extends all that are open.}
         tax_code: {type: string}
+        charges: {type: array, items: {type: string}, description: "The codes of the sale's charges that this lot bears, beside those for every lot."}
         reserve: {$ref: "#/components/schemas/Money"}
         consignor: {type: string}
         adjusted_hammer: {type: integer, format: int64, description: "What the lot sold for, if an adjustment has replaced its price, or 0 if its sale was cancelled."}
@@ -1850,6 +1908,7 @@ components:
         high_estimate: {$ref: "#/components/schemas/Money"}
         images: {type: array, items: {type: string}}
         tax_code: {type: string}
+        charges: {type: array, items: {type: string}, description: "The codes of the sale's charges that this lot bears, beside those for every lot."}
         reserve: {type: [integer, "null"], format: int64, minimum: 1, maximum: 9007199254740991}
         consignor: {type: string}
         quantity: {type: [integer, "null"], format: int32, minimum: 1, maximum: 1000000, description: "If over 1, bids, the opening, the reserve and the estimates are for each piece. It is fixed once the lot has a bid."}
@@ -1891,10 +1950,10 @@ components:
         row: {type: integer, format: int64}
         id: {$ref: "#/components/schemas/Id"}
         field:
-          enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, consignor, closing_group, ends_at, description, condition, images, status, limit, paddle, name, email]
+          enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, charges, buyer_class, consignor, closing_group, ends_at, description, condition, images, status, limit, paddle, name, email]
         from: {type: [integer, string, "null"], description: An integer is an amount in minor units.}
         to: {type: [integer, string, "null"]}
-    EventType: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, lot_deleted, opened, put_back, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, conditions_accepted, charges_released]}
+    EventType: {enum: [bid_accepted, bid_refused, bid_held, bid_cancelled, closed, lot_created, lot_changed, lot_deleted, opened, put_back, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, conditions_accepted, charges_released]}
     Event:
       type: object
       required: [type, sequence, at]
@@ -1942,6 +2001,7 @@ components:
         by: {type: string}
         reason: {type: string}
         override: {type: boolean}
+        was_held: {type: boolean, description: The bid had been held in a sealed book until the lot opened.}
         carried_from: {type: integer, format: int64, description: This event's sequence on the lot that was re-offered.}
         shift_ms: {type: integer, format: int64}
         conditions_version: {type: integer, format: int64, description: "With conditions_accepted, and a sale_changed that puts conditions in force."}
@@ -2021,7 +2081,7 @@ components:
         dropped_bids: {type: array, items: {$ref: "#/components/schemas/DroppedBid"}}
     DroppedBid:
       type: object
-      description: A bid that a re-offer did not carry over.
+      description: A bid that a re-offer did not carry over, or that left a sealed book unplayed. Its own bidder cancelled one that is retracted.
       required: [kind, code]
       additionalProperties: false
       properties:
@@ -2029,7 +2089,7 @@ components:
         bidder: {$ref: "#/components/schemas/Id"}
         amount: {$ref: "#/components/schemas/Money"}
         kind: {$ref: "#/components/schemas/BidKind"}
-        code: {enum: [struck, cancelled, wrong_paddle, not_approved, over_limit, own_lot, too_low, already_leading]}
+        code: {enum: [struck, retracted, cancelled, wrong_paddle, not_approved, over_limit, own_lot, too_low, already_leading]}
     Renumber:
       type: object
       required: [new_lot]
@@ -2046,6 +2106,29 @@ components:
         bidder: {type: string, description: "The leader, as staff believe. If another leads, it is refused as not_leading."}
         version: {type: integer, format: int64}
         reason: {type: string}
+    CancelBid:
+      type: object
+      required: [amount]
+      additionalProperties: false
+      properties:
+        amount: {$ref: "#/components/schemas/Money"}
+    CancelClientBid:
+      type: object
+      description: Name the client by bidder or by paddle.
+      required: [amount]
+      additionalProperties: false
+      properties:
+        amount: {$ref: "#/components/schemas/Money"}
+        bidder: {$ref: "#/components/schemas/Id"}
+        paddle: {type: integer, format: int64}
+        reason: {type: string}
+    SealedBidPage:
+      type: object
+      required: [bids, next]
+      additionalProperties: false
+      properties:
+        bids: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next: {type: [string, "null"]}
     LowerReserve:
       type: object
       description: A reserve of 0 removes it.
@@ -2071,12 +2154,15 @@ components:
         visibility: {enum: [draft, unlisted, public], description: "A new sale is unlisted by default. Unlike the other terms, it stays as it is if it is left out. Only a new sale can be made a draft."}
         starts_at: {type: string, description: "When the sale begins, in RFC 3339 or as a local time in its zone. It is only shown."}
         venue: {type: string, maxLength: 1000}
+        book: {enum: [open, sealed], description: "In a live sale. An upcoming lot with a sealed book holds its maximums unseen. Like visibility, it stays as it is if it is left out. Answers leave out open, the default."}
         bidding_opens_at: {type: string, description: "RFC 3339, or a local time in the sale's zone. Until then a bid is refused as not_open_yet."}
         increments: {oneOf: [{type: string, pattern: ^saleroom$}, {type: array, items: {$ref: "#/components/schemas/Increment"}}]}
         soft_close_ms: {type: integer, format: int64}
         premium: {type: array, items: {$ref: "#/components/schemas/PremiumTier"}}
         tax_bps: {type: integer, format: int64}
         tax_codes: {type: array, items: {$ref: "#/components/schemas/TaxCode"}}
+        charges: {type: array, maxItems: 12, items: {$ref: "#/components/schemas/Charge"}}
+        buyer_classes: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/BuyerClass"}}
         default_limit: {type: integer, format: int64}
         first_online_paddle: {type: integer, format: int64, minimum: 1, maximum: 99999999, description: "Bidders who register themselves are numbered from here, and not among the room's paddles."}
         max_keys_per_bidder: {type: integer, format: int64}
@@ -2134,6 +2220,38 @@ components:
         code: {type: string}
         hammer_bps: {type: integer, format: int64}
         premium_bps: {type: integer, format: int64}
+    Charge:
+      type: object
+      description: Its tiers plus its flat part, and then no less than its minimum and no more than its cap.
+      required: [code, title]
+      additionalProperties: false
+      properties:
+        code: {type: string, pattern: "^[a-z0-9_-]{1,32}$"}
+        title: {type: string, maxLength: 60}
+        every_lot: {type: boolean, description: Or else it applies only to the lots that name it.}
+        sources: {type: array, items: {enum: [internet, floor, telephone, commission]}, description: "If there are any, the buyer's bid must have come from one of them."}
+        replaces_premium: {type: boolean, description: "It is charged and taxed as the premium. If several apply, the last counts."}
+        threshold: {type: integer, format: int64, description: It does not apply to a lower hammer price.}
+        tiers: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/PremiumTier"}}
+        flat: {type: integer, format: int64}
+        minimum: {type: integer, format: int64}
+        cap: {$ref: "#/components/schemas/Money"}
+        tax_bps: {type: integer, format: int64}
+    BuyerClass:
+      type: object
+      required: [code]
+      additionalProperties: false
+      properties:
+        code: {type: string, pattern: "^[a-z0-9_-]{1,32}$"}
+        exempt_from: {type: array, items: {type: string}, description: "The codes of charges, or premium or tax."}
+    ChargeLine:
+      type: object
+      required: [code, title, amount]
+      additionalProperties: false
+      properties:
+        code: {type: string}
+        title: {type: string}
+        amount: {type: integer, format: int64}
     Summary:
       type: object
       required:
@@ -2161,6 +2279,7 @@ components:
         premium: {type: integer, format: int64}
         tax: {type: integer, format: int64}
         total: {type: integer, format: int64}
+        lines: {type: array, items: {$ref: "#/components/schemas/ChargeLine"}, description: "Of one lot, in a sale that has charges or buyer classes: premium, each other charge, and tax. The member premium is the sum of all but the tax."}
     Totals:
       type: object
       allOf: [{$ref: "#/components/schemas/Amounts"}]
@@ -2248,7 +2367,7 @@ components:
         bidder: {$ref: "#/components/schemas/Id"}
         paddle: {type: integer, format: int64}
         hammer: {$ref: "#/components/schemas/Money"}
-        premium: {type: integer, format: int64, minimum: 0, description: In place of what the terms would charge. At most the hammer price.}
+        premium: {type: integer, format: int64, minimum: 0, description: "In place of the premium that the terms would charge, and not of other charges. At most the hammer price."}
         tax: {type: integer, format: int64, minimum: 0, description: In place of what the terms would charge. At most the hammer price plus the premium.}
         charged_in: {type: string, description: "After accounts_unknown: the one of that problem's accounts that has the lot's charge."}
         reason: {type: string}
@@ -2313,6 +2432,7 @@ components:
         house_status: {enum: [approved, barred], description: "What the house says of the bidder in all its sales, if anything."}
         limit: {type: integer, format: int64}
         consignor: {type: string}
+        buyer_class: {type: string}
         committed: {type: integer, format: int64, description: "Left out for a viewer, as the limit is, until all of the sale's lots have closed."}
         accepted_conditions: {type: integer, format: int64, description: The last version of the conditions of sale that they accepted.}
         registered_at: {type: [string, "null"], format: date-time}
@@ -2326,6 +2446,7 @@ components:
         paddle: {type: integer, format: int64}
         limit: {type: integer, format: int64}
         clear_limit: {type: boolean}
+        buyer_class: {type: string, description: "One of the sale's. Empty text removes it."}
         consignor: {type: string, description: "The consignor of the lots that this bidder is selling, if it is not their id. Empty text removes it."}
     BidderChange:
       type: object
@@ -2350,7 +2471,8 @@ components:
       required: [standing, kind, lot]
       additionalProperties: false
       properties:
-        standing: {enum: [leading, outbid, won, lost]}
+        standing: {enum: [leading, outbid, won, lost, held, dropped], description: The last two are for a bidder whose only bid is or was in a sealed book.}
+        held: {type: integer, format: int64, description: The bidder's maximum in the sealed book. A viewer never gets it.}
         amount: {$ref: "#/components/schemas/Money"}
         kind: {$ref: "#/components/schemas/BidKind"}
         lowered_from: {type: integer, format: int64, description: "What the amount was before staff lowered it, if they have."}
@@ -2389,6 +2511,7 @@ components:
       unevaluatedProperties: false
       properties:
         maximum: {type: integer, format: int64, description: How far the leader can still go.}
+        sealed_bids: {type: integer, format: int64, description: "How many bids are sealed. The maximum, leader and source are then those of the highest bid."}
         reserve: {$ref: "#/components/schemas/Money"}
         leader: {$ref: "#/components/schemas/Id"}
         paddle: {type: integer, format: int64}

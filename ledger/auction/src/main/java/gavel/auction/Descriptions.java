@@ -7,6 +7,7 @@ import static gavel.protocol.auction.Actor.Role.CLERK;
 import gavel.auction.bidders.Registry;
 import gavel.auction.bidders.SaleConditions;
 import gavel.auction.bidding.Bidding;
+import gavel.auction.bidding.Cancellations;
 import gavel.auction.bidding.Clerk;
 import gavel.auction.bidding.Corrections;
 import gavel.auction.bidding.EndOfSale;
@@ -66,6 +67,7 @@ final class Descriptions {
   private final Drafts drafts;
   private final WatchLists watchLists;
   private final OnCommission onCommission;
+  private final Cancellations cancellations;
   private final Releases releases;
   private final Adjustments adjustments;
 
@@ -94,6 +96,7 @@ final class Descriptions {
     drafts = new Drafts(workingSet, timers, catalogue, views);
     watchLists = new WatchLists(workingSet);
     clerk = new Clerk(workingSet, bidding, registry, settlements, views, corrections);
+    cancellations = new Cancellations(workingSet, bidding, registry);
     releases = new Releases(workingSet, timers, settlements);
     adjustments = new Adjustments(workingSet, registry, settlements);
   }
@@ -120,6 +123,11 @@ final class Descriptions {
               .sharesBidKeys(features().sharesWatchKeys())
               .spendKey(sale -> watchLists.spendKey(sale, command))
               .runOn(workingSet, command.getWatch().getLot(), watchLists::change);
+      case CANCEL_BID ->
+          describe(BIDDER, Stage.PUBLISHED, Awaits.NO_END, Revision.NONE)
+              .sharesBidKeys(true)
+              .spendKey(sale -> spendRegistrationKey(sale, command))
+              .runOn(workingSet, command.getCancelBid().getLot(), cancellations::byBidder);
       case USE_LINK -> describe(BIDDER, Stage.ANY, Awaits.NO_END, Revision.NONE).run(this::useLink);
       case MAKE_LINK ->
           describe(ADMIN, Stage.ANY, Awaits.NO_END, Revision.NONE)
@@ -211,6 +219,9 @@ final class Descriptions {
               .lot(command.getClientBid().getLot())
               .passImport(sale -> prepareForClient(sale, command.getClientBid()))
               .runOrWait(onCommission::one);
+      case CANCEL_CLIENT_BID ->
+          describe(CLERK, Stage.PUBLISHED, Awaits.NO_END, Revision.NONE)
+              .runOn(workingSet, command.getCancelClientBid().getLot(), cancellations::byStaff);
       case CLIENT_BIDS ->
           describe(CLERK, Stage.PUBLISHED, Awaits.BIDS, Revision.READS_LOTS)
               .lots(command.getClientBids().getBidsList().stream().map(ClientBid::getLot).toList())

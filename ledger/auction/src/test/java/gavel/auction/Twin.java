@@ -2,10 +2,12 @@ package gavel.auction;
 
 import gavel.protocol.auction.LotStatus;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -37,6 +39,14 @@ final class Twin {
     String reofferedAs = "";
     final List<Placed> placed = new ArrayList<>();
 
+    /** Whether it has yet to open in a live sale, and its sealed bids, oldest first. */
+    boolean sealed;
+
+    final SequencedMap<String, Long> held = new LinkedHashMap<>();
+    final Map<String, Basis> heldOn = new TreeMap<>();
+
+    boolean royalty;
+
     /** Who owes for it now, and how much. */
     String buyer = "";
 
@@ -50,20 +60,30 @@ final class Twin {
    * @param uncut what lowerings alone have left
    */
   record Placed(
-      String bidder, long amount, boolean exact, long priceAfter, long uncut, boolean lowered) {
-    Placed(String bidder, long amount, boolean exact, long priceAfter) {
-      this(bidder, amount, exact, priceAfter, amount, false);
+      String bidder,
+      long amount,
+      boolean exact,
+      long priceAfter,
+      long uncut,
+      boolean lowered,
+      Basis basis) {
+    Placed(String bidder, long amount, boolean exact, long priceAfter, Basis basis) {
+      this(bidder, amount, exact, priceAfter, amount, false, basis);
     }
 
     Placed as(long newAmount, boolean isExact, long newPrice) {
-      return new Placed(bidder, newAmount, isExact, newPrice, uncut, lowered);
+      return new Placed(bidder, newAmount, isExact, newPrice, uncut, lowered, basis);
     }
   }
+
+  /** What a bid is charged by: where it came from, its bidder's class, and the online fee then. */
+  record Basis(boolean online, boolean trade, long fee) {}
 
   /** What staff have decided about a bidder, and what the bidder watches. */
   static final class Person {
     boolean approved = true;
     int accepted;
+    boolean trade;
     @Nullable Long limit;
     String consignor = "";
     final Set<String> watching = new TreeSet<>();
@@ -78,6 +98,10 @@ final class Twin {
   int conditions;
 
   int lastConditions;
+
+  /** That of the next bid. */
+  Basis basis = new Basis(true, false, 0);
+
   private final Map<String, Person> people = new TreeMap<>();
   private final long step;
   private final long softClose;
@@ -199,8 +223,51 @@ final class Twin {
       lot.bids++;
       lot.version++;
     }
-    lot.placed.add(new Placed(bidder, amount, exact, lot.price));
+    lot.placed.add(new Placed(bidder, amount, exact, lot.price, basis));
     return lot.leader.equals(bidder) ? "leading" : "outbid";
+  }
+
+  /** A maximum on a sealed lot that has no price. Returns "held", or the refusal's code. */
+  String hold(Item lot, String bidder, long amount) {
+    String objection = objection(lot, bidder, amount);
+    if (lot.status != LotStatus.OPEN) {
+      return "closed";
+    } else if (!objection.isEmpty()) {
+      return objection;
+    } else if (amount < lot.opening) {
+      return "too_low";
+    } else if (amount <= lot.held.getOrDefault(bidder, 0L)) {
+      return "already_held";
+    }
+    lot.held.putLast(bidder, amount);
+    lot.heldOn.put(bidder, basis);
+    return "held";
+  }
+
+  /** Plays the sealed bids from the highest down, each cut to its bidder's limit. */
+  void unseal(Item lot) {
+    lot.sealed = false;
+    lot.held.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .forEach(
+            bid -> {
+              long amount = bid.getValue();
+              while (amount > ask(lot)
+                  && objection(lot, bid.getKey(), amount).equals("over_limit")) {
+                amount--;
+              }
+              if (objection(lot, bid.getKey(), amount).isEmpty()) {
+                replay(
+                    lot,
+                    new Placed(
+                        bid.getKey(),
+                        amount,
+                        false,
+                        0,
+                        Objects.requireNonNull(lot.heldOn.get(bid.getKey()))));
+              }
+            });
+    lot.held.clear();
   }
 
   private void extendGroup(Item lot, long now) {
@@ -231,7 +298,13 @@ final class Twin {
           bid ->
               bid.bidder().equals(lot.leader) && bid.uncut() > amount
                   ? new Placed(
-                      bid.bidder(), bid.amount(), bid.exact(), bid.priceAfter(), amount, true)
+                      bid.bidder(),
+                      bid.amount(),
+                      bid.exact(),
+                      bid.priceAfter(),
+                      amount,
+                      true,
+                      bid.basis())
                   : bid);
     }
   }
@@ -264,6 +337,10 @@ final class Twin {
     lot.reofferOf = id;
     lot.pieces = old.pieces;
     lot.group = old.group;
+    lot.sealed = old.sealed;
+    lot.held.putAll(old.held);
+    lot.heldOn.putAll(old.heldOn);
+    lot.royalty = old.royalty;
     if (!unsold && end > old.end) {
       extendGroup(lot, now);
     }
@@ -368,6 +445,25 @@ final class Twin {
       lot.formerBuyers.add(lot.leader);
     }
     lot.version++;
+  }
+
+  /**
+   * What a sold lot comes to. The premium is 15%, and at least 9. A royalty is 4% from 100 on, up
+   * to 7. An online bid bears a fee. Tax is 20% on the premium and the fee, and the trade pays
+   * neither fee nor tax.
+   */
+  long total(Item lot, long presentFee) {
+    Basis bid =
+        lot.placed.reversed().stream()
+            .filter(it -> it.bidder().equals(lot.buyer))
+            .findFirst()
+            .orElseThrow()
+            .basis();
+    long premium = Math.max(9, (lot.hammer * 15 + 50) / 100);
+    long royalty = lot.royalty && lot.hammer >= 100 ? Math.min(7, (lot.hammer * 4 + 50) / 100) : 0;
+    long fee = bid.online() ? Math.min(bid.fee(), presentFee) : 0;
+    boolean trade = bid.trade() || person(lot.buyer).trade;
+    return lot.hammer + premium + royalty + (trade ? 0 : fee + ((premium + fee) * 20 + 50) / 100);
   }
 
   /** With no buyer, it cancels the sale. Returns whether it is allowed. */

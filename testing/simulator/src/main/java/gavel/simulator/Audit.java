@@ -101,7 +101,7 @@ final class Audit {
   private void checkBids(Lot lot, List<Event> events) {
     Map<String, Event> byKey = new HashMap<>();
     for (Event event : events) {
-      boolean accepted = event.getType() == Event.Type.BID_ACCEPTED && event.getCarriedFrom() == 0;
+      boolean accepted = SealedBooks.isTaken(event) && event.getCarriedFrom() == 0;
       // The bids of a clerk's list share its key, and Commissions counts them.
       if ((accepted || event.getType() == Event.Type.BID_REFUSED)
           && event.getSource() != BidSource.COMMISSION) {
@@ -132,10 +132,10 @@ final class Audit {
           && event.getAt() == answer.getRefusal().getAt();
     }
     Receipt receipt = answer.getReceipt();
-    return event.getType() == Event.Type.BID_ACCEPTED
+    return SealedBooks.isTaken(event)
         && event.getAmount() == receipt.getAmount()
         && event.getAt() == receipt.getAt()
-        && event.getPrice() == receipt.getPrice()
+        && (event.getType() == Event.Type.BID_HELD ? 0 : event.getPrice()) == receipt.getPrice()
         && event.getVersion() == receipt.getVersion()
         && event.getLeading() == receipt.getLeading();
   }
@@ -178,8 +178,18 @@ final class Audit {
             && settlement.getQuantity() == view.getQuantity(),
         () -> settlement + " does not match " + view);
     if (sold) {
+      checkLines(settlement, events);
       checkPurchase(lot, view, settlement, events);
     }
+  }
+
+  /** In a sale that has lines, a lot bears the fee only if its winning bid was made online. */
+  private static void checkLines(Settlement settlement, List<Event> events) {
+    Event winning = events.stream().filter(Event::getLeading).toList().getLast();
+    boolean due = settlement.getLinesCount() > 0 && winning.getSource() == BidSource.INTERNET;
+    Check.ONE_SETTLEMENT.require(
+        settlement.getPremium() == settlement.getHammer() / 4 + (due ? Staff.ONLINE_FEE : 0),
+        () -> settlement + " is not what " + winning + " comes to");
   }
 
   /** A purchase counts against its buyer's limit until staff take it away. */

@@ -93,6 +93,10 @@ final class Bidders {
   }
 
   Bid bid(Lot lot) {
+    return bid(lot, false);
+  }
+
+  Bid bid(Lot lot, boolean maximum) {
     LotView view = evidence.newestView(lot);
     long ask = view == null ? STEP : view.getAsk();
     Command.Builder command =
@@ -104,7 +108,7 @@ final class Bidders {
         .getBidBuilder()
         .setLot(lot.id())
         .setAmount(Math.max(STEP, ask + (long) STEP * world.between(-1, 4)))
-        .setKind(world.chance(0.3) ? BidKind.MAX : BidKind.EXACT);
+        .setKind(maximum || world.chance(0.3) ? BidKind.MAX : BidKind.EXACT);
     Bid bid = new Bid(lot, command.build(), world.time());
     bids.add(bid);
     attempt(bid);

@@ -36,6 +36,8 @@ enum Check {
   HOUSE_BAR,
   /** An extension of a lot extends the open lots of its closing group, and no others. */
   LINKED_LOTS,
+  /** A sealed bid moves nothing, and is cancelled, carried or played exactly once. */
+  SEALED_BOOK,
   /** An import shows whole or not at all, and as its sender was told. */
   ALL_OR_NONE,
   /** Promise 6: a shard's replicas end with the same bytes. */

@@ -91,7 +91,7 @@ final class Commissions {
   void check(Map<Lot, List<Event>> histories) {
     for (Entered told : entered) {
       List<Event> events = find(told, told.lot(), histories);
-      long accepted = events.stream().filter(it -> it.getType() == Event.Type.BID_ACCEPTED).count();
+      long accepted = events.stream().filter(SealedBooks::isTaken).count();
       long put = told.decided() ? told.bidders().size() - told.outdated().size() : 0;
       Check.RECEIPT_KEPT.require(
           events.size() == put && accepted == told.accepted(),
@@ -164,6 +164,7 @@ final class Commissions {
                 it ->
                     it.getType() == Event.Type.MAXIMUM_LOWERED
                         || it.getType() == Event.Type.BID_DROPPED
+                        || it.getType() == Event.Type.BID_CANCELLED
                         || wasCarriedAtLess(it, before))
         || (!earlier.equals(lot) && wasCorrected(bidder, earlier, histories));
   }

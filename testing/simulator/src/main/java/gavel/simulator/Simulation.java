@@ -54,6 +54,7 @@ final class Simulation {
   private final LastCalls lastCalls;
   private final SaleLives saleLives;
   private final Commissions commissions;
+  private final SealedBooks sealedBooks;
   private final House house;
   private final AfterSales afterSales;
   private @Nullable SimStore store;
@@ -75,6 +76,7 @@ final class Simulation {
     saleLives = new SaleLives(world, clients, evidence, staff);
     commissions = new Commissions(world, clients, evidence, staff);
     afterSales = new AfterSales(world, clients, evidence, staff);
+    sealedBooks = new SealedBooks(world, clients, evidence, staff, bidders);
     house = new House(world, cluster, clients, staff);
     faults = new Faults(world, scenario, cluster, bidders);
     evidence.afterAVouch = faults.operator::hasVouched;
@@ -90,6 +92,7 @@ final class Simulation {
         it -> {
           it.slipping = seed >= FIRST_SEED_WITH_SLIPS;
           it.staff.variesLots = it.slipping;
+          it.staff.seals = it.slipping && seed % 3 == 0;
           if (seed % 2 == 0) {
             it.store = it.cluster.addArchive();
             // So that objects expire within the run.
@@ -150,6 +153,9 @@ final class Simulation {
       duringStorm(SLIP_GAP_MILLIS, new WatchLists(world, clients, staff)::changeOne);
       duringStorm(SLIP_GAP_MILLIS / 4, new Acceptances(world, clients)::takeAStep);
       duringStorm(SLIP_GAP_MILLIS, afterSales::adjustOne);
+    }
+    if (staff.seals) {
+      duringStorm(SLIP_GAP_MILLIS / 4, sealedBooks::leaveOrCancel);
     }
     SimStore archive = store;
     if (archive != null) {
@@ -245,6 +251,7 @@ final class Simulation {
     await(() -> audit.audited() == staff.lots().size(), () -> "a lot was not closed and settled");
     slips.check(audit.histories());
     commissions.check(audit.histories());
+    sealedBooks.check(audit.histories());
     house.catchUp();
     await(house::isIdle, () -> "a feed was not read to its end");
     house.checkFeeds(audit.histories());

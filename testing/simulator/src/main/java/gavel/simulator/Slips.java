@@ -96,7 +96,9 @@ final class Slips {
                   .toList();
           List<Event> carried =
               Objects.requireNonNull(histories.get(lot)).stream()
-                  .filter(event -> event.getCarriedFrom() != 0)
+                  .filter(
+                      event ->
+                          event.getCarriedFrom() != 0 && event.getType() != Event.Type.BID_HELD)
                   .toList();
           Check.RECEIPT_KEPT.require(
               bids.size() == carried.size(), () -> lot + " has " + carried + " for " + bids);

@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Pause;
@@ -18,6 +19,8 @@ import java.util.function.Consumer;
 final class Staff {
   static final int INCREMENT = 100;
 
+  static final long ONLINE_FEE = 7;
+
   /** Each bidder's spending limit in each sale. Busy lots reach it. */
   static final long LIMIT = 60 * INCREMENT;
 
@@ -26,6 +29,9 @@ final class Staff {
 
   /** Whether some lots are of the kinds that need format 4. */
   boolean variesLots;
+
+  /** Whether live sales have a sealed book, and all sales a fee for buying online. */
+  boolean seals;
 
   private final World world;
   private final Clients clients;
@@ -67,6 +73,18 @@ final class Staff {
             .setDefaultLimit(LIMIT)
             .setTaxBps(2000);
     terms.addPremiumBuilder().setBps(2500);
+    if (live && seals) {
+      terms.setSealedBook(true);
+    }
+    if (seals) {
+      terms
+          .addChargesBuilder()
+          .setCode("online")
+          .setTitle("Online fee")
+          .setEveryLot(true)
+          .addSources(BidSource.INTERNET)
+          .setFlat(ONLINE_FEE);
+    }
     firstLots.add(new Lot(sale, "1"));
     working++;
     demand(sale, Command.newBuilder().setPutSale(terms), _ -> stock(sale, live, lengthMillis));

@@ -43,6 +43,7 @@ final class BidderRoutes {
                 "clear_name",
                 "clear_email",
                 "consignor",
+                "buyer_class",
                 "create",
                 "reason");
     call.command(
@@ -58,7 +59,15 @@ final class BidderRoutes {
     var bidders = PutBidders.newBuilder();
     for (Fields bidder : Fields.parseArray(request.body(), SizeLimits.MAX_LIST)) {
       bidder.only(
-          "bidder", "name", "email", "status", "paddle", "limit", "clear_limit", "consignor");
+          "bidder",
+          "name",
+          "email",
+          "status",
+          "paddle",
+          "limit",
+          "clear_limit",
+          "consignor",
+          "buyer_class");
       bidders.addBidders(BidderJson.spec(bidder.id("bidder"), bidder));
     }
     return request.command().setPutBidders(bidders).build();

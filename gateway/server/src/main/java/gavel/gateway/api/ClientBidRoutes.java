@@ -138,6 +138,7 @@ final class ClientBidRoutes {
     LotJson.state(out, line.getView());
     out.number("maximum", line.getMaximum())
         .numberIfAny("reserve", line.getReserve())
+        .numberIfAny("sealed_bids", line.getSealedBids())
         .textIfAny("leader", line.getView().getLeader())
         .numberIfAny("paddle", line.getPaddle())
         .textIfAny("name", line.getName());

@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import gavel.auction.state.ChargeLines;
 import gavel.gateway.json.MoneyJson;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.Times;
@@ -21,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 
 /**
@@ -33,7 +36,7 @@ final class ResultsExport {
   private static final String HEADER =
       "lot,title,status,buyer,paddle,hammer,premium,tax,total,currency,"
           + "price,bids,opening,reserve,closed_at,settlement,settlement_status,consignor,quantity,"
-          + "closing_group,buyer_name,invoice\r\n";
+          + "closing_group,buyer_name,invoice";
 
   /** A spreadsheet drops these, and runs what follows. */
   private static final Pattern UNSEEN = Pattern.compile("[\\p{Cc}&&[^\\t\\r\\n]]");
@@ -60,7 +63,8 @@ final class ResultsExport {
     call.withSale(
         sale -> {
           var export = new ResultsExport(call, sale);
-          export.parts.add((mark + HEADER).getBytes(UTF_8));
+          String lines = ChargeLines.isItemised(sale.getTerms()) ? ",lines" : "";
+          export.parts.add((mark + HEADER + lines + "\r\n").getBytes(UTF_8));
           export.readAfter("");
         });
   }
@@ -96,7 +100,8 @@ final class ResultsExport {
     var text = new StringBuilder();
     try {
       for (LotEntry lot : page.getLotsList()) {
-        CSVFormat.RFC4180.printRecord(text, row(lot));
+        CSVFormat.RFC4180.printRecord(
+            text, Stream.concat(Stream.of(row(lot)), lines(lot)).toArray());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -136,6 +141,17 @@ final class ResultsExport {
           ? ""
           : inert(MoneyJson.reference(sale.getSale(), lot.getReference(), paddle))
     };
+  }
+
+  /** Only a sale that has charges has this column. */
+  private Stream<String> lines(LotEntry lot) {
+    return ChargeLines.isItemised(sale.getTerms())
+        ? Stream.of(
+            inert(
+                lot.getSettlement().getAmounts().getLinesList().stream()
+                    .map(line -> line.getCode() + " " + major(true, line.getAmount()))
+                    .collect(Collectors.joining("; "))))
+        : Stream.empty();
   }
 
   private String major(boolean present, long minor) {

@@ -55,6 +55,9 @@ final class Routes {
               .withLargeBody()
               .withQuery(ImportRoutes.QUERY),
           Route.of(GET, SALE + "/book", CLERK, ClientBidRoutes::book).paged("from"),
+          Route.of(GET, LOT + "/sealed-bids", CLERK, SealedBidRoutes::list).paged(),
+          Route.of(POST, LOT + "/sealed-bids/cancel", CLERK, SealedBidRoutes::cancelForClient),
+          Route.of(POST, SALE + "/my/bids/{lot}/cancel", BIDDER, SealedBidRoutes::cancelOwn),
           Route.of(POST, LOT + "/rostrum", CLERK, ClerkRoutes::rostrum),
           Route.of(POST, LOT + "/withdraw", CLERK, ClerkRoutes::withdraw).dated().conditional(),
           Route.of(POST, LOT + "/reoffer", CLERK, ClerkRoutes::reoffer).dated().conditional(),

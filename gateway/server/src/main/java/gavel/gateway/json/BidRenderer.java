@@ -97,7 +97,7 @@ public final class BidRenderer {
     length = 0;
     plain = true;
     boolean accepted = outcome.code.isEmpty();
-    if (accepted) {
+    if (accepted && outcome.price != 0) {
       receipt(bid, outcome, onStream);
     } else if (isUsualTooLow(outcome)) {
       tooLow(bid, outcome, onStream);

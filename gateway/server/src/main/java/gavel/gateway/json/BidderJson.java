@@ -21,6 +21,7 @@ public final class BidderJson {
         .textOrNull("name", registration.getName())
         .textOrNull("email", registration.getEmail())
         .textIfAny("consignor", registration.getConsignor())
+        .textIfAny("buyer_class", registration.getBuyerClass())
         .word("status", registration.getStatus())
         .numberOrNull("paddle", registration.getPaddle());
     if (registration.getHouseStatus() != HouseBidder.Status.NONE) {
@@ -53,6 +54,9 @@ public final class BidderJson {
     }
     if (fields.has("consignor")) {
       spec.setConsignor(fields.optionalText("consignor", Fields.MAX_LINE_CHARS));
+    }
+    if (fields.has("buyer_class")) {
+      spec.setBuyerClass(fields.optionalText("buyer_class", Fields.MAX_LINE_CHARS));
     }
     if (fields.isNull("limit")) {
       // It could mean either "no limit" or "no change".
@@ -93,6 +97,7 @@ public final class BidderJson {
     out.word("standing", bid.getStanding())
         .numberIfAny("amount", bid.getAmount())
         .numberIfAny("lowered_from", bid.getLoweredFrom())
+        .numberIfAny("held", bid.getHeld())
         .word("kind", bid.getKind())
         .nested("lot", lot -> LotJson.state(lot, bid.getView()));
     if (bid.hasDropped()) {

@@ -3,6 +3,7 @@ package gavel.gateway.json;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import gavel.protocol.auction.Charge;
 import gavel.protocol.auction.Difference;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,16 +38,23 @@ final class DifferenceJson {
 
   private static JsonWriter value(JsonWriter out, String name, Message of, FieldDescriptor field) {
     return switch (of.getField(field)) {
+      case List<?> codes when field.getType() == FieldDescriptor.Type.STRING ->
+          out.texts(name, codes.stream().map(String.class::cast).toList());
       case List<?> bands -> out.objects(name, bands, (item, band) -> band(item, (Message) band));
       case EnumValueDescriptor word -> out.text(name, word.getName().toLowerCase(Locale.ROOT));
       case Long time when field.getName().endsWith("_at") -> out.time(name, time);
       case Number number when of.hasField(field) -> out.number(name, number.longValue());
+      case Boolean flag -> out.flag(name, flag);
       case String text -> out.textOrNull(name, text);
       default -> out.text(name, null);
     };
   }
 
   private static void band(JsonWriter out, Message band) {
+    if (band instanceof Charge charge) {
+      ChargeJson.charge(out, charge);
+      return;
+    }
     for (FieldDescriptor field : band.getDescriptorForType().getFields()) {
       if (band.getField(field) instanceof Number number) {
         out.number(field.getName(), number.longValue());

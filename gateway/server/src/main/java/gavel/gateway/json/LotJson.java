@@ -64,6 +64,9 @@ public final class LotJson {
         .numberIfAny("high_estimate", spec.getHighEstimate())
         .textIfAny("closing_group", spec.getClosingGroup())
         .textIfAny("tax_code", spec.getTaxCode());
+    if (spec.getChargesCount() > 0) {
+      out.texts("charges", spec.getChargesList());
+    }
     if (entry.hasAdjustedHammer()) {
       out.number("adjusted_hammer", entry.getAdjustedHammer());
     }
@@ -120,6 +123,7 @@ public final class LotJson {
         "high_estimate",
         "images",
         "tax_code",
+        "charges",
         "quantity",
         "closing_group",
         "consignor");
@@ -141,6 +145,7 @@ public final class LotJson {
         .setQuantity(quantity == 1 ? 0 : quantity)
         .setClosingGroup(fields.optionalId("closing_group"))
         .setTaxCode(fields.optionalId("tax_code"))
+        .addAllCharges(ChargeJson.codes(fields, "charges").stream().sorted().toList())
         .setConsignor(fields.optionalText("consignor", Fields.MAX_LINE_CHARS))
         .build();
   }
@@ -156,11 +161,15 @@ public final class LotJson {
         .numberIfAny("amount", event.getAmount());
     if (event.getType() == Event.Type.BID_ACCEPTED
         || event.getType() == Event.Type.BID_REFUSED
+        || event.getType() == Event.Type.BID_HELD
         || event.getType() == Event.Type.BID_DROPPED) {
       out.word("kind", event.getKind()).word("source", event.getSource());
     }
     if (event.getType() == Event.Type.BID_ACCEPTED) {
       out.text("standing", event.getLeading() ? "leading" : "outbid");
+    }
+    if (event.getWasHeld()) {
+      out.flag("was_held", true);
     }
     if (event.getOverride()) {
       out.flag("override", true);

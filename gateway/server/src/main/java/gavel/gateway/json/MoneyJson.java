@@ -28,6 +28,7 @@ public final class MoneyJson {
         .textIfAny("consignor", settlement.getConsignor())
         .numberIfAny("quantity", settlement.getQuantity())
         .objects("adjustments", view.getAdjustmentsList(), MoneyJson::adjustment);
+    ChargeJson.lines(out, settlement.getLinesList());
   }
 
   private static void adjustment(JsonWriter out, Adjustment adjustment) {
@@ -81,9 +82,10 @@ public final class MoneyJson {
   }
 
   static JsonWriter amounts(JsonWriter out, Amounts amounts) {
-    return out.number("hammer", amounts.getHammer())
+    out.number("hammer", amounts.getHammer())
         .number("premium", amounts.getPremium())
         .number("tax", amounts.getTax())
         .number("total", amounts.getTotal());
+    return ChargeJson.lines(out, amounts.getLinesList());
   }
 }

@@ -31,11 +31,18 @@ public final class RenderedAnswer {
                 .text("key", receipt.getKey())
                 .number("amount", receipt.getAmount())
                 .word("kind", receipt.getKind())
-                .text("standing", receipt.getLeading() ? "leading" : "outbid")
-                .number("price", receipt.getPrice())
+                .text("standing", standing(receipt))
+                .numberOrNull("price", receipt.getPrice())
                 .number("version", receipt.getVersion())
                 .time("ends_at", receipt.getEndsAt())
                 .time("at", receipt.getAt()));
+  }
+
+  private static String standing(Receipt receipt) {
+    if (receipt.getPrice() == 0) {
+      return "held";
+    }
+    return receipt.getLeading() ? "leading" : "outbid";
   }
 
   public static RenderedAnswer of(Refusal refusal) {

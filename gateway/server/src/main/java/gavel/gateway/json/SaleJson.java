@@ -16,6 +16,12 @@ public final class SaleJson {
   private static final long MAX_BPS = 10_000;
   private static final long DAY_MS = 86_400_000;
 
+  /** A logged command cannot gain an enum, so the terms have a flag for this. */
+  private enum Book {
+    OPEN,
+    SEALED
+  }
+
   private SaleJson() {}
 
   public static SaleTerms terms(Fields fields) {
@@ -29,6 +35,8 @@ public final class SaleJson {
         "premium",
         "tax_bps",
         "tax_codes",
+        "charges",
+        "buyer_classes",
         "default_limit",
         "max_keys_per_bidder",
         "fair_warning_ms",
@@ -38,6 +46,7 @@ public final class SaleJson {
         "bidding_opens_at",
         "starts_at",
         "venue",
+        "book",
         "first_online_paddle");
     var terms =
         SaleTerms.newBuilder()
@@ -66,16 +75,14 @@ public final class SaleJson {
     if (fields.has("starts_at")) {
       terms.setStartsAt(fields.time("starts_at", zone(terms.getTimeZone())));
     }
+    if (fields.has("book")) {
+      terms.setSealedBook(fields.choice("book", List.of(Book.values())) == Book.SEALED);
+    }
     if (fields.has("bidding_opens_at")) {
       terms.setBiddingOpensAt(fields.time("bidding_opens_at", zone(terms.getTimeZone())));
     }
-    for (Fields tier : fields.objects("premium", MAX_BANDS)) {
-      tier.only("from", "bps");
-      terms
-          .addPremiumBuilder()
-          .setFrom(tier.number("from", 0, Fields.MAX_MONEY))
-          .setBps((int) tier.number("bps", 0, MAX_BPS));
-    }
+    terms.addAllPremium(tiers(fields, "premium"));
+    ChargeJson.read(fields, terms);
     for (Fields code : fields.objects("tax_codes", MAX_BANDS)) {
       code.only("code", "hammer_bps", "premium_bps");
       terms
@@ -121,7 +128,22 @@ public final class SaleJson {
     }
   }
 
-  private static int bps(Fields fields, String name) {
+  static List<SaleTerms.PremiumTier> tiers(Fields fields, String name) {
+    return fields.objects(name, MAX_BANDS).stream()
+        .map(
+            tier ->
+                SaleTerms.PremiumTier.newBuilder()
+                    .setFrom(tier.only("from", "bps").number("from", 0, Fields.MAX_MONEY))
+                    .setBps((int) tier.number("bps", 0, MAX_BPS))
+                    .build())
+        .toList();
+  }
+
+  static void tier(JsonWriter out, SaleTerms.PremiumTier tier) {
+    out.number("from", tier.getFrom()).number("bps", tier.getBps());
+  }
+
+  static int bps(Fields fields, String name) {
     return (int) fields.optionalNumber(name, 0, MAX_BPS, 0);
   }
 
@@ -162,10 +184,7 @@ public final class SaleJson {
           (item, band) -> item.number("from", band.getFrom()).number("step", band.getStep()));
     }
     out.number("soft_close_ms", terms.getSoftCloseMs())
-        .objects(
-            "premium",
-            terms.getPremiumList(),
-            (item, tier) -> item.number("from", tier.getFrom()).number("bps", tier.getBps()))
+        .objects("premium", terms.getPremiumList(), SaleJson::tier)
         .number("tax_bps", terms.getTaxBps())
         .objects(
             "tax_codes",
@@ -174,11 +193,15 @@ public final class SaleJson {
                 item.text("code", code.getCode())
                     .number("hammer_bps", code.getHammerBps())
                     .number("premium_bps", code.getPremiumBps()));
+    ChargeJson.write(out, terms);
     if (terms.hasVisibility()) {
       out.word("visibility", terms.getVisibility());
     }
     out.timeIfAny("starts_at", terms.getStartsAt()).textIfAny("venue", terms.getVenue());
     out.numberIfAny("conditions_version", sale.getConditionsVersion());
+    if (terms.getSealedBook()) {
+      out.word("book", Book.SEALED);
+    }
     out.timeIfAny("bidding_opens_at", terms.getBiddingOpensAt());
     out.numberIfAny("first_online_paddle", terms.getFirstOnlinePaddle());
     if (terms.hasDefaultLimit()) {

@@ -33,7 +33,7 @@ class AccessApiTest extends ApiFixture {
     String body =
         switch (route.segments().getLast()) {
           case "{sale}" -> "{'title':'T','currency':'GBP'}";
-          case "bids", "maximum" -> "{'amount':90000}";
+          case "bids", "maximum", "cancel" -> "{'amount':90000}";
           case "rostrum" -> "{'action':'open','version':1}";
           case "reserve" -> "{'reserve':0}";
           case "conditions" -> "{'text':'As seen.'}";

@@ -207,6 +207,12 @@ public final class Registry {
     checkName(spec.getName(), problems);
     problems.line("email", spec.getEmail());
     problems.line("consignor", spec.getConsignor());
+    problems.require(
+        spec.getBuyerClass().isEmpty()
+            || sale.terms().getBuyerClassesList().stream()
+                .anyMatch(it -> it.getCode().equals(spec.getBuyerClass())),
+        "buyer_class",
+        "is not one of the sale's buyer classes");
     problems.require(spec.getStatus() != RegistrationStatus.UNRECOGNIZED, "status", "is unknown");
     problems.amountOrZero("limit", spec.getLimit());
     problems.require(
@@ -293,6 +299,9 @@ public final class Registry {
     if (spec.getPaddle() != 0) {
       wanted.setPaddle(spec.getPaddle());
     }
+    if (spec.hasBuyerClass()) {
+      wanted.setBuyerClass(spec.getBuyerClass());
+    }
     if (spec.hasConsignor()) {
       wanted.setConsignor(spec.getConsignor().strip());
     }
@@ -322,6 +331,7 @@ public final class Registry {
       bidder.noteLessRoom(workingSet.shard);
     }
     state.setName(wanted.getName()).setEmail(wanted.getEmail()).clearLimit();
+    state.setBuyerClass(wanted.getBuyerClass());
     state.setConsignor(wanted.getConsignor()).setDeclinedByFile(wanted.getDeclinedByFile());
     if (wanted.hasLimit()) {
       state.setLimit(wanted.getLimit());
@@ -445,6 +455,7 @@ public final class Registry {
             .setStatus(state.getStatus())
             .setPaddle(state.getPaddle())
             .setConsignor(state.getConsignor())
+            .setBuyerClass(state.getBuyerClass())
             .setCommitted(state.getCommitted())
             .setRegisteredAt(state.getRegisteredAt())
             .setAcceptedConditions(state.getAcceptedConditions())

@@ -79,8 +79,8 @@ final class BidCells {
     key = Keys.bidCells(sale.id, first.id(), client.id);
     cells = new Cells(workingSet.records, key, told);
     OwnBid own = own(lot);
-    latest = own.getAmount();
-    standing = own.hasCut() ? own.getCut().getMaximum() : latest;
+    latest = Math.max(own.getAmount(), own.getHeld());
+    standing = own.hasCut() && own.getHeld() == 0 ? own.getCut().getMaximum() : latest;
     cut = cutAmounts();
   }
 
@@ -103,7 +103,9 @@ final class BidCells {
     }
     String earlier = wasCut(amount) || isHeldByACut() ? "cut, and is now " : "corrected to ";
     String how = standing < latest ? "cut to " : earlier;
-    String since = standing == 0 ? "struck or dropped" : how + sale.money(standing);
+    String gone =
+        sale.terms().getSealedBook() ? "cancelled, struck or dropped" : "struck or dropped";
+    String since = standing == 0 ? gone : how + sale.money(standing);
     return switch (weigh(amount)) {
       case AGREES, APPLIES -> null;
       case OUTDATED ->
@@ -179,6 +181,7 @@ final class BidCells {
   Refusal.Builder explain(Refusal.Builder refusal, long amount) {
     boolean byAmount =
         refusal.getCode().equals(Code.ALREADY_LEADING.word())
+            || refusal.getCode().equals(Code.ALREADY_HELD.word())
             || refusal.getCode().equals(Code.TOO_LOW.word());
     if (!byAmount || amount > standing) {
       return refusal;

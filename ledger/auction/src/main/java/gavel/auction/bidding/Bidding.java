@@ -33,6 +33,7 @@ public final class Bidding {
   private final Eligibility eligibility;
   private final Charges charges;
   private final Revisions revisions;
+  private final SealedBook sealedBook;
 
   /** Nearly every refusal in a storm. It has no words, and must not be changed. */
   private final Refusal.Builder underAsk = Code.TOO_LOW.refusal("");
@@ -42,6 +43,7 @@ public final class Bidding {
     eligibility = new Eligibility(workingSet);
     charges = new Charges(workingSet);
     revisions = new Revisions(workingSet);
+    sealedBook = new SealedBook(workingSet);
   }
 
   /**
@@ -79,7 +81,10 @@ public final class Bidding {
     boolean leading = leads(bidder, lot);
     eligibility.upgrade(sale, lot);
     var refusal = check(sale, lot, bidder, event, consent);
-    if (refusal == null) {
+    if (refusal == null && bidder != null && lot.isSealed(sale)) {
+      charges.note(sale, lot, bidder, event, consent);
+      sealedBook.hold(sale, lot, bidder, event);
+    } else if (refusal == null) {
       if (!leading) {
         eligibility.cutMaximum(sale, lot);
       }
@@ -93,7 +98,7 @@ public final class Bidding {
         long softClose = workingSet.shard.now() + sale.terms().getSoftCloseMs();
         lot.state.setEndsAt(Math.max(lot.state.getEndsAt(), softClose));
       }
-      charges.note(sale, lot, event, consent);
+      charges.note(sale, lot, bidder, event, consent);
       if (bidder != null) {
         OwnBids.remember(workingSet.records, sale, lot, bidder, event);
       }
@@ -129,15 +134,18 @@ public final class Bidding {
     }
     // Or bids that cannot be placed would find the reserve by how they are refused.
     if (refusal == null && leading && workingSet.shard.features().hidesReserves()) {
-      refusal = charges.check(sale, lot, lot.whole(amount), consent);
+      refusal = charges.check(sale, lot, bidder, event, consent);
     }
     if (refusal == null && event.getOverride()) {
       refusal = checkOverride(sale, lot, bidder, amount);
     } else if (refusal == null) {
       refusal = leading ? checkRaise(sale, lot, amount, kind) : checkAmount(sale, lot, amount);
     }
+    if (refusal == null && bidder != null && lot.isSealed(sale)) {
+      refusal = sealedBook.checkRaise(sale, lot, bidder, amount);
+    }
     if (refusal == null) {
-      refusal = charges.check(sale, lot, lot.whole(amount), consent);
+      refusal = charges.check(sale, lot, bidder, event, consent);
     }
     return refusal;
   }

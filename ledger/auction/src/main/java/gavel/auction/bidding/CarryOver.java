@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * first. Each step does a bounded part of that, and all that the next one needs is in its record.
  */
 final class CarryOver {
-  private static final int MAX_LISTED = 100;
+  static final int MAX_LISTED = 100;
   private static final int PARTS_READ_A_STEP = 3;
   private static final int BIDS_A_STEP_AT_A_REOPENING = 500;
   private static final String STRUCK = "struck";
@@ -573,6 +573,9 @@ final class CarryOver {
       drop(lot, bid, WRONG_PADDLE);
     }
     var placed = bid.clone().setBidder(bidder == null ? "" : bidder.id);
+    if (placed.hasChargedAs() && !right.equals(first)) {
+      placed.getChargedAsBuilder().clearBuyerClass();
+    }
     Refusal.Builder refusal = null;
     if (progress.getOnlyRenames()) {
       if (keepsHammer() && (placed.getAwaitsReopening() || wouldPassHammer(lot, placed))) {

@@ -70,6 +70,9 @@ public final class Clerk {
         && lot.state.getReplaysAtReopening()) {
       return corrections.reoffer(sale, lot, command);
     }
+    if (refusal == null && rostrum.getAction() == Rostrum.Action.OPEN && lot.hasHeldBids()) {
+      return corrections.unseal(sale, lot, command, () -> open(sale, lot, command));
+    }
     if (refusal == null) {
       if (admits && bidder != null) {
         registry.admitIfOpen(sale, bidder);

@@ -37,6 +37,7 @@ import gavel.protocol.auction.store.OwnBid;
 import gavel.protocol.auction.store.StrikeRecord;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What staff do to a lot where a room would undo something. */
@@ -129,10 +130,8 @@ public final class Corrections {
     if (replay.makesLeaderAct()) {
       new Eligibility(workingSet).cutMaximum(sale, lot);
     }
-    if (replay.isLong()) {
-      progress.setCommand(command.toByteString());
-      Optional.ofNullable(views.watched(sale, lot.id())).ifPresent(progress::setLotBefore);
-      Optional.ofNullable(views.watched(sale, "")).ifPresent(progress::setCurrentBefore);
+    if (replay.isLong() || Unsealing.isLong(lot)) {
+      prepareSteps(sale, lot, command, progress);
     }
     // Time that is given for answering a correction extends the lot. A new end from staff does not.
     boolean extended =
@@ -146,11 +145,37 @@ public final class Corrections {
     if (!reoffer.getCarryBids() || next.isClosed()) {
       return views.forStaff(sale, next);
     }
-    Result result = advance(sale, lot, next, replay, progress);
+    return begin(sale, logged, advance(sale, lot, next, replay, progress));
+  }
+
+  /**
+   * Plays a lot's sealed bids, unless {@code open} refuses to put it on the block. Like {@link
+   * #reoffer}, it may leave the sale striking.
+   */
+  Result unseal(Sale sale, Lot lot, Command command, Supplier<Refusal.@Nullable Builder> open) {
+    var progress =
+        StrikeRecord.newBuilder()
+            .setReplaysTheRoom(true)
+            .setReplayed(LotEntry.Carried.getDefaultInstance());
+    prepareSteps(sale, lot, command, progress);
+    long logged = workingSet.history.end(sale.record().getHouse());
+    var refusal = open.get();
+    return refusal == null
+        ? begin(sale, logged, moveBook(sale, lot, lot, progress))
+        : Code.result(refusal);
+  }
+
+  private void prepareSteps(Sale sale, Lot lot, Command command, StrikeRecord.Builder progress) {
+    progress.setCommand(command.toByteString());
+    Optional.ofNullable(views.watched(sale, lot.id())).ifPresent(progress::setLotBefore);
+    Optional.ofNullable(views.watched(sale, "")).ifPresent(progress::setCurrentBefore);
+  }
+
+  private Result begin(Sale sale, long logged, Result firstStep) {
     if (sale.isStriking()) {
       Strikes.begun(workingSet.shard, sale, logged);
     }
-    return result;
+    return firstStep;
   }
 
   /**
@@ -178,14 +203,26 @@ public final class Corrections {
     // Watchers must hear of the old lot first, and a step may change the new one with no event.
     sale.changed(lot);
     sale.changed(next);
-    LotEntry.Carried carried = replay.advance(next);
+    if (!progress.hasReplayed()) {
+      Optional.ofNullable(replay.advance(next)).ifPresent(progress::setReplayed);
+    }
+    return moveBook(sale, lot, next, progress);
+  }
+
+  /** Ends a step. The sealed bids go after all others, since they are the newest. */
+  private Result moveBook(Sale sale, Lot lot, Lot next, StrikeRecord.Builder progress) {
+    if (progress.hasReplayed() && lot.hasHeldBids()) {
+      new Unsealing(workingSet, bidding, sale, progress).advance(lot, next);
+    }
     sale.state.clearStriking();
-    if (carried == null) {
+    if (!progress.hasReplayed() || lot.hasHeldBids()) {
       sale.state.addStriking(lot.id()).addStriking(next.id());
       workingSet.records.put(Keys.strike(sale.id), progress.build());
       return Result.getDefaultInstance();
     }
-    return Result.newBuilder().setLot(views.entry(sale, next, true).setCarried(carried)).build();
+    return Result.newBuilder()
+        .setLot(views.entry(sale, next, true).setCarried(progress.getReplayed()))
+        .build();
   }
 
   /**
@@ -300,7 +337,10 @@ public final class Corrections {
     long amount = lower.getAmount();
     long price = lot.state.getPrice();
     if (!lot.hasBids()) {
-      return Code.NO_BIDS.refusal("the lot has no bid");
+      return Code.NO_BIDS.refusal(
+          lot.hasHeldBids()
+              ? "the lot's bids are sealed; cancel one, and enter a lower"
+              : "the lot has no bid");
     }
     if (!lower.getBidder().isEmpty() && !lower.getBidder().equals(lot.state.getLeader())) {
       return Code.NOT_LEADING.refusal("that bidder does not lead the lot");

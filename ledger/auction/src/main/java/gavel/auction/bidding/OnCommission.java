@@ -92,7 +92,7 @@ public final class OnCommission {
             .setAmount(bid.getAmount())
             .setKind(bid.getKind())
             .setLeading(event.getLeading())
-            .setPrice(event.getPrice())
+            .setPrice(Outcome.priceOf(event))
             .setVersion(event.getVersion())
             .setEndsAt(event.getEndsAt())
             .setAt(event.getAt());

@@ -132,7 +132,8 @@ public final class OnlineBids {
       return false;
     }
     Result first = Records.parse(known.getResult().toByteArray(), Result.parser());
-    return (mayRegister && first.hasRegistration()) || (mayWatch && first.hasWatch());
+    return (mayRegister && (first.hasRegistration() || first.hasCancelled()))
+        || (mayWatch && first.hasWatch());
   }
 
   private Outcome record(Sale sale, Lot lot, Bidder bidder, BidRequest bid) {

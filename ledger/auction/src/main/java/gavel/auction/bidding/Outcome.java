@@ -6,6 +6,7 @@ import gavel.auction.state.Code;
 import gavel.auction.state.Money;
 import gavel.auction.state.Wait;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.EventOrBuilder;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
@@ -54,6 +55,11 @@ public final class Outcome {
     return "the ask is " + Money.format(ask, currency);
   }
 
+  /** A held bid has no standing, and its receipt says so by having no price. */
+  static long priceOf(EventOrBuilder bid) {
+    return bid.getType() == Event.Type.BID_HELD ? 0 : bid.getPrice();
+  }
+
   Outcome of(LoggedEventOrBuilder record, String currency) {
     Event event = record.getEvent();
     encoded = null;
@@ -63,7 +69,7 @@ public final class Outcome {
     version = event.getVersion();
     endsAt = event.getEndsAt();
     leading = event.getLeading();
-    price = event.getPrice();
+    price = priceOf(event);
     bidderNumber = record.getBidderNumber();
     serial = record.getSerial();
     ask = record.getAsk();

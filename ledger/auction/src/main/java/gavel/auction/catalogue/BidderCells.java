@@ -26,8 +26,11 @@ public final class BidderCells {
   private static final int PADDLE = BidderSpec.PADDLE_FIELD_NUMBER;
   private static final int LIMIT = BidderSpec.LIMIT_FIELD_NUMBER;
   private static final int CONSIGNOR = BidderSpec.CONSIGNOR_FIELD_NUMBER;
+  private static final int BUYER_CLASS = BidderSpec.BUYER_CLASS_FIELD_NUMBER;
   private static final List<Integer> FIELDS =
       List.of(NAME, EMAIL, STATUS, PADDLE, LIMIT, CONSIGNOR);
+  private static final List<Integer> WITH_CLASS =
+      Stream.concat(FIELDS.stream(), Stream.of(BUYER_CLASS)).toList();
   private static final long DECLINED = RegistrationStatus.DECLINED_VALUE;
 
   private final Sale sale;
@@ -42,11 +45,16 @@ public final class BidderCells {
     cells = new Cells(records, Keys.bidderCells(sale.id, bidder.id), told);
   }
 
+  /** A sale without buyer classes keeps what the formats before them did. */
+  private static List<Integer> fields(Sale sale) {
+    return sale.terms().getBuyerClassesCount() > 0 ? WITH_CLASS : FIELDS;
+  }
+
   /** Saves the cells of a row that has been installed. A new bidder's defaults count as cells. */
   static void remember(Records records, Sale sale, Bidder bidder, ImportRow row) {
     var cells = new Cells(row.getCells(), OnEdits.REFUSE_FILE);
     if (row.getEffect() == ImportRow.Effect.CREATE) {
-      FIELDS.forEach(field -> cells.assume(field, mark(asRow(bidder.state), field)));
+      fields(sale).forEach(field -> cells.assume(field, mark(asRow(bidder.state), field)));
     }
     records.put(Keys.bidderCells(sale.id, bidder.id), cells.toKeep());
   }
@@ -109,11 +117,11 @@ public final class BidderCells {
    */
   BidderSpec weigh(BidderSpec given, BidderSpec listed, ImportRow.Builder row, Problems problems) {
     boolean untouched = bidder.state.getEdited() == 0 && !sale.isFromFirstRules();
-    boolean wasListed = FIELDS.stream().anyMatch(field -> has(listed, field));
+    boolean wasListed = fields(sale).stream().anyMatch(field -> has(listed, field));
     // A list numbers its writes as staff's are, and before format 5 kept none of its defaults.
     boolean fromOlderList = cells.isEmpty() && (wasListed || isLastSavedByOlderList());
     BidderSpec.Builder news = given.toBuilder().clearUnbarred();
-    for (int field : FIELDS) {
+    for (int field : fields(sale)) {
       if (has(listed, field)) {
         cells.assume(field, mark(listed, field));
       } else if (untouched && bidder.isRegistered() && !(field == LIMIT && present.hasLimit())) {
@@ -200,6 +208,7 @@ public final class BidderCells {
       case PADDLE -> "paddle " + present.getPaddle();
       case LIMIT -> present.hasLimit() ? sale.money(present.getLimit()) : "blank";
       case CONSIGNOR -> '"' + Changes.excerpt(present.getConsignor()) + '"';
+      case BUYER_CLASS -> '"' + present.getBuyerClass() + '"';
       default -> "own";
     };
   }
@@ -215,7 +224,8 @@ public final class BidderCells {
             .setEmail(record.getEmail())
             .setStatus(record.getStatus())
             .setPaddle(record.getPaddle())
-            .setConsignor(record.getConsignor());
+            .setConsignor(record.getConsignor())
+            .setBuyerClass(record.getBuyerClass());
     return (record.hasLimit() ? row.setLimit(record.getLimit()) : row).build();
   }
 
@@ -231,6 +241,7 @@ public final class BidderCells {
       case PADDLE -> row.getPaddle();
       // A limit of 0 is not the lack of one.
       case LIMIT -> row.hasLimit() ? row.getLimit() + 1 : 0;
+      case BUYER_CLASS -> Cells.mark(row.getBuyerClass());
       default -> Cells.mark(row.getConsignor());
     };
   }

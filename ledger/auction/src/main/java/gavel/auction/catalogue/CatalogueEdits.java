@@ -266,7 +266,7 @@ public final class CatalogueEdits {
             ? before.toBuilder().setReserve(lot.state.getReserve()).build()
             : before;
     new ReserveCells(workingSet).edited(lot, before, spec, !row.getMergedWith().isEmpty());
-    new Charges(workingSet).replaceTaxCode(sale, lot, spec.getTaxCode());
+    new Charges(workingSet).replaceCodes(sale, lot, spec);
     if (retitles(before, spec) || replaced(before, spec) != null) {
       lot.state
           .setTitleChangedAt(sale.timeOfEdit(workingSet.shard))
@@ -354,6 +354,7 @@ public final class CatalogueEdits {
         spec.getTaxCode().isEmpty() || Sales.hasCode(sale.terms(), spec.getTaxCode()),
         "tax_code",
         "is not one of the sale's tax codes");
+    ChargeChecks.check(sale, spec, problems);
     if (sale.isTimed()) {
       problems.require(spec.getEndsAt() != 0, "ends_at", "is required in a timed sale");
       problems.require(
@@ -378,7 +379,7 @@ public final class CatalogueEdits {
       problems.conflict(Code.LOT_CONFLICT, "lot", whyFixed(sale, lot));
       return;
     }
-    if (lot.hasBids()) {
+    if (lot.hasBids() || lot.hasHeldBids()) {
       String reason = "cannot change once the lot has a bid";
       if (spec.getOpening() != before.getOpening()) {
         problems.conflict(Code.LOT_CONFLICT, "opening", reason);
@@ -388,6 +389,9 @@ public final class CatalogueEdits {
       }
       if (!spec.getTaxCode().equals(before.getTaxCode())) {
         problems.conflict(Code.LOT_CONFLICT, "tax_code", reason);
+      }
+      if (!spec.getChargesList().equals(before.getChargesList())) {
+        problems.conflict(Code.LOT_CONFLICT, "charges", reason);
       }
       if (spec.getQuantity() != before.getQuantity()) {
         problems.conflict(Code.LOT_CONFLICT, "quantity", reason);

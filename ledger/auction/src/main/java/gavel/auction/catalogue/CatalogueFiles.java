@@ -261,6 +261,9 @@ final class CatalogueFiles {
     if (!file.getHasQuantities()) {
       spec.setQuantity(before.getQuantity());
     }
+    if (!file.getHasCharges()) {
+      spec.clearCharges().addAllCharges(before.getChargesList());
+    }
     if (!file.getHasClosingGroups()) {
       spec.setClosingGroup(before.getClosingGroup());
     }

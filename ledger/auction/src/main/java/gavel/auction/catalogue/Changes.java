@@ -77,6 +77,10 @@ final class Changes {
     add("low_estimate", amount(before.getLowEstimate()), amount(spec.getLowEstimate()));
     add("high_estimate", amount(before.getHighEstimate()), amount(spec.getHighEstimate()));
     add("tax_code", text(from.getTaxCode()), text(to.state.getTaxCode()));
+    add(
+        "charges",
+        text(String.join(" ", before.getChargesList())),
+        text(String.join(" ", spec.getChargesList())));
     add("consignor", text(before.getConsignor()), text(spec.getConsignor()));
     add("closing_group", text(before.getClosingGroup()), text(spec.getClosingGroup()));
     add("ends_at", time(from.getEndsAt()), time(to.state.getEndsAt()));
@@ -106,6 +110,9 @@ final class Changes {
     }
     if (!spec.getEmail().isEmpty() || spec.getClearEmail()) {
       addText("email", from.getEmail(), spec.getEmail());
+    }
+    if (spec.hasBuyerClass()) {
+      add("buyer_class", text(from.getBuyerClass()), text(spec.getBuyerClass()));
     }
     if (spec.hasConsignor()) {
       addText("consignor", from.getConsignor(), spec.getConsignor().strip());

@@ -35,10 +35,15 @@ final class LotCells {
   private static final int MAX_EVENTS = 200;
 
   /** The title is first among them. */
-  static final List<FieldDescriptor> FIELDS =
+  private static final List<FieldDescriptor> ALL_FIELDS =
       LotSpec.getDescriptor().getFields().stream()
           .filter(field -> field.getNumber() != LotSpec.LOT_FIELD_NUMBER)
           .filter(field -> field.getNumber() != LotSpec.DISTINCT_FIELD_NUMBER)
+          .toList();
+
+  private static final List<FieldDescriptor> WITHOUT_CHARGES =
+      ALL_FIELDS.stream()
+          .filter(field -> field.getNumber() != LotSpec.CHARGES_FIELD_NUMBER)
           .toList();
 
   private final WorkingSet workingSet;
@@ -69,6 +74,11 @@ final class LotCells {
     cells = new Cells(workingSet.records, Keys.lotCells(sale.id, id), file.getOnEdits());
   }
 
+  /** Those whose cells are kept. A sale without charges keeps what the formats before them did. */
+  static List<FieldDescriptor> fields(Sale sale) {
+    return sale.terms().getChargesCount() > 0 ? ALL_FIELDS : WITHOUT_CHARGES;
+  }
+
   /** Puts the sale's own value back in each field of the row whose cell is not to apply. */
   void weigh(@Nullable LotSpec before, LotSpec.Builder spec) {
     hasOwnEnd = spec.getEndsAt() != 0;
@@ -85,7 +95,8 @@ final class LotCells {
   /** Has the row remember its cells, and the end that the timetable has given it. */
   void finish(@Nullable LotSpec before, LotSpec spec) {
     if (before == null) {
-      FIELDS.forEach(field -> cells.assume(field.getNumber(), Cells.mark(spec.getField(field))));
+      fields(sale)
+          .forEach(field -> cells.assume(field.getNumber(), Cells.mark(spec.getField(field))));
     } else if (!hasOwnEnd && spec.getEndsAt() != before.getEndsAt()) {
       cells.note(ENDS_AT, spec.getEndsAt(), before.getEndsAt());
     }
@@ -118,7 +129,7 @@ final class LotCells {
         new RowGoods(
             cells,
             spec,
-            FIELDS.stream()
+            fields(sale).stream()
                 .filter(it -> it.getNumber() != ENDS_AT && hasCell(it.getNumber()))
                 .toList());
     if (present != null) {
@@ -155,7 +166,7 @@ final class LotCells {
         workingSet, sale, lot, cells, present, field -> Cells.mark(spec.getField(field)) != 0);
     // An edit was made to the goods that had this number, and may not suit those that take it.
     boolean otherGoods = !sale.state.getImport().getSameGoods() && bringsOtherGoods(present, spec);
-    for (FieldDescriptor field : FIELDS) {
+    for (FieldDescriptor field : fields(sale)) {
       int number = field.getNumber();
       if (!hasCell(number)) {
         continue;
@@ -215,7 +226,7 @@ final class LotCells {
       return;
     }
     List<FieldDescriptor> filled =
-        FIELDS.stream()
+        fields(sale).stream()
             .filter(field -> cells.last(field.getNumber()) == null)
             .filter(field -> Cells.mark(present.getField(field)) == 0)
             .filter(mayBeFilled)
@@ -241,7 +252,7 @@ final class LotCells {
   /** A new title may be other goods. So may other new words, where lots share a title. */
   private boolean bringsOtherGoods(LotSpec present, LotSpec.Builder spec) {
     LotSpec.Builder next = present.toBuilder();
-    for (FieldDescriptor field : FIELDS) {
+    for (FieldDescriptor field : fields(sale)) {
       Object cell = spec.getField(field);
       Object has = present.getField(field);
       if (hasCell(field.getNumber())
@@ -353,7 +364,7 @@ final class LotCells {
     if (lot.state.getEdited() == 0) {
       assumeBases(cells, sale, lot, before);
     }
-    for (FieldDescriptor field : FIELDS) {
+    for (FieldDescriptor field : fields(sale)) {
       // With no base, a blank would pass for one that was never filled.
       long was = Cells.mark(before.getField(field));
       if (field.getNumber() != RESERVE && was != 0 && Cells.mark(spec.getField(field)) == 0) {
@@ -382,7 +393,8 @@ final class LotCells {
       cells.assume(RESERVE, reserve);
     }
     if (lot.state.getEdited() == 0 && !sale.isFromFirstRules()) {
-      FIELDS.forEach(field -> cells.assume(field.getNumber(), Cells.mark(present.getField(field))));
+      fields(sale)
+          .forEach(field -> cells.assume(field.getNumber(), Cells.mark(present.getField(field))));
     } else if (before.getReserve() != present.getReserve() && cells.last(RESERVE) == null) {
       // Any cell then counts as a new one over an edit, though the reserve was lowered to nothing.
       cells.assume(RESERVE, UNKNOWN);
@@ -430,6 +442,7 @@ final class LotCells {
       case ENDS_AT -> hasOwnEnd;
       case LotSpec.QUANTITY_FIELD_NUMBER -> file.getHasQuantities();
       case LotSpec.CLOSING_GROUP_FIELD_NUMBER -> file.getHasClosingGroups();
+      case LotSpec.CHARGES_FIELD_NUMBER -> file.getHasCharges();
       case LotSpec.IMAGES_FIELD_NUMBER -> file.getImageColumns() > 0;
       default -> !file.getAbsentList().contains(field);
     };

@@ -54,7 +54,7 @@ public final class MovedGoods {
     Cells cells = stored(lot.id());
     LotSpec entry = entry(lot);
     var leaving = FileCells.Departed.newBuilder().setGoods(name(cells.toKeep()));
-    for (FieldDescriptor field : LotCells.FIELDS) {
+    for (FieldDescriptor field : LotCells.fields(sale)) {
       long mark =
           Objects.requireNonNullElse(
               cells.last(field.getNumber()), Cells.mark(entry.getField(field)));

@@ -45,7 +45,7 @@ public final class Sales {
   }
 
   public Result create(Command command) {
-    SaleTerms terms = withDefaults(command.getPutSale(), Visibility.UNLISTED);
+    SaleTerms terms = withDefaults(command.getPutSale(), SaleTerms.getDefaultInstance());
     Problems problems = check(terms);
     problems.require(SizeLimits.isId(command.getSale()), "sale", SizeLimits.ID_RULE);
     if (problems.any()) {
@@ -70,8 +70,9 @@ public final class Sales {
   }
 
   public Result update(Sale sale, Command command) {
-    SaleTerms terms = withDefaults(command.getPutSale(), sale.terms().getVisibility());
+    SaleTerms terms = withDefaults(command.getPutSale(), sale.terms());
     Problems problems = check(terms);
+    ChargeChecks.checkKept(sale, terms, problems);
     checkFixed(sale, terms, problems);
     checkOpening(sale, terms, problems);
     if (command.getGuardsLimits()) {
@@ -128,15 +129,21 @@ public final class Sales {
     return Result.newBuilder().setSale(SaleViews.of(workingSet.shard, sale)).build();
   }
 
-  /** A program that knows nothing of drafts must not publish one by saving its terms. */
-  private static SaleTerms withDefaults(SaleTerms given, Visibility present) {
+  /**
+   * A program that knows nothing of drafts or sealed books must not end one by saving its terms.
+   */
+  private static SaleTerms withDefaults(SaleTerms given, SaleTerms present) {
     var terms =
         SaleTerms.newBuilder()
             .setSoftCloseMs(DEFAULT_SOFT_CLOSE_MS)
             .setFairWarningMs(DEFAULT_FAIR_WARNING_MS)
             .setMaxKeysPerBidder(DEFAULT_MAX_KEYS)
-            .setVisibility(present)
+            .setVisibility(present.getVisibility())
+            .setSealedBook(present.getSealedBook())
             .mergeFrom(given);
+    if (!terms.getSealedBook()) {
+      terms.clearSealedBook();
+    }
     return (terms.getVisibility() == Visibility.UNLISTED ? terms.clearVisibility() : terms).build();
   }
 
@@ -155,6 +162,10 @@ public final class Sales {
     problems.require(
         terms.getRegistration() != SaleTerms.Admission.UNRECOGNIZED, "registration", "is unknown");
     problems.require(terms.getVisibility() != Visibility.UNRECOGNIZED, "visibility", "is unknown");
+    problems.require(
+        !terms.getSealedBook() || terms.getKind() == SaleTerms.Kind.LIVE,
+        "book",
+        "can be sealed only in a live sale, since a timed lot is open from the start");
     problems.within("bidding_opens_at", terms.getBiddingOpensAt(), 0, SizeLimits.MAX_TIME);
     problems.within("soft_close_ms", terms.getSoftCloseMs(), 0, SizeLimits.MAX_SOFT_CLOSE_MS);
     problems.within("fair_warning_ms", terms.getFairWarningMs(), 1, DAY_MS);
@@ -172,6 +183,7 @@ public final class Sales {
     tiers.forEach(tier -> problems.within("premium.bps", tier.getBps(), 0, Money.WHOLE_BPS));
 
     problems.require(terms.getTaxCodesCount() <= MAX_BANDS, "tax_codes", "has too many entries");
+    ChargeChecks.check(terms, problems);
     Set<String> codes = new HashSet<>();
     for (var code : terms.getTaxCodesList()) {
       problems.require(SizeLimits.isId(code.getCode()), "tax_codes.code", SizeLimits.ID_RULE);
@@ -182,7 +194,7 @@ public final class Sales {
     return problems;
   }
 
-  private static void checkBands(String field, List<Long> starts, Problems problems) {
+  static void checkBands(String field, List<Long> starts, Problems problems) {
     boolean ascending = starts.isEmpty() || starts.getFirst() == 0;
     for (int i = 1; i < starts.size(); i++) {
       ascending &= starts.get(i) > starts.get(i - 1) && SizeLimits.isAmount(starts.get(i));
@@ -205,6 +217,9 @@ public final class Sales {
         problems.conflict(
             Code.TERMS_FIXED, "tax_codes", "cannot be removed once the sale has lots");
       }
+    }
+    if (sale.state.getHasBids() && terms.getSealedBook() != present.getSealedBook()) {
+      problems.conflict(Code.TERMS_FIXED, "book", "cannot change once the sale has a bid");
     }
     if (sale.state.getHasBids() && !terms.getIncrementsList().equals(present.getIncrementsList())) {
       problems.conflict(Code.TERMS_FIXED, "increments", "cannot change once the sale has a bid");

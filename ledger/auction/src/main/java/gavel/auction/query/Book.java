@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.state.Access;
 import gavel.auction.state.Bidder;
+import gavel.auction.state.Code;
+import gavel.auction.state.HeldBids;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Moves;
@@ -14,15 +16,21 @@ import gavel.auction.view.Views;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.BookLine;
 import gavel.protocol.auction.BookPage;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.EventPage;
 import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.LotRecord;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The auctioneer's book: how far the leading bid on each lot will go. */
 final class Book {
   /** A console reads the book every few seconds, so a hot lot must not be searched to its start. */
   private static final int MAX_MOVES_READ = 50;
+
+  private static final Pattern SEALED_CURSOR = Pattern.compile("([0-9]{1,18})_([0-9]{1,18})");
 
   private final WorkingSet workingSet;
   private final Views views;
@@ -39,6 +47,9 @@ final class Book {
     if (refusal != null) {
       return refusal;
     }
+    if (query.getSealedBids()) {
+      return sealedBids(sale, query);
+    }
     var page = new Page<BookLine>(query);
     byte[] start =
         query.getAfter().isEmpty()
@@ -49,7 +60,7 @@ final class Book {
         ByteString.copyFrom(start),
         (_, value) -> {
           var lot = new Lot(Records.parse(value, LotRecord.parser()).toBuilder());
-          return (lot.isClosed() || !lot.hasBids())
+          return (lot.isClosed() || !(lot.hasBids() || lot.hasHeldBids()))
               ? page.skip(lot.id(), false)
               : page.add(lot.id(), line(sale, lot));
         });
@@ -67,9 +78,14 @@ final class Book {
             .setView(views.lot(sale, lot).setLeader(leader))
             .setMaximum(cut == null ? lot.state.getMaximum() : cut.getMaximum())
             .setReserve(lot.state.getReserve());
-    if (!leader.isEmpty()) {
-      Bidder bidder = workingSet.bidder(sale, leader);
-      line.setPaddle(bidder.state.getPaddle()).setName(bidder.state.getName());
+    if (lot.hasHeldBids()) {
+      Event highest =
+          HeldBids.after(workingSet.records, sale, lot, Event.getDefaultInstance(), 1).getFirst();
+      line.setSealedBids(lot.state.getHeldBids());
+      if (highest.getAmount() > line.getMaximum()) {
+        line.setMaximum(highest.getAmount()).setSource(highest.getSource());
+        return named(sale, line, highest.getBidder());
+      }
     }
     // Bids from before format 4 are not linked, and finding one would read the whole history.
     if (lot.state.getLastMove() != 0) {
@@ -84,6 +100,40 @@ final class Book {
             return !move.getLeading() && move.getPreviousMove() != 0;
           });
     }
+    return named(sale, line, leader);
+  }
+
+  private BookLine named(Sale sale, BookLine.Builder line, String id) {
+    if (!id.isEmpty()) {
+      Bidder bidder = workingSet.bidder(sale, id);
+      line.setPaddle(bidder.state.getPaddle()).setName(bidder.state.getName());
+      line.getViewBuilder().setLeader(id);
+    }
     return line.build();
+  }
+
+  private Result sealedBids(Sale sale, Query query) {
+    Lot lot = workingSet.findLot(sale, query.getLot());
+    if (lot == null) {
+      return Code.noSuchLot(query.getLot());
+    }
+    var last = Event.newBuilder();
+    Matcher cursor = SEALED_CURSOR.matcher(query.getAfter());
+    if (cursor.matches()) {
+      last.setAmount(Long.parseLong(cursor.group(1))).setSequence(Long.parseLong(cursor.group(2)));
+    } else if (!query.getAfter().isEmpty()) {
+      return Queries.badCursor();
+    }
+    var page = new Page<Event>(query);
+    for (Event bid : HeldBids.after(workingSet.records, sale, lot, last.build(), page.limit + 1)) {
+      var bidder = workingSet.bidder(sale, bid.getBidder()).state;
+      Event named = bid.toBuilder().setName(bidder.getName()).setPaddle(bidder.getPaddle()).build();
+      if (!page.add(bid.getAmount() + "_" + bid.getSequence(), named)) {
+        break;
+      }
+    }
+    return Result.newBuilder()
+        .setHistory(EventPage.newBuilder().addAllEvents(page.items).setNext(page.next()))
+        .build();
   }
 }

@@ -243,7 +243,7 @@ public final class Queries {
         : badCursor();
   }
 
-  private static Result badCursor() {
+  static Result badCursor() {
     return Code.INVALID.result("after is not a cursor of this list");
   }
 
@@ -418,6 +418,8 @@ public final class Queries {
     if (lot.isClosed()) {
       boolean won = settlements.view(lot).getBuyer().equals(bidder.id);
       standing = won ? MyBid.Standing.WON : MyBid.Standing.LOST;
+    } else if (bid.getAmount() == 0) {
+      standing = bid.getHeld() == 0 ? MyBid.Standing.DROPPED : MyBid.Standing.HELD;
     } else {
       boolean leads = lot.state.getLeader().equals(bidder.id);
       standing = leads ? MyBid.Standing.LEADING : MyBid.Standing.OUTBID;
@@ -432,7 +434,11 @@ public final class Queries {
     }
     return mine.setView(views.lot(sale, lot))
         .setStanding(standing)
-        .setAmount(bid.getAmount())
+        .setAmount(
+            bid.getAmount() == 0
+                ? Math.max(bid.getHeld(), bid.getDropped().getAmount())
+                : bid.getAmount())
+        .setHeld(lot.isClosed() ? 0 : bid.getHeld())
         .setLoweredFrom(bid.getLoweredFrom())
         .setKind(bid.getKind())
         .build();

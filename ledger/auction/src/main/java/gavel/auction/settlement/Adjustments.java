@@ -3,6 +3,7 @@ package gavel.auction.settlement;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidders.Registry;
 import gavel.auction.state.Bidder;
+import gavel.auction.state.ChargeLines;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
@@ -13,6 +14,7 @@ import gavel.auction.state.WorkingSet;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Amounts;
+import gavel.protocol.auction.ChargedAs;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
@@ -86,7 +88,7 @@ public final class Adjustments {
     var given = adjust.toBuilder().setHammer(hammer);
     boolean keepsPremium = !newBuyer && adjust.getHammer() == 0 && !adjust.hasPremium();
     if (keepsPremium) {
-      given.setPremium(before.getAmounts().getPremium());
+      given.setPremium(ChargeLines.premiumOf(before.getAmounts()));
     }
     Amounts amounts = owed(sale, lot, buyer, given, terms);
     if (amounts == null) {
@@ -95,7 +97,7 @@ public final class Adjustments {
               ? "the terms of this close were lost; give the adjustment's premium and tax"
               : "the terms of this close were lost; first give the sale the premium and tax that it had");
     }
-    if ((adjust.hasPremium() || adjust.hasTax()) && !Money.isWithinRates(amounts)) {
+    if ((adjust.hasPremium() || adjust.hasTax()) && !ChargeLines.isWithinRates(amounts)) {
       return Code.INVALID.result("a premium may be up to the hammer price, and tax up to both");
     }
     refusal = place(sale, lot, adjust);
@@ -137,7 +139,14 @@ public final class Adjustments {
       return refusal;
     }
     var nothing =
-        draft(lot).clearBuyer().clearPaddle().clearHammer().clearPremium().clearTax().clearTotal();
+        draft(lot)
+            .clearBuyer()
+            .clearPaddle()
+            .clearHammer()
+            .clearPremium()
+            .clearTax()
+            .clearTotal()
+            .clearLines();
     record(sale, lot, nothing, command);
     return answer(lot);
   }
@@ -238,22 +247,35 @@ public final class Adjustments {
   private @Nullable Amounts owed(
       Sale sale, Lot lot, Bidder buyer, Adjust.Builder given, @Nullable ChargeTerms terms) {
     long hammer = given.getHammer();
-    if (given.hasPremium() && given.hasTax()) {
-      return Money.amounts(hammer, given.getPremium(), given.getTax());
+    ChargedAs as = charges.chargedAs(sale, lot, buyer);
+    Amounts due =
+        terms == null ? recoveredAmounts(sale, lot, hammer) : ChargeLines.charge(terms, as, hammer);
+    ChargeTerms ofBid = due == null ? null : charges.ofBid(sale, lot, buyer, hammer);
+    boolean lost = terms == null;
+    if (due != null
+        && ofBid != null
+        && ChargeLines.charge(ofBid, as, hammer).getTotal() < due.getTotal()) {
+      terms = ofBid;
+      due = ChargeLines.charge(ofBid, as, hammer);
     }
-    Amounts due = terms == null ? recoveredAmounts(sale, lot, hammer) : Money.charge(terms, hammer);
-    if (due == null || (given.hasPremium() && terms == null)) {
+    if (given.hasPremium() && given.hasTax()) {
+      return due == null
+          ? Money.amounts(hammer, given.getPremium(), given.getTax())
+          : ChargeLines.restate(due, given.getPremium(), given.getTax());
+    }
+    // Recovered lines hold only for the buyer who was charged them.
+    if (due == null
+        || (lost
+            && (given.hasPremium()
+                || (due.getLinesCount() > 0 && !buyer.id.equals(lot.buyer()))))) {
       return null;
     }
-    ChargeTerms ofBid = charges.ofBid(sale, lot, buyer, hammer);
-    if (ofBid != null && Money.charge(ofBid, hammer).getTotal() < due.getTotal()) {
-      terms = ofBid;
-      due = Money.charge(ofBid, hammer);
-    }
     if (given.hasPremium()) {
-      return Money.withTax(Objects.requireNonNull(terms), hammer, given.getPremium());
+      return ChargeLines.withPremium(Objects.requireNonNull(terms), as, hammer, given.getPremium());
     }
-    return given.hasTax() ? Money.amounts(hammer, due.getPremium(), given.getTax()) : due;
+    return given.hasTax()
+        ? ChargeLines.restate(due, ChargeLines.premiumOf(due), given.getTax())
+        : due;
   }
 
   /** A sale that was recovered from the books has known amounts only at prices that it has had. */
@@ -290,6 +312,6 @@ public final class Adjustments {
   }
 
   private static ChargeTerms chargeTerms(Sale sale, Lot lot) {
-    return Money.chargeTerms(sale.terms(), lot.state.getTaxCode());
+    return lot.chargeTerms(sale.terms());
   }
 }

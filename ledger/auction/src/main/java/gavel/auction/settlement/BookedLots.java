@@ -10,6 +10,7 @@ import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.Outcomes;
 import gavel.protocol.auction.Adjustment;
+import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
@@ -359,9 +360,14 @@ final class BookedLots {
     return Settlements.asSent(lot.state.getSettlement(), adjustment);
   }
 
+  /** A receiver that knows no lines may have kept only these. */
+  private static Amounts sums(Settlement charge) {
+    return Settlements.amounts(charge).toBuilder().clearLines().build();
+  }
+
   private boolean chargesAlike(Settlement known, Settlement booking) {
     return booking.getBuyer().equals(known.getBuyer())
-        && Settlements.amounts(booking).equals(Settlements.amounts(known))
+        && sums(booking).equals(sums(known))
         && (booking.getOutcome() == known.getOutcome() || !shard.features().defersToBooks());
   }
 

@@ -2,6 +2,7 @@ package gavel.auction.settlement;
 
 import gavel.auction.bidders.Consent;
 import gavel.auction.state.Bidder;
+import gavel.auction.state.ChargeLines;
 import gavel.auction.state.Code;
 import gavel.auction.state.Editions;
 import gavel.auction.state.FormatFeatures;
@@ -9,10 +10,15 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Money;
 import gavel.auction.state.Moves;
+import gavel.auction.state.OwnBids;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Search;
 import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.Amounts;
+import gavel.protocol.auction.BidSource;
+import gavel.protocol.auction.ChargedAs;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Settlement;
@@ -26,6 +32,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +47,8 @@ public final class Charges {
 
   /** Changes in a draft or from before format 4 may be out of order, so the last few are walked. */
   private static final int WALKED_CHANGES = 16;
+
+  private static final ChargedAs ORDINARY = ChargedAs.getDefaultInstance();
 
   private final WorkingSet workingSet;
 
@@ -72,13 +81,19 @@ public final class Charges {
         .setChargesEdition(Editions.ofChange(workingSet.shard, sale));
   }
 
-  /** Call before the lot takes this code. Its first bid may be on its way. */
-  public void replaceTaxCode(Sale sale, Lot lot, String next) {
-    if (workingSet.shard.features().guardsCharges() && !next.equals(lot.state.getTaxCode())) {
+  /**
+   * Call before the lot takes this entry's tax code and charges. Its first bid may be on its way.
+   */
+  public void replaceCodes(Sale sale, Lot lot, LotSpec next) {
+    boolean same =
+        next.getTaxCode().equals(lot.state.getTaxCode())
+            && next.getChargesList().equals(lot.state.getChargeCodesList());
+    if (workingSet.shard.features().guardsCharges() && !same) {
       var previous = lot.state.getTaxCodeChange();
       lot.state.setTaxCodeChange(
           LotRecord.TaxCodeChange.newBuilder()
               .setFrom(lot.state.getTaxCode())
+              .addAllFromCharges(lot.state.getChargeCodesList())
               .setAt(sale.timeOfEdit(workingSet.shard))
               .setEdition(Editions.ofChange(workingSet.shard, sale))
               .setPreviousAt(previous.getAt())
@@ -87,7 +102,9 @@ public final class Charges {
   }
 
   /** Refuses a bid whose tax code is no longer known, or that would cost more than it allows. */
-  public Refusal.@Nullable Builder check(Sale sale, Lot lot, long hammer, Consent consent) {
+  public Refusal.@Nullable Builder check(
+      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder bid, Consent consent) {
+    long hammer = lot.whole(bid.getAmount());
     var change = lot.state.getTaxCodeChange();
     if (lot.state.hasTaxCodeChange()
         && consent.missed(change.getPreviousAt(), change.getPreviousEdition())) {
@@ -108,20 +125,61 @@ public final class Charges {
     if (maxTotal == 0 || !workingSet.shard.features().guardsCharges()) {
       return null;
     }
-    long total = total(cheaper(sale, lot, number, formerCode, hammer), hammer);
+    ChargedAs buyer = chargedAs(bidder, bid);
+    long total = total(cheaper(sale, lot, number, formerCode, buyer, hammer), buyer, hammer);
     return total > maxTotal
         ? Code.CHARGES_CHANGED.refusal("with premium and tax it now comes to " + sale.money(total))
         : null;
   }
 
   /** Notes those in force when a gateway read an accepted bid. */
-  public void note(Sale sale, Lot lot, Event.Builder bid, Consent consent) {
+  public void note(
+      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder bid, Consent consent) {
+    ChargedAs buyer = chargedAs(bidder, bid);
+    if (!buyer.equals(ORDINARY)) {
+      bid.setChargedAs(buyer);
+    }
     int number = numberAt(sale, consent::wasReadBefore);
     boolean formerCode = isBeforeTaxCode(lot, consent::wasReadBefore);
     if (bid.getLeading()) {
-      lot.state.setChargeChanges(number).setLedBeforeTaxCode(formerCode);
+      lead(lot, bid, number, formerCode);
     }
     note(bid, number, formerCode);
+  }
+
+  /** Keeps those of a sealed bid that has taken the lead. */
+  public static void noteLead(Lot lot, Event.Builder bid) {
+    lead(lot, bid, bid.getChargeChanges(), bid.getBeforeTaxCode());
+  }
+
+  private static void lead(Lot lot, Event.Builder bid, int number, boolean formerCode) {
+    lot.state.setChargeChanges(number).setLedBeforeTaxCode(formerCode).clearChargedAs();
+    if (bid.hasChargedAs()) {
+      lot.state.setChargedAs(bid.getChargedAs());
+    }
+  }
+
+  private ChargedAs chargedAs(@Nullable Bidder bidder, Event.Builder bid) {
+    String buyerClass = bidder == null ? "" : bidder.state.getBuyerClass();
+    return (buyerClass.isEmpty() && bid.getSource() == BidSource.INTERNET)
+            || !workingSet.shard.features().itemisesCharges()
+        ? ORDINARY
+        : ChargedAs.newBuilder().setBuyerClass(buyerClass).setSource(bid.getSource()).build();
+  }
+
+  /** For an adjustment: the buyer's class as it is now, and the source of any bid of theirs. */
+  ChargedAs chargedAs(Sale sale, Lot lot, Bidder buyer) {
+    ChargedAs.Builder as;
+    if (buyer.id.equals(lot.state.getSettlement().getBuyer())) {
+      as = lot.state.getChargedAs().toBuilder();
+    } else {
+      OwnBid bid = OwnBids.find(workingSet.records, sale, lot, buyer);
+      as =
+          bid == null || bid.getAmount() == 0
+              ? ChargedAs.newBuilder().setWithoutBid(true)
+              : bid.getChargedAs().toBuilder();
+    }
+    return as.setBuyerClass(buyer.state.getBuyerClass()).build();
   }
 
   /** Keeps those of the bid from the old lot that leads its re-offer. */
@@ -131,13 +189,16 @@ public final class Charges {
     Supplier<@Nullable Event> event =
         () -> workingSet.history.of(sale, old).find(bid.getCarriedFrom());
     int number = numberOfBid(sale, old, bid.getChargeChanges(), formerCode, hammer, event);
-    lot.state.setChargeChanges(number).setLedBeforeTaxCode(formerCode);
+    lead(lot, bid, number, formerCode);
   }
 
   /** The room's leading bid with its charges, for the buyer whom the hammer has named. */
   public Event.Builder leadingBid(Lot lot) {
     var bid = Event.newBuilder().setAmount(lot.state.getPrice());
     note(bid, lot.state.getChargeChanges(), lot.state.getLedBeforeTaxCode());
+    if (lot.state.hasChargedAs()) {
+      bid.setChargedAs(lot.state.getChargedAs());
+    }
     return bid;
   }
 
@@ -149,6 +210,10 @@ public final class Charges {
 
   /** What a lot's buyer is charged by: those of their bid, or the present ones if cheaper. */
   public ChargeTerms ofClose(Sale sale, Lot lot) {
+    return ofClose(sale, lot, lot.state.getChargedAs());
+  }
+
+  private ChargeTerms ofClose(Sale sale, Lot lot, ChargedAs buyer) {
     var state = lot.state;
     return lot.hasBids()
         ? cheaper(
@@ -156,8 +221,20 @@ public final class Charges {
             lot,
             state.getChargeChanges(),
             state.getLedBeforeTaxCode(),
+            buyer,
             lot.whole(state.getPrice()))
-        : Money.chargeTerms(sale.terms(), state.getTaxCode());
+        : lot.chargeTerms(sale.terms());
+  }
+
+  /** What the leader owes. Their class is likewise that at their bid, or the present if cheaper. */
+  Amounts dueAtClose(Sale sale, Lot lot, Bidder leader) {
+    long hammer = lot.whole(lot.state.getPrice());
+    ChargedAs atBid = lot.state.getChargedAs();
+    return Stream.of(atBid.toBuilder().setBuyerClass(leader.state.getBuyerClass()).build(), atBid)
+        .distinct()
+        .map(buyer -> ChargeLines.charge(ofClose(sale, lot, buyer), buyer, hammer))
+        .min(Comparator.comparingLong(Amounts::getTotal))
+        .orElseThrow();
   }
 
   /** Those of a bidder's last bid on a sold lot, or null if they are not known. */
@@ -168,12 +245,8 @@ public final class Charges {
     if (bidder.id.equals(lot.state.getSettlement().getBuyer())) {
       return ofWinningBid(sale, lot);
     }
-    OwnBid bid =
-        bidder.state.getLastBid().getLot().equals(lot.id())
-            ? bidder.state.getLastBid()
-            : workingSet.records.find(
-                Keys.ownBids(sale.id, bidder.id).lot(lot.id()), OwnBid.parser());
-    if (bid == null) {
+    OwnBid bid = OwnBids.find(workingSet.records, sale, lot, bidder);
+    if (bid == null || bid.getAmount() == 0) {
       return null;
     }
     boolean formerCode = bid.getBeforeTaxCode();
@@ -216,7 +289,9 @@ public final class Charges {
     }
     return IntStream.rangeClosed(first, last)
         .boxed()
-        .min(Comparator.comparingLong(it -> total(terms(sale, lot, it, formerCode), hammer)))
+        .min(
+            Comparator.comparingLong(
+                it -> total(terms(sale, lot, it, formerCode), ORDINARY, hammer)))
         .orElseThrow();
   }
 
@@ -250,7 +325,9 @@ public final class Charges {
     Settlement close = lot.state.getSettlement();
     ChargeTerms terms =
         terms(sale, lot, lot.state.getChargeChanges(), lot.state.getLedBeforeTaxCode());
-    boolean known = !lot.isRecovered() && total(terms, close.getHammer()) >= close.getTotal();
+    boolean known =
+        !lot.isRecovered()
+            && total(terms, lot.state.getChargedAs(), close.getHammer()) >= close.getTotal();
     return known ? terms : null;
   }
 
@@ -285,23 +362,27 @@ public final class Charges {
     return lot.state.hasTaxCodeChange() && moment.isBefore(change.getAt(), change.getEdition());
   }
 
-  private ChargeTerms cheaper(Sale sale, Lot lot, int number, boolean formerCode, long hammer) {
-    ChargeTerms present = Money.chargeTerms(sale.terms(), lot.state.getTaxCode());
+  private ChargeTerms cheaper(
+      Sale sale, Lot lot, int number, boolean formerCode, ChargedAs buyer, long hammer) {
+    ChargeTerms present = lot.chargeTerms(sale.terms());
     if (number == sale.state.getChargeChanges() && !formerCode) {
       return present;
     }
     ChargeTerms atBid = terms(sale, lot, number, formerCode);
-    return total(atBid, hammer) < total(present, hammer) ? atBid : present;
+    return total(atBid, buyer, hammer) < total(present, buyer, hammer) ? atBid : present;
   }
 
   private ChargeTerms terms(Sale sale, Lot lot, int number, boolean formerCode) {
-    return Money.chargeTerms(
-        number == sale.state.getChargeChanges() ? sale.terms() : former(sale, number).getTerms(),
-        formerCode ? lot.state.getTaxCodeChange().getFrom() : lot.state.getTaxCode());
+    SaleTerms terms =
+        number == sale.state.getChargeChanges() ? sale.terms() : former(sale, number).getTerms();
+    var change = lot.state.getTaxCodeChange();
+    return formerCode
+        ? Money.chargeTerms(terms, change.getFrom(), change.getFromChargesList())
+        : lot.chargeTerms(terms);
   }
 
-  private static long total(ChargeTerms terms, long hammer) {
-    return Money.charge(terms, hammer).getTotal();
+  private static long total(ChargeTerms terms, ChargedAs buyer, long hammer) {
+    return ChargeLines.charge(terms, buyer, hammer).getTotal();
   }
 
   private FormerCharges former(Sale sale, int number) {
@@ -313,6 +394,8 @@ public final class Charges {
         .addAllPremium(terms.getPremiumList())
         .setTaxBps(terms.getTaxBps())
         .addAllTaxCodes(terms.getTaxCodesList())
+        .addAllCharges(terms.getChargesList())
+        .addAllBuyerClasses(terms.getBuyerClassesList())
         .build();
   }
 }

@@ -2,6 +2,7 @@ package gavel.auction.settlement;
 
 import gavel.auction.bidders.Registry;
 import gavel.auction.state.Access;
+import gavel.auction.state.ChargeLines;
 import gavel.auction.state.Code;
 import gavel.auction.state.Installation;
 import gavel.auction.state.Lot;
@@ -159,7 +160,7 @@ public final class Reconciliation {
     return Result.newBuilder().setSettlement(view).build();
   }
 
-  private static boolean isSound(Settlement booking) {
+  private boolean isSound(Settlement booking) {
     return hasId(booking, SettlementIds.of(booking.getSale(), booking.getLot())) && addsUp(booking);
   }
 
@@ -183,15 +184,17 @@ public final class Reconciliation {
         && ADJUSTMENT_SUFFIX.matcher(booking.getId().substring(id.length())).matches();
   }
 
-  private static boolean addsUp(Settlement booking) {
+  private boolean addsUp(Settlement booking) {
     long hammer = booking.getHammer();
+    long most = shard.features().itemisesCharges() ? ChargeLines.mostFor(hammer) : 2 * hammer;
     return switch (Outcomes.isCancellation(booking) ? LotStatus.PASSED : booking.getOutcome()) {
       case SOLD ->
           SizeLimits.isId(booking.getBuyer())
               && SizeLimits.isAmount(hammer)
               && SizeLimits.isQuantity(booking.getQuantity())
               && LongStream.of(booking.getPremium(), booking.getTax())
-                  .allMatch(line -> line >= 0 && line <= 2 * hammer)
+                  .allMatch(line -> line >= 0 && line <= most)
+              && ChargeLines.addUp(Settlements.amounts(booking))
               && booking.getTotal() == hammer + booking.getPremium() + booking.getTax();
       case PASSED, WITHDRAWN, VOID ->
           booking.getBuyer().isEmpty()

@@ -68,8 +68,7 @@ public final class Settlements {
     }
     if (outcome == LotStatus.SOLD) {
       Bidder buyer = workingSet.bidder(sale, lot.state.getLeader());
-      long hammer = lot.whole(lot.state.getPrice());
-      charge(settlement, buyer, Money.charge(charges.ofClose(sale, lot), hammer));
+      charge(settlement, buyer, charges.dueAtClose(sale, lot, buyer));
     }
     recordClose(sale, lot, pendingSettlements.add(sale, settlement), event);
   }
@@ -255,6 +254,8 @@ public final class Settlements {
         .setPremium(adjustment.getAmounts().getPremium())
         .setTax(adjustment.getAmounts().getTax())
         .setTotal(adjustment.getAmounts().getTotal())
+        .clearLines()
+        .addAllLines(adjustment.getAmounts().getLinesList())
         .setClosedAt(adjustment.getAt())
         .build();
   }
@@ -265,6 +266,7 @@ public final class Settlements {
         .setPremium(settlement.getPremium())
         .setTax(settlement.getTax())
         .setTotal(settlement.getTotal())
+        .addAllLines(settlement.getLinesList())
         .build();
   }
 
@@ -275,7 +277,9 @@ public final class Settlements {
         .setHammer(amounts.getHammer())
         .setPremium(amounts.getPremium())
         .setTax(amounts.getTax())
-        .setTotal(amounts.getTotal());
+        .setTotal(amounts.getTotal())
+        .clearLines()
+        .addAllLines(amounts.getLinesList());
   }
 
   /**

@@ -125,7 +125,7 @@ final class Withdrawals {
   /** Merely forgotten, the lot could be entered and sold again. */
   private void withdrawKept(Settlement sold) {
     var withdrawn = sold.toBuilder().setOutcome(LotStatus.WITHDRAWN).clearBuyer().clearPaddle();
-    withdrawn.clearHammer().clearPremium().clearTax().clearTotal();
+    withdrawn.clearHammer().clearPremium().clearTax().clearTotal().clearLines();
     forgetKept(sold.getSale(), sold.getLot(), 0);
     kept.keep(withdrawn.build());
     pendingSettlements.addKept(withdrawn.build());

@@ -494,6 +494,11 @@ public record FormatFeatures(
     return format >= 6;
   }
 
+  /** A bid keeps its source and its bidder's class, by which a sale may charge. */
+  public boolean itemisesCharges() {
+    return format >= 6;
+  }
+
   /** A charge whose accounts system is not known waits until an admin names it. */
   public boolean asksWhereCharged() {
     return format >= 6;

@@ -242,6 +242,11 @@ public final class Keys {
     return watchList(sale, bidder).lot(lot);
   }
 
+  /** By negated amount and sequence: the BID_HELD Event of a bid in the lot's sealed book. */
+  public static Keys heldBids(String sale, String lot) {
+    return new Keys('m').text(sale).text(lot);
+  }
+
   /** By lot: an OwnBid. */
   public static Keys ownBids(String sale, String bidder) {
     return new Keys('M').text(sale).text(bidder);

@@ -3,6 +3,8 @@ package gavel.auction.state;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.store.ChargeTerms;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,7 @@ public final class Lot extends Cached {
             .setOpening(spec.getOpening())
             .setReserve(spec.getReserve())
             .setTaxCode(spec.getTaxCode())
+            .addAllChargeCodes(spec.getChargesList())
             .setQuantity(spec.getQuantity())
             .setClosingGroup(spec.getClosingGroup())
             .setEndsAt(spec.getEndsAt())
@@ -55,6 +58,7 @@ public final class Lot extends Cached {
     List<Object> seen = catalogued(sale);
     state.setTitle(spec.getTitle()).setOpening(spec.getOpening()).setTaxCode(spec.getTaxCode());
     state.setQuantity(spec.getQuantity()).setClosingGroup(spec.getClosingGroup());
+    state.clearChargeCodes().addAllChargeCodes(spec.getChargesList());
     if (state.hasConsignor()) {
       state.setConsignor(spec.getConsignor());
     }
@@ -166,6 +170,20 @@ public final class Lot extends Cached {
 
   public boolean hasBids() {
     return state.getPrice() > 0;
+  }
+
+  /** Whether a new bid would go into its sealed book. */
+  public boolean isSealed(Sale sale) {
+    return sale.terms().getSealedBook() && is(LotStatus.UPCOMING);
+  }
+
+  /** What its buyer would be charged by, under these terms of its sale. */
+  public ChargeTerms chargeTerms(SaleTerms terms) {
+    return Money.chargeTerms(terms, state.getTaxCode(), state.getChargeCodesList());
+  }
+
+  public boolean hasHeldBids() {
+    return state.getHeldBids() > 0;
   }
 
   public boolean reserveMet() {

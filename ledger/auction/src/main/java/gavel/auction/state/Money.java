@@ -4,6 +4,7 @@ import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.ChargeTerms;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Premium and tax, in whole minor units. */
@@ -31,6 +32,10 @@ public final class Money {
   }
 
   public static ChargeTerms chargeTerms(SaleTerms terms, String taxCode) {
+    return chargeTerms(terms, taxCode, List.of());
+  }
+
+  public static ChargeTerms chargeTerms(SaleTerms terms, String taxCode, List<String> named) {
     var charges =
         ChargeTerms.newBuilder()
             .addAllPremium(terms.getPremiumList())
@@ -40,19 +45,29 @@ public final class Money {
         charges.setHammerTaxBps(code.getHammerBps()).setPremiumTaxBps(code.getPremiumBps());
       }
     }
+    if (ChargeLines.isItemised(terms)) {
+      charges.setItemised(true).addAllBuyerClasses(terms.getBuyerClassesList());
+      terms.getChargesList().stream()
+          .filter(it -> it.getEveryLot() || named.contains(it.getCode()))
+          .forEach(charges::addCharges);
+    }
     return charges.build();
   }
 
   public static Amounts charge(ChargeTerms terms, long hammer) {
-    var premiumLine = new Line();
+    return withTax(terms, hammer, byTiers(terms.getPremiumList(), hammer));
+  }
+
+  static long byTiers(List<SaleTerms.PremiumTier> tiers, long hammer) {
+    var line = new Line();
     long rest = hammer;
-    for (var tier : terms.getPremiumList().reversed()) {
+    for (var tier : tiers.reversed()) {
       if (rest > tier.getFrom()) {
-        premiumLine.add(rest - tier.getFrom(), tier.getBps());
+        line.add(rest - tier.getFrom(), tier.getBps());
         rest = tier.getFrom();
       }
     }
-    return withTax(terms, hammer, premiumLine.rounded());
+    return line.rounded();
   }
 
   public static Amounts withTax(ChargeTerms terms, long hammer, long premium) {
@@ -82,6 +97,7 @@ public final class Money {
   /** Whether any rate up to this hammer is higher. If none is, no such hammer costs more. */
   public static boolean hasHigherRate(ChargeTerms terms, ChargeTerms than, long hammer) {
     return terms.getHammerTaxBps() > than.getHammerTaxBps()
+        || ChargeLines.mayCostMore(terms, than)
         || terms.getPremiumTaxBps() > than.getPremiumTaxBps()
         || Stream.concat(terms.getPremiumList().stream(), than.getPremiumList().stream())
             .map(SaleTerms.PremiumTier::getFrom)
@@ -108,7 +124,7 @@ public final class Money {
   }
 
   /** A sum of percentages, kept in two parts because an amount times a rate can pass 2^63. */
-  private static final class Line {
+  static final class Line {
     private long whole;
     private long tenThousandths;
 

@@ -1,5 +1,6 @@
 package gavel.auction.state;
 
+import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.store.OwnBid;
@@ -27,6 +28,9 @@ public final class OwnBids {
             .setKind(bid.getKind())
             .setChargeChanges(bid.getChargeChanges())
             .setBeforeTaxCode(bid.getBeforeTaxCode());
+    if (bid.hasChargedAs()) {
+      next.setChargedAs(bid.getChargedAs());
+    }
     boolean mayBeCut = (lot.state.getCutBidders() & bit(bidder)) != 0;
     OwnBid replaced = mayBeCut ? find(records, sale, lot, bidder) : null;
     if (replaced != null) {
@@ -34,6 +38,15 @@ public final class OwnBids {
     }
     bidder.state.setLastBid(next);
     sale.tallied(bidder);
+  }
+
+  /** Changes the bidder's record of the lot, which is blank if they have yet to bid on it. */
+  public static void put(
+      Records records, Sale sale, Lot lot, Bidder bidder, UnaryOperator<OwnBid.Builder> change) {
+    if (!exists(records, sale, lot, bidder)) {
+      remember(records, sale, lot, bidder, Event.newBuilder().setKind(BidKind.MAX));
+    }
+    amend(records, sale, lot, bidder, change);
   }
 
   /** Records that the bidder's latest bid on the lot is cut. The lot must then be saved. */

@@ -20,12 +20,19 @@ final class Weights {
   private static final int LOG = 1_000;
   private static final int BAND = 150;
 
+  /** A charge or a buyer class weighs as much as this many bands. */
+  private static final int CHARGE_BANDS = 8;
+
   private Weights() {}
 
   /** Without its lots and bidders. Its state may list an import's faults, in many short texts. */
   static int of(Sale sale) {
     SaleTerms terms = sale.terms();
-    int bands = terms.getIncrementsCount() + terms.getPremiumCount() + terms.getTaxCodesCount();
+    int bands =
+        terms.getIncrementsCount()
+            + terms.getPremiumCount()
+            + terms.getTaxCodesCount()
+            + CHARGE_BANDS * (terms.getChargesCount() + terms.getBuyerClassesCount());
     return SALE
         + 2 * sale.record().getSerializedSize()
         + 8 * sale.saved.getSerializedSize()
@@ -37,7 +44,10 @@ final class Weights {
     return LOT
         + 2 * lot.getSerializedSize()
         + SETTLEMENT * ((lot.hasSettlement() ? 1 : 0) + lot.getAdjustmentsCount())
-        + BAND * lot.getCharges().getPremiumCount();
+        + BAND * lot.getCharges().getPremiumCount()
+        + BAND
+            * CHARGE_BANDS
+            * (lot.getCharges().getChargesCount() + lot.getCharges().getBuyerClassesCount());
   }
 
   static int of(Bidder bidder, BidderRecord record) {

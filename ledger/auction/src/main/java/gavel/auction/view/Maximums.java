@@ -112,6 +112,7 @@ public final class Maximums {
   }
 
   private void withhold(Sale sale, MyBid.Builder bid) {
+    bid.clearHeld();
     if (bid.getKind() == BidKind.MAX && isOnOffer(sale, bid.getView().getLot())) {
       bid.clearAmount().clearLoweredFrom();
       if (bid.getCut().getCode().equals(Code.OVER_LIMIT.word())) {

@@ -1,0 +1,29 @@
+package gavel.auction.state;
+
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.EventOrBuilder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A lot's sealed bids in the store: the highest first, and the earlier of two that are equal. */
+public final class HeldBids {
+  private HeldBids() {}
+
+  public static Keys key(Sale sale, Lot lot, long amount, long sequence) {
+    return Keys.heldBids(sale.id, lot.id()).number(-amount).number(sequence);
+  }
+
+  public static Keys key(Sale sale, Lot lot, EventOrBuilder bid) {
+    return key(sale, lot, bid.getAmount(), bid.getSequence());
+  }
+
+  /** Up to {@code most} of those after this one. A blank event stands before all. */
+  public static List<Event> after(Records records, Sale sale, Lot lot, Event last, int most) {
+    List<Event> bids = new ArrayList<>();
+    records.scanAfter(
+        Keys.heldBids(sale.id, lot.id()),
+        last.getAmount() == 0 ? key(sale, lot, Long.MAX_VALUE, 0) : key(sale, lot, last),
+        (_, bid) -> bids.add(Records.parse(bid, Event.parser())) && bids.size() < most);
+    return bids;
+  }
+}
