@@ -21,7 +21,7 @@ final class SignInOptions {
               + "or with from=ADDRESS by an emailed link. Repeatable. The other settings are url and secret-file.")
   List<String> houses = new ArrayList<>();
 
-  @Mixin MailOptions mail;
+  @Mixin MailOptions mail = new MailOptions();
 
   List<HouseSignIn> read(List<IdentityProvider> providers, List<String> peers) throws IOException {
     try {
