@@ -55,7 +55,7 @@ public final class CommandQueue {
   private final QueueRoom room;
   private final Deque<Waiting> queue = new ArrayDeque<>();
   private long bytes;
-  private int flatBids;
+  private int gatherable;
   private long heldUntil = Long.MIN_VALUE;
   private long overloadedUntil = Long.MIN_VALUE;
 
@@ -109,9 +109,12 @@ public final class CommandQueue {
     return queue.isEmpty();
   }
 
-  /** Whether it holds nothing but bids, and has room in the batch for more. */
+  /**
+   * Whether it holds nothing but bids and other short commands from lanes, and has room in the
+   * batch for more.
+   */
   boolean mayGather() {
-    return flatBids == queue.size() && !hasFullBatch();
+    return gatherable == queue.size() && !hasFullBatch();
   }
 
   boolean hasFullBatch() {
@@ -156,9 +159,9 @@ public final class CommandQueue {
   private void count(Waiting waiting, int sign) {
     long more = (long) sign * waiting.command().size();
     bytes += more;
-    flatBids += FlatBid.is(waiting.command()) ? sign : 0;
     room.bytes += more;
     Credits.Account account = waiting.sender().account();
+    gatherable += account != null || FlatBid.is(waiting.command()) ? sign : 0;
     if (account != null) {
       account.queued(sign);
     }

@@ -84,6 +84,15 @@ class CommandQueueTest {
   }
 
   @Test
+  void aRegistrationIsGatheredWithBidsButACloseIsNot() {
+    var lane = new CommandQueue.Sender(new Credits(loop).open(_ -> {}), Deadlines.QUEUE);
+    commandQueue.offer(ByteString.copyFromUtf8("register"), 0, lane, (_, _) -> {});
+    assertThat(commandQueue.mayGather()).isTrue();
+    commandQueue.addOwn(ByteString.copyFromUtf8("close"), (_, _) -> {});
+    assertThat(commandQueue.mayGather()).isFalse();
+  }
+
+  @Test
   void aHandOverIsNotOverload() {
     for (; loop.millis < 1500; loop.millis++) {
       commandQueue.hold();
