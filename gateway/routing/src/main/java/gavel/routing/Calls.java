@@ -10,6 +10,7 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,10 @@ final class Calls implements Locator.Listener {
   private final Map<Long, Call> bySerial = new LinkedHashMap<>();
 
   private final int[] counts = new int[Call.Kind.values().length];
+
+  /** For each house that is known to have any. */
+  private final Map<String, Integer> queriesByHouse = new HashMap<>();
+
   private long bytes;
   private long serials;
 
@@ -84,7 +89,7 @@ final class Calls implements Locator.Listener {
     }
     call.serial = ++serials;
     bySerial.put(call.serial, call);
-    counts[slot(call)]++;
+    count(call, 1);
     bytes += call.size();
     if (permit != null) {
       rechecks.hold(call, permit);
@@ -270,7 +275,9 @@ final class Calls implements Locator.Listener {
   }
 
   private boolean hasRoomFor(Call call, @Nullable ShardRoute shard, long now) {
-    if (counts[slot(call)] >= MAX_CALLS || bytes + call.size() > MAX_BYTES) {
+    // A house's reads may have as much room as they leave free.
+    int own = isHousesQuery(call) ? queriesByHouse.getOrDefault(call.share.house(), 0) : 0;
+    if (counts[slot(call)] + own >= MAX_CALLS || bytes + call.size() > MAX_BYTES) {
       return false;
     }
     if (shard == null) {
@@ -410,7 +417,7 @@ final class Calls implements Locator.Listener {
     call.finished = true;
     bySerial.remove(call.serial);
     rechecks.forget(call);
-    counts[slot(call)]--;
+    count(call, -1);
     bytes -= call.size();
     if (call.shard != null) {
       call.shard.commands -= call.kind == Call.Kind.COMMAND ? 1 : 0;
@@ -419,6 +426,17 @@ final class Calls implements Locator.Listener {
     if (call.isBulk()) {
       bulk.left(call);
     }
+  }
+
+  private void count(Call call, int more) {
+    counts[slot(call)] += more;
+    if (isHousesQuery(call)) {
+      queriesByHouse.merge(call.share.house(), more, (a, b) -> a + b == 0 ? null : a + b);
+    }
+  }
+
+  private static boolean isHousesQuery(Call call) {
+    return call.kind == Call.Kind.QUERY && !call.share.house().isEmpty();
   }
 
   @SuppressWarnings("EnumOrdinal") // An index that never leaves this object.

@@ -71,6 +71,17 @@ class CreditRoutingTest extends RouterFixture {
     assertThat(answer(4)).containsExactly("ann0", "ann1", "ann2", "ann0");
   }
 
+  @Test
+  void oneHousesReadsLeaveRoomForAnothers() {
+    Runnable read = () -> router.query("hot", ByteString.EMPTY, this::hear);
+    Intake.Deferral crowd = putOff(new Share("north", false));
+    for (int i = 0; i < Calls.MAX_CALLS; i++) {
+      crowd.run(read);
+    }
+    putOff(new Share("south", false)).run(read);
+    assertThat(a.requests()).hasSize(Calls.MAX_CALLS / 2 + 1);
+  }
+
   /** Answers so many requests one by one, and returns them. */
   private List<String> answer(int count) {
     List<String> order = new ArrayList<>();
