@@ -8,6 +8,7 @@ import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.RenderedAnswer;
 import gavel.ports.Deadlines;
+import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -31,6 +32,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +59,10 @@ final class ApiCall {
   private final Request request;
   private final Client client;
   private long gathered;
+
+  /** Takes its answer in place of the client, if that is for {@link CommonReads}. */
+  private @Nullable ObjLongConsumer<FullHttpResponse> forMany;
+
   private Runnable endTurn = () -> {};
 
   /** Keeps closes waiting for a file of bids or a dated command, until it is routed or refused. */
@@ -198,6 +204,10 @@ final class ApiCall {
   }
 
   void reply(FullHttpResponse response) {
+    if (forMany != null) {
+      forMany.accept(response, cameAt);
+      return;
+    }
     releaseCloses(StaffHold.earnsTime(response));
     endTurn.run();
     if (gathered > 0) {
@@ -366,6 +376,29 @@ final class ApiCall {
   /** Asks a query, and replies with its refusal or else with what {@code render} makes. */
   void query(Query.Builder query, Function<Result, FullHttpResponse> render) {
     read(query, result -> respond(result, render), this::reply);
+  }
+
+  /**
+   * As {@link #query}, for one that tells all but staff the same. It may be shared with others who
+   * ask at once, and a cache may keep the answer, if it asks each time whether that still holds.
+   */
+  void publicQuery(Query.Builder query, Function<Result, FullHttpResponse> render) {
+    if (query.hasActor() && query.getActor().getRole() != Actor.Role.BIDDER) {
+      query(query, render);
+      return;
+    }
+    // The house stays, since an owner shares its time by house.
+    Query page =
+        query.clone().setActor(Actor.newBuilder().setHouse(query.getActor().getHouse())).build();
+    CommonReads.Read read =
+        (from, done) -> {
+          var common = new ApiCall(lane, request, client);
+          common.forMany = done;
+          common.cameAt = Math.max(cameAt, from);
+          common.step(() -> common.query(query, render.andThen(Responses::tagged)));
+        };
+    Consumer<FullHttpResponse> reply = response -> reply(Responses.unlessHeld(response, request));
+    lane.commonReads().ask(page, new CommonReads.Asker(read, reply));
   }
 
   /** Asks a query and carries on with what {@code digest}, perhaps on a worker, makes of it. */

@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
 
 /**
  * A page with its styles and its modules inside it, so that it loads in one request, and never from
- * two releases at once. Modules may use only named imports and exports, and no cycles.
+ * two releases at once. Modules may use only named imports and exports, and no cycles. No line of a
+ * string may look like a comment.
  */
 final class Bundle {
   private static final Pattern STYLE =
@@ -27,6 +28,11 @@ final class Bundle {
       Pattern.compile("(?m)^import (\\{[\\w\\s,]*}) from \"(.+)\";$");
   private static final Pattern EXPORT =
       Pattern.compile("(?m)^export ((?:class|const|(?:async )?function) (\\w+)|\\{ (\\w+) };$)");
+
+  /** One that has its lines to itself. Those are a third of what a page would download. */
+  private static final Pattern COMMENT =
+      Pattern.compile("(?m)^ *(//.*|/\\*\\*[^*]*+(?:\\*(?!/)[^*]*+)*+\\*/)\n");
+
   private static final Pattern UNSUPPORTED =
       Pattern.compile("(?m)^(import|export)\\b.*|(?i)</(script|style)|<!--");
 
@@ -70,13 +76,13 @@ final class Bundle {
     if (unsupported.find()) {
       throw new IllegalStateException("a bundle cannot hold " + unsupported.group());
     }
-    hashes.add("'sha256-" + Base64.getEncoder().encodeToString(sha256(text)) + "'");
+    hashes.add("'sha256-" + Base64.getEncoder().encodeToString(sha256(text.getBytes(UTF_8))) + "'");
     return Matcher.quoteReplacement(open + text + close);
   }
 
-  private static byte[] sha256(String text) {
+  static byte[] sha256(byte[] bytes) {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
+      return MessageDigest.getInstance("SHA-256").digest(bytes);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
@@ -94,7 +100,7 @@ final class Bundle {
     }
     String linked =
         IMPORT
-            .matcher(read.apply(path))
+            .matcher(COMMENT.matcher(read.apply(path)).replaceAll(""))
             .replaceAll(
                 names -> {
                   int from = link(URI.create(path).resolve(names.group(2)).getPath());

@@ -117,7 +117,7 @@ final class LotRoutes {
   }
 
   static void entry(ApiCall call) {
-    call.query(
+    call.publicQuery(
         call.request().query(Query.Kind.LOT).setLot(call.request().lot()), LotRoutes::fullEntry);
   }
 
@@ -126,7 +126,7 @@ final class LotRoutes {
   }
 
   static void list(ApiCall call) {
-    call.query(call.request().query(Query.Kind.LOTS), LotRoutes::page);
+    call.publicQuery(call.request().query(Query.Kind.LOTS), LotRoutes::page);
   }
 
   static FullHttpResponse page(Result result) {

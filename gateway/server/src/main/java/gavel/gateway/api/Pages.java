@@ -7,7 +7,6 @@ import gavel.protocol.directory.Targets;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -173,19 +172,24 @@ final class Pages {
         .headers()
         .set(HttpHeaderNames.ETAG, tag)
         .add(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING)
-        .set(HttpHeaderNames.CACHE_CONTROL, name.endsWith(".svg") ? "max-age=86400" : "no-cache")
+        .set(HttpHeaderNames.CACHE_CONTROL, caching(name))
         .set(
             HttpHeaderNames.CONTENT_SECURITY_POLICY,
             policy(name, file, call.lane().config().peers(), steered))
         .set("x-content-type-options", "nosniff")
         .set("referrer-policy", "no-referrer");
-    String held = call.request().header(HttpHeaderNames.IF_NONE_MATCH);
-    // A tag has its quotes, so it is found in a list, or behind a proxy's "W/", only if it is
-    // whole.
-    if (held != null && (held.equals("*") || held.contains(tag))) {
-      response.setStatus(HttpResponseStatus.NOT_MODIFIED).content().clear();
+    return Responses.unlessHeld(response, call.request());
+  }
+
+  /**
+   * A page is one file, so a shared cache cannot mix two releases in it. It is kept only briefly,
+   * since its policy lists the gateways to which it may be steered.
+   */
+  private static String caching(String name) {
+    if (name.endsWith(".html")) {
+      return "max-age=0, s-maxage=5";
     }
-    return response;
+    return name.endsWith(".svg") ? "max-age=86400" : "no-cache";
   }
 
   /** Only our own scripts run, and they can reach only the gateways. Houses host their images. */

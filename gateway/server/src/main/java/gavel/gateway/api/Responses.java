@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import gavel.gateway.json.JsonWriter;
 import gavel.gateway.json.RenderedAnswer;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
+import java.util.HexFormat;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -21,6 +23,7 @@ final class Responses {
   /** The headers that a page of another origin may read. */
   private static final String EXPOSED = "retry-after, " + Api.RECONNECT;
 
+  private static final int TAG_BYTES = 12;
   private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
   private static final AsciiString ANY_ORIGIN = AsciiString.cached("*");
 
@@ -61,6 +64,28 @@ final class Responses {
           .headers()
           .setInt(HttpHeaderNames.RETRY_AFTER, 1)
           .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, EXPOSED);
+    }
+    return response;
+  }
+
+  /** Lets a cache keep it, but not use it without asking. */
+  static FullHttpResponse tagged(FullHttpResponse response) {
+    byte[] hash = Bundle.sha256(ByteBufUtil.getBytes(response.content()));
+    response
+        .headers()
+        .set(HttpHeaderNames.ETAG, '"' + HexFormat.of().formatHex(hash, 0, TAG_BYTES) + '"')
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
+    return response;
+  }
+
+  /** Makes it a 304 if the request says that it holds what this is tagged as. */
+  static FullHttpResponse unlessHeld(FullHttpResponse response, Request request) {
+    String held = request.header(HttpHeaderNames.IF_NONE_MATCH);
+    String tag = response.headers().get(HttpHeaderNames.ETAG);
+    // A tag has its quotes, so it is found in a list, or behind a proxy's "W/", only if it is
+    // whole.
+    if (held != null && tag != null && (held.equals("*") || held.contains(tag))) {
+      response.setStatus(HttpResponseStatus.NOT_MODIFIED).content().clear();
     }
     return response;
   }

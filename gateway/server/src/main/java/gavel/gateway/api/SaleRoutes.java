@@ -53,7 +53,7 @@ final class SaleRoutes {
   }
 
   static void get(ApiCall call) {
-    call.query(call.request().query(Query.Kind.SALE), SaleRoutes::sale);
+    call.publicQuery(call.request().query(Query.Kind.SALE), SaleRoutes::sale);
   }
 
   static FullHttpResponse sale(Result result) {

@@ -122,6 +122,7 @@ class ApiFixture {
         new Uploads(CLIENT_BYTES, new ClientMemory(CLIENT_BYTES)),
         new SaveTurns(),
         gatherings,
+        new CommonReads(ledger),
         new SignIns(signIns, _ -> ledger::execute, ledger::nanos),
         new KeyWait(ledger, router, tokens, new KeyWaitRoom(Api.KEY_WAIT_BYTES)),
         router,
@@ -195,7 +196,7 @@ class ApiFixture {
     String type = reply.headers().get("content-type");
     if (reply.status() >= 400) {
       OpenApi.check(OpenApi.DOCUMENT.at("/components/responses/Problem"), type, reply.json());
-    } else if (type.endsWith("json")) {
+    } else if (type.endsWith("json") && reply.status() != 304) {
       JsonNode operation = OpenApi.operation(Routes.find(method, Target.parse(uri)));
       OpenApi.check(operation.at("/responses/" + reply.status()), type, reply.json());
       if (!body.isEmpty() && operation.at("/requestBody/content").has(type)) {

@@ -51,6 +51,15 @@ class BundleTest {
             """);
   }
 
+  @Test
+  void commentsThatHaveTheirOwnLinesAreLeftOut() {
+    String code = "export const b = [\n  /** @type {A} */ (1),\n  'http://a', // why\n];\n";
+    assertThat(
+            withShared("/**\n * Gone, 2 * 3.\n */\n  // Gone.\n" + code + "/** Gone. */\n").html())
+        .contains(code.replace("export ", ""))
+        .doesNotContain("Gone");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

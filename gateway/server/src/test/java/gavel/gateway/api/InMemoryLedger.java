@@ -92,6 +92,8 @@ final class InMemoryLedger implements Loop, Network {
   /** The last that a lane sent. */
   Watermark watermark = Watermark.getDefaultInstance();
 
+  int queries;
+
   private record Task(long due, long order, Runnable work) {}
 
   private final MemoryStore store = new MemoryStore();
@@ -246,7 +248,10 @@ final class InMemoryLedger implements Loop, Network {
             : result;
       }
       case BIDS -> throw new AssertionError("its heartbeats name no format that has flat bids");
-      case QUERY -> machine.query(request.getQuery());
+      case QUERY -> {
+        queries++;
+        yield machine.query(request.getQuery());
+      }
       case WATCH, BODY_NOT_SET ->
           Objects.requireNonNullElse(
               machine.view(request.getWatch().getSale(), request.getWatch().getLot()),
