@@ -362,8 +362,8 @@ function termsForm(sale, verb, save, first) {
     tax_bps: [tax, () => parsePercent(tax.value)],
     tax_codes: [taxCodes, () => readTaxCodes(taxCodes.value)],
     premium: [premium, (digits) => readTiers(premium.value, digits)],
-    charges: [charges, readCharges],
-    buyer_classes: [classes, () => classes.rows().map(readBuyerClass)],
+    charges: [charges, (digits) => ifAny(readCharges(digits))],
+    buyer_classes: [classes, () => ifAny(classes.rows().map(readBuyerClass))],
     increments: [increments, readIncrements],
   };
   const typed = () => new Map(Object.entries(terms).map(([name, [{ value }]]) => [name, value]));
@@ -451,6 +451,14 @@ function termsForm(sale, verb, save, first) {
     h("div", {}, h("button", { class: "primary" }, verb)),
   ];
   return (sale ? form : finalForm)(() => save(put), parts);
+}
+
+/**
+ * A gateway of 0.6.0 refuses a term that it does not know, even an empty one.
+ * @param {unknown[]} list
+ */
+function ifAny(list) {
+  return list.length ? list : undefined;
 }
 
 /** @param {string} currency */

@@ -178,15 +178,17 @@ final class Audit {
             && settlement.getQuantity() == view.getQuantity(),
         () -> settlement + " does not match " + view);
     if (sold) {
-      checkLines(settlement, events);
       checkPurchase(lot, view, settlement, events);
+    }
+    if (settlement.getLinesCount() > 0) {
+      checkLines(settlement, events);
     }
   }
 
   /** In a sale that has lines, a lot bears the fee only if its winning bid was made online. */
   private static void checkLines(Settlement settlement, List<Event> events) {
     Event winning = events.stream().filter(Event::getLeading).toList().getLast();
-    boolean due = settlement.getLinesCount() > 0 && winning.getSource() == BidSource.INTERNET;
+    boolean due = winning.getSource() == BidSource.INTERNET;
     Check.ONE_SETTLEMENT.require(
         settlement.getPremium() == settlement.getHammer() / 4 + (due ? Staff.ONLINE_FEE : 0),
         () -> settlement + " is not what " + winning + " comes to");

@@ -330,7 +330,8 @@ final class CarryOver {
     }
     for (Event move : moves.reversed()) {
       // The key belongs to the request that was answered on the old lot.
-      var again = move.toBuilder().clearKey().clearCode().setCarriedFrom(move.getSequence());
+      var again =
+          move.toBuilder().clearKey().clearCode().clearWasHeld().setCarriedFrom(move.getSequence());
       if (move.getType() == Event.Type.ASK_SET) {
         ask(lot, again);
       } else if (move.getType() == Event.Type.BID_ACCEPTED) {
