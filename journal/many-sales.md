@@ -43,9 +43,18 @@ Placing 200 sales before a restore and 200 after read 41,000 rows, and 2,000 of 
 `GapIndexPropertyTest` gives one random log to a shard in format 5, two in format 6 and one that is upgraded on the way, and compares their lots.
 A throwaway program ran 300 of those logs on the classes from before and after. Digests of the stored rows were equal, leaving the index aside. The simulator passed 300 seeds.
 
+## On real processes
+
+In a separately run test, 0.6.0 made 2,000 sales of two lots on three ledgers. One ledger was killed before a roll by `gavel restart`, one during it and one after.
+Then all three were frozen ten times and killed together, and the cluster was backed up and restored. Last, slow commits gave ending sales gaps of their own.
+The 12 shards ended with 425 gaps. The index had 343 shared ones and 65 for one sale.
+
+Each of the 4,000 lots closed once and was booked once, and 3,910 ends moved later. No end was seen to move back: a quarter were read after each stage, and all from the restore on.
+Afterwards the lots read the same with each ledger killed in turn. Nothing showed whether a batch met the bound of 2,000 gaps, and the replicas' bytes were not compared.
+
 ## What remains
 
-- **Nothing was run on real processes, or timed.** The 100,000 above are counts in one shard.
+- **Nothing was timed, and real processes have had only 2,000 sales.** The 100,000 above are counts in one shard.
 - Gaps from before format 6 are not indexed. A sale still reads them one by one if its first end was at most two minutes after them.
 - One sale's fold cannot stop halfway. An owner folds for a whole batch in one turn, even if that becomes several entries.
 - By reading, three things still grow with sales. A gap for every sale marks all watched sales in one turn. While only guests are a way in, each review lists all sales that are due within a second.
