@@ -10,6 +10,7 @@ import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.json.FeedJson;
 import gavel.ledger.LedgerSettings;
 import gavel.ledger.archive.Archive;
+import gavel.ledger.owning.Retirer;
 import gavel.ports.ObjectStore;
 import gavel.ports.OwnCluster;
 import gavel.protocol.wire.Node;
@@ -164,6 +165,14 @@ final class LedgerCommand implements Callable<Integer> {
       description = "The silence after which a node's replicas are rebuilt elsewhere.")
   long replaceAfterMillis = Settings.DEFAULT_REPLACE_AFTER_MILLIS;
 
+  @Option(
+      names = "--retire-after-ms",
+      paramLabel = "N",
+      defaultValue = "${env:GAVEL_RETIRE_AFTER_MS:-" + Retirer.Settings.DEFAULT_AFTER_MILLIS + "}",
+      description =
+          "The quiet after which a settled sale is packed apart from running ones. GAVEL_RETIRE_AFTER_MS also sets it.")
+  long retireAfterMillis;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     EagerClasses.initialise();
@@ -175,7 +184,10 @@ final class LedgerCommand implements Callable<Integer> {
     var notes = new NodeNotes(Objects.requireNonNullElse(notesDir, beside), name, address());
     var past = new OwnCluster.Past(notes.clusters(), nodes(notes.peers()));
     var cluster = new OwnCluster(secrets.pinnedCluster(), clusterToJoin(secrets), past);
-    var settings = LedgerSettings.of(place(), electionMillis);
+    var settings = LedgerSettings.of(place(), electionMillis, retireAfterMillis);
+    if (retireAfterMillis < 1000) {
+      throw new CommandFailure("--retire-after-ms must be at least 1000");
+    }
     if (archiveDays < 1) {
       throw new CommandFailure("--archive-days must be at least 1");
     }

@@ -162,8 +162,9 @@ final class ArchiveJudgement {
           scratch.workspaces(),
           Runtime.getRuntime().availableProcessors(),
           (shard, workspace) -> {
-            ShardState state =
-                new ShardLoader(store, workspace).load(shard.getShard(), shard.getSource());
+            var loader = new ShardLoader(store, workspace);
+            ShardState state = loader.load(shard.getShard(), shard.getSource());
+            loader.loadPacks(shard.getShard(), shard.getSource(), state);
             var auction = (AuctionMachine) state.machine();
             Map<String, Long> settled = new TreeMap<>();
             for (String sale : auction.houses("", Integer.MAX_VALUE).keySet()) {
@@ -171,6 +172,7 @@ final class ArchiveJudgement {
             }
             workspace.await(workspace.keyspaces()::makeDurable);
             workspace.keyspaces().discard(state.keyspace());
+            workspace.keyspaces().discardPacks(shard.getShard());
             return new Trial(1, settled, state.stamp());
           });
     }

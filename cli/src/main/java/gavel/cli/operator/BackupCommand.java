@@ -106,7 +106,10 @@ public final class BackupCommand implements Callable<Integer> {
         return survey;
       }
       if (attempt == ATTEMPTS) {
-        throw new CommandFailure("shard " + id + " could not be read to its end; try again");
+        throw new CommandFailure(
+            shard.getLackingPacksList().containsAll(shard.getRecord().getVotersList())
+                ? "shard " + id + " has yet to copy its past sales; try again once it has"
+                : "shard " + id + " could not be read to its end; try again");
       }
       Thread.sleep(REST);
       survey = surveyWithOwners(ledgers);

@@ -100,6 +100,7 @@ public final class StatusCommand implements Callable<Integer> {
       List<String> replicas,
       List<String> movingTo,
       List<String> behind,
+      List<String> copyingPastSales,
       List<String> waitsFor,
       List<String> absent,
       int sales,
@@ -262,6 +263,7 @@ public final class StatusCommand implements Callable<Integer> {
         record.getVotersCount() == 0 ? record.getWantedList() : record.getVotersList(),
         Shards.moving(record) ? record.getWantedList() : List.of(),
         view.getBehindList(),
+        view.getLackingPacksList(),
         survey.awaitedMembers(record.getShard()),
         survey.absentMembers(record.getShard()),
         record.getSales(),
@@ -456,7 +458,10 @@ public final class StatusCommand implements Callable<Integer> {
         + (shard.movingTo.isEmpty() ? "" : " -> " + String.join(" ", shard.movingTo))
         + (shard.behind.isEmpty() || shard.owner == null
             ? ""
-            : " (behind: " + String.join(" ", shard.behind) + ")");
+            : " (behind: " + String.join(" ", shard.behind) + ")")
+        + (shard.copyingPastSales.isEmpty()
+            ? ""
+            : " (copying past sales: " + String.join(" ", shard.copyingPastSales) + ")");
   }
 
   private static <T> void table(

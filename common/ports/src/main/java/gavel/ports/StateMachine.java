@@ -39,4 +39,18 @@ public interface StateMachine {
 
   /** The format that a node must know before it is sent this command, if above {@link #format}. */
   int formatToRead(ByteString command);
+
+  /** The number of the last of its {@link Packs} that was made, or 0. */
+  default long lastPack() {
+    return 0;
+  }
+
+  /** The first ids after this one of the packs that the state refers to. */
+  default List<ByteString> packsAfter(ByteString id, int most) {
+    return List.of();
+  }
+
+  default boolean refersToPack(ByteString id) {
+    return false;
+  }
 }

@@ -21,7 +21,8 @@ import gavel.auction.state.Code;
 import gavel.auction.state.Description;
 import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.Listings;
-import gavel.auction.state.Records;
+import gavel.auction.state.PastSales;
+import gavel.auction.state.RetiredSale;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SaleListener;
 import gavel.auction.state.SaleTimes;
@@ -32,6 +33,7 @@ import gavel.auction.state.Wait;
 import gavel.auction.state.Work;
 import gavel.auction.state.WorkingSet;
 import gavel.auction.view.Views;
+import gavel.ports.Packs;
 import gavel.ports.Results;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
@@ -96,6 +98,12 @@ public final class AuctionMachine implements StateMachine {
   private static final Answer UNDECODABLE =
       new Decided(Code.INVALID.result("the command cannot be decoded"));
 
+  /** The answer to a read of a past sale, on a replica that has yet to copy it. */
+  public static final ByteString PACK_MISSING =
+      Code.RECOVERING
+          .result("this past sale's records are still being copied to its owner; try again later")
+          .toByteString();
+
   private final FlatBids flat = new FlatBids();
   private final Listener listener;
   private final WorkingSet workingSet;
@@ -113,10 +121,15 @@ public final class AuctionMachine implements StateMachine {
     this(store, listener, new Cache(Cache.DEFAULT_BYTES));
   }
 
-  /** Machines that share a cache must run on one thread. */
+  /** For a shard in which no sale retires. */
   public AuctionMachine(Store store, Listener listener, Cache cache) {
+    this(store, Packs.NONE, listener, cache);
+  }
+
+  /** Machines that share a cache must run on one thread. */
+  public AuctionMachine(Store store, Packs packs, Listener listener, Cache cache) {
     this.listener = listener;
-    workingSet = new WorkingSet(new Records(store), cache);
+    workingSet = new WorkingSet(store, packs, cache);
     shard = workingSet.shard;
     timers = new Timers(workingSet);
     var registry = new Registry(workingSet);
@@ -156,7 +169,11 @@ public final class AuctionMachine implements StateMachine {
     long answerBytes = 0;
     for (ByteString command : entry) {
       long waited = batch.getWaitedMsCount() == 0 ? 0 : batch.getWaitedMs(results.size());
-      apply(command, stamp - waited, answerBytes >= ANSWER_BYTES_AN_ENTRY, results);
+      try {
+        apply(command, stamp - waited, answerBytes >= ANSWER_BYTES_AN_ENTRY, results);
+      } catch (RetiredSale retired) {
+        results.defer(retired);
+      }
       answerBytes += results.getLast().size();
     }
     commands.endEntry();
@@ -192,9 +209,13 @@ public final class AuctionMachine implements StateMachine {
    * next bid overwrites the outcome.
    */
   public @Nullable Outcome answered(BidRequest bid) {
-    Outcome known = shard.awaitsBooksOf(bid.house) ? null : commands.answered(bid);
-    workingSet.trim();
-    return known;
+    try {
+      return shard.awaitsBooksOf(bid.house) ? null : commands.answered(bid);
+    } catch (Packs.MissingException _) {
+      return null;
+    } finally {
+      workingSet.trim();
+    }
   }
 
   /** Likewise for a command, if it is a flat bid. A shard that is recovering knows no answers. */
@@ -240,8 +261,11 @@ public final class AuctionMachine implements StateMachine {
       result = withheld ? Reconciliation.AWAITING_BOOKS : queries.answer(asked);
     } catch (InvalidProtocolBufferException _) {
       result = Code.INVALID.result("the query cannot be decoded");
+    } catch (Packs.MissingException _) {
+      return PACK_MISSING;
+    } finally {
+      workingSet.trim();
     }
-    workingSet.trim();
     return result.toByteString();
   }
 
@@ -288,7 +312,11 @@ public final class AuctionMachine implements StateMachine {
     };
   }
 
-  /** A topic's LotView, with its leader, or null if there is no such lot. */
+  /**
+   * A topic's LotView, with its leader, or null if there is no such lot.
+   *
+   * @throws Packs.MissingException if it is of a past sale that this replica has yet to copy
+   */
   public @Nullable ByteString view(String saleId, String lotId) {
     Sale sale = workingSet.findSale(saleId);
     var view = sale == null ? null : views.watched(sale, lotId);
@@ -423,6 +451,25 @@ public final class AuctionMachine implements StateMachine {
     SequencedMap<String, String> houses = new LinkedHashMap<>();
     workingSet.listings.after(after, max).forEach(it -> houses.put(it.getSale(), it.getHouse()));
     return houses;
+  }
+
+  public PastSales past() {
+    return workingSet.past;
+  }
+
+  @Override
+  public long lastPack() {
+    return shard.state.getLastPack();
+  }
+
+  @Override
+  public List<ByteString> packsAfter(ByteString id, int most) {
+    return workingSet.past.packsAfter(id, most);
+  }
+
+  @Override
+  public boolean refersToPack(ByteString id) {
+    return workingSet.past.refersToPack(id);
   }
 
   public Listings listings() {

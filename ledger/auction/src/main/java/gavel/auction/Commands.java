@@ -129,7 +129,7 @@ final class Commands {
     if (command.hasSaveProfile()) {
       return new Decided(new Profiles(workingSet).save(command));
     }
-    Sale sale = workingSet.findSaleToChange(command.getSale());
+    Sale sale = workingSet.findSaleToChange(command.getSale(), command.getActor().getHouse());
     if (sale == null) {
       return new Decided(createSale(command, description));
     }
@@ -152,7 +152,7 @@ final class Commands {
     if (!isKey(bid.key)) {
       return new Outcome().whole(BAD_KEY);
     }
-    Sale sale = workingSet.findSaleToChange(bid.sale);
+    Sale sale = workingSet.findSaleToChange(bid.sale, bid.house);
     if (sale == null || sale.isDraft()) {
       return new Outcome().whole(Access.noSuchSale(bid.sale));
     }

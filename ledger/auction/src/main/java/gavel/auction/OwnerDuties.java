@@ -91,6 +91,7 @@ final class OwnerDuties {
         }
       }
       case BOOKED -> {
+        workingSet.requireNotRetired(command.getBooked().getSale());
         commands.finishStrike(command.getBooked().getSale());
         workingSet.houses.recovered(command.getBooked());
         if (shard.features().holdsDisputedCharges()) {
@@ -102,6 +103,8 @@ final class OwnerDuties {
             : reconciliation.booked(command.getBooked(), installer);
       }
       case CARRY_ON -> carryOn(workingSet.findSaleToChange(command.getCarryOn()));
+      case RETIRE -> workingSet.retirements.retire(command.getRetire());
+      case REVIVE -> workingSet.retirements.revive(command.getRevive());
       case GAP -> shard.recordGap(command.getGap());
       case HOUSE -> houses.apply(command.getHouse());
       case EARLIER_MOVES -> {
@@ -113,6 +116,7 @@ final class OwnerDuties {
       case LEASES -> shard.setLeases(command.getLeases());
       case RECONCILED -> reconciliation.reconciled(command.getReconciled());
       case RESEND -> {
+        workingSet.requireNotRetired(command.getResend().getSale());
         return new Resending(workingSet, pendingSettlements).step(command.getResend());
       }
       case BOOKS_READ -> shard.booksRead(command.getBooksRead());

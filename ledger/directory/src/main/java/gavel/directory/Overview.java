@@ -110,7 +110,13 @@ public final class Overview {
                           && own.getCommit() - own.getApplied() <= MAX_UNAPPLIED
                           && own.getFencingToken() == owner.getFencingToken()
                           && own.getLeader().equals(owner.getLeader()));
-      if (!agrees || !Shards.current(owner, name)) {
+      boolean lacksPacks =
+          statuses.getOrDefault(name, NodeStatus.getDefaultInstance()).getReplicasList().stream()
+              .anyMatch(own -> own.getShard() == shard.getShard() && own.getLacksPacks());
+      if (lacksPacks) {
+        view.addLackingPacks(name);
+      }
+      if (!agrees || lacksPacks || !Shards.current(owner, name)) {
         view.addBehind(name);
       }
     }

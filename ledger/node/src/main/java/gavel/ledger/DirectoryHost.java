@@ -11,6 +11,7 @@ import gavel.directory.Shards;
 import gavel.ledger.archive.Archiver;
 import gavel.ledger.owning.AuctionApplication;
 import gavel.ledger.owning.AuctionOwner;
+import gavel.ledger.packs.PackHolders;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.proposing.Completion;
 import gavel.ledger.replication.Owner;
@@ -39,6 +40,7 @@ final class DirectoryHost implements Host {
   /** No older node is sent the log of a shard in this format. */
   private static final int JOINT_CONSENSUS_FORMAT = 5;
 
+  private final String name;
   private final Replicas replicas;
   private final Peers peers;
   private final String accountsUrl;
@@ -48,6 +50,7 @@ final class DirectoryHost implements Host {
   private final Function<Control, Message> envelope;
 
   DirectoryHost(
+      String name,
       Replicas replicas,
       Peers peers,
       String accountsUrl,
@@ -56,6 +59,7 @@ final class DirectoryHost implements Host {
       Supplier<LoggedAbsences> absences,
       Function<Control, Message> envelope) {
     this.envelope = envelope;
+    this.name = name;
     this.replicas = replicas;
     this.peers = peers;
     this.accountsUrl = accountsUrl;
@@ -219,7 +223,7 @@ final class DirectoryHost implements Host {
   @Override
   public void promote(int shard, String node, String replaced) {
     Replica replica = replicas.get(shard);
-    if (replica != null) {
+    if (replica != null && PackHolders.allowLeaving(replica, name, replaced, node, peers)) {
       boolean joint = replica.state().format() >= JOINT_CONSENSUS_FORMAT;
       replica.drive(raft -> raft.promote(node, joint ? replaced : ""));
     }
@@ -228,7 +232,9 @@ final class DirectoryHost implements Host {
   @Override
   public void remove(int shard, String node) {
     Replica replica = replicas.get(shard);
-    if (replica != null && archiver.get().allowsRemoval(replica, node)) {
+    if (replica != null
+        && archiver.get().allowsRemoval(replica, node)
+        && PackHolders.allowLeaving(replica, name, node, "", peers)) {
       replica.drive(raft -> raft.remove(node));
     }
   }

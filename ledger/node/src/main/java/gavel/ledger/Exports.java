@@ -42,8 +42,9 @@ final class Exports {
       Replica replica = replicas.get(export.getShard());
       if (open.size() < MAX_OPEN
           && replica != null
-          && replica.state().index() >= export.getMinIndex()) {
-        open.put(link, new Open(export.getShard(), replica.state().keyspace().snapshot()));
+          && replica.state().index() >= export.getMinIndex()
+          && !replica.state().lacksPacks()) {
+        open.put(link, new Open(export.getShard(), replica.state().snapshotWithPacks()));
       }
     }
     Open reading = open.get(link);

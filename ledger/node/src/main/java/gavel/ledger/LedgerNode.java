@@ -8,6 +8,7 @@ import gavel.directory.Shards;
 import gavel.ledger.archive.Archive;
 import gavel.ledger.archive.Archiver;
 import gavel.ledger.archive.OrderedRestore;
+import gavel.ledger.archive.PackReserve;
 import gavel.ledger.clocks.WallClocks;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
@@ -22,6 +23,8 @@ import gavel.ledger.houses.HouseWork;
 import gavel.ledger.houses.RehearsalGuard;
 import gavel.ledger.owning.Applications;
 import gavel.ledger.owning.DiskShares;
+import gavel.ledger.owning.Retirer;
+import gavel.ledger.packs.PackCopier;
 import gavel.ledger.peers.Absences;
 import gavel.ledger.peers.Generations;
 import gavel.ledger.peers.NameConflicts;
@@ -68,6 +71,9 @@ public final class LedgerNode implements Link.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerNode.class);
   private static final long HOUSEKEEPING_MILLIS = 3000;
 
+  /** An answer with packs is as long as so many chunks of a snapshot. */
+  private static final int PACK_CHUNKS = 16;
+
   private final int format;
   private final Loop loop;
   private final Peers peers;
@@ -80,6 +86,8 @@ public final class LedgerNode implements Link.Listener {
   private final LargeEntries largeEntries;
   private final Exports exports;
   private final HouseWork houseWork;
+  private final Retirer retirer;
+  private final PackCopier packCopier;
   private final Relays relays;
   private final PeerReleases peerReleases;
   private final Agent agent;
@@ -182,10 +190,20 @@ public final class LedgerNode implements Link.Listener {
     largeEntries = new LargeEntries(name, replicas, peers);
     houseWork = new HouseWork(replicas, services, rehearsalGuard);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
+    retirer = new Retirer(services, settings.retiring());
+    packCopier =
+        new PackCopier(
+            replication,
+            replicas,
+            disk.database(),
+            new PackReserve(archive, loop, () -> agent().policy()),
+            publisher::isBusy,
+            PACK_CHUNKS * settings.snapshotChunkBytes());
     peerReleases = new PeerReleases(loop);
     relays = new Relays(loop, peers, this);
     var host =
         new DirectoryHost(
+            name,
             replicas,
             peers,
             accounts.url(),
@@ -218,7 +236,14 @@ public final class LedgerNode implements Link.Listener {
     var silences = new Silences(loop);
     peerMessages =
         new PeerMessages(
-            replication, replicas, agent, vetting, nameConflicts, peerHeartbeats, silences);
+            replication,
+            replicas,
+            agent,
+            vetting,
+            nameConflicts,
+            peerHeartbeats,
+            silences,
+            packCopier);
     gatewayHeartbeats = new GatewayHeartbeats(settings, services, replicas, origins);
     var restore =
         new OrderedRestore(archive == null ? null : archive.loader(), services, local, replicas);
@@ -298,7 +323,7 @@ public final class LedgerNode implements Link.Listener {
   /** A shard's whole applied state as it is now, or null if this node has no replica of it. */
   public Database.@Nullable Cursor snapshot(int shard) {
     Replica replica = replicas.get(shard);
-    return replica == null ? null : replica.state().keyspace().snapshot();
+    return replica == null ? null : replica.state().snapshotWithPacks();
   }
 
   /** An older ledger node is still told who has outlived it. {@code FormatGate} guards the logs. */
@@ -407,6 +432,8 @@ public final class LedgerNode implements Link.Listener {
     agent.reviewShares(space.free(), space.size(), diskShares.overShare());
     peerHeartbeats.forgetDonorsIfFilled();
     peerHeartbeats.send();
+    packCopier.tick();
+    retirer.tick();
   }
 
   /** The directory's policy ends a founding, and brings its id to a cluster that had none. */

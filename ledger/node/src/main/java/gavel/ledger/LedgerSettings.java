@@ -3,6 +3,7 @@ package gavel.ledger;
 import gavel.auction.AuctionMachine;
 import gavel.auction.state.Cache;
 import gavel.directory.Settings;
+import gavel.ledger.owning.Retirer;
 import gavel.ports.Deadlines;
 
 /**
@@ -23,10 +24,11 @@ public record LedgerSettings(
     long logMemoryBytes,
     long cacheBytes,
     int snapshotChunkBytes,
+    Retirer.Settings retiring,
     int format) {
   public static final int DEFAULT_ELECTION_MILLIS = Deadlines.ELECTION;
 
-  public static LedgerSettings of(Settings place, int electionMillis) {
+  public static LedgerSettings of(Settings place, int electionMillis, long retireAfterMillis) {
     return new LedgerSettings(
         place,
         electionMillis,
@@ -34,6 +36,7 @@ public record LedgerSettings(
         64L << 20,
         Cache.DEFAULT_BYTES,
         64 << 10,
+        Retirer.Settings.after(retireAfterMillis),
         AuctionMachine.FORMAT);
   }
 

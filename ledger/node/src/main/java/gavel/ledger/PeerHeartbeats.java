@@ -3,6 +3,7 @@ package gavel.ledger;
 import gavel.directory.Agent;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.owning.DiskShares;
+import gavel.ledger.packs.PackHolders;
 import gavel.ledger.peers.Origins;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.peers.Vetting;
@@ -132,6 +133,7 @@ final class PeerHeartbeats {
             .setGraceMillis(contention.graceMillis());
     replicas.diskHealth().describe(heartbeat);
     diskShares.describe(heartbeat);
+    PackHolders.describe(replicas.all(), heartbeat);
     vetting.describe(heartbeat, others);
     origins.describe(heartbeat);
     absences.get().describe(heartbeat);

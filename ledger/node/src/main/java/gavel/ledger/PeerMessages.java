@@ -5,6 +5,7 @@ import gavel.directory.Agent;
 import gavel.ledger.clocks.WallClocks;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.ElectionTimeout;
+import gavel.ledger.packs.PackCopier;
 import gavel.ledger.peers.Absences;
 import gavel.ledger.peers.NameConflicts;
 import gavel.ledger.peers.Peers;
@@ -37,6 +38,7 @@ final class PeerMessages {
   private final NameConflicts nameConflicts;
   private final PeerHeartbeats heartbeats;
   private final Silences silences;
+  private final PackCopier packs;
 
   PeerMessages(
       ReplicaServices services,
@@ -45,7 +47,9 @@ final class PeerMessages {
       Vetting vetting,
       NameConflicts nameConflicts,
       PeerHeartbeats heartbeats,
-      Silences silences) {
+      Silences silences,
+      PackCopier packs) {
+    this.packs = packs;
     name = services.name();
     peers = services.peers();
     snapshots = services.snapshots();
@@ -162,6 +166,8 @@ final class PeerMessages {
         peers.heardFrom(peer);
         snapshots.acknowledged(peer, message.getSnapshotAck());
       }
+      case PACKS_WANTED -> packs.received(peer, message.getPacksWanted());
+      case PACKS_GIVEN -> packs.received(message.getPacksGiven());
       case PEER_HEARTBEAT -> {
         peers.heard(link, message.getPeerHeartbeat());
         silences.heard(peer, message.getPeerHeartbeat());

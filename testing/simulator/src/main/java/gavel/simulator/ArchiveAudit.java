@@ -30,7 +30,10 @@ final class ArchiveAudit {
     }
     for (var source : holdings.sources().entrySet()) {
       int shard = source.getKey();
-      shards.put(shard, new ShardLoader(store, workspace).load(shard, source.getValue()));
+      var loader = new ShardLoader(store, workspace);
+      ShardState state = loader.load(shard, source.getValue());
+      loader.loadPacks(shard, source.getValue(), state);
+      shards.put(shard, state);
     }
   }
 
@@ -72,9 +75,11 @@ final class ArchiveAudit {
     for (Machine machine : machines) {
       for (ReplicaStatus replica : Cluster.replicasOn(machine)) {
         ShardState archived = shards.get(replica.getShard());
-        if (archived != null && archived.index() == replica.getApplied()) {
+        if (archived != null
+            && archived.index() == replica.getApplied()
+            && !replica.getLacksPacks()) {
           Check.ARCHIVED.require(
-              Cluster.contents(archived.keyspace().snapshot())
+              Cluster.contents(archived.snapshotWithPacks())
                   .equals(Cluster.contents(machine, replica.getShard())),
               () -> "shard " + replica.getShard() + " differs on " + machine.name);
           compared++;

@@ -5,6 +5,7 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.bidding.FlatBids;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.state.Records;
+import gavel.auction.state.RetiredSale;
 import gavel.auction.state.Wait;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
@@ -175,6 +176,8 @@ final class Clients {
     return !result.equals(Wait.IMPORT.bytes())
         && !result.equals(Wait.OWN_STRIKE.bytes())
         && !result.equals(AuctionMachine.UNARCHIVED)
+        && !result.equals(AuctionMachine.PACK_MISSING)
+        && !result.equals(RetiredSale.RETRY)
         && !result.equals(AuctionMachine.AWAITING_BOOKS);
   }
 

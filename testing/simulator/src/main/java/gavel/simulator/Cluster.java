@@ -224,7 +224,11 @@ final class Cluster {
   private static boolean allLevel(Map<String, ReplicaStatus> replicas, ReplicaStatus owner) {
     return owner.getVotersList().stream()
         .map(voter -> replicas.getOrDefault(voter, ReplicaStatus.getDefaultInstance()))
-        .allMatch(voter -> voter.getProven() && voter.getApplied() == owner.getApplied());
+        .allMatch(
+            voter ->
+                voter.getProven()
+                    && !voter.getLacksPacks()
+                    && voter.getApplied() == owner.getApplied());
   }
 
   static List<ByteString> contents(Machine machine, int shard) {

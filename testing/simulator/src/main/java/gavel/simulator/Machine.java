@@ -5,6 +5,7 @@ import gavel.directory.Settings;
 import gavel.ledger.LedgerNode;
 import gavel.ledger.LedgerSettings;
 import gavel.ledger.disk.Disk;
+import gavel.ledger.owning.Retirer;
 import gavel.ports.Affiliations;
 import gavel.ports.Link;
 import gavel.ports.OwnCluster;
@@ -35,6 +36,9 @@ final class Machine {
 
   /** Likewise its zone. */
   String zone = "";
+
+  /** Likewise, the quiet after which a finished sale is retired. */
+  long retireAfterMillis = Retirer.Settings.DEFAULT_AFTER_MILLIS;
 
   private String startedIn = "";
 
@@ -209,6 +213,7 @@ final class Machine {
         scenario.logMemoryBytes(),
         /* cacheBytes= */ 32 << 10,
         scenario.snapshotChunkBytes(),
+        new Retirer.Settings(retireAfterMillis, scenario.snapshotChunkBytes() / 16),
         format);
   }
 

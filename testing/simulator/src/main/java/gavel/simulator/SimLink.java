@@ -106,6 +106,7 @@ final class SimLink implements Link {
   public void send(Message message) {
     if (!open
         || severed
+        || (message.hasPacksGiven() && network.losesPacks)
         || (message.hasRequest() && process.name.equals(network.requestsLostFrom))
         || (message.hasPeerHeartbeat() && process.name.equals(network.peerHeartbeatsLostFrom))) {
       return;

@@ -47,6 +47,9 @@ final class SimNetwork {
   /** The gateway, if any, whose requests are all lost, though its watermarks arrive. */
   String requestsLostFrom = "";
 
+  /** Whether no ledger node gets a pack from another. */
+  boolean losesPacks;
+
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<List<String>, Long> slowed = new HashMap<>();

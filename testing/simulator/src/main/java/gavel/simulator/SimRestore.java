@@ -2,6 +2,7 @@ package gavel.simulator;
 
 import gavel.ledger.archive.ClusterLineage;
 import gavel.ledger.disk.Database;
+import gavel.ledger.disk.ShardPacks;
 import gavel.ledger.disk.Workspace;
 import gavel.ledger.restore.NodeRestore;
 import gavel.protocol.disk.WalBatch;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A node's part in a restore, in steps between which it can be killed. */
 final class SimRestore {
@@ -67,10 +69,8 @@ final class SimRestore {
     }
     List<Database.Changes> states =
         first.get().getCheckpoint().getReplicasList().stream()
-            .map(
-                it ->
-                    new Database.Changes(
-                        it.getKeyspace(), memory.pairs(it.getKeyspace()).entrySet()))
+            .flatMap(it -> Stream.of(it.getKeyspace(), ShardPacks.keyspaceOf(it.getShard())))
+            .map(id -> new Database.Changes(id, memory.pairs(id).entrySet()))
             .toList();
     disk.write(states, true, () -> later(() -> done.accept(first.get())));
   }

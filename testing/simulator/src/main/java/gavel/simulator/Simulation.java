@@ -93,6 +93,9 @@ final class Simulation {
           it.slipping = seed >= FIRST_SEED_WITH_SLIPS;
           it.staff.variesLots = it.slipping;
           it.staff.seals = it.slipping && seed % 3 == 0;
+          if (seed % 4 < 2) {
+            it.cluster.machines.forEach(machine -> machine.retireAfterMillis = 200);
+          }
           if (seed % 2 == 0) {
             it.store = it.cluster.addArchive();
             // So that objects expire within the run.

@@ -237,7 +237,7 @@ final class ArchivedSale {
     assertThat(world.poll(goal, 60_000)).as(cluster::archiveTroubles).isTrue();
   }
 
-  private <T> T answer(Consumer<Consumer<T>> request) {
+  <T> T answer(Consumer<Consumer<T>> request) {
     List<T> answers = new ArrayList<>();
     request.accept(answers::add);
     await(() -> !answers.isEmpty());

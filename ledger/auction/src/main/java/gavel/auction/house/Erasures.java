@@ -7,6 +7,7 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
+import gavel.ports.Packs;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.Result;
@@ -14,16 +15,26 @@ import gavel.protocol.auction.store.CommandRecord;
 import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.SaleRecord;
+import gavel.protocol.auction.store.SaleState;
 import gavel.protocol.house.Erasure;
+import gavel.protocol.house.ErasureOrBuilder;
+import gavel.protocol.house.HouseCommand;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes a bidder's name and email from every sale of their house. Answers are not filed by whom
  * they name, so it reads those of each sale that knows the bidder, a bounded step at a time.
  */
 final class Erasures {
+  /** Each costs the decoding of a pack or two. */
+  private static final int RETIRED_SALES_A_STEP = 32;
+
   private final WorkingSet workingSet;
   private final Records records;
 
@@ -39,17 +50,90 @@ final class Erasures {
     return records.find(key(house, bidder), Erasure.parser()) != null;
   }
 
-  void step(int rows) {
+  /**
+   * For the owner. Applying a step may read no pack, so this reads ahead in the retired sales, and
+   * says which the step can pass over. None retires during an erasure, so that stays true.
+   */
+  Optional<HouseCommand.Builder> nextStep(int rows, Consumer<String> revive) {
+    var step = HouseCommand.newBuilder().setEraseStep(rows);
+    Erasure erasure = workingSet.shard.state.getLastPack() == 0 ? null : first();
+    if (erasure == null) {
+      return Optional.of(step);
+    }
+    var unnamed = step.getUnnamedBuilder();
+    unnamed.setHouse(erasure.getHouse()).setBidder(erasure.getBidder());
+    unnamed.setAfter(erasure.getSale()).setThrough(erasure.getSale());
+    int[] left = {rows, RETIRED_SALES_A_STEP};
+    boolean[] stopped = {false};
+    records.scanAfter(
+        Keys.sales(),
+        Keys.sale(erasure.getSale()),
+        (key, value) -> {
+          String sale = Keys.sales().textIn(key);
+          if (isOfHouse(value, erasure) && isRetired(sale)) {
+            left[1]--;
+            stopped[0] = !isUnnamedIn(sale, erasure.getBidder(), revive);
+          }
+          if (!stopped[0]) {
+            unnamed.setThrough(sale);
+          }
+          return !stopped[0] && --left[0] > 0 && left[1] > 0;
+        });
+    boolean waits =
+        stopped[0]
+            && unnamed.getThrough().equals(erasure.getSale())
+            && erasure.getNextAnswer().isEmpty();
+    return waits ? Optional.empty() : Optional.of(step);
+  }
+
+  /** It looks at every row that {@link #begin} starts from. */
+  private boolean isUnnamedIn(String sale, String bidder, Consumer<String> revive) {
+    try {
+      if (Stream.of(
+              Keys.bidder(sale, bidder), Keys.listed(sale, bidder), Keys.importRow(sale, bidder))
+          .allMatch(key -> records.store().get(key.bytes()) == null)) {
+        return true;
+      }
+      revive.accept(sale);
+      return false;
+    } catch (Packs.MissingException _) {
+      return false;
+    }
+  }
+
+  private @Nullable Erasure first() {
+    var first = records.first(Keys.erasures(), ByteString.copyFrom(Keys.erasures().bytes()));
+    return first == null ? null : Records.parse(first.getValue(), Erasure.parser());
+  }
+
+  private static boolean isOfHouse(byte[] saleRecord, ErasureOrBuilder erasure) {
+    return Records.parse(saleRecord, SaleRecord.parser()).getHouse().equals(erasure.getHouse());
+  }
+
+  private boolean isRetired(String sale) {
+    return workingSet.shard.state.getLastPack() > 0
+        && records.get(Keys.saleState(sale), SaleState.parser()).getRetired();
+  }
+
+  private static boolean covers(
+      HouseCommand.Unnamed unnamed, Erasure.Builder erasure, byte[] sale) {
+    return unnamed.getHouse().equals(erasure.getHouse())
+        && unnamed.getBidder().equals(erasure.getBidder())
+        && Arrays.compareUnsigned(Keys.sale(unnamed.getAfter()).bytes(), sale) < 0
+        && Arrays.compareUnsigned(sale, Keys.sale(unnamed.getThrough()).bytes()) <= 0;
+  }
+
+  void step(int rows, HouseCommand.Unnamed unnamed) {
     budget = rows;
     while (budget > 0) {
-      var first = records.first(Keys.erasures(), ByteString.copyFrom(Keys.erasures().bytes()));
+      Erasure first = first();
       if (first == null) {
         workingSet.shard.state.clearErasing();
         return;
       }
-      var erasure = Records.parse(first.getValue(), Erasure.parser()).toBuilder();
+      var erasure = first.toBuilder();
       Keys key = key(erasure.getHouse(), erasure.getBidder());
-      if (advance(erasure)) {
+      if (advance(erasure, unnamed)) {
         records.delete(key);
       } else {
         records.put(key, erasure.build());
@@ -58,7 +142,7 @@ final class Erasures {
   }
 
   /** Returns whether it has finished. */
-  private boolean advance(Erasure.Builder erasure) {
+  private boolean advance(Erasure.Builder erasure, HouseCommand.Unnamed unnamed) {
     for (; budget > 0; budget--) {
       if (!erasure.getNextAnswer().isEmpty()) {
         Keys answers = Keys.commandKeys(erasure.getSale(), true);
@@ -71,11 +155,16 @@ final class Erasures {
         budget--;
         return true;
       }
-      erasure.setSale(Keys.sales().textIn(next.getKey()));
-      String house = Records.parse(next.getValue(), SaleRecord.parser()).getHouse();
-      if (house.equals(erasure.getHouse())) {
-        begin(workingSet.saleToChange(erasure.getSale()), erasure);
+      String sale = Keys.sales().textIn(next.getKey());
+      if (isOfHouse(next.getValue(), erasure)) {
+        if (!isRetired(sale)) {
+          begin(workingSet.saleToChange(sale), erasure);
+        } else if (!covers(unnamed, erasure, next.getKey())) {
+          budget = 0;
+          return false;
+        }
       }
+      erasure.setSale(sale);
     }
     return false;
   }

@@ -11,6 +11,7 @@ import gavel.auction.state.Sale;
 import gavel.auction.state.Strikes;
 import gavel.auction.state.WorkingSet;
 import gavel.auction.view.EventFeed;
+import gavel.ports.Packs;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
@@ -32,9 +33,11 @@ import gavel.protocol.house.Webhook;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -91,7 +94,11 @@ public final class HouseDesk {
     Keys key =
         Keys.commandKey(
             command.getSale(), staff, command.getActor().getSubject(), command.getKey());
-    return workingSet.records.find(key, CommandRecord.parser()) != null;
+    try {
+      return workingSet.records.find(key, CommandRecord.parser()) != null;
+    } catch (Packs.MissingException _) {
+      return false;
+    }
   }
 
   /** Whether this is a sale of the house's in which a lot could be won just now. */
@@ -108,7 +115,7 @@ public final class HouseDesk {
   public void apply(HouseCommand command) {
     switch (command.getBodyCase()) {
       case COPY -> copy(command.getCopy().getChangesList());
-      case ERASE_STEP -> erasures.step(command.getEraseStep());
+      case ERASE_STEP -> erasures.step(command.getEraseStep(), command.getUnnamed());
       case REPORT -> houses.note(command.getReport());
       case HANDED_OVER -> houses.note(command.getHandedOver());
       case HAD_ONE_ADDRESS -> houses.noteOneAddress(command.getHadOneAddress());
@@ -146,12 +153,16 @@ public final class HouseDesk {
     return houses.subjects(house);
   }
 
-  /** A page of a house's events for a webhook. */
+  /** A page of a house's events for a webhook. It is empty while one of its packs is missing. */
   public FeedPage events(
       String house, FeedPosition after, int limit, Predicate<Event.Type> wanted) {
-    FeedPage page = feed.read(house, after, limit, wanted);
-    workingSet.trim();
-    return page;
+    try {
+      return feed.read(house, after, limit, wanted);
+    } catch (Packs.MissingException _) {
+      return FeedPage.newBuilder().setNext(after).build();
+    } finally {
+      workingSet.trim();
+    }
   }
 
   public boolean hasEventsBefore(String house, long time) {
@@ -166,6 +177,17 @@ public final class HouseDesk {
   /** See {@link Houses#predatesVouch}. */
   public boolean predatesVouch(Webhook webhook) {
     return houses.predatesVouch(webhook);
+  }
+
+  /**
+   * The next step of the erasures, unless they must wait for a retired sale.
+   *
+   * @param revive is told of one that knows the bidder
+   */
+  public Optional<HouseCommand.Builder> eraseStep(int rows, Consumer<String> revive) {
+    Optional<HouseCommand.Builder> step = erasures.nextStep(rows, revive);
+    workingSet.trim();
+    return step;
   }
 
   public boolean isErasing() {

@@ -118,7 +118,7 @@ public final class Reconciliation {
 
   /** A sale that staff had paused before the history was lost stays so. */
   public void reconciled(String id) {
-    Sale sale = workingSet.findSaleToChange(id);
+    Sale sale = workingSet.findSaleToChangeClocks(id);
     long pausedAt = shard.features().datesRecoveries() ? shard.pausedAllAt(id) : shard.now();
     if (sale != null
         && sale.isPaused()

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A row is written for good when it is full, and the open one is kept under a key of its own.
  */
 final class EventLog extends Cached {
-  private static final int ROW_EVENTS = 32;
+  static final int ROW_EVENTS = 32;
 
   private final String house;
   private final Records records;

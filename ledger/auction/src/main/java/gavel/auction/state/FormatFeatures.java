@@ -504,6 +504,11 @@ public record FormatFeatures(
     return format >= 6;
   }
 
+  /** The owner may log {@link Retirements}. */
+  public boolean retiresSales() {
+    return format >= 6;
+  }
+
   /** Gaps are put in the {@link GapIndex}, and a batch of closes folds only so many. */
   boolean boundsFolding() {
     return format >= 6;

@@ -6,8 +6,11 @@ import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventPage;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.store.LoggedEvent;
+import gavel.protocol.auction.store.Packed;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,6 +183,30 @@ public final class History {
   public @Nullable LoggedEvent at(String house, long position) {
     EventLog log = log(house);
     return position < 1 || position > log.end() ? null : log.reader().at(position);
+  }
+
+  /** The epoch of a position that the log has. It needs no pack. */
+  public long epochAt(String house, long position) {
+    Keys block = PastUnits.key(PastUnits.block(house, PastUnits.blockOf(position)));
+    Packed packed = shard.state.getLastPack() == 0 ? null : records.find(block, Packed.parser());
+    return packed != null
+        ? packed.getEpoch()
+        : Objects.requireNonNull(at(house, position)).getEpoch();
+  }
+
+  /** The time of the sale's last event in the log, or 0. */
+  long lastEventAt(Sale sale) {
+    LoggedEvent last = at(sale.record().getHouse(), feed(sale).last());
+    return last == null ? 0 : last.getEvent().getAt();
+  }
+
+  /** Of all the sale's events, in order. */
+  LongStream positions(Sale sale) {
+    List<byte[]> pages = new ArrayList<>();
+    records.scanAfter(
+        Keys.feed(sale.id), Keys.feed(sale.id).number(0), (_, page) -> pages.add(page));
+    pages.add(feed(sale).bytes().toByteArray());
+    return pages.stream().flatMapToLong(page -> LongStream.of(Trail.decode(page)));
   }
 
   public void readHouse(String house, long after, Visitor visitor) {

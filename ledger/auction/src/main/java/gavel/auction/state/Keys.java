@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * Where each record lives in the store. A key is a letter, then its parts: text ends with a zero
@@ -13,6 +14,12 @@ import java.util.HexFormat;
  * that leaves out the last part gives a prefix, to which the caller adds it.
  */
 public final class Keys {
+  /**
+   * The tables, in order, whose rows go into packs when their sale retires. Each is keyed by sale
+   * first, and no scan of one may span two sales.
+   */
+  private static final String PACKED_TABLES = "$BDFHIJKLMNQRUVcdfhijkmoqtuw";
+
   private byte[] bytes = new byte[96];
   private int length;
 
@@ -28,6 +35,30 @@ public final class Keys {
   /** The ShardRecord. */
   static Keys shard() {
     return new Keys('A');
+  }
+
+  /** By unit: a Packed. */
+  static Keys packed() {
+    return new Keys('{');
+  }
+
+  /** By id: present while some unit has that pack. */
+  static Keys packs() {
+    return new Keys('}');
+  }
+
+  static List<Keys> packedTables(String sale) {
+    return PACKED_TABLES.chars().mapToObj(table -> new Keys((char) table).text(sale)).toList();
+  }
+
+  /** The sale that a key of those tables begins with, or "". */
+  static String packedSale(byte[] key) {
+    for (int end = 1; end < key.length && PACKED_TABLES.indexOf(key[0]) >= 0; end++) {
+      if (key[end] == 0) {
+        return new String(key, 1, end - 1, UTF_8);
+      }
+    }
+    return "";
   }
 
   /** The LeaseTable. */
@@ -57,7 +88,11 @@ public final class Keys {
 
   /** The id of a pending Settlement that is a kept booking, and so counts in no sale. */
   public static Keys pendingKept(long sequence) {
-    return new Keys('p').number(sequence);
+    return pendingKept().number(sequence);
+  }
+
+  static Keys pendingKept() {
+    return new Keys('p');
   }
 
   /** Present while a copy of the kept booking with this id is pending. */
@@ -123,8 +158,12 @@ public final class Keys {
   }
 
   /** A SaleState. */
-  static Keys saleState(String sale) {
-    return new Keys('s').text(sale);
+  public static Keys saleState(String sale) {
+    return saleStates().text(sale);
+  }
+
+  static Keys saleStates() {
+    return new Keys('s');
   }
 
   /** The FormerCharges that were replaced after this many changes to the charges. */
@@ -164,12 +203,20 @@ public final class Keys {
 
   /** A full LogRow. */
   static Keys logRow(String house, long number) {
-    return new Keys('E').text(house).number(number);
+    return logRows().text(house).number(number);
+  }
+
+  static Keys logRows() {
+    return new Keys('E');
   }
 
   /** The LogRow that is being filled. */
   static Keys openLogRow(String house) {
-    return new Keys('e').text(house);
+    return openLogRows().text(house);
+  }
+
+  static Keys openLogRows() {
+    return new Keys('e');
   }
 
   /** By the sequence of its last event: a page of a Trail. The sale's own history has no lot. */

@@ -60,7 +60,7 @@ public final class Listings {
     }
   }
 
-  private static boolean isFinished(SaleStateOrBuilder state) {
+  static boolean isFinished(SaleStateOrBuilder state) {
     long lots = Math.max(state.getLots(), state.getImport().getLotsAfter());
     return lots > 0 && lots == Sale.closedLots(state);
   }

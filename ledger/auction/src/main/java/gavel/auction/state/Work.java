@@ -42,7 +42,7 @@ public final class Work {
   /** A bid may extend its lot's group, and first install those lots' rows of an import. */
   public void addBid(String saleId, String lotId) {
     Sale sale = addSale(saleId);
-    if (sale == null) {
+    if (sale == null || sale.state.getRetired()) {
       return;
     }
     Lot lot = workingSet.findLot(sale, lotId);

@@ -1,5 +1,7 @@
 package gavel.auction.state;
 
+import gavel.ports.Packs;
+import gavel.ports.Store;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.auction.store.ImportRow;
@@ -25,14 +27,17 @@ public final class WorkingSet {
   public final KeyIndex keyIndex;
   public final Houses houses;
   public final StoredBytes storedBytes;
+  public final Retirements retirements;
+  public final PastSales past;
 
   private final Cache cache;
   private final LateRows lateRows;
   private final Cache.Shelf<String, Sale> sales;
   private final List<Sale> salesInEntry = new ArrayList<>();
 
-  public WorkingSet(Records records, Cache cache) {
-    this.records = records;
+  public WorkingSet(Store store, Packs packs, Cache cache) {
+    var packed = new PackedStore(store, packs);
+    records = new Records(packed);
     this.cache = cache;
     sales = cache.newShelf();
     shard = new Shard(records);
@@ -42,6 +47,9 @@ public final class WorkingSet {
     lateRows = new LateRows(records);
     history = new History(records, shard, cache, lateRows);
     keyIndex = new KeyIndex(records, shard, cache);
+    packed.hasPacks = shard.state.getLastPack() > 0;
+    retirements = new Retirements(this, packed, lateRows);
+    past = new PastSales(this, packed, retirements);
   }
 
   /** A sale to read. */
@@ -70,8 +78,37 @@ public final class WorkingSet {
     return sale;
   }
 
-  /** A sale that the entry being applied may change. */
+  /**
+   * A sale that the entry being applied may change.
+   *
+   * @throws RetiredSale if it must be revived first
+   */
   public @Nullable Sale findSaleToChange(String id) {
+    return unlessRetired(findSaleToChangeClocks(id));
+  }
+
+  /** The same for a client's command. Another house's is refused, and so needs no revival. */
+  public @Nullable Sale findSaleToChange(String id, String house) {
+    Sale sale = findSaleToChangeClocks(id);
+    boolean isForeign =
+        sale != null && sale.state.getRetired() && !sale.record().getHouse().equals(house);
+    return isForeign ? sale : unlessRetired(sale);
+  }
+
+  /** Call first in a command that reads a sale's rows before it changes them. */
+  public void requireNotRetired(String id) {
+    unlessRetired(shard.state.getLastPack() == 0 ? null : findUnfoldedSale(id));
+  }
+
+  private static @Nullable Sale unlessRetired(@Nullable Sale sale) {
+    if (sale != null && sale.state.getRetired()) {
+      throw new RetiredSale(sale.id);
+    }
+    return sale;
+  }
+
+  /** A sale of which to read and change only its state and its clocks, so it may be retired. */
+  public @Nullable Sale findSaleToChangeClocks(String id) {
     Sale sale = findSale(id);
     if (sale != null && !sale.inEntry) {
       sale.inEntry = true;
@@ -257,6 +294,9 @@ public final class WorkingSet {
       news.add(() -> listener.eventsLogged(house));
     }
     history.grown.clear();
+    if (retirements.takeSteps()) {
+      news.addAll(save(listener));
+    }
     return news;
   }
 

@@ -265,6 +265,6 @@ public final class EventFeed {
   }
 
   private long epochOf(String house, long position) {
-    return Objects.requireNonNull(history.at(house, position)).getEpoch();
+    return history.epochAt(house, position);
   }
 }

@@ -11,6 +11,7 @@ import gavel.auction.LateStore;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.ports.MemoryStore;
+import gavel.ports.Packs;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventPage;
@@ -130,7 +131,7 @@ class EventLogTest {
   }
 
   private static WorkingSet open(MemoryStore store) {
-    return new WorkingSet(new Records(store), new Cache(Cache.DEFAULT_BYTES));
+    return new WorkingSet(store, Packs.NONE, new Cache(Cache.DEFAULT_BYTES));
   }
 
   /** One sale is on the ladder, and one takes any amount. */

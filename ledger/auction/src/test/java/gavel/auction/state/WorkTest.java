@@ -16,6 +16,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.catalogue.ImportSteps;
+import gavel.ports.Packs;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.CatalogueFile;
@@ -107,9 +108,9 @@ class WorkTest {
   @Test
   void bidsOnManyGroupsFillAnEntryAndBidsOnOneDoNot() {
     stockGroups(1);
-    Work hot = new Work(new WorkingSet(records(), new Cache(0)));
+    Work hot = new Work(new WorkingSet(records().store(), Packs.NONE, new Cache(0)));
     IntStream.range(0, 512).forEach(_ -> hot.addBid(SALE, "1"));
-    Work spread = new Work(new WorkingSet(records(), new Cache(0)));
+    Work spread = new Work(new WorkingSet(records().store(), Packs.NONE, new Cache(0)));
     IntStream.rangeClosed(1, 40).forEach(lot -> spread.addBid(SALE, "" + lot));
 
     assertThat(hot.isFull()).isFalse();

@@ -3,6 +3,8 @@ package gavel.ledger.archive;
 import gavel.auction.AuctionMachine;
 import gavel.consensus.Raft;
 import gavel.ledger.disk.Database;
+import gavel.ledger.packs.PackHolders;
+import gavel.ledger.peers.Peers;
 import gavel.ledger.replication.Owner;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.ShardState;
@@ -17,6 +19,7 @@ import gavel.protocol.archive.Segment;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Position;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,7 @@ final class ShardArchiver {
   private final LogStream stream;
   private final Database database;
   private final Loop loop;
+  private final Peers peers;
   private final Succession succession;
   private final Tenures tenures;
 
@@ -92,6 +96,7 @@ final class ShardArchiver {
     this.stream = stream;
     this.database = database;
     loop = services.loop();
+    peers = services.peers();
     tenures = Tenures.after(logged, raft, owner.fencingToken(), stream.id);
     succession = new Succession(replica, owner, stream, logged, tenures, services);
     note = logged.toBuilder().clearRun().clearTenures().addAllTenures(tenures.latest());
@@ -211,6 +216,10 @@ final class ShardArchiver {
         dropDraft();
       }
     }
+    if (!isStreaming() && stream.isOpen() && succession.mayArchive()) {
+      // Settlements wait for a snapshot, which only that one can take.
+      fullerVoter().ifPresent(voter -> replica.drive(core -> core.transfer(voter)));
+    }
     if (isLevel()) {
       currentAt = loop.millis();
     }
@@ -260,10 +269,23 @@ final class ShardArchiver {
     Archive archive = stream.archive;
     return draft == null
         && succession.mayArchive()
+        && fullerVoter().isEmpty()
         && (!hasRun()
+            || (note.getSnapshotLacksPacks() && !replica.state().lacksPacks())
             || note.getReplayBytes()
                 >= archive.bytesBetweenSnapshots(note.getSnapshotBytes(), inALull)
             || time() - note.getSnapshotTime() >= archive.snapshotMillis());
+  }
+
+  /**
+   * While this replica lacks packs, a voter that has them. A snapshot from here would lose some.
+   */
+  private Optional<String> fullerVoter() {
+    return replica.state().lacksPacks()
+        ? PackHolders.of(replica, peers).stream()
+            .filter(raft.membership().getVotersList()::contains)
+            .findFirst()
+        : Optional.empty();
   }
 
   void beginSnapshot() {
@@ -423,6 +445,7 @@ final class ShardArchiver {
     if (done.upload() != null) {
       note.setSnapshotTime(done.run().getTime())
           .setSnapshotBytes(done.upload().bytes())
+          .setSnapshotLacksPacks(done.upload().lacksPacks())
           .clearReplayBytes();
     }
     release();

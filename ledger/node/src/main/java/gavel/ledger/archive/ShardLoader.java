@@ -5,6 +5,7 @@ import gavel.directory.Shards;
 import gavel.ledger.disk.Keyspace;
 import gavel.ledger.disk.Workspace;
 import gavel.ledger.owning.Applications;
+import gavel.ledger.packs.PackAudit;
 import gavel.ledger.replication.ShardState;
 import gavel.ports.ObjectStore;
 import gavel.ports.ObjectStore.DamagedException;
@@ -70,6 +71,30 @@ public final class ShardLoader {
       replay(state, history.entries(chain, state.index(), source.getLastSegment(), until), until);
       return state;
     }
+  }
+
+  /** Gives a loaded shard its packs too. A running node would fetch them by itself. */
+  public void loadPacks(int shard, RestorePlan.Source source, ShardState state) throws IOException {
+    var archived = new ArchivedPacks(store, List.of(source.getCluster()), shard);
+    while (lacksAPack(state)) {
+      if (!archived.nextSnapshot()) {
+        throw new DamagedException("no snapshot has some of the past sales of shard " + shard);
+      }
+      while (archived.hasPart()) {
+        archived.nextPart().forEach(state::takePack);
+        workspace.keepUp();
+        workspace.breathe();
+      }
+    }
+  }
+
+  private static boolean lacksAPack(ShardState state) {
+    for (var audit = new PackAudit(state); !audit.isOver(); ) {
+      if (!audit.next().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static boolean isStart(Run run, long until) {

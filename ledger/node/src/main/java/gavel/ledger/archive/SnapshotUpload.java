@@ -2,12 +2,14 @@ package gavel.ledger.archive;
 
 import com.google.protobuf.UnsafeByteOperations;
 import gavel.ledger.disk.Database;
+import gavel.ledger.disk.JoinedCursor;
 import gavel.ledger.replication.ShardState;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.ports.ObjectStore;
 import gavel.protocol.archive.Run;
 import gavel.protocol.directory.Pairs;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state on its way to the archive, one part at a time. */
@@ -19,12 +21,21 @@ final class SnapshotUpload {
   private final LogStream stream;
   private final Database database;
   private final Loop loop;
-  private final Database.Cursor cursor;
+  private final Database.Cursor rows;
+
+  /** They follow the rows in parts of their own, so that a restore can begin without them. */
+  private final Database.@Nullable Cursor packs;
+
+  private final boolean lacksPacks;
   private final String prefix;
   private final long stamp;
   private final boolean awaited;
   private @Nullable Pairs part;
   private int parts;
+
+  /** 0 until they are all stored. */
+  private int rowParts;
+
   private long bytes;
   private long storedAt;
   private long restsUntil;
@@ -45,7 +56,9 @@ final class SnapshotUpload {
     this.database = database;
     this.loop = loop;
     this.awaited = awaited;
-    cursor = state.keyspace().snapshot();
+    rows = state.keyspace().snapshot();
+    packs = state.machine().lastPack() == 0 ? null : state.packs().snapshot();
+    lacksPacks = state.lacksPacks();
     stamp = state.stamp();
     prefix = stream.names.snapshot(time, stream.id, stream.newNumber());
     storedAt = loop.millis();
@@ -63,10 +76,11 @@ final class SnapshotUpload {
       return;
     }
     Pairs.Builder next = Pairs.newBuilder();
-    database.inBackground(() -> read(next), () -> store(next.build(), began));
+    Database.Cursor cursor = rowParts == 0 ? rows : Objects.requireNonNull(packs);
+    database.inBackground(() -> read(cursor, next), () -> store(next.build(), began));
   }
 
-  private void read(Pairs.Builder into) {
+  private void read(Database.Cursor cursor, Pairs.Builder into) {
     for (int size = 0; size < stream.archive.partBytes(); ) {
       if (!cursor.next()) {
         into.setLast(true);
@@ -113,7 +127,10 @@ final class SnapshotUpload {
     bytes += pairs.getSerializedSize();
     storedAt = loop.millis();
     restsUntil = storedAt + (awaited ? 0 : REST * (storedAt - began));
-    complete = pairs.getLast();
+    complete = pairs.getLast() && (packs == null || rowParts > 0);
+    if (pairs.getLast() && rowParts == 0) {
+      rowParts = parts;
+    }
     if (complete) {
       stream.watch(lastPart());
       close();
@@ -144,13 +161,23 @@ final class SnapshotUpload {
   }
 
   Run.Snapshot describe() {
-    return Run.Snapshot.newBuilder().setPrefix(prefix).setParts(parts).setStamp(stamp).build();
+    return Run.Snapshot.newBuilder()
+        .setPrefix(prefix)
+        .setParts(rowParts)
+        .setPackParts(parts - rowParts)
+        .setStamp(stamp)
+        .build();
+  }
+
+  boolean lacksPacks() {
+    return lacksPacks;
   }
 
   void close() {
     if (!closed) {
       closed = true;
-      database.inBackground(cursor::close, () -> {});
+      database.inBackground(
+          (packs == null ? rows : new JoinedCursor(rows, packs))::close, () -> {});
     }
   }
 }

@@ -83,11 +83,25 @@ public final class Keyspace implements Store {
 
   /** Every pair as it is now, whatever is written later. */
   public Database.Cursor snapshot() {
+    return snapshot(new byte[0]);
+  }
+
+  Database.Cursor snapshot(byte[] from) {
     settle();
     var changes = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
     writing.copyTo(changes);
     fresh.copyTo(changes);
-    return new OverlayCursor(database.cursor(id, new byte[0], null), changes.entrySet().iterator());
+    return new OverlayCursor(
+        database.cursor(id, from, null), changes.tailMap(from).entrySet().iterator());
+  }
+
+  /** The packs that lie beside it, if it holds this shard's state. */
+  public ShardPacks packs(int shard) {
+    return keyspaces.packs(shard);
+  }
+
+  byte @Nullable [] getWritten(byte[] key) {
+    return database.get(id, key);
   }
 
   /** Runs {@code done} once the database has every change so far, which may be at once. */

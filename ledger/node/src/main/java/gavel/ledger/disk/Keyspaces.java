@@ -2,6 +2,7 @@ package gavel.ledger.disk;
 
 import gavel.ports.Loop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -35,6 +36,7 @@ public final class Keyspaces {
 
   private final Loop loop;
   private final Database database;
+  private final Map<Integer, ShardPacks> packs = new HashMap<>();
   private List<Keyspace> changed = new ArrayList<>();
   private List<Runnable> awaitingDisk = new ArrayList<>();
   private List<Runnable> awaitingWrite = new ArrayList<>();
@@ -49,7 +51,7 @@ public final class Keyspaces {
   private long writes;
   private boolean flushOverdue;
 
-  /** Deletes every keyspace but {@link #LOCAL} and those in use: the rest were left by a crash. */
+  /** Deletes the states that are not in use, which a crash has left. */
   public Keyspaces(Loop loop, Database database, List<Long> inUse) {
     this.loop = loop;
     this.database = database;
@@ -57,7 +59,7 @@ public final class Keyspaces {
     lastId = inUse.stream().reduce(LOCAL, Math::max);
     for (long id : database.keyspaces()) {
       lastId = Math.max(lastId, id);
-      if (id != LOCAL && !inUse.contains(id)) {
+      if (id > LOCAL && !inUse.contains(id)) {
         database.clear(id);
       }
     }
@@ -84,6 +86,16 @@ public final class Keyspaces {
   /** Opens a keyspace. Each is opened at most once in a run. */
   public Keyspace open(long id) {
     return new Keyspace(id, database, this);
+  }
+
+  public ShardPacks packs(int shard) {
+    return packs.computeIfAbsent(shard, _ -> new ShardPacks(open(ShardPacks.keyspaceOf(shard))));
+  }
+
+  /** For a shard that was loaded only to be looked at. */
+  public void discardPacks(int shard) {
+    discard(packs(shard).keyspace());
+    packs.remove(shard);
   }
 
   public Database.Space space() {

@@ -37,6 +37,7 @@ final class HouseCopier {
   private final Map<String, Long> foundNoWebhook = new HashMap<>();
 
   private int unlogged;
+  private boolean reviving;
   private long nextReportAt = Long.MIN_VALUE;
 
   HouseCopier(AuctionOwner owner, HouseDesk desk, Services services, Couriers couriers) {
@@ -53,11 +54,27 @@ final class HouseCopier {
     }
     copy();
     if (desk.isErasing()) {
-      log(HouseCommand.newBuilder().setEraseStep(ROWS_AN_ERASE_STEP));
+      desk.eraseStep(ROWS_AN_ERASE_STEP, this::revive).ifPresent(this::log);
     }
     if (services.loop().millis() >= nextReportAt) {
       nextReportAt = services.loop().millis() + REPORT_MILLIS;
       report();
+    }
+  }
+
+  private void revive(String sale) {
+    if (!reviving) {
+      reviving = true;
+      owner
+          .revivals()
+          .revive(
+              sale,
+              revived -> {
+                reviving = false;
+                if (revived) {
+                  tick();
+                }
+              });
     }
   }
 

@@ -26,6 +26,7 @@ public final class Applications {
         keyspace,
         shard == Shards.DIRECTORY
             ? new DirectoryMachine(keyspace)
-            : new AuctionMachine(keyspace, AuctionMachine.Listener.NONE, cache));
+            : new AuctionMachine(
+                keyspace, keyspace.packs(shard), AuctionMachine.Listener.NONE, cache));
   }
 }

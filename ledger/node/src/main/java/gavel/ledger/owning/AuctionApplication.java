@@ -14,6 +14,7 @@ import gavel.protocol.directory.ReplicaStatus;
 
 /** A shard of sales on one replica, with what outlasts each of its owners. */
 public final class AuctionApplication implements Application {
+  private final int shard;
   private final Services services;
   private final Cache cache;
   private final Watches watches;
@@ -22,6 +23,7 @@ public final class AuctionApplication implements Application {
   private long lateCloses;
 
   AuctionApplication(int shard, Services services, Cache cache) {
+    this.shard = shard;
     this.services = services;
     this.cache = cache;
     watches = new Watches(shard, services.publisher());
@@ -29,7 +31,7 @@ public final class AuctionApplication implements Application {
 
   @Override
   public StateMachine open(Keyspace keyspace) {
-    return new AuctionMachine(keyspace, watches, cache);
+    return new AuctionMachine(keyspace, keyspace.packs(shard), watches, cache);
   }
 
   @Override
@@ -43,7 +45,7 @@ public final class AuctionApplication implements Application {
     AuctionMachine auction = auctionOf(replica);
     status.setFormat(auction.format()).addAllHeldHouses(auction.heldHouses().getHousesList());
     status.setAwaitsBooks(auction.awaitsBooks() || status.getHeldHousesCount() > 0);
-    status.setLateCloses(lateCloses);
+    status.setLateCloses(lateCloses).setLacksPacks(replica.state().lacksPacks());
     if (replica.owner() instanceof AuctionOwner owner) {
       owner.describe(status);
     }

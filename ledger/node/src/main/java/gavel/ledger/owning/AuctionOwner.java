@@ -5,6 +5,7 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.Formats;
 import gavel.auction.OwnerCommands;
 import gavel.auction.settlement.SettlementCommands;
+import gavel.auction.state.RetiredSale;
 import gavel.auction.state.SaleTimes;
 import gavel.auction.state.Wait;
 import gavel.auction.state.Work;
@@ -48,6 +49,7 @@ public final class AuctionOwner implements Owner {
   private final Finality finality;
   private final Undecided undecided;
   private final HousesOutOfRoom outOfRoom;
+  private final Revivals revivals;
   private final SlowNews slowNews;
   private final HammerQueue hammers;
   private final Closer closer;
@@ -85,6 +87,7 @@ public final class AuctionOwner implements Owner {
     finality = new Finality(proposer, auction, replica.clock(), loop, services.publisher());
     undecided = new Undecided(auction, finality, proposer.queue(), replica.clock(), loop);
     outOfRoom = new HousesOutOfRoom(proposer, auction);
+    revivals = new Revivals(proposer, auction.past(), loop);
     slowNews = new SlowNews(finality, replica.clock());
     hammers = new HammerQueue(finality, proposer.queue(), loop);
     closer = new Closer(proposer, auction, finality, replica.clock(), loop, closedLate);
@@ -125,6 +128,10 @@ public final class AuctionOwner implements Owner {
 
   public Watches watches() {
     return watches;
+  }
+
+  public Revivals revivals() {
+    return revivals;
   }
 
   public Settler settler() {
@@ -301,6 +308,8 @@ public final class AuctionOwner implements Owner {
       CommandQueue.Waiting command = entry.commands().get(i);
       if (entry.results().deferralOf(i) instanceof Wait wait) {
         undecided.add(command, wait);
+      } else if (entry.results().deferralOf(i) instanceof RetiredSale retired) {
+        revivals.hold(command, retired);
       } else {
         command.answer().give(Status.OK, entry.results().get(i));
       }
@@ -317,6 +326,7 @@ public final class AuctionOwner implements Owner {
     watches.clear();
     proposer.depose();
     undecided.abandon();
+    revivals.abandon();
     hammers.abandon();
     archivedAnswers.abandon();
     replies.send();

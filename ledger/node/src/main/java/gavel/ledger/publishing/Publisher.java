@@ -330,6 +330,10 @@ public final class Publisher {
     changing.add(watch);
   }
 
+  void inNextTurn(Runnable task) {
+    loop.schedule(0, task);
+  }
+
   private void changeSome() {
     for (int owed = 0; owed < OWED_A_TURN && !changing.isEmpty(); owed++) {
       owed += changing.removeFirst().changed();

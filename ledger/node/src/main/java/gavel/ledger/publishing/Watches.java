@@ -2,9 +2,12 @@ package gavel.ledger.publishing;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.ports.Packs;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Topic;
 import gavel.protocol.wire.Update;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,10 +26,17 @@ public final class Watches implements AuctionMachine.Listener {
   /** More topics than this that change together are passed to their gateways over several turns. */
   private static final int TOPICS_AT_ONCE = 256;
 
+  /** Likewise for sales. */
+  static final int SALES_AT_ONCE = 32;
+
   private final int shard;
   private final Publisher publisher;
   private final Map<String, Map<String, Watch>> bySale = new LinkedHashMap<>();
   private final Map<String, Long> bytesBySale = new HashMap<>();
+
+  /** The sales whose watches have yet to hear of a change to them all. */
+  private Deque<String> unmarked = new ArrayDeque<>();
+
   private @Nullable AuctionMachine auction;
   private Runnable onSettlement = () -> {};
   private long fencingToken;
@@ -50,7 +60,7 @@ public final class Watches implements AuctionMachine.Listener {
       }
       if (update == null && !gateways.isEmpty()) {
         ByteString view = view(topic);
-        if (!view.isEmpty()) {
+        if (!view.isEmpty() && !view.equals(AuctionMachine.PACK_MISSING)) {
           var body =
               Update.newBuilder().setShard(shard).setFencingToken(fencingToken).setTopic(topic);
           update = Message.newBuilder().setUpdate(body.setView(view)).build();
@@ -147,7 +157,7 @@ public final class Watches implements AuctionMachine.Listener {
 
   /** As {@link Publisher#catchUp}. */
   public boolean catchUp(Publisher.Gateway gateway) {
-    return publisher.catchUp(gateway);
+    return publisher.catchUp(gateway) && unmarked.isEmpty();
   }
 
   private void charge(String sale, long bytes) {
@@ -169,10 +179,16 @@ public final class Watches implements AuctionMachine.Listener {
     return auction != null && auction.holdsSale(sale);
   }
 
-  /** A topic's LotView, or no bytes if there is no such lot. */
+  /**
+   * A topic's LotView, or no bytes if there is no such lot, or {@link AuctionMachine#PACK_MISSING}.
+   */
   public ByteString view(Topic topic) {
-    ByteString view = auction == null ? null : auction.view(topic.getSale(), topic.getLot());
-    return view == null ? ByteString.EMPTY : view;
+    try {
+      ByteString view = auction == null ? null : auction.view(topic.getSale(), topic.getLot());
+      return view == null ? ByteString.EMPTY : view;
+    } catch (Packs.MissingException _) {
+      return AuctionMachine.PACK_MISSING;
+    }
   }
 
   @Override
@@ -191,7 +207,20 @@ public final class Watches implements AuctionMachine.Listener {
 
   @Override
   public void everythingChanged() {
-    bySale.keySet().forEach(this::saleChanged);
+    boolean isMarking = !unmarked.isEmpty();
+    unmarked = new ArrayDeque<>(bySale.keySet());
+    if (!isMarking) {
+      markSome();
+    }
+  }
+
+  private void markSome() {
+    for (int sales = 0; sales < SALES_AT_ONCE && !unmarked.isEmpty(); sales++) {
+      saleChanged(unmarked.remove());
+    }
+    if (!unmarked.isEmpty()) {
+      publisher.inNextTurn(this::markSome);
+    }
   }
 
   @Override

@@ -72,6 +72,7 @@ public final class Replica {
 
   private ShardState state;
   private @Nullable Owner owner;
+  private int unsavedStates;
   private long appliedTerm;
   private long commandTerm;
   private long commands;
@@ -295,6 +296,7 @@ public final class Replica {
               describe(ready.save()),
               () -> {
                 unused.forEach(services.keyspaces()::discard);
+                unsavedStates -= unused.size();
                 drive(core -> core.saved(ready.saveId()));
               });
     }
@@ -447,11 +449,17 @@ public final class Replica {
   private void switchTo(Keyspace keyspace) {
     resign();
     replaced.add(state.keyspace());
+    unsavedStates++;
     state = open(keyspace);
     if (state.index() != raft.appliedIndex()) {
       throw new IllegalStateException(
           "state at " + state.index() + " stands in for entry " + raft.appliedIndex());
     }
+  }
+
+  /** Otherwise a crash would bring back an earlier state, which may refer to other packs. */
+  public boolean isStateSaved() {
+    return unsavedStates == 0;
   }
 
   ShardSave checkpoint() {

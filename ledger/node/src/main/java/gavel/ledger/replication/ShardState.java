@@ -1,7 +1,11 @@
 package gavel.ledger.replication;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.ledger.disk.Database;
+import gavel.ledger.disk.JoinedCursor;
 import gavel.ledger.disk.Keyspace;
+import gavel.ledger.disk.ShardPacks;
 import gavel.ports.Results;
 import gavel.ports.StateMachine;
 import gavel.protocol.archive.ArchiveNote;
@@ -18,6 +22,7 @@ public final class ShardState {
   private static final byte[] NOTE = {0, 1};
 
   private final Keyspace keyspace;
+  private final ShardPacks packs;
   private final StateMachine machine;
   private long index;
   private long stamp;
@@ -27,6 +32,7 @@ public final class ShardState {
   public ShardState(int shard, Keyspace keyspace, StateMachine machine) {
     this.keyspace = keyspace;
     this.machine = machine;
+    packs = keyspace.packs(shard);
     byte[] saved = keyspace.get(APPLIED);
     if (saved != null) {
       try {
@@ -106,6 +112,33 @@ public final class ShardState {
 
   public Keyspace keyspace() {
     return keyspace;
+  }
+
+  public ShardPacks packs() {
+    return packs;
+  }
+
+  /** A replica votes without them. It cannot yet give a past sale, or a whole copy. */
+  public boolean lacksPacks() {
+    return machine.lastPack() > 0 && !packs.isAuditedFor(keyspace);
+  }
+
+  /** Every pair and then every pack, as they are now. */
+  public Database.Cursor snapshotWithPacks() {
+    return new JoinedCursor(keyspace.snapshot(), packs.snapshot());
+  }
+
+  /** Keeps a sound copy of a pack if it is needed, and returns whether it was. */
+  public boolean takePack(ByteString id, byte[] pack) {
+    boolean needed = needsPack(id);
+    if (needed) {
+      packs.put(id, pack);
+    }
+    return needed;
+  }
+
+  public boolean needsPack(ByteString id) {
+    return machine.refersToPack(id) && !packs.holds(id);
   }
 
   public StateMachine machine() {

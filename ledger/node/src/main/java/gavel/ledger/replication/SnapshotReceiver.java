@@ -152,6 +152,10 @@ public final class SnapshotReceiver {
     services.peers().send(held.from(), Message.newBuilder().setReplication(replication).build());
   }
 
+  public boolean isReceiving() {
+    return staging != null;
+  }
+
   /** Drops a snapshot that has not all arrived. */
   void abandon() {
     if (staging != null) {

@@ -38,6 +38,7 @@ import gavel.protocol.wire.Reply.Status;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
 import gavel.protocol.wire.Unwatch;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -55,6 +56,11 @@ public final class GatewayRequests {
                       "the sale is held until more ledger nodes have copied the restore; retry with the same key"))
           .build()
           .toByteString();
+
+  /** A read that finds a pack missing has it fetched, and looks again so many times. */
+  private static final int PACK_LOOKS = 20;
+
+  private static final long PACK_LOOK_NANOS = 50_000_000;
 
   /** Three steps of an import, or one of the largest lots. */
   private static final int RUNNING_LONG_BYTES = 192 << 10;
@@ -116,8 +122,11 @@ public final class GatewayRequests {
           submitCommand(gateway, owner, request, answer);
         }
       }
-      case QUERY, BODY_NOT_SET -> query(replica, owner, request.getQuery(), answer);
-      case WATCH -> watch(owner, request, gateway, answer);
+      case QUERY, BODY_NOT_SET ->
+          awaitingPacks(
+              again -> query(replica, owner, request.getQuery(), again), answer, PACK_LOOKS);
+      case WATCH ->
+          awaitingPacks(again -> watch(owner, request, gateway, again), answer, PACK_LOOKS);
     }
     return 1;
   }
@@ -262,6 +271,17 @@ public final class GatewayRequests {
     return account;
   }
 
+  private void awaitingPacks(Consumer<Completion> read, Completion answer, int looks) {
+    read.accept(
+        (status, result) -> {
+          if (looks > 0 && result.equals(AuctionMachine.PACK_MISSING)) {
+            loop.schedule(PACK_LOOK_NANOS, () -> awaitingPacks(read, answer, looks - 1));
+          } else {
+            answer.give(status, result);
+          }
+        });
+  }
+
   private void query(Replica replica, AuctionOwner owner, ByteString bytes, Completion answer) {
     Query query = parseOrBlank(bytes);
     var reader =
@@ -314,6 +334,8 @@ public final class GatewayRequests {
             (status, view) -> {
               if (status != Status.OK) {
                 answer.fail(status);
+              } else if (view.equals(AuctionMachine.PACK_MISSING)) {
+                answer.give(Status.OVERLOADED, view);
               } else if (watches.areWithheld(topic.getSale())) {
                 // An older gateway reads only the status, and must try again.
                 answer.give(Status.OVERLOADED, AuctionMachine.AWAITING_BOOKS);

@@ -2,7 +2,9 @@ package gavel.ledger.requests;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.auction.state.Cache;
 import gavel.ledger.disk.Keyspace;
+import gavel.ledger.disk.ShardPacks;
 import gavel.ledger.proposing.Completion;
 import gavel.ledger.proposing.ConfirmedReads;
 import gavel.ledger.replication.Owner;
@@ -10,8 +12,11 @@ import gavel.ledger.replication.Replica;
 import gavel.ports.Deadlines;
 import gavel.ports.FairQueue;
 import gavel.ports.Loop;
+import gavel.ports.Packs;
 import gavel.protocol.wire.Reply.Status;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -80,15 +85,28 @@ final class LongReads {
   private void begin(Read read, Keyspace keyspace) {
     reading = true;
     ByteString[] page = {ByteString.EMPTY};
+    ShardPacks held = keyspace.packs(read.replica().shard());
+    List<ByteString> missed = new ArrayList<>();
+    Packs packs =
+        Packs.readOnly(
+            id -> {
+              byte[] pack = held.getWritten(id);
+              if (pack == null) {
+                missed.add(id);
+              }
+              return pack;
+            });
+    var cache = new Cache(Cache.DEFAULT_BYTES);
     keyspace.readWritten(
         store ->
             page[0] =
                 Queries.resultOrRefusal(
                     () ->
-                        new AuctionMachine(store, AuctionMachine.Listener.NONE)
+                        new AuctionMachine(store, packs, AuctionMachine.Listener.NONE, cache)
                             .query(read.query())),
         () -> {
           reading = false;
+          missed.forEach(held::noteMissed);
           if (read.isStillOwned()) {
             end(read, Status.OK, page[0]);
           } else {

@@ -13,6 +13,7 @@ import gavel.ports.Link;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.OwnerCommand;
+import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
@@ -83,21 +84,44 @@ public final class Reconciler {
           (status, result) ->
               reply.accept(
                   status == Status.OK
-                      ? resent(BookingRemarks.parse(result).getLots())
+                      ? resent(request, BookingRemarks.parse(result))
                       : unavailable(request, "changed its owner")));
     } else if (!owner.settler().knowsOfHandOvers(request)) {
       reply.accept(unavailable(request, "has yet to hear of a house's accounts system"));
     } else {
-      new Reconciler(auction, request, reply).finishStepsAndLog(owner);
+      new Reconciler(auction, request, reply).reviveAndLog(owner);
     }
   }
 
   /** Its remarks are the lots that were left out. */
-  private static Answer resent(LotPage step) {
+  private static Answer resent(Reconcile request, Result result) {
+    if (result.hasRefusal()) {
+      return unavailable(request, "has yet to copy the past sale " + request.getResend());
+    }
+    LotPage step = result.getLots();
     return Answer.newBuilder()
         .setNext(step.getNext())
         .addAllRemarks(step.getDoubtfulList())
         .build();
+  }
+
+  /** Otherwise a booking would wait for its sale, and the end of the hold would pass it. */
+  private void reviveAndLog(AuctionOwner owner) {
+    List<String> retired =
+        request.getBookingsList().stream()
+            .map(Settlement::getSale)
+            .distinct()
+            .filter(auction.past()::isRetired)
+            .toList();
+    int[] left = {retired.size() + 1};
+    Consumer<Boolean> oneDone =
+        _ -> {
+          if (--left[0] == 0) {
+            finishStepsAndLog(owner);
+          }
+        };
+    retired.forEach(sale -> owner.revivals().revive(sale, oneDone));
+    oneDone.accept(true);
   }
 
   private void finishStepsAndLog(AuctionOwner owner) {

@@ -59,7 +59,11 @@ public final class NodeRestore {
   }
 
   public Loaded load(RestorePlan.Shard shard, Workspace workspace) throws IOException {
-    ShardState state = new ShardLoader(store, workspace).load(shard.getShard(), shard.getSource());
+    var loader = new ShardLoader(store, workspace);
+    ShardState state = loader.load(shard.getShard(), shard.getSource());
+    if (plan.getBookingsCount() > 0) {
+      loader.loadPacks(shard.getShard(), shard.getSource(), state);
+    }
     var auction = (AuctionMachine) state.machine();
     LoadReport.Builder report = LoadReport.newBuilder();
     SalePlacement.Builder sale = SalePlacement.newBuilder().setShard(shard.getShard());

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
 import gavel.auction.state.Cache;
+import gavel.auction.state.PastSales;
+import gavel.auction.state.Work;
 import gavel.consensus.SavedState;
 import gavel.directory.DirectoryMachine;
 import gavel.directory.Recoveries;
@@ -11,6 +13,7 @@ import gavel.directory.Shards;
 import gavel.ledger.disk.Keyspace;
 import gavel.ledger.disk.Keyspaces;
 import gavel.ledger.disk.Recovered;
+import gavel.ledger.disk.ShardPacks;
 import gavel.ledger.owning.Applications;
 import gavel.ledger.replication.ShardState;
 import gavel.ledger.settlement.HandOver;
@@ -91,7 +94,13 @@ public final class Restore {
   public void load(Pairs pairs) {
     Keyspace keyspace = keyspace(pairs.getShard());
     for (int i = 0; i < pairs.getKeysCount(); i++) {
-      keyspace.put(pairs.getKeys(i).toByteArray(), pairs.getValues(i).toByteArray());
+      byte[] key = pairs.getKeys(i).toByteArray();
+      byte[] value = pairs.getValues(i).toByteArray();
+      if (ShardPacks.isPack(key)) {
+        keyspaces.packs(pairs.getShard()).put(ShardPacks.idIn(key), value);
+      } else {
+        keyspace.put(key, value);
+      }
     }
   }
 
@@ -171,6 +180,11 @@ public final class Restore {
       return Optional.empty();
     }
     ShardState state = state(shard);
+    PastSales past = ((AuctionMachine) state.machine()).past();
+    while (past.isRetired(booked.getSale())) {
+      apply(state, past.revival(booked.getSale(), Work.STEP_BYTES).toArray(ByteString[]::new));
+      breathe.run();
+    }
     while (((AuctionMachine) state.machine()).hasStepsLeft(booked.getSale())) {
       apply(state, OwnerCommands.carryOn(booked.getSale()));
       breathe.run();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.auction.state.Editions;
 import gavel.ledger.StillLoop;
 import gavel.ports.Link;
 import gavel.ports.MemoryStore;
@@ -68,6 +69,25 @@ class WatchesTest {
     assertThat(watches.catchUp(gateway)).isFalse();
     assertThat(watches.catchUp(gateway)).isTrue();
     assertThat(sent).filteredOn(Message::hasUpdate).hasSize(lots);
+  }
+
+  @Test
+  void aChangeToEverySaleIsPassedOnOverSeveralTurns() {
+    watches.serve(auction, 1, () -> {});
+    Publisher.Gateway gateway = gateway();
+    int sales = 3 * Watches.SALES_AT_ONCE;
+    var terms = SaleTerms.newBuilder().setTitle("Sale").setCurrency("GBP");
+    for (int sale = 0; sale < sales; sale++) {
+      apply(staff().setSale("s" + sale).setPutSale(terms));
+      var topic = Topic.newBuilder().setSale("s" + sale).setLot(Editions.TOPIC).build();
+      watches.add(topic, gateway, false, false);
+    }
+    watches.everythingChanged();
+    for (int turn = 1; turn <= 3; turn++) {
+      assertThat(watches.catchUp(gateway)).isEqualTo(turn == 3);
+      assertThat(sent).filteredOn(Message::hasUpdate).hasSize(turn * Watches.SALES_AT_ONCE);
+      loop.lastScheduled.run();
+    }
   }
 
   @Test

@@ -1,0 +1,49 @@
+package gavel.ports;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's packs: bytes that never change, which hold the rows of past sales outside its
+ * {@link Store}. A replica may lack any of them, so applying an entry never reads one. An entry's
+ * changes here become durable with its changes to the store. See journal/past-sales.md.
+ */
+public interface Packs {
+  /** For a machine that is given no entry which makes a pack. */
+  Packs NONE = readOnly(_ -> null);
+
+  /** A read needs a pack that this replica lacks. */
+  final class MissingException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public MissingException() {
+      super("a pack of past sales is missing", null, false, false);
+    }
+  }
+
+  byte @Nullable [] get(ByteString id);
+
+  void put(ByteString id, byte[] pack);
+
+  void delete(ByteString id);
+
+  static Packs readOnly(Function<ByteString, byte @Nullable []> read) {
+    return new Packs() {
+      @Override
+      public byte @Nullable [] get(ByteString id) {
+        return read.apply(id);
+      }
+
+      @Override
+      public void put(ByteString id, byte[] pack) {
+        throw new IllegalStateException("these packs can only be read");
+      }
+
+      @Override
+      public void delete(ByteString id) {
+        throw new IllegalStateException("these packs can only be read");
+      }
+    };
+  }
+}

@@ -1,0 +1,202 @@
+package gavel.auction.state;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.PackIds;
+import gavel.ports.Packs;
+import gavel.ports.Store;
+import gavel.protocol.auction.PastUnit;
+import gavel.protocol.auction.store.PackRows;
+import gavel.protocol.auction.store.Packed;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's store, in which packed rows can still be read under their own keys. Such a read throws
+ * {@link Packs.MissingException} if the replica lacks the pack.
+ */
+final class PackedStore implements Store {
+  private static final int UNITS_KEPT = 1024;
+  private static final int PACKS_KEPT = 8;
+
+  /** Without the packed rows. */
+  final Store running;
+
+  private final Packs packs;
+  private final Map<PastUnit, Packed> units = new HashMap<>();
+  private final SequencedMap<ByteString, PackRows> decoded = new LinkedHashMap<>(16, 1, true);
+
+  /** Until then a read that finds nothing need look no further. */
+  boolean hasPacks;
+
+  PackedStore(Store running, Packs packs) {
+    this.running = running;
+    this.packs = packs;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    byte[] value = running.get(key);
+    if (value != null || !hasPacks) {
+      return value;
+    }
+    Packed packed = packedAt(key);
+    int index = firstPackReaching(packed, key);
+    if (index == packed.getPacksCount()) {
+      return null;
+    }
+    PackRows rows = rows(packed.getPacks(index).getId());
+    int found = search(rows.getKeysList(), key);
+    return found < 0 ? null : rows.getValues(found).toByteArray();
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Visitor visitor) {
+    Packed packed = hasPacks ? packedAt(from) : Packed.getDefaultInstance();
+    for (int index = firstPackReaching(packed, from); index < packed.getPacksCount(); index++) {
+      PackRows rows = rows(packed.getPacks(index).getId());
+      for (int i = ceiling(search(rows.getKeysList(), from)); i < rows.getKeysCount(); i++) {
+        byte[] key = rows.getKeys(i).toByteArray();
+        if (Arrays.compareUnsigned(key, to) >= 0
+            || !visitor.visit(key, rows.getValues(i).toByteArray())) {
+          return;
+        }
+      }
+    }
+    scanUnpacked(packed, from, to, visitor);
+  }
+
+  /** It starts past the packed rows, whose deletions would cost time. */
+  void scanUnpacked(Packed packed, byte[] from, byte[] to, Visitor visitor) {
+    if (packed.getPacksCount() == 0) {
+      running.scan(from, to, visitor);
+      return;
+    }
+    byte[] last = packed.getPacksList().getLast().getLastKey().toByteArray();
+    byte[] start =
+        Arrays.compareUnsigned(from, last) > 0 ? from : Arrays.copyOf(last, last.length + 1);
+    if (!packed.getComplete() && Arrays.compareUnsigned(start, to) < 0) {
+      running.scan(start, to, visitor);
+    }
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    running.put(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    running.delete(key);
+  }
+
+  @Override
+  public void beforeSaving(LateWrites writes) {
+    running.beforeSaving(writes);
+  }
+
+  /** An empty one if none of the unit's rows is packed. */
+  Packed packed(PastUnit unit) {
+    Packed packed = hasPacks ? units.get(unit) : Packed.getDefaultInstance();
+    if (packed == null) {
+      byte[] saved = running.get(PastUnits.key(unit).bytes());
+      packed = saved == null ? Packed.getDefaultInstance() : Records.parse(saved, Packed.parser());
+      if (units.size() == UNITS_KEPT) {
+        units.clear();
+      }
+      units.put(unit, packed);
+    }
+    return packed;
+  }
+
+  void save(PastUnit unit, Packed packed) {
+    units.remove(unit);
+    if (packed.getPacksCount() == 0) {
+      running.delete(PastUnits.key(unit).bytes());
+    } else {
+      running.put(PastUnits.key(unit).bytes(), packed.toByteArray());
+    }
+  }
+
+  byte[] pack(ByteString id) {
+    byte[] pack = packs.get(id);
+    if (pack == null) {
+      throw new Packs.MissingException();
+    }
+    return pack;
+  }
+
+  void addPack(ByteString id, byte[] pack) {
+    hasPacks = true;
+    packs.put(id, pack);
+    running.put(indexKey(id), new byte[] {1});
+  }
+
+  void dropPack(ByteString id) {
+    decoded.remove(id);
+    packs.delete(id);
+    running.delete(indexKey(id));
+  }
+
+  boolean refersTo(ByteString id) {
+    return running.get(indexKey(id)) != null;
+  }
+
+  List<ByteString> packsAfter(ByteString id, int most) {
+    List<ByteString> ids = new ArrayList<>();
+    byte[] last = indexKey(id);
+    running.scan(
+        Arrays.copyOf(last, last.length + 1),
+        Keys.packs().end(),
+        (key, _) -> ids.add(ByteString.copyFrom(key, 1, key.length - 1)) && ids.size() < most);
+    return ids;
+  }
+
+  private static byte[] indexKey(ByteString id) {
+    return ByteString.copyFrom(Keys.packs().bytes()).concat(id).toByteArray();
+  }
+
+  private Packed packedAt(byte[] key) {
+    PastUnit unit = PastUnits.of(key);
+    return unit == null ? Packed.getDefaultInstance() : packed(unit);
+  }
+
+  private PackRows rows(ByteString id) {
+    PackRows rows = decoded.get(id);
+    if (rows == null) {
+      rows = Records.parse(pack(id), PackRows.parser());
+      decoded.put(id, rows);
+      if (decoded.size() > PACKS_KEPT) {
+        decoded.pollFirstEntry();
+      }
+    }
+    return rows;
+  }
+
+  private static int firstPackReaching(Packed packed, byte[] key) {
+    if (packed.getPacksCount() == 0) {
+      return 0;
+    }
+    var sought = Packed.Pack.newBuilder().setLastKey(ByteString.copyFrom(key)).build();
+    return ceiling(
+        Collections.binarySearch(
+            packed.getPacksList(),
+            sought,
+            Comparator.comparing(Packed.Pack::getLastKey, PackIds.ORDER)));
+  }
+
+  private static int search(List<ByteString> keys, byte[] key) {
+    return Collections.binarySearch(keys, ByteString.copyFrom(key), PackIds.ORDER);
+  }
+
+  private static int ceiling(int searched) {
+    return searched < 0 ? -searched - 1 : searched;
+  }
+}

@@ -1,0 +1,197 @@
+package gavel.auction.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.OwnerCommand;
+import gavel.protocol.auction.PastUnit;
+import gavel.protocol.auction.Retire;
+import gavel.protocol.auction.Revive;
+import gavel.protocol.auction.store.Packed;
+import gavel.protocol.auction.store.SaleState;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What an owner reads to decide on {@link Retirements}, and the commands that it then logs. */
+public final class PastSales {
+  /** The rows that a walk's step may read. Judging a block counts as {@link #BLOCK_COST}. */
+  private static final int STEP_ROWS = 256;
+
+  private static final int BLOCK_COST = 128;
+  private static final int SALE_COST = 8;
+
+  private final WorkingSet workingSet;
+  private final PackedStore store;
+  private final Retirements retirements;
+
+  PastSales(WorkingSet workingSet, PackedStore store, Retirements retirements) {
+    this.workingSet = workingSet;
+    this.store = store;
+    this.retirements = retirements;
+  }
+
+  public boolean isRetired(String id) {
+    Sale sale = store.hasPacks ? workingSet.findUnfoldedSale(id) : null;
+    workingSet.trim();
+    return sale != null && sale.state.getRetired();
+  }
+
+  /** Whether steps would be taken now. */
+  public boolean mayRetireAny() {
+    return workingSet.shard.features().retiresSales() && retirements.isCalm();
+  }
+
+  /** How many packs a unit has so far, or -1 once it has no rows left. */
+  public int progress(PastUnit unit) {
+    Packed packed = store.packed(unit);
+    return packed.getComplete() ? -1 : packed.getPacksCount();
+  }
+
+  public static ByteString retire(PastUnit unit, int packBytes) {
+    var step = Retire.newBuilder().setUnit(unit).setPackBytes(packBytes);
+    return command(OwnerCommand.newBuilder().setRetire(step));
+  }
+
+  /**
+   * The next commands that revive a retired sale, up to about this size.
+   *
+   * @throws Packs.MissingException if this replica lacks a pack that they need
+   */
+  public List<ByteString> revival(String id, int bytes) {
+    List<ByteString> steps = new ArrayList<>();
+    PastUnit own = PastUnits.sale(id);
+    try {
+      int room = addSteps(own, bytes, steps);
+      if (room > 0) {
+        Sale sale = Objects.requireNonNull(workingSet.findUnfoldedSale(id));
+        for (PastUnit block : retirements.packedBlocks(sale)) {
+          room = addSteps(block, room, steps);
+        }
+      }
+      if (room > 0) {
+        steps.add(revive(own, ByteString.EMPTY));
+      }
+      return steps;
+    } finally {
+      workingSet.trim();
+    }
+  }
+
+  private int addSteps(PastUnit unit, int bytes, List<ByteString> steps) {
+    int room = bytes;
+    for (Packed.Pack pack : store.packed(unit).getPacksList().reversed()) {
+      if (room > 0) {
+        steps.add(revive(unit, UnsafeByteOperations.unsafeWrap(store.pack(pack.getId()))));
+        room -= steps.getLast().size();
+      }
+    }
+    return room;
+  }
+
+  private static ByteString revive(PastUnit unit, ByteString pack) {
+    var step = Revive.newBuilder().setUnit(unit).setPack(pack);
+    return command(OwnerCommand.newBuilder().setRevive(step));
+  }
+
+  private static ByteString command(OwnerCommand.Builder owner) {
+    return Command.newBuilder().setOwner(owner).build().toByteString();
+  }
+
+  public List<ByteString> packsAfter(ByteString id, int most) {
+    return store.packsAfter(id, most);
+  }
+
+  public boolean refersToPack(ByteString id) {
+    return store.refersTo(id);
+  }
+
+  public Walk walk() {
+    return new Walk();
+  }
+
+  /** One pass over the sales and then the logs' blocks, in steps of bounded work. */
+  public final class Walk {
+    private byte @Nullable [] nextSale = Keys.saleStates().bytes();
+    private byte @Nullable [] nextHouse = Keys.openLogRows().bytes();
+    private long nextBlock;
+    private int budget;
+
+    private Walk() {}
+
+    public boolean isOver() {
+      return nextHouse == null;
+    }
+
+    /**
+     * Some units that can be retired, or none. Retire them before the next step.
+     *
+     * @param quietSince a sale with a later event is left
+     */
+    public List<PastUnit> step(long quietSince) {
+      List<PastUnit> found = new ArrayList<>();
+      budget = STEP_ROWS;
+      if (nextSale != null) {
+        findSales(nextSale, quietSince, found);
+      } else if (nextHouse != null) {
+        findBlocks(nextHouse, found);
+      }
+      workingSet.trim();
+      return found;
+    }
+
+    private void findSales(byte[] from, long quietSince, List<PastUnit> found) {
+      nextSale = null;
+      store.scan(
+          from,
+          Keys.saleStates().end(),
+          (key, value) -> {
+            if (budget-- <= 0) {
+              nextSale = key;
+              return false;
+            }
+            SaleState state = Records.parse(value, SaleState.parser());
+            if (!state.getPacked() && Retirements.mayRetire(state)) {
+              budget -= SALE_COST;
+              String id = Keys.saleStates().textIn(key);
+              if (state.getRetired() || lastEventAt(id) <= quietSince) {
+                found.add(PastUnits.sale(id));
+              }
+            }
+            return true;
+          });
+    }
+
+    private long lastEventAt(String id) {
+      return workingSet.history.lastEventAt(
+          Objects.requireNonNull(workingSet.findUnfoldedSale(id)));
+    }
+
+    private void findBlocks(byte[] from, List<PastUnit> found) {
+      var log = workingSet.records.first(Keys.openLogRows(), ByteString.copyFrom(from));
+      if (log == null) {
+        nextHouse = null;
+        return;
+      }
+      byte[] key = log.getKey();
+      String house = new String(key, 1, key.length - 2, StandardCharsets.UTF_8);
+      long blocks = PastUnits.blockOf(workingSet.history.end(house));
+      for (; nextBlock < blocks && budget > 0; nextBlock++, budget--) {
+        PastUnit block = PastUnits.block(house, nextBlock);
+        int packs = progress(block);
+        budget -= packs == 0 ? BLOCK_COST : 0;
+        if (packs > 0 || (packs == 0 && retirements.epochIfUnneeded(block).isPresent())) {
+          found.add(block);
+        }
+      }
+      nextHouse = key;
+      if (nextBlock >= blocks) {
+        nextBlock = 0;
+        nextHouse = Arrays.copyOf(key, key.length + 1);
+      }
+    }
+  }
+}

@@ -1,0 +1,367 @@
+package gavel.auction;
+
+import static gavel.auction.Saleroom.SECOND;
+import static gavel.auction.Saleroom.parse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.house.HouseDesk;
+import gavel.auction.state.Cache;
+import gavel.auction.state.PastSales;
+import gavel.auction.state.RetiredSale;
+import gavel.ports.MemoryStore;
+import gavel.ports.Packs;
+import gavel.ports.Results;
+import gavel.ports.Store;
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.Bid;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.PastUnit;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.WatchLot;
+import gavel.protocol.disk.Batch;
+import gavel.protocol.house.FeedPosition;
+import gavel.protocol.house.HouseBidder;
+import gavel.protocol.house.HouseChange;
+import gavel.protocol.house.HouseCommand;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import net.jqwik.api.EdgeCasesMode;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard that retires and revives sales at random gives the answers of a twin that retires none. A
+ * third machine has the same log as the first, but never a pack.
+ */
+class RetirementPropertyTest {
+  private static final List<String> SALES = List.of("n1", "n2", "n3", "n4", "s1");
+  private static final List<String> BIDDERS = List.of("A", "B", "C", "D");
+
+  @Property(tries = 12, edgeCases = EdgeCasesMode.NONE, shrinking = ShrinkingMode.OFF)
+  void retiringChangesNoAnswer(@ForAll Random random) {
+    new Years(random).run();
+  }
+
+  private static final class HeldPacks implements Packs {
+    final Map<ByteString, byte[]> byId = new HashMap<>();
+
+    @Override
+    public byte @Nullable [] get(ByteString id) {
+      return byId.get(id);
+    }
+
+    @Override
+    public void put(ByteString id, byte[] pack) {
+      byId.put(id, pack);
+    }
+
+    @Override
+    public void delete(ByteString id) {
+      byId.remove(id);
+    }
+  }
+
+  private static final class LostPacks implements Packs {
+    @Override
+    public byte @Nullable [] get(ByteString id) {
+      return null;
+    }
+
+    @Override
+    public void put(ByteString id, byte[] pack) {}
+
+    @Override
+    public void delete(ByteString id) {}
+  }
+
+  private static final class Years {
+    private final Random random;
+    private final MemoryStore twinStore = new MemoryStore();
+    private final MemoryStore ownerStore = new MemoryStore();
+    private final LateStore blankStore = new LateStore();
+    private final HeldPacks packs = new HeldPacks();
+    private final AuctionMachine twin = new AuctionMachine(twinStore, AuctionMachine.Listener.NONE);
+    private final AuctionMachine blank =
+        new AuctionMachine(
+            blankStore, new LostPacks(), AuctionMachine.Listener.NONE, new Cache(30_000));
+    private final List<ByteString> sent = new ArrayList<>();
+    private final List<Settlement> booked = new ArrayList<>();
+    private final List<FeedPosition> cursors = new ArrayList<>();
+    private final Map<String, Integer> lots = new HashMap<>();
+    private AuctionMachine owner;
+    private long now = Saleroom.at("09:00:00");
+    private int keys;
+    private long epoch;
+    private int revivals;
+    private int packedBlocks;
+    private int missed;
+
+    Years(Random random) {
+      this.random = random;
+      owner = restarted();
+    }
+
+    private AuctionMachine restarted() {
+      return new AuctionMachine(
+          ownerStore, packs, AuctionMachine.Listener.NONE, new Cache(random.nextInt(2) << 20));
+    }
+
+    void run() {
+      send(OwnerCommands.upgrade());
+      for (String sale : SALES) {
+        send(staff(sale).setPutSale(Saleroom.terms().setSoftCloseMs(0)));
+      }
+      SALES.forEach(sale -> sell(sale, 600));
+      deliver();
+      for (int step = 0; step < 120; step++) {
+        String sale = pick(SALES);
+        switch (random.nextInt(16)) {
+          case 0 -> sell(sale, random.nextInt(40));
+          case 1 -> send(pick(sent));
+          case 2 -> bid(sale, lotOf(sale));
+          case 3 -> adjust(sale);
+          case 4 -> erase(sale);
+          case 5 -> register(sale);
+          case 6 -> send(OwnerCommands.resend(sale, ""));
+          case 7 -> send(OwnerCommands.booked(pick(booked)));
+          case 8 -> restore();
+          case 9 -> owner = restarted();
+          case 10 -> reviveSome(sale);
+          case 11 -> retire(1 + random.nextInt(3));
+          case 12, 13 -> retire(Integer.MAX_VALUE);
+          default -> compare(sale);
+        }
+      }
+      deliver();
+      retire(Integer.MAX_VALUE);
+      SALES.forEach(this::compare);
+      assertThat(Replicas.contents(blankStore.save())).isEqualTo(Replicas.contents(ownerStore));
+      assertThat(owner.packsAfter(ByteString.EMPTY, Integer.MAX_VALUE))
+          .containsExactlyInAnyOrderElementsOf(packs.byId.keySet());
+      assertThat(List.of(revivals, packedBlocks, missed)).allMatch(count -> count > 0);
+
+      SALES.forEach(this::revive);
+      assertThat(packs.byId).isEmpty();
+      assertThat(rowsBesidesClocks(ownerStore)).isEqualTo(rowsBesidesClocks(twinStore));
+    }
+
+    /** Saving a sale also saves the gaps that it has folded, which the twin may do later. */
+    private static List<ByteString> rowsBesidesClocks(Store store) {
+      List<ByteString> rows = new ArrayList<>();
+      store.scan(
+          new byte[] {0},
+          new byte[] {(byte) 0xff},
+          (key, value) ->
+              "AsC".indexOf(key[0]) >= 0
+                  || rows.add(ByteString.copyFrom(key).concat(ByteString.copyFrom(value))));
+      return rows;
+    }
+
+    /** Adds lots, has them bid for, and closes them. */
+    private void sell(String sale, int bids) {
+      int first = lots.getOrDefault(sale, 0) + 1;
+      int last = lots.merge(sale, 1 + random.nextInt(4), Integer::sum);
+      for (int lot = first; lot <= last; lot++) {
+        send(staff(sale).setPutLot(Saleroom.lot("" + lot).setEndsAt(now + SECOND)));
+      }
+      register(sale);
+      send(
+          bidder(sale, pick(BIDDERS))
+              .setWatch(WatchLot.newBuilder().setLot("" + first).setWatching(true)));
+      for (int i = 0; i < bids; i++) {
+        bid(sale, "" + random.nextInt(first, last + 1));
+      }
+      now += SECOND;
+      log(List.of(), List.of());
+      send(OwnerCommands.closeDue(100));
+      if (random.nextInt(4) > 0) {
+        deliver();
+      }
+    }
+
+    private void bid(String sale, String lot) {
+      var bid = Bid.newBuilder().setLot(lot).setKind(pick(List.of(BidKind.MAX, BidKind.EXACT)));
+      // Nobody but A and B is known to every sale.
+      String who = sale.equals("n2") ? pick(BIDDERS) : pick(BIDDERS.subList(0, 2));
+      send(bidder(sale, who).setBid(bid.setAmount(Saleroom.pounds(100L * random.nextInt(1, 11)))));
+    }
+
+    private void register(String sale) {
+      var spec = BidderSpec.newBuilder().setBidder(pick(BIDDERS)).setName("Name " + keys);
+      send(staff(sale).setPutBidder(spec.setEmail("b" + keys + "@example.com")));
+    }
+
+    private void adjust(String sale) {
+      var adjust = Adjust.newBuilder().setLot(lotOf(sale));
+      if (random.nextBoolean()) {
+        adjust.setCancel(true);
+      } else {
+        adjust.setBidder("A").setHammer(1 + random.nextInt(90_000));
+      }
+      send(staff(sale).setAdjust(adjust));
+    }
+
+    private void deliver() {
+      List<Settlement> pending = twin.pendingSettlements(0, Integer.MAX_VALUE);
+      assertThat(blank.pendingSettlements(0, Integer.MAX_VALUE)).isEqualTo(pending);
+      pending.forEach(
+          it ->
+              assertThat(blank.deliveryHolds().mustWait(it))
+                  .isEqualTo(twin.deliveryHolds().mustWait(it)));
+      booked.addAll(pending);
+      send(OwnerCommands.settled(pending.stream().map(Settlement::getSequence).toList()));
+    }
+
+    private void restore() {
+      if (random.nextInt(3) == 0) {
+        send(OwnerCommands.restored(++epoch));
+        SALES.forEach(sale -> send(OwnerCommands.reconciled(sale)));
+      }
+    }
+
+    private void erase(String sale) {
+      var bidder = HouseBidder.newBuilder().setBidder(pick(BIDDERS)).setErases(true);
+      var change = HouseChange.newBuilder().setHouse(houseOf(sale)).setRevision(++keys);
+      var copy =
+          HouseCommand.Copy.newBuilder().addChanges(change.setBidder(bidder.setErasedAt(now)));
+      send(HouseDesk.command(HouseCommand.newBuilder().setCopy(copy)));
+      var whole = HouseDesk.command(HouseCommand.newBuilder().setEraseStep(1_000_000));
+      while (owner.houses().isErasing()) {
+        List<String> wanted = new ArrayList<>();
+        var step = owner.houses().eraseStep(1 + random.nextInt(20), wanted::add);
+        step.ifPresent(it -> log(List.of(HouseDesk.command(it)), List.of(whole)));
+        wanted.forEach(this::revive);
+      }
+    }
+
+    /** Takes so many steps, each of which may share its entry with a command. */
+    private void retire(int steps) {
+      if (random.nextBoolean()) {
+        deliver();
+      }
+      int left = steps;
+      for (PastSales.Walk walk = owner.past().walk(); !walk.isOver() && left > 0; ) {
+        for (PastUnit unit : walk.step(now)) {
+          for (int before = -1; owner.past().progress(unit) > before && left-- > 0; ) {
+            before = owner.past().progress(unit);
+            log(List.of(PastSales.retire(unit, 1 << random.nextInt(9, 17))), List.of());
+            packedBlocks += unit.getSale().isEmpty() && owner.past().progress(unit) < 0 ? 1 : 0;
+          }
+        }
+      }
+    }
+
+    private void reviveSome(String sale) {
+      if (owner.past().isRetired(sale)) {
+        log(owner.past().revival(sale, 1 << random.nextInt(17)), List.of());
+      }
+    }
+
+    private void revive(String sale) {
+      while (owner.past().isRetired(sale)) {
+        reviveSome(sale);
+      }
+    }
+
+    private void send(Command.Builder command) {
+      sent.add(command.build().toByteString());
+      send(sent.getLast());
+    }
+
+    /** Now and then the entry also tries to retire a sale, which may be the command's own. */
+    private void send(ByteString command) {
+      List<ByteString> entry = new ArrayList<>(List.of(command));
+      if (random.nextInt(20) == 0) {
+        entry.add(PastSales.retire(PastUnit.newBuilder().setSale(pick(SALES)).build(), 2000));
+      }
+      Results results = applyToBoth(entry);
+      if (results.deferralOf(0) instanceof RetiredSale retired) {
+        twin.apply(1, now, List.of());
+        revive(retired.sale());
+        revivals++;
+        send(command);
+      } else {
+        assertThat(parse(results.getFirst()))
+            .isEqualTo(parse(twin.apply(1, now, List.of(command)).getFirst()));
+      }
+    }
+
+    private void log(List<ByteString> entry, List<ByteString> twins) {
+      applyToBoth(entry);
+      twin.apply(1, now, twins);
+    }
+
+    private Results applyToBoth(List<ByteString> entry) {
+      Batch batch = Batch.newBuilder().setStamp(now).addAllCommands(entry).build();
+      Results results = owner.apply(1, batch);
+      assertThat(blank.apply(1, batch)).isEqualTo(results);
+      return results;
+    }
+
+    private void compare(String sale) {
+      for (Query.Kind kind : Query.Kind.values()) {
+        if (kind != Query.Kind.UNRECOGNIZED) {
+          var role = pick(List.of(Actor.Role.ADMIN, Actor.Role.VIEWER));
+          var query = Query.newBuilder().setActor(actor(sale, "alice", role)).setSale(sale);
+          query.setKind(kind).setLot(lotOf(sale)).setBidder(pick(BIDDERS)).setNames(true);
+          query.setLimit(pick(List.of(2, 1000)));
+          if (kind == Query.Kind.HOUSE_EVENTS && !cursors.isEmpty() && random.nextBoolean()) {
+            query.setPosition(pick(cursors));
+          }
+          Result answer = compare(query.build());
+          if (answer.hasFeed()) {
+            cursors.add(answer.getFeed().getNext());
+          }
+        }
+      }
+      String lot = lotOf(sale);
+      assertThat(owner.view(sale, lot)).isEqualTo(twin.view(sale, lot));
+    }
+
+    /** A replica that lacks packs gives the right answer or none. */
+    private Result compare(Query query) {
+      ByteString expected = twin.query(query.toByteString());
+      assertThat(parse(owner.query(query.toByteString()))).isEqualTo(parse(expected));
+      ByteString without = blank.query(query.toByteString());
+      assertThat(without).isIn(expected, AuctionMachine.PACK_MISSING);
+      missed += without.equals(expected) ? 0 : 1;
+      return parse(expected);
+    }
+
+    private String lotOf(String sale) {
+      return "" + (1 + random.nextInt(lots.getOrDefault(sale, 1)));
+    }
+
+    private Command.Builder staff(String sale) {
+      var actor = actor(sale, "alice", Actor.Role.ADMIN);
+      return Command.newBuilder().setActor(actor).setSale(sale).setKey("k" + ++keys);
+    }
+
+    private Command.Builder bidder(String sale, String id) {
+      return staff(sale).setActor(actor(sale, id, Actor.Role.BIDDER));
+    }
+
+    private static Actor actor(String sale, String subject, Actor.Role role) {
+      return Saleroom.actor(subject, role).toBuilder().setHouse(houseOf(sale)).build();
+    }
+
+    private static String houseOf(String sale) {
+      return sale.startsWith("n") ? "north" : "south";
+    }
+
+    private <T> T pick(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+  }
+}

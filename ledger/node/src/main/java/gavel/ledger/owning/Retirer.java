@@ -1,0 +1,147 @@
+package gavel.ledger.owning;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.state.PastSales;
+import gavel.ledger.packs.PackHolders;
+import gavel.ledger.replication.Replica;
+import gavel.ledger.services.Services;
+import gavel.ports.Loop;
+import gavel.protocol.auction.PastUnit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Retires the finished sales of the shards that a node owns. It walks each shard now and then, and
+ * logs a few steps at a time, since every replica must apply them between bids.
+ */
+public final class Retirer {
+  /**
+   * When sales retire, and into what.
+   *
+   * @param afterMillis how long a finished sale must have had no event. Walks are as far apart
+   * @param packBytes the size at which a pack takes no more rows
+   */
+  public record Settings(long afterMillis, int packBytes) {
+    public static final long DEFAULT_AFTER_MILLIS = 3_600_000;
+
+    public static Settings after(long millis) {
+      return new Settings(millis, 128 << 10);
+    }
+  }
+
+  private static final int STEPS_A_ROUND = 3;
+  private static final long REST_MILLIS = 20;
+
+  /** A new owner's first walk comes this many times sooner, so that none waits on failovers. */
+  private static final int FIRST_WALK_SOONER = 16;
+
+  /** A unit, and how many packs it had when its last step was logged. */
+  private record Begun(PastUnit unit, int packs) {}
+
+  private static final class Owned {
+    final Replica replica;
+    final AuctionOwner owner;
+    final PastSales past;
+    final Deque<Begun> units = new ArrayDeque<>();
+    PastSales.@Nullable Walk walk;
+    long walkAt;
+
+    Owned(Replica replica, AuctionOwner owner, long walkAt) {
+      this.replica = replica;
+      this.owner = owner;
+      this.walkAt = walkAt;
+      past = owner.auction().past();
+    }
+  }
+
+  private final Services services;
+  private final Loop loop;
+  private final Settings settings;
+
+  /** The shard whose turn is next comes first. */
+  private final SequencedMap<Integer, Owned> byShard = new LinkedHashMap<>();
+
+  private boolean working;
+
+  public Retirer(Services services, Settings settings) {
+    this.services = services;
+    this.settings = settings;
+    loop = services.loop();
+  }
+
+  public void tick() {
+    for (Replica replica : services.replicas().get()) {
+      if (replica.owner() instanceof AuctionOwner owner && owner.isEstablished()) {
+        long first = loop.millis() + settings.afterMillis() / FIRST_WALK_SOONER;
+        byShard.computeIfAbsent(replica.shard(), _ -> new Owned(replica, owner, first));
+      }
+    }
+    if (!working) {
+      step();
+    }
+  }
+
+  /** Each call leads to one more, until no shard has work that it may do. */
+  private void step() {
+    byShard.values().removeIf(it -> !it.owner.equals(it.replica.owner()));
+    Owned next = byShard.values().stream().filter(this::hasWork).findFirst().orElse(null);
+    working = next != null;
+    if (next == null) {
+      return;
+    }
+    byShard.putLast(next.replica.shard(), next);
+    if (next.units.isEmpty()) {
+      walk(next);
+    }
+    List<ByteString> round = round(next);
+    if (round.isEmpty()) {
+      rest(REST_MILLIS / 4);
+      return;
+    }
+    ByteString last = round.removeLast();
+    round.forEach(command -> next.owner.enqueue(command, (_, _) -> {}));
+    next.owner.enqueue(last, (_, _) -> rest(REST_MILLIS));
+  }
+
+  private void rest(long millis) {
+    loop.schedule(millis * 1_000_000, this::step);
+  }
+
+  private boolean hasWork(Owned shard) {
+    return (shard.walk != null || !shard.units.isEmpty() || loop.millis() >= shard.walkAt)
+        && !services.publisher().isBusy()
+        && !services.keyspaces().isBehind()
+        && shard.owner.revivals().isIdle()
+        && shard.past.mayRetireAny()
+        && PackHolders.allKeepUp(shard.replica, services.peers());
+  }
+
+  private void walk(Owned shard) {
+    PastSales.Walk walk = shard.walk == null ? shard.past.walk() : shard.walk;
+    walk.step(shard.replica.clock().now() - settings.afterMillis())
+        .forEach(unit -> shard.units.add(new Begun(unit, Integer.MIN_VALUE)));
+    shard.walk = walk.isOver() ? null : walk;
+    shard.walkAt = loop.millis() + settings.afterMillis();
+  }
+
+  /** A unit is left once it is done, or its last step made no pack, or it has been revived. */
+  private List<ByteString> round(Owned shard) {
+    List<Begun> stepping = new ArrayList<>();
+    while (stepping.size() < STEPS_A_ROUND && !shard.units.isEmpty()) {
+      Begun begun = shard.units.remove();
+      int packs = shard.past.progress(begun.unit());
+      if (packs >= 0 && packs > begun.packs()) {
+        stepping.add(new Begun(begun.unit(), packs));
+      }
+    }
+    stepping.reversed().forEach(shard.units::addFirst);
+    List<ByteString> round = new ArrayList<>();
+    stepping.forEach(it -> round.add(PastSales.retire(it.unit(), settings.packBytes())));
+    return round;
+  }
+}

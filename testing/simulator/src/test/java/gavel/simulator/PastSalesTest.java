@@ -1,0 +1,250 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.ledger.disk.ShardPacks;
+import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Drain;
+import gavel.protocol.directory.Pairs;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.routing.Outcome;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A finished sale is packed, beside one that runs, while disks and the store fail. */
+class PastSalesTest {
+  private static final int LOTS = 40;
+  private static final String PAST = "past";
+
+  /** A cluster whose past sale has closed and been booked. */
+  private static final class Site {
+    final ArchivedSale sale;
+    final Cluster cluster;
+    final World world;
+    final List<Machine> machines;
+    final List<Result> before;
+
+    Site(int seed, int nodes) {
+      sale =
+          new ArchivedSale(
+              seed, nodes, it -> it.machines.forEach(each -> each.retireAfterMillis = 3000));
+      cluster = sale.cluster;
+      world = sale.world;
+      machines = sale.machines;
+      var terms = Command.newBuilder().setPutSale(PlainSale.terms(PAST, false));
+      Staff.requireAccepted(sale.answer(done -> sale.clients.staff(PAST, terms, done)));
+      // Together they are more than the log's memory holds, so an empty replica needs a snapshot.
+      for (int i = 1; i <= LOTS; i++) {
+        var lot = LotSpec.newBuilder().setLot("" + i).setTitle("Vase").setOpening(Staff.INCREMENT);
+        lot.setDescription("x".repeat(8000)).setEndsAt(world.time() + 5000);
+        sale.clients.staff(PAST, Command.newBuilder().setPutLot(lot), Staff::requireAccepted);
+      }
+      sale.await(sale.clients::isIdle);
+      sale.await(() -> cluster.receiver.bookings() == LOTS);
+      sale.await(() -> sale.replicas().stream().allMatch(it -> it.getUnsettledLots() == 0));
+      before = read();
+    }
+
+    List<Result> read() {
+      return Stream.of(Query.Kind.LOT, Query.Kind.HISTORY, Query.Kind.SETTLEMENT)
+          .map(kind -> Messages.query(kind, new Lot(PAST, "7")))
+          .map(query -> sale.<Result>answer(done -> sale.clients.query(query, done)))
+          .toList();
+    }
+
+    /** A restore lifts the lot's version, and changes nothing else. */
+    void requireSameHistory() {
+      assertThat(read().subList(1, 3)).isEqualTo(before.subList(1, 3));
+    }
+
+    int shard() {
+      return machines.stream()
+          .map(Machine::running)
+          .filter(Objects::nonNull)
+          .map(running -> running.node().agent().placementOf(PAST))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElseThrow()
+          .getShard();
+    }
+
+    long packsOn(Machine machine) {
+      List<ByteString> pairs = Cluster.contents(machine, shard());
+      return IntStream.range(0, pairs.size() / 2)
+          .filter(i -> ShardPacks.isPack(pairs.get(2 * i).toByteArray()))
+          .count();
+    }
+
+    List<Machine> holders() {
+      return machines.stream().filter(it -> packsOn(it) > 0).toList();
+    }
+
+    Optional<ReplicaStatus> replicaOn(Machine machine) {
+      return Cluster.replicasOn(machine).stream().filter(it -> it.getShard() == shard()).findAny();
+    }
+
+    Site retired() {
+      sale.await(() -> holders().size() == 3);
+      world.run(6000);
+      return this;
+    }
+
+    /** Every later snapshot has the packs, and not the sale's rows. */
+    void renewSnapshots() {
+      var renew = Ask.newBuilder().setRenewArchive(Ask.Empty.getDefaultInstance());
+      sale.operator.ask(machines.getFirst().name, renew, _ -> {});
+      world.run(3000);
+      sale.awaitArchived();
+    }
+
+    void adjustAndAwaitBooking() {
+      var buyer = BidderSpec.newBuilder().setBidder("collector");
+      var adjust =
+          Adjust.newBuilder().setLot("9").setBidder("collector").setHammer(Staff.INCREMENT);
+      for (var command :
+          List.of(
+              Command.newBuilder().setPutBidder(buyer), Command.newBuilder().setAdjust(adjust))) {
+        Staff.requireAccepted(sale.answer(done -> sale.clients.staff(PAST, command, done)));
+      }
+      sale.await(() -> cluster.receiver.adjustments() == 1);
+    }
+
+    void requireWholeAndEqual() {
+      retired();
+      sale.await(() -> cluster.unrest() == null);
+      cluster.requireEqualReplicas();
+      sale.awaitArchived();
+      ArchiveAudit audit = ArchiveAudit.of(sale.store);
+      audit.requireCloses(cluster.receiver.export());
+      audit.requireEqualTo(machines);
+    }
+  }
+
+  @Test
+  void anEmptyReplicaVotesBeforeItHasThePastAndThenCopiesIt() {
+    Site site = new Site(1, 3).retired();
+    site.sale.store.health = SimStore.Health.DOWN;
+    Machine lost = site.machines.getFirst();
+    site.cluster.network.losesPacks = true;
+    site.sale.empty(lost);
+    site.sale.await(
+        () -> site.replicaOn(lost).filter(it -> it.getProven() && it.getLacksPacks()).isPresent());
+    assertThat(site.packsOn(lost)).isZero();
+
+    site.cluster.network.losesPacks = false;
+    site.sale.await(() -> site.cluster.unrest() == null);
+    site.cluster.requireEqualReplicas();
+    assertThat(site.read()).isEqualTo(site.before);
+  }
+
+  @Test
+  void aDrainedNodeKeepsItsPacksUntilItsSuccessorHasThem() throws IOException {
+    Site site = new Site(2, 4).retired();
+    Machine leaver = site.holders().getFirst();
+    site.sale.store.damaged.addAll(packParts(site.sale.store));
+    site.cluster.network.losesPacks = true;
+    var drain = Ask.newBuilder().setDrain(Drain.newBuilder().setNode(leaver.name));
+    site.sale.operator.ask(leaver.name, drain, _ -> {});
+    site.world.run(20_000);
+    assertThat(site.holders()).hasSize(3).contains(leaver);
+
+    site.cluster.network.losesPacks = false;
+    site.sale.await(() -> site.packsOn(leaver) == 0);
+    assertThat(site.holders()).hasSize(3);
+    assertThat(site.read()).isEqualTo(site.before);
+  }
+
+  @Test
+  void aRestoreTakesBidsFirstAndSaysThatThePastIsOnItsWay() throws IOException {
+    Site site = new Site(3, 3).retired();
+    site.renewSnapshots();
+    Set<String> parts = packParts(site.sale.store);
+    site.sale.store.damaged.addAll(parts);
+    assertThatThrownBy(() -> ArchiveAudit.of(site.sale.store)).hasMessageContaining("past sales");
+    site.sale.loseEverythingAndRestore();
+    site.sale.resume();
+    site.sale.bid();
+    site.sale.settleOne();
+    ByteString query = Messages.query(Query.Kind.LOT, new Lot(PAST, "7")).build().toByteString();
+    Gateway gateway = site.cluster.gateways.getFirst();
+    Outcome<ByteString> read =
+        site.sale.answer(
+            done -> gateway.request((router, it) -> router.query(PAST, query, it), done));
+    assertThat(read).isEqualTo(new Outcome.Done<>(AuctionMachine.PACK_MISSING));
+
+    site.sale.store.damaged.clear();
+    site.world.run(30_000);
+    site.sale.await(() -> site.cluster.unrest() == null);
+    site.requireSameHistory();
+
+    // The restored cluster's own folder must come to be enough.
+    site.world.run(3000);
+    site.sale.store.damaged.addAll(parts);
+    site.sale.awaitArchived();
+    site.sale.loseEverythingAndRestore();
+    site.sale.await(() -> site.cluster.unrest() == null);
+    site.requireSameHistory();
+    site.adjustAndAwaitBooking();
+  }
+
+  private static Set<String> packParts(SimStore store) throws IOException {
+    Set<String> names = new HashSet<>();
+    for (var object : store.objects.entrySet()) {
+      if (object.getKey().contains("/snapshots/")
+          && Pairs.parseFrom(object.getValue()).getKeysList().stream()
+              .anyMatch(key -> ShardPacks.isPack(key.toByteArray()))) {
+        names.add(object.getKey());
+      }
+    }
+    return names;
+  }
+
+  /** Faults fall at random moments of retiring, copying and reviving. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void noFaultAtAnyStepLosesAnything(int seed) {
+    Site site = new Site(seed, 3);
+    World world = site.world;
+    site.sale.await(() -> !site.holders().isEmpty());
+    for (int round = 0; round < 6; round++) {
+      world.run(world.between(0, 300));
+      Machine machine = world.pick(site.machines);
+      site.sale.store.health = world.pick(List.of(SimStore.Health.values()));
+      var register = BidderSpec.newBuilder().setBidder("b" + round);
+      site.sale.clients.staff(
+          PAST, Command.newBuilder().setPutBidder(register), Staff::requireAccepted);
+      world.run(world.between(0, 60));
+      if (world.chance(0.5)) {
+        site.sale.empty(machine);
+      } else {
+        machine.stop(world.chance(0.5));
+        machine.start();
+      }
+      site.sale.await(site.sale.clients::isIdle);
+      assertThat(site.read()).isEqualTo(site.before);
+      site.sale.await(() -> site.cluster.isWhole() && !site.holders().isEmpty());
+    }
+    site.sale.store.health = SimStore.Health.UP;
+    site.adjustAndAwaitBooking();
+    site.requireWholeAndEqual();
+    assertThat(site.cluster.receiver.bookings()).isEqualTo(LOTS);
+  }
+}
