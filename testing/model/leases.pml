@@ -8,6 +8,9 @@
  * With GUEST the lane is of another cell, and may stop and start wanting the lease at any moment.
  * It then holds the lease only once a heartbeat says so that echoes its latest request.
  *
+ * With BY_SALE it is a broadcaster's. Its lease covers the lot's sale only while it names that, and it
+ * may stop doing so whenever it holds no bid. Otherwise the owner neither waits nor logs a gap for it.
+ *
  * The promise: if the lane reads the bid before the end, while the log has its lease and it has not
  * heard otherwise, then the bid is decided before the close, or the lot is open for GAP after its loss.
  */
@@ -26,6 +29,7 @@ mtype = { NONE, HELD, REVOKED, UNREAD, OPEN, DONE };
 mtype lease = HELD;
 byte revokedAt, ackedAt, heardVisit, leftAt, givenAt, owners = 1;
 bit committing, withGap;
+byte namedAt = 1, ownedAt;
 
 typedef Heartbeat { byte clock; bit lost; byte heldFor }
 typedef Watermark { byte heartbeat, answered, turnedAwayAt; bit refusing; byte visit }
@@ -56,15 +60,17 @@ byte owedUntil;
 #define LOST (!logged || lease == REVOKED || (committing && revokedAt > 0))
 
 /* One more than the visit that the owner last heard of, or 0 unless the lease is held. */
-#ifdef GUEST
+#if defined(GUEST) || defined(BY_SALE)
 #define HELD_FOR ((lease == HELD && !committing) * (heardVisit + 1))
 #else
 #define HELD_FOR 0
 #endif
 
 inline hearHeartbeat(sentAt, isLost, forVisit) {
-#ifdef OLD_GRANT
+#if defined(OLD_GRANT)
   holds = holds || (visit != AWAY && forVisit > 0);
+#elif defined(BY_SALE) && !defined(DEPOSED_GRANT)
+  holds = holds || (visit != AWAY && forVisit == visit + 1 && sentAt >= lastHeartbeat);
 #else
   holds = holds || (visit != AWAY && forVisit == visit + 1);
 #endif
@@ -79,8 +85,21 @@ inline hearHeartbeat(sentAt, isLost, forVisit) {
 
 inline hearVisit(said) {
   heardVisit = said;
+#if defined(FORGET_AT_ONCE)
+  namedAt = (said != AWAY -> now : 0);
+#elif defined(BY_SALE)
+  namedAt = (said != AWAY -> now : (namedAt < mark.heartbeat -> 0 : namedAt));
+#endif
   leftAt = (heardVisit == AWAY -> leftAt : 0)
 }
+
+#if defined(OLD_NAMES)
+#define UNNAMED (namedAt == 0 && mark.heartbeat > 0)
+#elif defined(BY_SALE)
+#define UNNAMED (namedAt == 0 && mark.heartbeat > ownedAt)
+#else
+#define UNNAMED false
+#endif
 
 inline report(into) {
   into.heartbeat = lastHeartbeat;
@@ -153,6 +172,17 @@ active proctype shard() {
   :: d_step { !committing && lease != NONE && LEFT -> lease = NONE; committing = 1; withGap = GAP_OWED }
 #endif
 
+#ifdef BY_SALE
+  /* It stops naming the sale, and names it again. */
+#ifdef DROP_AT_ONCE
+  :: d_step { visit < 2 -> visit++; holds = 0 }
+#else
+  :: d_step { visit < 2 && bid != OPEN -> visit++; holds = 0 }
+#endif
+  /* An owner that has been replaced may still answer that. */
+  :: d_step { owners > 1 -> hearHeartbeat(ownedAt, 0, visit + 1) }
+#endif
+
   /* The bid is read, and then decided or turned away. */
   :: d_step {
        bid == UNREAD && now < end && holds && !refusing && PROMISED ->
@@ -167,7 +197,7 @@ active proctype shard() {
 
   /* The owner grants, revokes, releases, expires, or gives time back. */
   :: d_step { !committing && lease == NONE -> lease = HELD; committing = 1 }
-  #ifndef GUEST
+#if !defined(GUEST) && !defined(BY_SALE)
   :: d_step { !committing && lease == HELD -> lease = REVOKED; revokedAt = now }
 #endif
   :: d_step { !committing && lease == REVOKED && ackedAt == 0 && ACKED -> ackedAt = now }
@@ -185,7 +215,7 @@ active proctype shard() {
        expired = 1;
 #endif
 #ifndef EXPIRE_WITHOUT_GAP
-       withGap = 1
+       withGap = !UNNAMED || GAP_OWED
 #endif
      }
   :: d_step { !committing && lease != NONE && GAP_OWED -> committing = 1; withGap = 1 }
@@ -213,6 +243,9 @@ active proctype shard() {
        owners++; committing = 0; withGap = 0; revokedAt = 0; ackedAt = 0; givenAt = 0;
        mark.heartbeat = 0; mark.answered = 0; mark.turnedAwayAt = 0; mark.refusing = 0;
        heardVisit = 0; leftAt = 0;
+#ifdef BY_SALE
+       namedAt = 0; ownedAt = now;
+#endif
 #ifdef LEASES_IN_MEMORY
        lease = NONE
 #else
@@ -222,12 +255,16 @@ active proctype shard() {
 
   /* The end becomes final. */
   :: d_step {
-       SETTLED && final == 0 && end <= now && (lease == NONE || (!GAP_OWED && end <= mark.answered)) ->
+       SETTLED && final == 0 && end <= now && (lease == NONE || (!GAP_OWED && (UNNAMED || end <= mark.answered))) ->
        final = end;
        assert(end >= owedUntil);
 #ifdef NEVER_RELEASED
        /* Not a bug: it shows that the search reaches a close after a release that moved no end. */
        assert(logged || bid != DONE || givenAt > 0 || owners > 1)
+#endif
+#ifdef NEVER_SKIPPED
+       /* Nor is this: it reaches a close that does not wait for a lane which has the lease. */
+       assert(lease == NONE || end <= mark.answered)
 #endif
      }
   od

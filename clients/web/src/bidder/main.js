@@ -5,7 +5,7 @@ import { Catalogue } from "../common/catalogue.js";
 import { fill, setText } from "../common/dom.js";
 import { Editions } from "../common/editions.js";
 import { Money } from "../common/money.js";
-import { boot, keepDrawn, masthead, saleId, saleOfPage } from "../common/page.js";
+import { boot, broadcasters, keepDrawn, masthead, saleId, saleOfPage } from "../common/page.js";
 import { About } from "./about.js";
 import { Account } from "./account.js";
 import { Aftermath } from "./aftermath.js";
@@ -105,7 +105,7 @@ boot(async (http, demo) => {
   const outbox = new Outbox(http, visitor.storage, [saleId(), me?.name ?? ""]);
   const waiting = waitingBids(outbox);
   const sale = await saleOfPage(http, waiting);
-  const stream = new Stream(http.gateways, sale.sale, http.token);
+  const stream = new Stream(http.gateways, sale.sale, http.token, broadcasters);
   const { board } = stream;
   const catalogue = new Catalogue(http, sale.sale, board);
   const memory = new Memory(visitor.storage, sale.sale, me?.name ?? "");

@@ -1,4 +1,30 @@
-/** @typedef {{gateways: string[], weights?: number[], peers?: string[]}} Listed */
+/**
+ * @typedef {object} Listed
+ * @property {string[]} gateways
+ * @property {number[]} [weights]
+ * @property {string[]} [peers]
+ * @property {string[]} [broadcasters]
+ * @property {number[]} [broadcaster_weights]
+ */
+
+/**
+ * @param {string[]} urls
+ * @param {number[] | undefined} weights
+ */
+function draw(urls, weights) {
+  return urls
+    .map((url, i) => ({ url, wait: -Math.log(1 - Math.random()) / (weights?.[i] ?? 1) }))
+    .sort((a, b) => a.wait - b.wait)
+    .map(({ url }) => url);
+}
+
+/**
+ * The broadcasters that a stream tries, in order, before any gateway.
+ * @param {Listed} listed
+ */
+export function broadcastersOf({ broadcasters = [], broadcaster_weights }) {
+  return draw(broadcasters, broadcaster_weights);
+}
 
 /**
  * Where to read the gateways that a sale's clients should use.
@@ -16,11 +42,7 @@ export function gatewaysOf(sale) {
  * @param {Listed} listed
  */
 export function lineUp(origin, { gateways, weights, peers = [] }) {
-  const drawn = gateways
-    .map((gateway, i) => ({ gateway, wait: -Math.log(1 - Math.random()) / (weights?.[i] ?? 1) }))
-    .sort((a, b) => a.wait - b.wait)
-    .map(({ gateway }) => gateway);
-  return [...new Set([...(weights ? [] : [origin]), ...drawn, origin, ...peers])];
+  return [...new Set([...(weights ? [] : [origin]), ...draw(gateways, weights), origin, ...peers])];
 }
 
 /**

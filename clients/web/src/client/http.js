@@ -20,6 +20,7 @@ const NOT_RECORDED = [
   "upgrading",
   "recovering",
 ];
+const NOT_ON_STREAM = ["use_http", "use_gateway"];
 const SUMS = ["hammer", "premium", "tax", "total"];
 
 /**
@@ -281,7 +282,7 @@ export class Http {
     const made = new Attempts(waitMs, async (turn, signal) => {
       const streamed = stream && shared && turn === first && onStream?.(stream, signal);
       let answer = streamed && answerOf(await streamed);
-      if (!streamed || answer.code === "use_http")
+      if (!streamed || NOT_ON_STREAM.includes(answer.code))
         answer = await this.#attempt(method, turn, target, request, signal);
       if (!isPassing(answer)) return { turn, answer, kind: "final" };
       inDoubt ||= leavesDoubt(answer);

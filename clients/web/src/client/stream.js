@@ -54,6 +54,8 @@ export class Stream {
   #onedition = null;
   /** Whether the gateway has said to go elsewhere. */
   #leaving = false;
+  /** A broadcaster says while it takes none. */
+  #takesBids = true;
   #signedOut = false;
   #reads = 0;
   #connections = 0;
@@ -67,13 +69,16 @@ export class Stream {
    * @param {string[]} gateways their URLs, the preferred one first
    * @param {string} sale
    * @param {string | null} token a bidder's, to get their notices
+   * @param {string[]} broadcasters to try before the gateways
    */
-  constructor(gateways, sale, token = null) {
+  constructor(gateways, sale, token = null, broadcasters = []) {
     this.#gateways = gateways;
     this.#sale = sale;
     this.#token = token;
     this.#beat = setInterval(() => this.#check(), CHECK_MS);
-    this.#dialler = new Dialler(gateways, {
+    // Those that are only gateways stay the caller's list, which is reordered in place.
+    const addresses = broadcasters.length ? [...broadcasters, ...gateways] : gateways;
+    this.#dialler = new Dialler(addresses, {
       opened: (scouted) => this.#opened(scouted),
       received: (data) =>
         this.#receive(
@@ -84,7 +89,7 @@ export class Stream {
     });
   }
 
-  /** The URL of the gateway in use, or last used. */
+  /** The URL of the gateway or broadcaster in use, or last used. */
   get gateway() {
     return this.#dialler.gateway;
   }
@@ -162,10 +167,11 @@ export class Stream {
    * @param {{key: string} & Record<string, unknown>} bid the fields of the message
    * @param {AbortSignal} signal
    * @returns {Promise<any> | undefined} the `receipt` or `error`, or null if none will come;
-   *   undefined for another sale's bid, whose notices the board would take for its own
+   *   undefined if it must go by HTTP, as does another sale's bid, whose notices the board would
+   *   take for its own
    */
   bid(bid, signal) {
-    if (bid.sale !== this.#sale) return undefined;
+    if (bid.sale !== this.#sale || !this.#takesBids) return undefined;
     this.#dialler.send({ type: "bid", ...bid });
     return this.#calls.expect(bid.key, signal);
   }
@@ -207,6 +213,7 @@ export class Stream {
     this.#updates = new Updates();
     this.#standings = null;
     this.#leaving = this.#signedOut = false;
+    this.#takesBids = true;
     this.#askAfresh(scouted, this.#token ?? undefined);
   }
 
@@ -299,6 +306,8 @@ export class Stream {
         return this.#calls.take(message.id, message);
       case "pong":
         return this.#answered();
+      case "bidding":
+        return void (this.#takesBids = message.via === "stream");
       case "reconnect":
         this.#leaving = true;
         return this.#dialler.search();

@@ -1,5 +1,5 @@
 import { backoff } from "../client/backoff.js";
-import { gatewaysOf, lineUp } from "../client/gateways.js";
+import { broadcastersOf, gatewaysOf, lineUp } from "../client/gateways.js";
 import { Http, isPassing, path, Problem } from "../client/http.js";
 import { explain, field, fill, finalForm, form, h, ignoreHeldEnter, setText } from "./dom.js";
 import { askWhoNextTime, goToProvider, holdsArrival, takeArrival } from "./provider.js";
@@ -15,6 +15,9 @@ const REFRESH_AGAIN_MS = 5000;
 
 /** Every address from which the house serves its pages. @type {string[]} */
 export const peers = [];
+
+/** Where a crowd's pages should open their streams, if not at gateways. @type {string[]} */
+export const broadcasters = [];
 
 /** @type {HouseSignIn[]} */
 const signIns = [];
@@ -47,6 +50,7 @@ export async function boot(main) {
     const listed = await new Http([location.origin]).get(gatewaysOf(sale));
     loaded.at = Date.parse(listed.server_time);
     peers.push(...(listed.peers ?? listed.gateways));
+    broadcasters.push(...broadcastersOf(listed));
     signIns.push(...(listed.sign_in ?? []));
     const http = new Http(lineUp(location.origin, listed));
     // Until its stream is open, the page needs no new connection and no preflights.

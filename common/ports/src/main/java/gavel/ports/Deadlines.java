@@ -178,6 +178,9 @@ public final class Deadlines {
   /** So much lagging has a lease revoked. Turning bids away counts half. */
   public static final long SICKNESS = 5 * SYMPTOM;
 
+  /** A broadcaster asks for a lease only after this long without a hitch. */
+  public static final long FIT = SICKNESS;
+
   /** The spell of health after which a gateway regains a lease that it has lost once. */
   public static final long FIRST_SPELL = 2 * SYMPTOM;
 

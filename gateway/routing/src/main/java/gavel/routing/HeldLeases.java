@@ -53,7 +53,7 @@ public final class HeldLeases {
         continue;
       }
       ShardRoute shard = shards.apply(owned.getShard());
-      if (cell.isHome(heartbeat.getCell())) {
+      if (!cell.isGuestAt(heartbeat.getCell())) {
         standing.add(shard);
       } else {
         standing.remove(shard);
@@ -65,7 +65,7 @@ public final class HeldLeases {
           continue;
         }
       }
-      shard.lease.heard(owned, heartbeat.getClock(), unheard, loop.millis());
+      shard.lease.heard(owned, heartbeat.getClock(), echoed, unheard, loop.millis());
       if (!shard.lease.isLost()) {
         lost.remove(shard);
       } else if (lost.add(shard)) {
@@ -80,7 +80,7 @@ public final class HeldLeases {
    * would send its bidders to the next.
    */
   void cutOff(ShardRoute shard) {
-    if (shard.isVisited && !shard.lease.isLost() && !isAtHome(shard)) {
+    if (shard.isVisited && !shard.lease.isLost() && (cell.byInvitation() || !isAtHome(shard))) {
       shard.lease.giveUp();
       lost.add(shard);
       onLost.accept(shard);

@@ -296,6 +296,10 @@ public final class Intake {
     return Math.min(readAt, loop.millis() - quietFor);
   }
 
+  boolean isHolding(String sale) {
+    return holds.stream().anyMatch(hold -> hold.sale.equals(sale));
+  }
+
   void report(Unrouted unrouted) {
     for (Hold hold : holds) {
       if (hold.movesEnds()) {

@@ -22,14 +22,17 @@ final class Lease {
   private long fencingToken;
   private long clock = Long.MIN_VALUE;
   private long heldAt;
+  private long echoed;
 
   /**
    * Takes what a heartbeat says, unless a later one has come. An owner says "pending" on a new link
    * until it has heard whose that is, whatever has become of the lease.
    *
+   * @param echoed when the lane sent the last watermark that the owner is known to have read
    * @param unheard whether the owner is slow to hear this lane
    */
-  void heard(GatewayHeartbeat.Owned owned, long heartbeatClock, boolean unheard, long now) {
+  void heard(
+      GatewayHeartbeat.Owned owned, long heartbeatClock, long echoed, boolean unheard, long now) {
     if (owned.getFencingToken() < fencingToken
         || (owned.getFencingToken() == fencingToken && heartbeatClock < clock)) {
       return;
@@ -39,6 +42,7 @@ final class Lease {
     if (owned.getLease() == GatewayHeartbeat.Lease.HELD) {
       state = State.HELD;
       heldAt = now;
+      this.echoed = echoed;
     } else if (owned.getLease() == GatewayHeartbeat.Lease.LOST) {
       state = State.LOST;
     } else if (state == State.DOUBTED || (isHeld() && now - heldAt >= Deadlines.SILENCE)) {
@@ -58,6 +62,11 @@ final class Lease {
 
   boolean isHeld() {
     return state == State.HELD;
+  }
+
+  /** Whether its owner said so after reading a watermark that was sent after this time. */
+  boolean isHeldKnowing(long time) {
+    return isHeld() && echoed > time;
   }
 
   boolean isLost() {

@@ -31,6 +31,7 @@ public final class Router {
   private final Calls calls;
   private final HeldLeases leases;
   private final Visits visits;
+  private final Invitations invitations;
   private final Cell cell;
   private final Subscriptions subscriptions;
   private final Questions questions;
@@ -61,6 +62,7 @@ public final class Router {
     calls = new Calls(loop, ledgers, shards, watermarks);
     leases = new HeldLeases(loop, cell, shards::get, this::leaseLost);
     visits = new Visits(loop, cell, shards, new Guest());
+    invitations = new Invitations(loop, shards, visits, watermarks.intake);
     subscriptions = new Subscriptions(loop, shards, calls);
     questions = new Questions(loop, ledgers);
     clock = new ClockBounds(loop);
@@ -139,7 +141,14 @@ public final class Router {
    * not at home there, so as to hold that before the first bid.
    */
   public void visit(String sale) {
-    visits.add(sale, false);
+    if (!cell.byInvitation()) {
+      visits.add(sale, false);
+    }
+  }
+
+  /** Null for a gateway, which takes bids in any sale. */
+  public @Nullable Invitations invitations() {
+    return cell.byInvitation() ? invitations : null;
   }
 
   /** Without one it is at home everywhere, and needs no visit for a lease. */
@@ -403,12 +412,13 @@ public final class Router {
           wallClock.heard(link.peer(), message.getHeartbeat().getWallClock());
         }
         link.pace(message.getHeartbeat().getWriteGapMicros());
-        leases.heard(
-            message.getHeartbeat(), watermarks.lastEchoed(link), watermarks.isUnheard(link));
+        boolean unheard = watermarks.isUnheard(link);
+        leases.heard(message.getHeartbeat(), watermarks.lastEchoed(link), unheard);
         watermarks.answer(link, message.getHeartbeat(), leases.isAnyLost());
         long journey = watermarks.journey(link);
         clock.heard(link.peer(), message.getHeartbeat().getTime(), journey);
         shards.heartbeat(link, message.getHeartbeat(), journey);
+        invitations.fitness.heard(link, unheard || journey > Deadlines.LAG);
         questions.tick();
       }
       case CREDIT -> calls.granted(link, message.getCredit());
@@ -427,10 +437,12 @@ public final class Router {
   private void closed(Link link) {
     shards.closed(link);
     watermarks.closed(link);
+    invitations.fitness.closed(link);
   }
 
   private void tick() {
     watermarks.intake.tick();
+    invitations.fitness.tick();
     boolean late = loop.millis() - tickedAt > 2 * TICK_MILLIS;
     tickedAt = loop.millis();
     if (late) {
@@ -446,11 +458,14 @@ public final class Router {
     shards.tick();
     wallClock.tick();
     calls.tick(isConnected());
+    invitations.review();
     subscriptions.tick();
     questions.tick();
   }
 
   private void sweep() {
+    invitations.review();
+    invitations.sweep(calls.locator());
     shards.sweep(calls.locator());
     subscriptions.sweep();
     ledgers.prune();
@@ -479,6 +494,7 @@ public final class Router {
     @Override
     public void located(String sale) {
       visits.located(sale);
+      invitations.ask(sale);
     }
   }
 

@@ -12,6 +12,11 @@ final class ShardBids {
     bySale.computeIfAbsent(bid.sale, _ -> new OpenBids()).add(bid);
   }
 
+  boolean has(String sale) {
+    OpenBids bids = bySale.get(sale);
+    return bids != null && bids.oldest(_ -> false) != null;
+  }
+
   boolean isEmpty() {
     return holdFrom(_ -> Long.MIN_VALUE).isEmpty();
   }

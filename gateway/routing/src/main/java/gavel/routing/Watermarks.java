@@ -59,7 +59,7 @@ final class Watermarks {
   private final Cell cell;
   private boolean suspect;
   private boolean starting;
-  private boolean wayIn = true;
+  private boolean wayIn;
   private boolean leaving;
   private boolean stopping;
 
@@ -69,6 +69,8 @@ final class Watermarks {
     this.gateway = gateway;
     this.cell = cell;
     this.shards = shards;
+    // Those who have no page open can bid only through gateways.
+    wayIn = !cell.byInvitation();
     intake = new Intake(loop);
   }
 
@@ -122,7 +124,7 @@ final class Watermarks {
   void visitBegan(ShardRoute shard) {
     nodes.forEach(
         (link, node) -> {
-          if (!cell.isHome(node.heartbeat.getCell())
+          if (cell.isGuestAt(node.heartbeat.getCell())
               && shardsOf(node).anyMatch(id -> id == shard.id)) {
             send(link, node);
           }
@@ -148,7 +150,8 @@ final class Watermarks {
     unlocated.report(watermark::addSalesBuilder, clock, now);
     intake.keptOpen.report(watermark::addKeptOpenBuilder, clock, now);
     watermark.setCell(cell.name()).setSuspect(suspect).setPrompt(intake.isPrompt());
-    if (!cell.isHome(node.heartbeat.getCell())) {
+    watermark.setLeasesBySale(cell.byInvitation());
+    if (cell.isGuestAt(node.heartbeat.getCell())) {
       Watermark.Visits.Builder visits = watermark.getVisitsBuilder();
       shardsOf(node)
           .map(shards::get)

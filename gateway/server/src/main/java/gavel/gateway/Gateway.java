@@ -169,7 +169,8 @@ public final class Gateway implements AutoCloseable {
     lanes.forEach(
         (executor, lane) -> executor.submit(() -> open(lane, accepting)).awaitUninterruptibly());
     wayIn.watch();
-    Offers.start(lanes.values().iterator().next().api(), wayIn, connections::get, this::offer);
+    Offers.start(
+        lanes.values().iterator().next().api(), wayIn::isDraining, connections::get, this::offer);
   }
 
   private Streams streams(

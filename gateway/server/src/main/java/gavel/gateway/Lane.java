@@ -9,9 +9,7 @@ import gavel.gateway.admission.Entrance;
 import gavel.gateway.admission.InputScheduler;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.admission.Places;
-import gavel.gateway.admission.Refusals;
 import gavel.gateway.admission.RequestRates;
-import gavel.gateway.admission.TokenBucket;
 import gavel.gateway.api.Api;
 import gavel.gateway.api.PlainPosts;
 import gavel.gateway.auth.Caller;
@@ -27,7 +25,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -56,8 +53,7 @@ final class Lane implements CheckPort.Checks {
   private final Streams streams;
   private final Metrics metrics;
   private final WayIn wayIn;
-  private final RequestRates rates;
-  private final Refusals refusals = new Refusals();
+  private final RatedRequests requests;
   private final InputScheduler scheduler;
   private final Set<HttpConnection> connections = new HashSet<>();
   private final SequencedMap<HeldBody, Long> sendingSince = new LinkedHashMap<>();
@@ -84,7 +80,7 @@ final class Lane implements CheckPort.Checks {
         new Entrance(api.tokens(), Streams.PATH, Api::isForAPage, HttpConnection::isSmallBid);
     wayIn.add(api);
     streams.onBidder(peer -> wayIn.visitedFrom(peer, () -> true));
-    rates = new RequestRates(limits.requestsPerSecond());
+    requests = new RatedRequests(api, limits, metrics);
     api.router().onLeaseLost(streams::leaseLost);
   }
 
@@ -155,7 +151,7 @@ final class Lane implements CheckPort.Checks {
       case "/metrics" -> reply.accept(metrics.scrape(request));
       // A balancer's checks must not fail for what its clients do.
       case "/healthz", "/readyz" -> callApi(channel, request, metrics.timed(reply));
-      default -> handleWithinRate(channel, place, request, metrics.timed(reply));
+      default -> handleWithinRate(channel, place, request, reply);
     }
   }
 
@@ -176,7 +172,7 @@ final class Lane implements CheckPort.Checks {
     List<String> forwarded = List.copyOf(handshake.headers().getAll(Client.FORWARDED_FOR));
     return (request, reply) -> {
       request.headers().add(Client.FORWARDED_FOR, forwarded);
-      handleWithinRate(channel, place, request, metrics.timed(reply));
+      handleWithinRate(channel, place, request, reply);
     };
   }
 
@@ -185,49 +181,9 @@ final class Lane implements CheckPort.Checks {
       Places.Place place,
       FullHttpRequest request,
       Consumer<FullHttpResponse> reply) {
-    long now = api.loop().nanos();
     Client client =
         Client.of(request.headers(), channel.remoteAddress().getAddress(), api.tokens());
-    if (client instanceof Client.Person person) {
-      place.actsIn(person.house());
-    } else if (request.headers().contains(HttpHeaderNames.AUTHORIZATION)) {
-      // It may be another house's, with a key that has yet to be fetched.
-      place.binding.loosen();
-    }
-    TokenBucket bucket = rates.of(client, now);
-    if (!RequestRates.admit(bucket, now)) {
-      Runnable refuse = () -> reply.accept(Api.response(rates.refusal()));
-      if (client instanceof Client.Network && api.turnedAwayUnchecked(request)) {
-        refuse.run();
-      } else {
-        answerInTime(client, place, 429, refuse);
-      }
-      return;
-    }
-    callApi(
-        channel,
-        request,
-        response -> {
-          RequestRates.chargeAnswer(bucket, response.content().readableBytes(), now);
-          answerInTime(client, place, response.status().code(), () -> reply.accept(response));
-        });
-  }
-
-  /** Answers at once, unless this is one of a flood of {@link Refusals}. */
-  private void answerInTime(Client client, Places.Place place, int status, Runnable answer) {
-    long delay = status == 429 ? refusals.delay(client, place.isSurplus(), api.loop().nanos()) : 0;
-    if (delay == 0) {
-      answer.run();
-      return;
-    }
-    place.refusalsPutOff++;
-    api.loop()
-        .schedule(
-            delay,
-            () -> {
-              place.refusalsPutOff--;
-              answer.run();
-            });
+    requests.handle(request, client, place, channel::isOpen, reply);
   }
 
   private void callApi(
@@ -268,6 +224,7 @@ final class Lane implements CheckPort.Checks {
     Router router = api.router();
     try {
       long now = api.loop().nanos();
+      RequestRates rates = requests.rates();
       if (!RequestRates.admit(rates.of(Client.of(caller), now), now)) {
         throw rates.refusal();
       }
@@ -276,7 +233,8 @@ final class Lane implements CheckPort.Checks {
       }
       api.bids().place(caller, bid, null, outcome -> answer(bid, outcome, timed));
     } catch (Problem problem) {
-      answerInTime(Client.of(caller), place, problem.status(), () -> refuse(problem, timed));
+      requests.answerInTime(
+          Client.of(caller), place, problem.status(), () -> refuse(problem, timed));
     }
   }
 

@@ -219,7 +219,7 @@ class BroadcasterTest extends GatewayFixture {
     String token = TOKENS.issue("h", "ann", Role.BIDDER, Duration.ofHours(1));
     BlockingStream page = stream();
     page.send(json("{'type':'join','sale':'s','lots':['1'],'token':'" + token + "'}"));
-    expect(page, "signed_in", "lot 1 v1");
+    expect(page, "signed_in", "bidding", "lot 1 v1");
     var news = Answer.newBuilder();
     var revocation = news.getFactsBuilder().addFactsBuilder().getRevocationBuilder();
     revocation.setHouse("h").setName("ann").setAt(Long.MAX_VALUE);

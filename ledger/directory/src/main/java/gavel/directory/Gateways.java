@@ -4,6 +4,7 @@ import gavel.ports.CellNames;
 import gavel.ports.Deadlines;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.GatewayOffer;
+import gavel.protocol.directory.Targets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,9 @@ final class Gateways {
   /** Whether a gateway is at home in the cell. Without one, only guests let its lots close. */
   boolean serve(String cell) {
     review();
-    return byName.values().stream().anyMatch(heard -> CellNames.meet(cell, heard.offer.getCell()));
+    return byName.values().stream()
+        .filter(heard -> !heard.offer.hasBroadcasterUrl())
+        .anyMatch(heard -> CellNames.meet(cell, heard.offer.getCell()));
   }
 
   Answer steer(String cell) {
@@ -71,8 +74,21 @@ final class Gateways {
       return ControlAnswers.unavailable("the directory's owner has yet to hear every gateway");
     }
     review();
-    return answers.computeIfAbsent(
-        cell, _ -> again().setTargets(Lending.targets(cell, open(cell))).build());
+    return answers.computeIfAbsent(cell, _ -> again().setTargets(targets(cell)).build());
+  }
+
+  private Targets.Builder targets(String cell) {
+    List<Lending.Gateway> broadcasters =
+        byName.values().stream()
+            .filter(it -> it.offer.getCapacity() > 0 && !it.offer.getBroadcasterUrl().isEmpty())
+            .map(
+                it ->
+                    new Lending.Gateway(
+                        it.offer.toBuilder().setUrl(it.offer.getBroadcasterUrl()).build(),
+                        it.coming))
+            .toList();
+    return Lending.targets(cell, open(cell)).toBuilder()
+        .addAllBroadcasters(Lending.targets(cell, broadcasters).getTargetsList());
   }
 
   /**

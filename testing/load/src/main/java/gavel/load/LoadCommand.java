@@ -66,6 +66,13 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Gateways to use instead of a local cluster.")
   private @Nullable List<URI> gateways;
 
+  @Option(
+      names = "--broadcasters",
+      paramLabel = "URL",
+      split = ",",
+      description = "Broadcasters at which pages open their streams.")
+  private List<URI> broadcasters = List.of();
+
   @Option(names = "--accounts", paramLabel = "URL", description = "Their accounts receiver.")
   private @Nullable URI accounts;
 
@@ -145,7 +152,13 @@ public final class LoadCommand implements Callable<Integer> {
     Path folder = out != null ? out : dir.resolve("load").resolve(plan.run());
     Console console = new Console(spec.commandLine().getOut(), spec.commandLine().getErr(), json);
     try (Run run =
-        new Run(plan, target(), !noSteering, folder, Duration.ofSeconds(patience), console)) {
+        new Run(
+            plan,
+            target().withBroadcasters(broadcasters),
+            !noSteering,
+            folder,
+            Duration.ofSeconds(patience),
+            console)) {
       if (startAt == null) {
         return run.whole(
             timers,

@@ -33,6 +33,6 @@ record CellPlan(int count, long visitMillis, boolean isLate) {
   Cell ofGateway(int index, int gateways) {
     return count == 1 || gateways < count
         ? Cell.NONE
-        : new Cell("cell-" + (index % count + 1), visitMillis);
+        : new Cell("cell-" + (index % count + 1), visitMillis, false);
   }
 }

@@ -64,6 +64,12 @@ final class Cluster {
     return newGateway(name, Cell.NONE);
   }
 
+  /** Returns its place among the {@link #gateways}, which are lanes of the same kind. */
+  int addBroadcaster(String name) {
+    gateways.add(newGateway(name, Cell.ofBroadcaster("")));
+    return gateways.size() - 1;
+  }
+
   private Gateway newGateway(String name, Cell cell) {
     int seeds = network.world.between(scenario.oneBadMachine() ? 2 : 1, scenario.replicas());
     var gateway =

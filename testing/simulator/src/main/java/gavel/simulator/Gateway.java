@@ -277,6 +277,23 @@ final class Gateway {
     anyLane().tell(router -> router.visit(sale));
   }
 
+  /** As when a bidder joins the lot's sale at a broadcaster. */
+  void attend(Lot lot) {
+    lanes
+        .getFirst()
+        .tell(
+            router -> {
+              router.confirm(lot.topic(), _ -> {});
+              Objects.requireNonNull(router.invitations()).want(lot.sale());
+            });
+  }
+
+  /** Whether a broadcaster's bidders have been told to bid there. */
+  boolean invites(String sale) {
+    Router router = lanes.getFirst().router;
+    return router != null && Objects.requireNonNull(router.invitations()).isOpen(sale);
+  }
+
   void unwatch(Lot lot) {
     lanes.forEach(lane -> lane.screens.remove(lot));
     tell(router -> router.unwatch(lot.topic()));

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +28,23 @@ public sealed interface Client {
 
   /** A saleroom shares one address, so whoever has a token is judged apart from it. */
   static Client of(HttpHeaders headers, InetAddress peer, Tokens tokens) {
+    return of(headers, () -> network(headers, peer), tokens);
+  }
+
+  static Client of(HttpHeaders headers, Supplier<Client> withoutToken, Tokens tokens) {
     String token = tokenIn(headers);
     if (token == null) {
-      return of(origin(headers, peer));
+      return withoutToken.get();
     }
     try {
       return of(tokens.verify(token));
     } catch (Problem refused) {
-      return of(origin(headers, peer));
+      return withoutToken.get();
     }
+  }
+
+  static Client network(HttpHeaders headers, InetAddress peer) {
+    return of(origin(headers, peer));
   }
 
   static Client of(Caller caller) {

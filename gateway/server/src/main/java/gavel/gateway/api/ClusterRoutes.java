@@ -19,16 +19,17 @@ final class ClusterRoutes {
   static void gateways(ApiCall call) {
     String sale = call.request().parameter("sale");
     if (sale.isEmpty()) {
-      gateways(call, List.of());
+      gateways(call, Targets.getDefaultInstance());
     } else {
       call.lane()
           .steering()
-          .targets(
-              Fields.checkId("sale", sale), targets -> gateways(call, targets.getTargetsList()));
+          .targets(Fields.checkId("sale", sale), targets -> gateways(call, targets));
     }
   }
 
-  private static void gateways(ApiCall call, List<Targets.Target> targets) {
+  private static void gateways(ApiCall call, Targets steered) {
+    List<Targets.Target> targets = steered.getTargetsList();
+    List<Targets.Target> broadcasters = steered.getBroadcastersList();
     GatewayConfig config = call.lane().config();
     Router router = call.lane().router();
     call.reply(
@@ -40,6 +41,13 @@ final class ClusterRoutes {
                 out.texts("gateways", targets.stream().map(Targets.Target::getUrl).toList())
                     .numbers("weights", targets.stream().map(Targets.Target::getWeight).toList())
                     .texts("peers", config.peers());
+              }
+              if (!broadcasters.isEmpty()) {
+                out.texts(
+                        "broadcasters", broadcasters.stream().map(Targets.Target::getUrl).toList())
+                    .numbers(
+                        "broadcaster_weights",
+                        broadcasters.stream().map(Targets.Target::getWeight).toList());
               }
               out.flag("demo", config.demo());
               if (!config.signIns().isEmpty()) {

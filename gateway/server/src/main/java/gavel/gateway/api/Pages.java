@@ -200,9 +200,14 @@ final class Pages {
             .distinct()
             .map(peer -> " " + peer + " " + peer.replaceFirst("^http", "ws"))
             .collect(Collectors.joining());
+    String broadcasters =
+        steered.getBroadcastersList().stream()
+            .map(target -> " " + target.getUrl().replaceFirst("^http", "ws"))
+            .collect(Collectors.joining());
     return ("default-src 'self' " + file.hashes).strip()
         + "; img-src 'self' https:; connect-src 'self'"
         + others
+        + broadcasters
         + "; frame-src "
         + gateways
         + "; base-uri 'none'; form-action 'none'; frame-ancestors "

@@ -3,6 +3,7 @@ package gavel.gateway.broadcaster;
 import gavel.gateway.Access;
 import gavel.gateway.CheckPort;
 import gavel.gateway.ClusterFinder;
+import gavel.gateway.Offers;
 import gavel.gateway.TokenClock;
 import gavel.gateway.admission.RollCall;
 import gavel.gateway.config.GatewayConfig;
@@ -33,7 +34,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A running broadcaster. It takes no bids and so holds no lease: no close ever waits for it. */
+/** A running broadcaster. Closes wait for it only in the sales in which it invites bids. */
 public final class Broadcaster implements AutoCloseable {
   private static final long SHED_MILLIS_A_STREAM = 5;
 
@@ -57,6 +58,11 @@ public final class Broadcaster implements AutoCloseable {
       address = call(first.loop, () -> listener.listen(config.listen()));
       serveChecks(config.balancer().checks());
       serveChecks(config.balancer().probes());
+      Offers.start(
+          first.api,
+          () -> shared.draining,
+          shared.sockets::get,
+          () -> lanes.stream().mapToInt(lane -> lane.fanout.offer()).sum());
     } catch (IOException e) {
       release();
       throw e;
@@ -102,6 +108,13 @@ public final class Broadcaster implements AutoCloseable {
     while (shared.sockets.get() > 0 && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(5_000_000);
     }
+    // It waits, because a loop that is shutting down closes its links before it runs its queue.
+    lanes.forEach(
+        lane ->
+            lane.loop
+                .eventLoop()
+                .submit(lane.router::stopping)
+                .awaitUninterruptibly(1, TimeUnit.SECONDS));
     release();
   }
 
@@ -116,9 +129,8 @@ public final class Broadcaster implements AutoCloseable {
       Callable<Lane> make =
           () -> {
             var network = new NettyNetwork(loop, self);
-            var router = new Router(loop, network, config.ledgers(), id, Cell.named(config.cell()));
-            // Owners give a lane that is starting no lease, nor count it as a way in for bids.
-            router.setStarting(true);
+            var router =
+                new Router(loop, network, config.ledgers(), id, Cell.ofBroadcaster(config.cell()));
             return new Lane(shared, loop, router, sweep);
           };
       lanes.add(call(loop, make));
@@ -151,5 +163,6 @@ public final class Broadcaster implements AutoCloseable {
 
   private void release() {
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    shared.api.close();
   }
 }

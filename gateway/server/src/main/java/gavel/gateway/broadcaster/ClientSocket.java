@@ -3,6 +3,7 @@ package gavel.gateway.broadcaster;
 import gavel.gateway.RemoteEnd;
 import gavel.gateway.config.Balancer;
 import gavel.gateway.fanout.Outlet;
+import gavel.transport.SocketTimes;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
@@ -84,6 +85,10 @@ final class ClientSocket implements EpollIoHandle, Outlet {
   /** Whether its next input is its first, which costs a handshake. */
   boolean isNew() {
     return isNew;
+  }
+
+  boolean mayBid() {
+    return protocol instanceof Stream stream && stream.session.hasSeat();
   }
 
   void speak(Protocol next) {
@@ -179,6 +184,10 @@ final class ClientSocket implements EpollIoHandle, Outlet {
       protocol.heldBytesChanged();
     }
     return goesOn;
+  }
+
+  long quietFor() {
+    return SocketTimes.quietFor(socket);
   }
 
   int unreadBytes() {

@@ -1,6 +1,7 @@
 package gavel.gateway.broadcaster;
 
 import gavel.gateway.admission.Limits;
+import gavel.gateway.api.Api;
 import gavel.gateway.fanout.Fanout;
 import gavel.gateway.fanout.LaneBalance;
 import gavel.gateway.fanout.Upstream;
@@ -27,6 +28,8 @@ final class Lane {
   final OpenStreams streams;
   final Arrivals arrivals;
   final Routes routes;
+  final Api.Lane api;
+  final StreamReads reads;
 
   /** Its part of {@link Shared#sockets}. For any thread. */
   final AtomicInteger sockets = new AtomicInteger();
@@ -38,7 +41,7 @@ final class Lane {
     this.loop = loop;
     this.router = router;
     limits = shared.limits;
-    input = new Input(loop);
+    input = new Input(loop, shared.tokens.revocations()::isInDoubt);
     fanout =
         new Fanout(
             loop,
@@ -49,8 +52,12 @@ final class Lane {
             shared.memory,
             limits.watches(),
             shared.metrics.fanout);
+    api = shared.api.lane(router, loop);
+    reads = new StreamReads(api, shared);
+    router.intake().readsWith(input::afterReading);
     sessions =
-        new Sessions(loop, router, shared.tokens, null, fanout, limits, shared.metrics.stream);
+        new Sessions(
+            loop, router, shared.tokens, api.bids(), fanout, limits, shared.metrics.stream);
     streams = new OpenStreams(this);
     arrivals = new Arrivals(this);
     routes = new Routes(this);

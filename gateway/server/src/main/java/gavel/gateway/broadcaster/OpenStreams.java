@@ -1,5 +1,6 @@
 package gavel.gateway.broadcaster;
 
+import gavel.gateway.admission.Client;
 import gavel.gateway.admission.Places;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -26,8 +27,8 @@ final class OpenStreams {
     lane.loop.every(TICK_MILLIS, this::tick);
   }
 
-  Stream open(ClientSocket socket, Places.Place place) {
-    var stream = new Stream(lane, socket, place);
+  Stream open(ClientSocket socket, Places.Place place, Client network) {
+    var stream = new Stream(lane, socket, place, network);
     streams.add(stream);
     lane.shared.metrics.stream.streams.inc();
     return stream;

@@ -1,10 +1,12 @@
 package gavel.gateway.broadcaster;
 
 import gavel.gateway.Metrics;
+import gavel.gateway.admission.BidRates;
 import gavel.gateway.admission.Capacity;
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.admission.Places;
+import gavel.gateway.api.Api;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.config.GatewayConfig;
 import java.time.InstantSource;
@@ -19,6 +21,7 @@ final class Shared {
   final ClientMemory memory;
   final Places places;
   final Metrics metrics;
+  final Api api;
 
   /** Open client sockets, from the moment that each is accepted. */
   final AtomicInteger sockets = new AtomicInteger();
@@ -32,6 +35,7 @@ final class Shared {
     memory = new ClientMemory(limits.clientBytes());
     places = new Places(limits.connections());
     metrics = new Metrics(config, sockets::get, capacity);
+    api = new Api(config, tokens, new BidRates(limits.bidsPerSecond(), System::nanoTime), memory);
   }
 
   boolean isOutOfFiles() {

@@ -1,8 +1,8 @@
 package gavel.gateway.broadcaster;
 
+import gavel.gateway.admission.Client;
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Places;
-import gavel.gateway.api.Api;
 import gavel.gateway.fanout.Fanout;
 import gavel.gateway.fanout.Frames;
 import gavel.gateway.fanout.Priority;
@@ -11,17 +11,18 @@ import gavel.gateway.fanout.Screen;
 import gavel.gateway.json.Problem;
 import gavel.gateway.session.Connection;
 import gavel.gateway.session.Session;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
+import gavel.ports.Deadlines;
+import gavel.routing.Intake;
+import gavel.routing.Share;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import java.util.function.Consumer;
 
 /**
  * One client's WebSocket: control frames, closing, and when it may be read. A client that is ahead
  * of its allowance or of its own reading is not refused, only not read.
  */
-final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout.Evictable {
+final class Stream
+    implements Protocol, FrameReader.Messages, Connection, Intake.Connection, Fanout.Evictable {
   private static final int MAX_BACKLOG_BYTES = 64 << 10;
   private static final int BYTES_A_UNIT = 256;
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
@@ -34,6 +35,13 @@ final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout
   private final Screen screen;
   private final FrameReader frames;
   private final ClientMemory.Buffers buffers;
+  private final long openedAt;
+
+  /** Whether it has been told to reconnect. */
+  private boolean hasNotice;
+
+  /** Whether it is to be closed as soon as its bids have been answered. */
+  private boolean draining;
 
   /** Whether the close frame has been queued. */
   private boolean closing;
@@ -44,18 +52,19 @@ final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout
   private int blockedChecks;
   private int writesAtCheck = -1;
 
-  Stream(Lane lane, ClientSocket socket, Places.Place place) {
+  Stream(Lane lane, ClientSocket socket, Places.Place place, Client network) {
     this.lane = lane;
     this.socket = socket;
     this.place = place;
     frames = new FrameReader(lane.limits.messageBytes());
     buffers = lane.shared.memory.new Buffers();
-    session = lane.sessions.open(this, socket, Stream::refuseRead);
+    openedAt = lane.loop.millis();
+    session =
+        lane.sessions.open(
+            this,
+            socket,
+            (read, reply) -> lane.reads.handle(read, network, place, () -> !closed, reply));
     screen = session.screen;
-  }
-
-  private static void refuseRead(FullHttpRequest request, Consumer<FullHttpResponse> reply) {
-    reply.accept(Api.response(Problem.useGateway("this read was not served")));
   }
 
   @Override
@@ -63,6 +72,7 @@ final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout
     place.heard();
     silentChecks = 0;
     int at = 0;
+    Intake.Connection outer = lane.router.intake().swapConnection(this);
     try {
       for (int end; !closed && (end = frames.read(input, at, this)) > at; ) {
         at = end;
@@ -73,9 +83,31 @@ final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout
       boolean isLarge = status.equals(WebSocketCloseStatus.MESSAGE_TOO_BIG);
       refuse(isLarge ? Problem.tooLarge(why) : Problem.invalid(why), status);
       at = input.length;
+    } finally {
+      lane.router.intake().swapConnection(outer);
     }
     session.readEnded();
     return at;
+  }
+
+  @Override
+  public long openedAt() {
+    return openedAt;
+  }
+
+  @Override
+  public long acceptedAt() {
+    return openedAt;
+  }
+
+  @Override
+  public Share share() {
+    return place.binding.share();
+  }
+
+  @Override
+  public long quietFor() {
+    return socket.quietFor();
   }
 
   @Override
@@ -172,16 +204,24 @@ final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout
     if (closed) {
       return;
     }
-    socket.pause(throttled || (socket.isBlocked() && !hasRoomFor(0)));
+    int inFlight = session.bids.inFlight();
+    if (draining && inFlight == 0 && !socket.awaitsTurn) {
+      close(WebSocketCloseStatus.SERVICE_RESTART);
+    }
+    socket.pause(
+        throttled
+            || inFlight >= lane.limits.bidsInFlight()
+            || (socket.isBlocked() && !hasRoomFor(0)));
     int output = socket.isBlocked() ? screen.backlogBytes() : 0;
     if (!buffers.resize(socket.unreadBytes() + frames.heldBytes() + output, isSignedIn())) {
       refuseMemory();
     }
   }
 
+  /** Input that there is no time for waits in its socket, and closes wait with it. */
   @Override
   public boolean admitsBid() {
-    return false;
+    return true;
   }
 
   @Override
@@ -195,9 +235,21 @@ final class Stream implements Protocol, FrameReader.Messages, Connection, Fanout
     return place;
   }
 
+  /** A bidder is warned first, since a bid may be on its way here. */
   @Override
   public void shed() {
-    close(WebSocketCloseStatus.SERVICE_RESTART);
+    if (!session.isBidder()) {
+      drain();
+    } else if (!hasNotice) {
+      hasNotice = true;
+      send(PublicMessages.reconnect());
+      lane.loop.schedule(Deadlines.SHED_NOTICE * 1_000_000, this::drain);
+    }
+  }
+
+  private void drain() {
+    draining = true;
+    pace();
   }
 
   @Override

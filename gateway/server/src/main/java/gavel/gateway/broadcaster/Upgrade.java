@@ -103,7 +103,7 @@ final class Upgrade implements Protocol {
                 + "\r\n\r\n")
             .getBytes(ISO_8859_1));
     lane.arrivals.remove(socket);
-    socket.speak(lane.streams.open(socket, place));
+    socket.speak(lane.streams.open(socket, place, Client.network(headers, address.getAddress())));
   }
 
   private Places.Place takePlace(HttpHeaders headers) {

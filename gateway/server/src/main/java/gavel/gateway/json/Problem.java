@@ -43,10 +43,10 @@ public final class Problem extends RuntimeException {
     return new Problem(413, "too_large", detail);
   }
 
-  /** For what a process that only shows prices does not serve. */
+  /** For what a broadcaster does not serve. */
   public static Problem useGateway(String detail) {
     return new Problem(
-        421, "use_gateway", detail + ": this address only shows prices, so send it to a gateway");
+        421, "use_gateway", detail + ": this is a broadcaster, so send it to a gateway");
   }
 
   /** What to tell a client when the ledgers gave no answer. */

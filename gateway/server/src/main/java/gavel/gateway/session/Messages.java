@@ -32,6 +32,12 @@ public final class Messages {
                     .nested("elsewhere", only -> only.text("sale", sale).text("bidder", bidder))));
   }
 
+  static byte[] bidding(String sale, boolean isHere) {
+    String via = isHere ? "stream" : "gateway";
+    return Frames.text(
+        JsonWriter.object(out -> out.text("type", "bidding").text("sale", sale).text("via", via)));
+  }
+
   static byte[] answer(String idAsJson, int status, byte[] jsonBody) {
     byte[] head =
         ("{\"type\":\"answer\",\"id\":" + idAsJson + ",\"status\":" + status + ",\"body\":")

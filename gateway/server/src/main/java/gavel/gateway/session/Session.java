@@ -38,6 +38,7 @@ public final class Session {
   private final Standings standings;
   private final SignIn signIn;
   private final Reads reads;
+  private final Invitees.@Nullable Seat seat;
 
   /** Since the present read began. */
   private int unreadable;
@@ -48,7 +49,8 @@ public final class Session {
     standings = new Standings(lane, outlet);
     screen = standings.screen;
     signIn = new SignIn(lane, connection, standings);
-    bids = new StreamBids(lane, connection, signIn, standings);
+    seat = lane.invitees == null ? null : lane.invitees.new Seat(screen);
+    bids = new StreamBids(lane, connection, signIn, standings, seat);
     reads = new Reads(http, connection);
   }
 
@@ -56,9 +58,13 @@ public final class Session {
     return signIn.isSignedIn();
   }
 
-  /** Whether a bidder is signed in who could bid here. */
   public boolean isBidder() {
-    return signIn.bidder != null && lane.takesBids();
+    return signIn.bidder != null;
+  }
+
+  /** Whether it is among a broadcaster's {@link Invitees}. */
+  public boolean hasSeat() {
+    return seat != null && seat.isTaken();
   }
 
   /** Pays for some work, and pauses the connection if its client is ahead of its allowance. */
@@ -130,9 +136,10 @@ public final class Session {
     }
   }
 
-  /** Sheds a bidder who watches a sale whose ends do not wait for this lane. */
+  /** Sheds a bidder who watches a sale whose ends do not wait for this gateway. */
   public void shedIfUnleased() {
-    if (lane.router.leases().isAnyLost()
+    if (seat == null
+        && lane.router.leases().isAnyLost()
         && isBidder()
         && screen.watches.sales().stream().anyMatch(lane.router::hasLostLease)) {
       connection.shed();
@@ -142,6 +149,14 @@ public final class Session {
   public void end() {
     screen.end();
     signIn.signOut();
+    takeSeat();
+  }
+
+  /** A stream whose token has yet to be checked may bid too. */
+  private void takeSeat() {
+    if (seat != null) {
+      seat.take(isBidder() || signIn.unchecked != null ? screen.joinedSale() : null);
+    }
   }
 
   /** Whether a message was meant to sign in. One that could not be parsed is judged by its text. */
@@ -206,12 +221,18 @@ public final class Session {
     } else if (isNewSale && signIn.unchecked == null) {
       standings.announce(join.sale());
     }
+    // Ahead of the pong, after which a page bids.
+    takeSeat();
     join.applyTo(screen);
     visitSales();
   }
 
   private void authenticate(Fields message) {
-    signIn.authenticate(message);
+    try {
+      signIn.authenticate(message);
+    } finally {
+      takeSeat();
+    }
     visitSales();
   }
 

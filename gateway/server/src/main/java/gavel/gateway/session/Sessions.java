@@ -13,11 +13,11 @@ import gavel.gateway.fanout.Priority;
 import gavel.gateway.fanout.Screen;
 import gavel.gateway.fanout.Topics;
 import gavel.gateway.fanout.Watch;
-import gavel.gateway.json.Problem;
 import gavel.gateway.metrics.StreamMetrics;
 import gavel.ports.Loop;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
+import gavel.routing.Invitations;
 import gavel.routing.Router;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +26,7 @@ public final class Sessions {
   final Loop loop;
   final Router router;
   final Tokens tokens;
+  final BidEntry bids;
   final Fanout fanout;
   final Limits limits;
   final StreamMetrics metrics;
@@ -34,18 +35,17 @@ public final class Sessions {
   final BidParser parser = new BidParser();
   final Bidders bidders = new Bidders();
 
-  private final @Nullable BidEntry bids;
+  /** Null in a gateway, where any bidder may bid in any sale. */
+  final @Nullable Invitees invitees;
+
   private Topic lastLot = Topic.getDefaultInstance();
   private Standing lastOnlookers = Standing.NONE;
 
-  /**
-   * @param bids null for a lane that only shows prices, and so asks for no lease
-   */
   public Sessions(
       Loop loop,
       Router router,
       Tokens tokens,
-      @Nullable BidEntry bids,
+      BidEntry bids,
       Fanout fanout,
       Limits limits,
       StreamMetrics metrics) {
@@ -58,6 +58,8 @@ public final class Sessions {
     this.metrics = metrics;
     owedRetries = new OwedRetries(loop::millis);
     keyWait = new KeyWait(loop, router, tokens, new KeyWaitRoom(5 << 20));
+    Invitations invitations = router.invitations();
+    invitees = invitations == null ? null : new Invitees(invitations);
     fanout.onNewLeader(this::hurryLeader);
   }
 
@@ -68,18 +70,6 @@ public final class Sessions {
   /** Changes whenever a token may have been revoked. */
   public long revocationsVersion() {
     return tokens.revocations().version();
-  }
-
-  boolean takesBids() {
-    return bids != null;
-  }
-
-  /** Throws a {@link Problem} if the lane takes none. */
-  BidEntry bids() {
-    if (bids == null) {
-      throw Problem.useGateway("this bid was not recorded");
-    }
-    return bids;
   }
 
   /** Bids in a row on one lot share its topic, whose hash is slow to work out but is then kept. */

@@ -27,17 +27,24 @@ public final class StreamBids implements BidEntry.Stream {
   private final Connection connection;
   private final SignIn signIn;
   private final Standings standings;
+  private final Invitees.@Nullable Seat seat;
 
   private int inFlight;
 
   /** Where this stream last made a valid bid. */
   private String lastSale = "";
 
-  StreamBids(Sessions lane, Connection connection, SignIn signIn, Standings standings) {
+  StreamBids(
+      Sessions lane,
+      Connection connection,
+      SignIn signIn,
+      Standings standings,
+      Invitees.@Nullable Seat seat) {
     this.lane = lane;
     this.connection = connection;
     this.signIn = signIn;
     this.standings = standings;
+    this.seat = seat;
   }
 
   public int inFlight() {
@@ -51,7 +58,7 @@ public final class StreamBids implements BidEntry.Stream {
 
   /** Whether a bid that came now would be placed at once. */
   public boolean arePlacedAtOnce() {
-    return lane.takesBids() && signIn.isSignedIn() && hasTime() && !signIn.isInDoubt();
+    return signIn.isSignedIn() && hasTime() && !signIn.isInDoubt();
   }
 
   /** Why a bid like its last would now be turned away, if it would. */
@@ -62,7 +69,7 @@ public final class StreamBids implements BidEntry.Stream {
   /** Pays for such bids, which the connection has refused by itself. */
   public void turnedAwayUnread(int bids) {
     Caller caller = Objects.requireNonNull(signIn.token).caller;
-    connection.throttle(lane.bids().rates().chargeRefused(caller, bids));
+    connection.throttle(lane.bids.rates().chargeRefused(caller, bids));
     signIn.charge(bids);
     turnedAway(bids);
   }
@@ -86,12 +93,14 @@ public final class StreamBids implements BidEntry.Stream {
 
   /** Only while {@link #arePlacedAtOnce}. This and the next may throw a {@link Problem}. */
   void receive(BidRequest plain) {
+    requireInvited(plain.sale);
     place(current(Objects.requireNonNull(signIn.token)), signIn.bidder, plain);
   }
 
   void receive(Fields message, byte[] json) {
-    // Before anything holds the sale's lots open for this bid.
-    var _ = lane.bids();
+    if (signIn.lastToken() != null) {
+      requireInvited(message.id("sale"));
+    }
     if (signIn.unchecked != null) {
       awaitKeys(signIn.unchecked, message.id("sale"), json);
     } else if (signIn.token == null) {
@@ -100,6 +109,13 @@ public final class StreamBids implements BidEntry.Stream {
       awaitKeys(signIn.token.text, message.id("sale"), json);
     } else {
       place(signIn.token, signIn.bidder, message);
+    }
+  }
+
+  /** No close waits for any other bid at a broadcaster. */
+  private void requireInvited(String sale) {
+    if (seat != null && !seat.mayBid(sale)) {
+      throw Problem.useGateway("this bid was not recorded");
     }
   }
 
@@ -158,7 +174,7 @@ public final class StreamBids implements BidEntry.Stream {
 
   private void place(Caller caller, Bidders.@Nullable Bidder by, BidRequest bid) {
     long start = lane.loop.nanos();
-    lane.bids().place(caller, bid, this, outcome -> answer(bid, by, start, outcome));
+    lane.bids.place(caller, bid, this, outcome -> answer(bid, by, start, outcome));
   }
 
   private void answer(
@@ -180,7 +196,7 @@ public final class StreamBids implements BidEntry.Stream {
   private int fail(BidRequest bid, Failure why) {
     if (why == Failure.NO_QUORUM) {
       lane.owedRetries.add();
-    } else if (why == Failure.NO_LEASE) {
+    } else if (why == Failure.NO_LEASE && seat == null) {
       connection.shed();
     }
     return refuse(bid, Problem.of(why));

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ public final class LaneLink {
   private static final class History {
     /** The highest route seen for each shard. */
     final Map<Integer, Integer> routes = new HashMap<>();
+
+    /** If its leases are by sale, when a watermark last named each. */
+    final Map<String, Long> namedAt = new TreeMap<>();
 
     long firstHeardAt = Long.MAX_VALUE;
     long laggedAt = NEVER;
@@ -96,6 +100,11 @@ public final class LaneLink {
     owedAnEcho = mark.hasSentAt();
     history = last == null ? history : last.history;
     history.firstHeardAt = Math.min(history.firstHeardAt, now);
+    if (mark.getLeasesBySale()) {
+      mark.getSalesInUseList().forEach(sale -> history.namedAt.put(sale, now));
+      // One that answers an earlier heartbeat may have been overtaken by another link's.
+      history.namedAt.values().removeIf(at -> at < mark.getHeartbeat());
+    }
     long roundTrip = now - mark.getHeartbeat();
     boolean lostAPacket =
         mark.getPrompt() && roundTrip - history.roundTrip > Deadlines.RETRANSMISSION;
@@ -162,7 +171,10 @@ public final class LaneLink {
         mark.getSuspect(),
         mark.hasVisits(),
         hasDied,
-        mark.getSalesInUseList());
+        mark.getSalesInUseList(),
+        mark.getLeasesBySale() && mark.getHeartbeat() > ownedAt
+            ? history.namedAt.keySet().stream().filter(hasSale).toList()
+            : null);
   }
 
   private static long oldestInAnyHouse(Watermark mark) {

@@ -20,9 +20,8 @@ final class AwaitedGateways {
       long now) {
     List<String> awaited =
         lanes.stream()
-            .filter(
-                lane ->
-                    lane.isLeased() && lane.report.answered(sale, houseOf) + Deadlines.SLACK < end)
+            .filter(lane -> lane.isLeased() && lane.report.covers(sale))
+            .filter(lane -> lane.report.answered(sale, houseOf) + Deadlines.SLACK < end)
             .map(lane -> "gateway %s, which %s".formatted(lane.gateway(), fault(lane, end, now)))
             .distinct()
             .sorted()

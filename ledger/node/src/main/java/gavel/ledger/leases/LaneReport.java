@@ -3,6 +3,7 @@ package gavel.ledger.leases;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node knows of one gateway lane, as it concerns one shard. Times are the node's.
@@ -23,6 +24,7 @@ import java.util.function.UnaryOperator;
  * @param isGuest whether it is at home in another cell
  * @param hasDied whether there is more than silence to show that its process has gone
  * @param salesInUse the sales that its bidders are using
+ * @param onlySales those that its lease covers, or null for all
  */
 public record LaneReport(
     long lane,
@@ -41,7 +43,8 @@ public record LaneReport(
     boolean suspect,
     boolean isGuest,
     boolean hasDied,
-    List<String> salesInUse) {
+    List<String> salesInUse,
+    @Nullable List<String> onlySales) {
   /** Far enough back to be added to. */
   public static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -63,6 +66,10 @@ public record LaneReport(
   long answered() {
     long decoded = unread.values().stream().reduce(answeredElsewhere, Math::min);
     return unanswered.values().stream().reduce(decoded, Math::min);
+  }
+
+  boolean covers(String sale) {
+    return onlySales == null || onlySales.contains(sale);
   }
 
   long answered(String sale, UnaryOperator<String> houseOf) {
@@ -89,6 +96,7 @@ public record LaneReport(
         false,
         false,
         false,
-        List.of());
+        List.of(),
+        null);
   }
 }

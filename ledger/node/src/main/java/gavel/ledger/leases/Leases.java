@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  *       bids that it read {@link Deadlines#SLACK} before, every bid that they turned away by then
  *       has had its gap, and one of them is a way in. A sale's own watermark waits for no other
  *       sale's bids, and no other house's input.
- *   <li>Only a log entry ends a lease: after the lane has released it, or with a gap for every
- *       sale.
+ *   <li>Only a log entry ends a lease: after the lane has released it, or with a gap for every sale
+ *       that it covers. A broadcaster's covers only those that it names.
  *   <li>A lane with no lease delays only its own bidders' sales, {@linkplain Stragglers briefly}.
  *       It earns a gap only for what it turned away in the silence that cost it the lease.
  * </ol>
@@ -423,7 +423,7 @@ public final class Leases {
       end(lane, revoked, at);
     } else if (isSilent(lane, now) || lane.hasOutstayed(now)) {
       host.note(Event.EXPIRED, lane.gateway(), lane.symptom(now));
-      owed.oweEverySale(waysIn.troubleSince());
+      oweCoveredSales(lane);
       lane.expired(now);
       boolean fellAlone =
           lane.report.heardAt() >= listeningSince && lane.report.stage() != Stage.STOPPED;
@@ -433,6 +433,15 @@ public final class Leases {
       lane.revoke(now);
       tableChanged = true;
       host.tell(lane.id());
+    }
+  }
+
+  private void oweCoveredSales(TrackedLane lane) {
+    List<String> only = lane.report.onlySales();
+    if (only == null) {
+      owed.oweEverySale(waysIn.troubleSince());
+    } else {
+      only.forEach(sale -> owed.oweSale(sale, waysIn.troubleSince()));
     }
   }
 

@@ -4,6 +4,7 @@ import gavel.auction.state.SaleTimes;
 import gavel.ports.Deadlines;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -56,7 +57,13 @@ final class ShardWatermark {
     Map<String, Long> unread = new HashMap<>();
     for (TrackedLane lane : lanes) {
       if (lane.isLeased()) {
-        vouched = Math.min(vouched, lane.report.answeredElsewhere());
+        long answered = lane.report.answeredElsewhere();
+        List<String> only = lane.report.onlySales();
+        if (only == null) {
+          vouched = Math.min(vouched, answered);
+        } else {
+          only.forEach(sale -> unanswered.merge(sale, answered, Math::min));
+        }
         lane.report.unanswered().forEach((sale, at) -> unanswered.merge(sale, at, Math::min));
         lane.report.unread().forEach((house, at) -> unread.merge(house, at, Math::min));
       }

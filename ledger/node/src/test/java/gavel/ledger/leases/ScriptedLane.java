@@ -65,7 +65,8 @@ final class ScriptedLane {
             false,
             false,
             false,
-            List.of()));
+            List.of(),
+            null));
     silent = stage == Stage.STOPPED;
   }
 

@@ -83,7 +83,8 @@ final class Account {
 
   /** Has the next request go to a gateway that is known to work. */
   void prefer(int gateway) {
-    turn += Math.floorMod(browser.turnOf(gateway) - turn, browser.knownGateways());
+    int at = browser.turnOf(gateway);
+    turn += at < 0 ? 0 : Math.floorMod(at - turn, browser.knownGateways());
   }
 
   void readBids() {

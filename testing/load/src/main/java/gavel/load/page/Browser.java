@@ -22,6 +22,7 @@ final class Browser {
   private final List<URI> gateways;
   private final int home;
   private List<Integer> lineUp;
+  private List<Integer> broadcasters = List.of();
 
   /** {@code home} served the page, which tries the gateways of {@code lineUp} in turn. */
   Browser(List<URI> gateways, int home, List<Integer> lineUp) {
@@ -32,6 +33,25 @@ final class Browser {
 
   void steer(List<Integer> order) {
     lineUp = order;
+  }
+
+  /** Its stream tries these before the gateways. */
+  void useBroadcasters(List<Integer> order) {
+    broadcasters = order;
+  }
+
+  int knownStreams() {
+    return broadcasters.size() + lineUp.size();
+  }
+
+  int streamAt(int turn) {
+    int at = turn % knownStreams();
+    return at < broadcasters.size() ? broadcasters.get(at) : lineUp.get(at - broadcasters.size());
+  }
+
+  int streamTurnOf(int server) {
+    int at = broadcasters.indexOf(server);
+    return at >= 0 ? at : broadcasters.size() + turnOf(server);
   }
 
   int knownGateways() {

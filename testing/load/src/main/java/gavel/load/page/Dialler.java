@@ -58,14 +58,14 @@ final class Dialler {
 
   /** Dials the next gateway, and goes on to further ones until a stream opens. */
   void dial() {
-    if (opening.size() >= Math.min(browser.knownGateways(), MOST_DIALS)) {
+    if (opening.size() >= Math.min(browser.knownStreams(), MOST_DIALS)) {
       return;
     }
-    while (opening.stream().anyMatch(each -> each.gateway == browser.gatewayAt(turn))) {
+    while (opening.stream().anyMatch(each -> each.gateway == browser.streamAt(turn))) {
       turn++;
     }
     long wait = patience(timeouts);
-    Dial dial = new Dial(browser.gatewayAt(turn++));
+    Dial dial = new Dial(browser.streamAt(turn++));
     opening.add(dial);
     network.reactor().at(network.reactor().now() + wait, dial::timeOut);
     dialAfter(HEAD_START_MICROS);
@@ -98,7 +98,7 @@ final class Dialler {
       Dial gone = inUse;
       keep(gone);
       gone.socket.setReading(false);
-      turn = browser.turnOf(gone.gateway);
+      turn = browser.streamTurnOf(gone.gateway);
       inUse = null;
     }
   }
@@ -127,8 +127,8 @@ final class Dialler {
   /** Asks a gateway other than this one for a lot, and moves there if it gives the state. */
   void scout(List<String> messages, int gateway) {
     hangUp(scout);
-    int others = Math.max(1, browser.knownGateways() - 1);
-    scout = new Dial(browser.gatewayAt(browser.turnOf(gateway) + 1 + scouts++ % others));
+    int others = Math.max(1, browser.knownStreams() - 1);
+    scout = new Dial(browser.streamAt(browser.streamTurnOf(gateway) + 1 + scouts++ % others));
     scoutAsks = messages;
     scoutAt = network.reactor().now() + patience(scouts);
   }
@@ -173,7 +173,7 @@ final class Dialler {
       socket =
           StreamSocket.open(
               network.reactor(),
-              network.gateways().get(gateway),
+              pages.streamServers.get(gateway),
               browser.streamHeaders(),
               receiveBuffer,
               this);
@@ -190,7 +190,7 @@ final class Dialler {
     private void adopt() {
       boolean scouted = equals(scout);
       keep(this);
-      turn = browser.turnOf(gateway) + 1;
+      turn = browser.streamTurnOf(gateway) + 1;
       page.opened(gateway, scouted);
     }
 
@@ -245,8 +245,8 @@ final class Dialler {
         page.lost();
         dialAfter(0);
       } else if (opening.remove(this)) {
-        if (browser.knownGateways() > 2) {
-          turn += network.random().nextInt(Math.min(browser.knownGateways() - 1, NEAR));
+        if (browser.knownStreams() > 2) {
+          turn += network.random().nextInt(Math.min(browser.knownStreams() - 1, NEAR));
         }
         dialAfter(0);
       }

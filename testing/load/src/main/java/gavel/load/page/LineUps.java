@@ -9,15 +9,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** The orders in which pages try the gateways, as {@code client/gateways.js} draws them. */
 final class LineUps {
   private final List<String> addresses;
+  private final List<String> broadcasters;
   private final SplittableRandom random;
 
-  LineUps(List<URI> gateways, SplittableRandom random) {
+  LineUps(List<URI> gateways, List<URI> broadcasters, SplittableRandom random) {
     this.addresses = gateways.stream().map(URI::getRawAuthority).toList();
+    this.broadcasters = broadcasters.stream().map(URI::getRawAuthority).toList();
     this.random = random;
   }
 
@@ -36,19 +39,35 @@ final class LineUps {
     return order;
   }
 
-  /** Listed gateways that the run was not given are passed over, so no proxy is gone round. */
   List<Integer> steered(int home, JsonNode listed) {
+    List<Integer> order = draw(addresses, listed.path("gateways"), listed.path("weights"));
+    order.addAll(unsteered(home, order.isEmpty()));
+    return List.copyOf(new LinkedHashSet<>(order));
+  }
+
+  /** They are numbered after the gateways. If none is listed, all are drawn evenly. */
+  List<Integer> broadcasters(JsonNode listed) {
+    List<Integer> order =
+        draw(broadcasters, listed.path("broadcasters"), listed.path("broadcaster_weights"));
+    if (order.isEmpty()) {
+      IntStream.range(0, broadcasters.size()).forEach(order::add);
+      Collections.shuffle(order, random);
+    }
+    return order.stream().map(index -> addresses.size() + index).toList();
+  }
+
+  /** Listed addresses that the run was not given are passed over, so no proxy is gone round. */
+  private List<Integer> draw(List<String> given, JsonNode urls, JsonNode weights) {
     Map<Integer, Double> waits = new LinkedHashMap<>();
-    for (int i = 0; i < listed.path("weights").size(); i++) {
-      URI url = URI.create(listed.path("gateways").path(i).asString());
+    for (int i = 0; i < weights.size(); i++) {
+      URI url = URI.create(urls.path(i).asString());
       waits.put(
-          addresses.indexOf(url.getRawAuthority()),
-          random.nextExponential() / listed.path("weights").path(i).asLong());
+          given.indexOf(url.getRawAuthority()),
+          random.nextExponential() / weights.path(i).asLong());
     }
     waits.remove(-1);
     List<Integer> order = new ArrayList<>(waits.keySet());
     order.sort(Comparator.comparing(waits::get));
-    order.addAll(unsteered(home, waits.isEmpty()));
-    return List.copyOf(new LinkedHashSet<>(order));
+    return order;
   }
 }

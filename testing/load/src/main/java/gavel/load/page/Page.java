@@ -102,6 +102,9 @@ public abstract sealed class Page implements Client permits JoiningPage {
   /** Whether the gateway has said to go elsewhere. */
   private boolean leaving;
 
+  /** A broadcaster says while it takes none. */
+  private boolean takesBids;
+
   Page(Pages pages, Visit visit, Client.Listener listener) {
     this.pages = pages;
     this.visit = visit;
@@ -235,6 +238,10 @@ public abstract sealed class Page implements Client permits JoiningPage {
   }
 
   /** Whether its stream is the way to send a bid. */
+  public boolean bidsOnItsStream() {
+    return takesBids && isSound();
+  }
+
   public boolean isSound() {
     return answering && !faltering && !leaving && (stale & ~unanswered) == 0;
   }
@@ -289,6 +296,7 @@ public abstract sealed class Page implements Client permits JoiningPage {
     heardAt = reactor.now();
     frozen = false;
     leaving = false;
+    takesBids = true;
     pings.clear();
     if (joined) {
       doubt();
@@ -458,6 +466,7 @@ public abstract sealed class Page implements Client permits JoiningPage {
         account.readBids();
       }
       case "error" -> takeError(lot, message);
+      case "bidding" -> takesBids = message.json().path("via").asString().equals("stream");
       case "reconnect" -> {
         leaving = true;
         dialler.search();

@@ -11,9 +11,11 @@ import gavel.load.wire.HttpPool;
 import gavel.load.wire.Messages.Message;
 import gavel.load.wire.Network;
 import gavel.load.wire.Say;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -28,6 +30,9 @@ public final class Pages {
   final Network network;
   final Target target;
   final HttpPool http;
+
+  /** The gateways, and then the broadcasters. */
+  final List<InetSocketAddress> streamServers;
 
   private final LineUps lineUps;
   private final List<Page> pages = new ArrayList<>();
@@ -44,7 +49,14 @@ public final class Pages {
     this.network = network;
     this.target = target;
     lineUps =
-        new LineUps(target.gateways().subList(0, network.gateways().size()), network.random());
+        new LineUps(
+            target.gateways().subList(0, network.gateways().size()),
+            target.broadcasters(),
+            network.random());
+    streamServers =
+        Stream.concat(
+                network.gateways().stream(), target.addressesOf(target.broadcasters()).stream())
+            .toList();
     http = new HttpPool(network);
   }
 
@@ -73,6 +85,7 @@ public final class Pages {
   }
 
   void steer(Page.Visit visit, Browser browser, Runnable then) {
+    browser.useBroadcasters(lineUps.broadcasters(MissingNode.getInstance()));
     if (!steered) {
       then.run();
       return;
@@ -82,7 +95,9 @@ public final class Pages {
         browser.get(visit.home(), "/v1/gateways?sale=" + visit.sale().id()),
         (status, body) -> {
           if (status == 200) {
-            browser.steer(lineUps.steered(visit.home(), Json.MAPPER.readTree(body)));
+            JsonNode listed = Json.MAPPER.readTree(body);
+            browser.steer(lineUps.steered(visit.home(), listed));
+            browser.useBroadcasters(lineUps.broadcasters(listed));
           }
           then.run();
         });

@@ -44,7 +44,10 @@ public final class StreamBids {
     this.reactor = reactor;
   }
 
-  /** Call only while the page {@linkplain Page#isSound is sound}. Returns the gateway. */
+  /**
+   * Call only while the page {@linkplain Page#bidsOnItsStream bids on its stream}. Returns the
+   * gateway.
+   */
   public int place(Lot lot, boolean max, Attempt attempt) {
     StreamSocket socket = Objects.requireNonNull(dialler.socket());
     socket.send(Say.bid(lot, attempt.key(), attempt.amount(), max, page.noteBid(lot)));
@@ -92,6 +95,10 @@ public final class StreamBids {
     for (Attempt attempt : waiting) {
       if (answer.answers(attempt.key(), attempt.amount())) {
         waiting.remove(attempt);
+        if (answer.code().equals("use_gateway")) {
+          attempt.ended(gateway, 0, "", "");
+          return true;
+        }
         boolean saved = answer.type().equals("receipt");
         attempt.ended(
             gateway,

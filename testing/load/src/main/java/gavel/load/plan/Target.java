@@ -13,16 +13,19 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The cluster under test, as any outside client knows it.
  *
+ * @param broadcasters where pages open their streams, if not at the gateways
  * @param trusted PEM certificates to trust for HTTPS; if empty, the system's are
  */
-public record Target(List<URI> gateways, String staffToken, URI accounts, String trusted) {
+public record Target(
+    List<URI> gateways, List<URI> broadcasters, String staffToken, URI accounts, String trusted) {
   public Target {
     String scheme = "https".equals(gateways.getFirst().getScheme()) ? "https" : "http";
-    for (URI gateway : gateways) {
+    for (URI gateway : Stream.concat(gateways.stream(), broadcasters.stream()).toList()) {
       if (!scheme.equals(gateway.getScheme()) || gateway.getHost() == null) {
         throw new IllegalArgumentException(
             gateway + " is not of the form " + scheme + "://HOST:PORT");
@@ -30,13 +33,25 @@ public record Target(List<URI> gateways, String staffToken, URI accounts, String
     }
   }
 
+  public Target(List<URI> gateways, String staffToken, URI accounts, String trusted) {
+    this(gateways, List.of(), staffToken, accounts, trusted);
+  }
+
+  public Target withBroadcasters(List<URI> urls) {
+    return new Target(gateways, urls, staffToken, accounts, trusted);
+  }
+
   public boolean secure() {
     return gateways.getFirst().getScheme().equals("https");
   }
 
   public List<InetSocketAddress> addresses() {
+    return addressesOf(gateways);
+  }
+
+  public List<InetSocketAddress> addressesOf(List<URI> servers) {
     int usual = secure() ? 443 : 80;
-    return gateways.stream()
+    return servers.stream()
         .map(uri -> new InetSocketAddress(uri.getHost(), uri.getPort() < 0 ? usual : uri.getPort()))
         .toList();
   }

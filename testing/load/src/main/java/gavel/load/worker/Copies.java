@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Sends copies of a bid over HTTP, through other gateways, while its own gateway is silent. A
@@ -94,7 +95,7 @@ final class Copies {
     if (!isWaiting(sent)
         || inFlight.size() >= MOST_IN_FLIGHT
         || tried.size() > GavelClient.MOST_COPIES
-        || tried.size() == network.gateways().size()) {
+        || IntStream.range(0, network.gateways().size()).allMatch(tried::contains)) {
       return;
     }
     int gateway = senders.apply(sent.sending().bid().bidder()).another(tried);

@@ -20,7 +20,7 @@ final class PageLine implements Line {
 
   @Override
   public boolean ready() {
-    return page.isSound();
+    return page.bidsOnItsStream();
   }
 
   @Override

@@ -21,7 +21,7 @@ class LineUpsTest {
 
   private final List<URI> gateways =
       IntStream.range(0, 12).mapToObj(i -> URI.create("https://g" + i)).toList();
-  private final LineUps lineUps = new LineUps(gateways, new SplittableRandom(1));
+  private final LineUps lineUps = new LineUps(gateways, List.of(), new SplittableRandom(1));
 
   @Test
   void pagesSpreadOutFromAGatewayThatWasNotTheirFirstChoice() {

@@ -156,7 +156,7 @@ class PageTest implements Client.Listener {
   @Test
   void steeringSharesPagesByWeightAmongTheGatewaysThatTheRunWasGiven() {
     List<URI> given = Stream.of("a", "b", "c").map(it -> URI.create("https://" + it)).toList();
-    var lineUps = new LineUps(given, new SplittableRandom(1));
+    var lineUps = new LineUps(given, List.of(), new SplittableRandom(1));
     JsonNode listed =
         Json.MAPPER.readTree(
             "{\"gateways\":[\"http://x\",\"http://b\",\"http://c\"],\"weights\":[9,1,3]}");
