@@ -45,6 +45,7 @@ final class ClientSocket implements EpollIoHandle, Outlet {
   private final Buffers buffers;
   private final Socket socket;
   private final IoRegistration registration;
+  private final int addressHash;
 
   /** Null until its first input, once it is closed, and on a port that has no TLS. */
   private @Nullable Tls tls;
@@ -70,6 +71,7 @@ final class ClientSocket implements EpollIoHandle, Outlet {
     this.lane = lane;
     this.socket = socket;
     buffers = lane.buffers;
+    addressHash = address.getAddress().hashCode();
     Balancer balancer = lane.shared.config.balancer();
     var peer = new RemoteEnd(balancer, address);
     proxy = balancer.isAt(address) ? new ProxyHeader(peer) : null;
@@ -80,6 +82,11 @@ final class ClientSocket implements EpollIoHandle, Outlet {
   @Override
   public FileDescriptor fd() {
     return socket;
+  }
+
+  @Override
+  public int addressHash() {
+    return addressHash;
   }
 
   /** Whether its next input is its first, which costs a handshake. */

@@ -5,6 +5,11 @@ package gavel.gateway.fanout;
  * call {@link Screen#resume}.
  */
 public interface Outlet {
+  /** The same for all sockets that lead to one address. A lap writes those in runs. */
+  default int addressHash() {
+    return 0;
+  }
+
   /** Keeps a frame for the next write. */
   void queue(byte[] frame);
 

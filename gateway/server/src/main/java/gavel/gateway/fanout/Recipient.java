@@ -15,6 +15,9 @@ abstract class Recipient {
   /** Counts the lane's recipients in the order in which they came. */
   long number;
 
+  /** Its group of addresses, among the {@link Seats}. */
+  byte group;
+
   /** Set on the few by which the sweep is paced. */
   Pacer.@Nullable Probe probe;
 

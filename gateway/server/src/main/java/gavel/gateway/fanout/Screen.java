@@ -56,6 +56,7 @@ public final class Screen extends Recipient {
   Screen(Fanout lane, Outlet outlet, BiFunction<Screen, Feed, Watch> newWatch) {
     this.lane = lane;
     this.outlet = outlet;
+    group = (byte) Math.floorMod(outlet.addressHash(), Seats.GROUPS);
     watches = new Watches(lane, this, newWatch);
   }
 

@@ -2,28 +2,50 @@ package gavel.gateway.fanout;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Gives each of a lane's joined screens a small number, so that an audience can be a bit set. */
+/**
+ * Gives each of a lane's joined screens a small number, so that an audience can be a bit set. A lap
+ * goes in order of seats, and each row has one group of addresses: a tunnel or a proxy carries
+ * neighbouring packets for one machine together. See journal/broadcaster.md.
+ */
 final class Seats {
   static final int NONE = -1;
+  static final int GROUPS = 127;
 
-  private final BitSet taken = new BitSet();
-  private @Nullable Screen[] screens = new Screen[64];
+  private static final int ROW = Integer.SIZE;
+
+  private final BitSet rowsInUse = new BitSet();
+  private final List<BitSet> rowsWithRoom = Stream.generate(BitSet::new).limit(GROUPS).toList();
+
+  /** For each row, a bit for each seat. */
+  private int[] taken = new int[1];
+
+  private @Nullable Screen[] screens = new Screen[ROW];
 
   int take(Screen screen) {
-    int seat = taken.nextClearBit(0);
-    taken.set(seat);
-    if (seat >= screens.length) {
-      screens = Arrays.copyOf(screens, 2 * seat);
+    BitSet withRoom = rowsWithRoom.get(screen.group);
+    int row = withRoom.isEmpty() ? rowsInUse.nextClearBit(0) : withRoom.nextSetBit(0);
+    if (row == taken.length) {
+      taken = Arrays.copyOf(taken, 2 * row);
+      screens = Arrays.copyOf(screens, 2 * row * ROW);
     }
-    screens[seat] = screen;
-    return seat;
+    int place = Integer.numberOfTrailingZeros(~taken[row]);
+    taken[row] |= 1 << place;
+    rowsInUse.set(row);
+    withRoom.set(row, taken[row] != -1);
+    screens[row * ROW + place] = screen;
+    return row * ROW + place;
   }
 
   void leave(int seat) {
-    taken.clear(seat);
+    int row = seat / ROW;
+    taken[row] &= ~(1 << (seat % ROW));
+    rowsWithRoom.get(at(seat).group).set(row, taken[row] != 0);
+    rowsInUse.set(row, taken[row] != 0);
     screens[seat] = null;
   }
 

@@ -42,6 +42,7 @@ final class Sweeper {
   private final ArrayDeque<Recipient> first = new ArrayDeque<>();
   private final SweepQueue queue = new SweepQueue();
   private final Pacer pacer;
+  private final long[] welcomed = new long[Seats.GROUPS];
 
   // A lambda that was first made in a storm would have the sweep compiled again just then.
   private final Runnable afterPause = this::planNextSlice;
@@ -94,7 +95,9 @@ final class Sweeper {
   void welcome(Recipient recipient) {
     queue.setCrowdArriving(input.isCrowdArriving());
     queue.welcome(recipient);
-    if (recipient.number % Pacer.SOCKETS_A_PROBE == 0) {
+    // Counted by group, so that a lap meets them evenly. Groups start apart, so small ones have
+    // some.
+    if ((++welcomed[recipient.group] + recipient.group) % Pacer.SOCKETS_A_PROBE == 0) {
       recipient.probe = new Pacer.Probe();
       for (long millis : TIMING_MILLIS) {
         loop.schedule(millis * 1_000_000, () -> time(recipient));

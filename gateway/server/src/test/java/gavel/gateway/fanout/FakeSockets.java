@@ -27,6 +27,8 @@ final class FakeSockets implements WriteBuffer {
     /** What it has left of the last write. It is blocked while that is anything. */
     int unsentBytes;
 
+    int address;
+
     private final Consumer<List<byte[]>> written;
     private final List<byte[]> queued = new ArrayList<>();
     private int writes;
@@ -41,6 +43,11 @@ final class FakeSockets implements WriteBuffer {
 
     int writes() {
       return writes;
+    }
+
+    @Override
+    public int addressHash() {
+      return address;
     }
 
     @Override

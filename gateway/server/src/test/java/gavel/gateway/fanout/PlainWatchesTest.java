@@ -30,6 +30,7 @@ class PlainWatchesTest {
           new FanoutMetrics(new PrometheusRegistry()));
 
   private int objectsMade;
+  private int address;
 
   @Test
   void aPageOfFollowedLotsNeedsNoObjectToJoinOrToHearOfBids() {
@@ -81,10 +82,36 @@ class PlainWatchesTest {
     assertThat(written.subList(lap, 5 * lap)).isEqualTo(written.subList(0, 4 * lap));
   }
 
+  @Test
+  void aLapWritesEachAddressInRunsAndSeatsAreUsedAgain() {
+    int machines = 4;
+    List<Screen> screens = new ArrayList<>();
+    List<Integer> written = new ArrayList<>();
+    for (int n = 0; n < 32 * machines; n++) {
+      int machine = n % machines;
+      address = machine;
+      screens.add(join(1, _ -> written.add(machine)));
+    }
+    lane.run(100, () -> {});
+    written.clear();
+    lane.bid(0);
+    lane.run(50, () -> {});
+    assertThat(written).hasSize(screens.size());
+    assertThat(IntStream.range(1, written.size()))
+        .filteredOn(n -> !written.get(n).equals(written.get(n - 1)))
+        .hasSizeLessThanOrEqualTo(machines);
+
+    screens.forEach(Screen::end);
+    address = machines;
+    assertThat(join(1, _ -> {}).seat).isZero();
+  }
+
   private Screen join(int lots, Consumer<List<byte[]>> written) {
+    var socket = sockets.new Socket(written);
+    socket.address = address;
     Screen screen =
         fanout.open(
-            sockets.new Socket(written),
+            socket,
             (on, feed) -> {
               objectsMade++;
               return new Watch(on, feed);
