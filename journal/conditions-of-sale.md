@@ -22,6 +22,8 @@ A column for acceptances in the bidders' file was considered and left out. The l
 Acceptance is a field of the registration and not a command, so it shares that command's keys, limits and erasure. It names the version that was shown. Any other is refused, so nobody accepts words that changed while they read.
 
 The check is one comparison of two numbers that a bid has in hand already. No switch was needed: the version is 0 in every older format.
+The state machine alone, applying 100,000 accepted bids in entries of 100, took 1,782, 1,961 and 1,648 ns of processor time for each before the change, and 1,763, 1,861 and 1,916 after it (best of 12 rounds in each of three alternating runs, on a busy machine).
+It allocated 4,668 to 4,720 bytes for each in both. That cannot show a difference of a few percent. No storm was timed.
 
 ## Dates
 

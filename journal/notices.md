@@ -48,3 +48,5 @@ One second of each is the deliberate wait. A message takes four round trips, so 
 ## Found on the way
 
 The mailer gave a server 2.5 s to answer, which suits a visitor who waits for a link. With retries it would send a message for ever to a server that takes 3 s to confirm each. Kept connections now wait two minutes.
+
+A sealed bid that is beaten at the opening earns a notice, since its receipt said only `held`. The first rule for that sent it again after each strike, which carries the mark `was_held` over.

@@ -217,7 +217,7 @@ export const BINDINGS = {
 
   async "a withdrawal that a bid overtakes says that the lot is still selling"(world) {
     const { staff, gateways } = world.cluster;
-    const api = "/v1/sales/overtaken";
+    const api = "/v1/sales/withdrawal-overtaken";
     await staff.write("PUT", api, {
       title: "Timed overtaken",
       currency: "GBP",

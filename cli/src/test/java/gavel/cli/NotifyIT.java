@@ -152,6 +152,31 @@ class NotifyIT {
   }
 
   @Test
+  void aSealedBookTellsNobodyUntilItOpensAndAStrikeMisleadsNobody() throws Exception {
+    String terms =
+        "{'title':'S','currency':'GBP','registration':'open','kind':'live','book':'sealed'}";
+    staff("PUT", "", terms);
+    staff("PUT", "/lots/1", "{'title':'Jug','opening':100}");
+    startNotifier();
+    max("ada", "1", 600);
+    max("ben", "1", 800);
+    max("cy", "1", 900);
+    send(registered("cy"), "POST", sale + "/my/bids/1/cancel", "{'amount':90000}");
+    assertThat(news()).isEmpty();
+    rostrum("1", "open");
+    assertThat(news())
+        .containsExactlyInAnyOrder(
+            "ada Coming up: lot 1, Jug", "ben Coming up: lot 1, Jug", "ada Outbid: lot 1, Jug");
+
+    stopNotifier();
+    max("di", "1", 5_000);
+    JsonNode slip = as("staff", Role.ADMIN).get(sale + "/lots/1/bids").body().at("/events/0");
+    staff("POST", "/lots/1/reoffer", "{'carry_bids':true,'strike':[" + slip.get("sequence") + "]}");
+    startNotifier();
+    assertThat(news()).hasSize(3);
+  }
+
+  @Test
   void nothingGoesToWhoeverHasOptedOutOrBeenErasedOrGaveNoAddress() throws Exception {
     open("timed", 4, "Jug");
     startNotifier();

@@ -92,7 +92,7 @@ final class Follower {
       List<String> near = lotsFrom(event.sale, event.lot);
       return () -> {
         for (String lot : near) {
-          for (String bidder : outbox.interested(event.sale, lot, Interest.BID, Interest.WATCH)) {
+          for (String bidder : outbox.interested(event.sale, lot, Interest.values())) {
             outbox.add(event.sale, lot, bidder, Kind.COMING_UP, "", event.at, event.at);
           }
         }
@@ -123,14 +123,18 @@ final class Follower {
         }
       }
       case "watched" -> follow(event, event.json, event.bidder, Interest.WATCH);
-      case "unwatched" -> outbox.unwatch(event.sale, event.lot, event.bidder);
+      case "unwatched" -> outbox.dropInterest(event.sale, event.lot, event.bidder, Interest.WATCH);
+      case "bid_held" -> follow(event, event.json, event.bidder, Interest.HELD);
+      case "bid_cancelled" ->
+          outbox.dropInterest(event.sale, event.lot, event.bidder, Interest.HELD);
       case "bid_accepted" -> bid(event);
       case "closed", "adjusted" -> {
         if (!event.bidder.isEmpty()) {
           outbox.addInterest(event.sale, event.lot, event.bidder, Interest.BOUGHT);
         }
         for (String bidder :
-            outbox.interested(event.sale, event.lot, Interest.BID, Interest.BOUGHT)) {
+            outbox.interested(
+                event.sale, event.lot, Interest.BID, Interest.HELD, Interest.BOUGHT)) {
           tell(event, bidder, Kind.RESULT, 0);
         }
       }
@@ -142,6 +146,12 @@ final class Follower {
   private void bid(Event event) throws SQLException {
     if (!event.bidder.isEmpty() && !event.text("source").equals("floor")) {
       follow(event, event.json, event.bidder, Interest.BID);
+    }
+    // A sealed bid's receipt could not say that it was beaten. A strike only repeats that.
+    if (event.json.has("was_held")
+        && !event.json.has("carried_from")
+        && event.text("standing").equals("outbid")) {
+      tell(event, event.bidder, Kind.OUTBID, OUTBID_DELAY_MS);
     }
     String beaten = event.text("previous_leader");
     if (!beaten.equals(event.text("leader")) && outbox.hasBid(event.sale, event.lot, beaten)) {

@@ -41,6 +41,8 @@ final class Outbox implements AutoCloseable {
   /** Why a lot concerns a bidder. */
   enum Interest {
     BID,
+    /** A maximum in a sealed book, which may yet be cancelled. */
+    HELD,
     WATCH,
     /** They had no bid that Gavel took from them directly, as in the room. */
     BOUGHT
@@ -113,11 +115,11 @@ final class Outbox implements AutoCloseable {
     db.update("INSERT OR IGNORE INTO interests VALUES (?, ?, ?, ?)", sale, lot, bidder, how.name());
   }
 
-  /** Its reminders go too, unless they have bid. */
-  void unwatch(String sale, String lot, String bidder) throws SQLException {
+  /** Its reminders go too, unless the lot concerns the bidder in another way. */
+  void dropInterest(String sale, String lot, String bidder, Interest how) throws SQLException {
     String theirs = " WHERE (sale, lot, bidder) = (?, ?, ?)";
-    db.update("DELETE FROM interests" + theirs + " AND how = 'WATCH'", sale, lot, bidder);
-    if (!hasBid(sale, lot, bidder)) {
+    db.update("DELETE FROM interests" + theirs + " AND how = ?", sale, lot, bidder, how.name());
+    if (db.rows("SELECT 1 FROM interests" + theirs, _ -> true, sale, lot, bidder).isEmpty()) {
       String reminders = " AND kind IN ('CLOSING_SOON', 'COMING_UP')";
       db.update("DELETE FROM notices" + theirs + reminders, sale, lot, bidder);
     }
