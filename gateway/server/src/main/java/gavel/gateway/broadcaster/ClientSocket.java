@@ -2,7 +2,7 @@ package gavel.gateway.broadcaster;
 
 import gavel.gateway.RemoteEnd;
 import gavel.gateway.config.Balancer;
-import gavel.gateway.fanout.Outlet;
+import gavel.gateway.fanout.QueuedOutlet;
 import gavel.transport.SocketTimes;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
@@ -14,20 +14,15 @@ import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** One client's connection, with no Netty channel. At most one write ever waits for room. */
-final class ClientSocket implements EpollIoHandle, Outlet {
+final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
   /** Bounds what one client adds to a turn. */
   private static final int READ_BYTES = 16 << 10;
-
-  /** The heap that a frame takes beside its bytes. */
-  private static final int FRAME_BYTES = 24;
 
   private static final byte[] NONE = {};
 
@@ -54,11 +49,8 @@ final class ClientSocket implements EpollIoHandle, Outlet {
   private @Nullable ProxyHeader proxy;
 
   private Protocol protocol;
-  private @Nullable List<byte[]> queued;
-  private int queuedBytes;
   private byte[] unsent = NONE;
   private byte[] unread = NONE;
-  private int writes;
   private boolean isNew = true;
   private boolean blocked;
   private boolean inBatch;
@@ -201,15 +193,6 @@ final class ClientSocket implements EpollIoHandle, Outlet {
     return unread.length;
   }
 
-  int queuedBytes() {
-    return queuedBytes;
-  }
-
-  /** Changes with every write. */
-  int writes() {
-    return writes;
-  }
-
   /** Writes at once, if it is not blocked. Not for use inside the fan-out's write. */
   void send(byte[] bytes) {
     queue(bytes);
@@ -231,17 +214,8 @@ final class ClientSocket implements EpollIoHandle, Outlet {
   }
 
   @Override
-  public void queue(byte[] frame) {
-    if (queued == null) {
-      queued = new ArrayList<>();
-    }
-    queued.add(frame);
-    queuedBytes += frame.length;
-  }
-
-  @Override
-  public int heldBytes() {
-    return unsent.length + queuedBytes + (queued == null ? 0 : queued.size() * FRAME_BYTES);
+  protected int unsentBytes() {
+    return unsent.length;
   }
 
   @Override
@@ -258,11 +232,7 @@ final class ClientSocket implements EpollIoHandle, Outlet {
       return false;
     }
     buffers.frames.clear();
-    if (queued != null) {
-      queued.forEach(buffers::add);
-      queued = null;
-      queuedBytes = 0;
-    }
+    moveQueuedTo(buffers);
     return true;
   }
 
@@ -271,7 +241,7 @@ final class ClientSocket implements EpollIoHandle, Outlet {
     if (buffers.size() == 0) {
       return false;
     }
-    writes++;
+    countWrite();
     inBatch = true;
     if (tls == null) {
       buffers.sealed.add(buffers.frames);
@@ -340,7 +310,7 @@ final class ClientSocket implements EpollIoHandle, Outlet {
     closed = true;
     blocked = true;
     unsent = NONE;
-    queued = null;
+    dropQueued();
     registration.cancel();
     Listener.closeQuietly(socket);
     if (tls != null) {

@@ -5,6 +5,7 @@ import gavel.gateway.api.Api;
 import gavel.gateway.fanout.Fanout;
 import gavel.gateway.fanout.LaneBalance;
 import gavel.gateway.fanout.Upstream;
+import gavel.gateway.session.OpenStreams;
 import gavel.gateway.session.Sessions;
 import gavel.routing.Router;
 import gavel.transport.NettyLoop;
@@ -25,7 +26,7 @@ final class Lane {
   final Input input;
   final Fanout fanout;
   final Sessions sessions;
-  final OpenStreams streams;
+  final OpenStreams<Stream> streams;
   final Arrivals arrivals;
   final Routes routes;
   final Api.Lane api;
@@ -58,7 +59,7 @@ final class Lane {
     sessions =
         new Sessions(
             loop, router, shared.tokens, api.bids(), fanout, limits, shared.metrics.stream);
-    streams = new OpenStreams(this);
+    streams = new OpenStreams<>(sessions);
     arrivals = new Arrivals(this);
     routes = new Routes(this);
   }

@@ -3,13 +3,14 @@ package gavel.gateway.broadcaster;
 import gavel.gateway.admission.Client;
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Places;
-import gavel.gateway.fanout.Fanout;
 import gavel.gateway.fanout.Frames;
 import gavel.gateway.fanout.Priority;
 import gavel.gateway.fanout.PublicMessages;
 import gavel.gateway.fanout.Screen;
 import gavel.gateway.json.Problem;
 import gavel.gateway.session.Connection;
+import gavel.gateway.session.Idleness;
+import gavel.gateway.session.OpenStreams;
 import gavel.gateway.session.Session;
 import gavel.ports.Deadlines;
 import gavel.routing.Intake;
@@ -22,7 +23,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
  * of its allowance or of its own reading is not refused, only not read.
  */
 final class Stream
-    implements Protocol, FrameReader.Messages, Connection, Intake.Connection, Fanout.Evictable {
+    implements Protocol, FrameReader.Messages, Connection, Intake.Connection, OpenStreams.Stream {
   private static final int MAX_BACKLOG_BYTES = 64 << 10;
   private static final int BYTES_A_UNIT = 256;
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
@@ -35,6 +36,7 @@ final class Stream
   private final Screen screen;
   private final FrameReader frames;
   private final ClientMemory.Buffers buffers;
+  private final Idleness idleness = new Idleness();
   private final long openedAt;
 
   /** Whether it has been told to reconnect. */
@@ -48,9 +50,6 @@ final class Stream
 
   private boolean closed;
   private boolean throttled;
-  private int silentChecks;
-  private int blockedChecks;
-  private int writesAtCheck = -1;
 
   Stream(Lane lane, ClientSocket socket, Places.Place place, Client network) {
     this.lane = lane;
@@ -70,7 +69,7 @@ final class Stream
   @Override
   public int receive(byte[] input) {
     place.heard();
-    silentChecks = 0;
+    idleness.heard();
     int at = 0;
     Intake.Connection outer = lane.router.intake().swapConnection(this);
     try {
@@ -153,7 +152,7 @@ final class Stream
 
   @Override
   public void drained() {
-    blockedChecks = 0;
+    idleness.unblocked();
     screen.resume(socket.queuedBytes() > 0 ? Priority.FIRST : Priority.IN_ORDER);
     pace();
   }
@@ -165,7 +164,7 @@ final class Stream
     session.end();
     buffers.release();
     place.leave();
-    lane.streams.closed(this);
+    lane.streams.remove(this);
   }
 
   @Override
@@ -285,21 +284,18 @@ final class Stream
     }
   }
 
-  /** Called {@link OpenStreams#CHECKS_A_TIMEOUT} times in each idle timeout. */
-  void check() {
-    if (screen.isJoined() && !closing) {
-      session.checkToken();
+  @Override
+  public Session session() {
+    return session;
+  }
+
+  @Override
+  public void check() {
+    switch (idleness.check(session, socket, closing)) {
+      case NOT_READING -> socket.close();
+      case UNUSED -> close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
+      case IN_USE -> {}
     }
-    blockedChecks = socket.isBlocked() ? blockedChecks + 1 : 0;
-    if (blockedChecks > OpenStreams.CHECKS_A_TIMEOUT) {
-      socket.close();
-    } else if (++silentChecks > OpenStreams.CHECKS_A_TIMEOUT && watches() == 0) {
-      close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
-    } else if (socket.writes() == writesAtCheck && !closing) {
-      // Keeps proxies from dropping a quiet stream, and lets TCP find a peer that has gone.
-      screen.send(Frames.ping(), Priority.IN_ORDER);
-    }
-    writesAtCheck = socket.writes();
   }
 
   private void refuse(Problem problem, WebSocketCloseStatus status) {

@@ -103,7 +103,9 @@ final class Upgrade implements Protocol {
                 + "\r\n\r\n")
             .getBytes(ISO_8859_1));
     lane.arrivals.remove(socket);
-    socket.speak(lane.streams.open(socket, place, Client.network(headers, address.getAddress())));
+    var stream = new Stream(lane, socket, place, Client.network(headers, address.getAddress()));
+    lane.streams.add(stream);
+    socket.speak(stream);
   }
 
   private Places.Place takePlace(HttpHeaders headers) {

@@ -67,11 +67,6 @@ public final class Sessions {
     return new Session(this, connection, outlet, http);
   }
 
-  /** Changes whenever a token may have been revoked. */
-  public long revocationsVersion() {
-    return tokens.revocations().version();
-  }
-
   /** Bids in a row on one lot share its topic, whose hash is slow to work out but is then kept. */
   Topic lot(String sale, String lot) {
     if (!lot.equals(lastLot.getLot()) || !sale.equals(lastLot.getSale())) {

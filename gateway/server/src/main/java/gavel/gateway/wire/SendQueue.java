@@ -1,6 +1,6 @@
 package gavel.gateway.wire;
 
-import gavel.gateway.fanout.Outlet;
+import gavel.gateway.fanout.QueuedOutlet;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOutboundInvoker;
@@ -9,15 +9,11 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** The frames on their way to one socket. At most one write is ever left waiting in Netty. */
-final class SendQueue implements Outlet {
-  /** The heap that a frame takes beside its bytes. */
-  private static final int FRAME_BYTES = 24;
+final class SendQueue extends QueuedOutlet {
 
   private final Channel channel;
   private final Batch batch;
@@ -31,11 +27,8 @@ final class SendQueue implements Outlet {
   /** The part of the pipeline that lies beyond TLS. */
   private final ChannelOutboundInvoker wire;
 
-  private @Nullable List<byte[]> queued;
-  private int queuedBytes;
   private int unsentBytes;
   private boolean blocked;
-  private int writes;
 
   /** Whether the last write has yet to be offered to the socket, which may not take it all. */
   private boolean inBatch;
@@ -53,31 +46,13 @@ final class SendQueue implements Outlet {
     wire = secure == null ? channel : channel.pipeline().context(secure);
   }
 
-  @Override
-  public void queue(byte[] frame) {
-    if (queued == null) {
-      queued = new ArrayList<>();
-    }
-    queued.add(frame);
-    queuedBytes += frame.length;
-  }
-
   boolean isSecure() {
     return tls != null;
   }
 
-  int queuedBytes() {
-    return queuedBytes;
-  }
-
   @Override
-  public int heldBytes() {
-    return unsentBytes + queuedBytes + (queued == null ? 0 : queued.size() * FRAME_BYTES);
-  }
-
-  /** Changes with every write. */
-  int writes() {
-    return writes;
+  protected int unsentBytes() {
+    return unsentBytes;
   }
 
   @Override
@@ -112,11 +87,7 @@ final class SendQueue implements Outlet {
       return false;
     }
     batch.clear();
-    if (queued != null) {
-      queued.forEach(batch::add);
-      queued = null;
-      queuedBytes = 0;
-    }
+    moveQueuedTo(batch);
     return true;
   }
 
@@ -125,7 +96,7 @@ final class SendQueue implements Outlet {
     if (batch.size() == 0) {
       return false;
     }
-    writes++;
+    countWrite();
     inBatch = true;
     if (!batch.seal(this, tls)) {
       fail();

@@ -7,13 +7,14 @@ import gavel.gateway.admission.Inlet;
 import gavel.gateway.admission.InputScheduler.Rank;
 import gavel.gateway.admission.Places;
 import gavel.gateway.admission.TokenBucket;
-import gavel.gateway.fanout.Fanout;
 import gavel.gateway.fanout.Frames;
 import gavel.gateway.fanout.Priority;
 import gavel.gateway.fanout.PublicMessages;
 import gavel.gateway.fanout.Screen;
 import gavel.gateway.json.Problem;
 import gavel.gateway.session.Connection;
+import gavel.gateway.session.Idleness;
+import gavel.gateway.session.OpenStreams;
 import gavel.gateway.session.Reads;
 import gavel.gateway.session.Session;
 import gavel.gateway.session.StreamBids;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * that is ahead of its allowance, its answers or its own reading is not refused, only not read.
  */
 final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
-    implements Inlet.Reader, Connection, Fanout.Evictable {
+    implements Inlet.Reader, Connection, OpenStreams.Stream {
   private static final int MAX_BACKLOG_BYTES = 64 << 10;
 
   /** A few bids, so that a round of a crowd is short. */
@@ -96,6 +97,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   private final Screen screen;
   private final TokenBucket quiet;
   private final ClientMemory.Buffers buffers;
+  private final Idleness idleness = new Idleness();
 
   private State state = State.OPEN;
   private @Nullable ByteArrayOutputStream fragments;
@@ -104,10 +106,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   private boolean throttled;
   private long throttledUntil;
   private int bytesThisRead;
-  private int silentChecks;
   private boolean hasNotice;
-  private int blockedChecks;
-  private int writesAtCheck = -1;
 
   Socket(
       Streams lane, Channel channel, Places.Place place, ChannelFuture handshake, Reads.Http http) {
@@ -158,7 +157,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
       channel.close();
       return false;
     }
-    silentChecks = 0;
+    idleness.heard();
     chatty = !session.isSignedIn() && quiet.spend(1, lane.loop.nanos()) > 0;
     session.charge(1 + bytes / BYTES_A_UNIT);
     return state != State.CLOSING;
@@ -398,21 +397,18 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  /** Called {@link Streams#CHECKS_A_TIMEOUT} times in each idle timeout. */
-  void check() {
-    if (screen.isJoined() && state != State.CLOSING) {
-      session.checkToken();
+  @Override
+  public Session session() {
+    return session;
+  }
+
+  @Override
+  public void check() {
+    switch (idleness.check(session, sendQueue, state == State.CLOSING)) {
+      case NOT_READING -> channel.close();
+      case UNUSED -> close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
+      case IN_USE -> {}
     }
-    blockedChecks = sendQueue.isBlocked() ? blockedChecks + 1 : 0;
-    if (blockedChecks > Streams.CHECKS_A_TIMEOUT) {
-      channel.close();
-    } else if (++silentChecks > Streams.CHECKS_A_TIMEOUT && watches() == 0) {
-      close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
-    } else if (sendQueue.writes() == writesAtCheck && state == State.OPEN) {
-      // Keeps proxies from dropping a quiet stream, and lets TCP find a peer that has gone.
-      screen.send(Frames.ping(), Priority.IN_ORDER);
-    }
-    writesAtCheck = sendQueue.writes();
   }
 
   @Override
@@ -480,7 +476,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
       weigh();
       return;
     }
-    blockedChecks = 0;
+    idleness.unblocked();
     awaitOtherWrites();
     screen.resume(sendQueue.queuedBytes() > 0 ? Priority.FIRST : Priority.IN_ORDER);
     pace();

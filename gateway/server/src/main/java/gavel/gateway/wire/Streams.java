@@ -8,7 +8,9 @@ import gavel.gateway.bids.BidParser;
 import gavel.gateway.fanout.Fanout;
 import gavel.gateway.json.Problem;
 import gavel.gateway.metrics.StreamMetrics;
+import gavel.gateway.session.OpenStreams;
 import gavel.gateway.session.Reads;
+import gavel.gateway.session.Session;
 import gavel.gateway.session.Sessions;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
@@ -25,9 +27,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.SequencedSet;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Opens one lane's WebSockets, checks them and sends them away. Used only on the lane's loop. */
@@ -36,10 +36,6 @@ public final class Streams {
 
   /** A browser that offers its token as a subprotocol must be answered with one. */
   public static final String PROTOCOL = "gavel";
-
-  static final int CHECKS_A_TIMEOUT = 12;
-
-  private static final long TICK_MILLIS = 50;
 
   /**
    * The kernel cannot merge states, so whatever it holds for a slow reader is out of date. A small
@@ -60,13 +56,9 @@ public final class Streams {
 
   private final Fanout fanout;
 
-  /** The one checked longest ago comes first. */
-  private final SequencedSet<Socket> sockets = new LinkedHashSet<>();
+  private final OpenStreams<Socket> sockets;
 
   Consumer<InetSocketAddress> onBidder = _ -> {};
-
-  private double checksOwed;
-  private long revocationsTold;
 
   /**
    * @param batch is the fan-out's buffer
@@ -91,8 +83,8 @@ public final class Streams {
             .maxFramePayloadLength(limits.messageBytes())
             .closeOnProtocolViolation(false)
             .build();
-    loop.every(TICK_MILLIS, this::tick);
-    loop.every(Deadlines.REVISIT, () -> sockets.forEach(socket -> socket.session.visitSales()));
+    sockets = new OpenStreams<>(sessions);
+    loop.every(Deadlines.REVISIT, () -> sockets.forEachSession(Session::visitSales));
   }
 
   /** Sets what hears the peer of each stream on which a bidder signs in. */
@@ -124,7 +116,6 @@ public final class Streams {
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeout);
     var socket = new Socket(this, channel, place, handshake, http);
     sockets.add(socket);
-    metrics.streams.inc();
     channel.pipeline().remove(WebSocketFrameEncoder.class);
     channel.pipeline().removeLast();
     channel.pipeline().replace(WebSocketFrameDecoder.class, "frames", socket.decoder);
@@ -147,44 +138,20 @@ public final class Streams {
 
   /** Asks every client to reconnect elsewhere, a few at a time, each once its bids are answered. */
   public void shed(long overNanos) {
-    List<Socket> all = List.copyOf(sockets);
-    for (int i = 0; i < all.size(); i++) {
-      loop.schedule(overNanos / all.size() * i, all.get(i)::shed);
-    }
+    sockets.spread(Duration.ofNanos(overNanos), Socket::shed);
   }
 
   /** Pings every stream, a few at a time, for a {@link RollCall}. */
   public void callRoll() {
-    List<Socket> all = List.copyOf(sockets);
-    for (int i = 0; i < all.size(); i++) {
-      loop.schedule(RollCall.ASKING.toNanos() / all.size() * i, all.get(i)::callRoll);
-    }
+    sockets.spread(RollCall.ASKING, Socket::callRoll);
   }
 
   /** Asks the bidders of the shards whose leases are lost to reconnect elsewhere. */
   public void leaseLost() {
-    List.copyOf(sockets).forEach(socket -> socket.session.shedIfUnleased());
+    sockets.forEachSession(Session::shedIfUnleased);
   }
 
   void closed(Socket socket) {
     sockets.remove(socket);
-    metrics.streams.dec();
-  }
-
-  /** Checks a few sockets each time, so that there is no timer for each and no burst. */
-  private void tick() {
-    fanout.evictIfOverdrawn(sockets);
-    long revocations = sessions.revocationsVersion();
-    if (revocations != revocationsTold) {
-      revocationsTold = revocations;
-      List.copyOf(sockets).forEach(socket -> socket.session.tellIfRevoked());
-    }
-    checksOwed +=
-        (double) sockets.size() * CHECKS_A_TIMEOUT * TICK_MILLIS / limits.idleTimeout().toMillis();
-    for (; checksOwed >= 1 && !sockets.isEmpty(); checksOwed--) {
-      Socket socket = sockets.getFirst();
-      sockets.addLast(socket);
-      socket.check();
-    }
   }
 }
