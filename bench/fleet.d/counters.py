@@ -1,19 +1,24 @@
 """What each machine did during a storm, so that a slow one can be told from a slow Gavel."""
 
+import json
 import os
+import re
 import statistics
+import subprocess
 import time
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
-from machine import Machine
+from machine import FRONTS, Machine
 
 Figures = dict[str, float]
 
 TICKS = os.sysconf("SC_CLK_TCK")
 TOTALS = ("socket_writes_total", "sweep_seconds_total", "paced_seconds_total")
 GAUGES = ("streams", "capacity")
+STEERING_SECONDS = 5
 
 
 def cpu_seconds(stat: str) -> float:
@@ -43,11 +48,28 @@ def kernel(pid: int | None) -> Figures:
     return figures
 
 
-def gateway_metrics(machine: Machine) -> Figures:
+def resident(pid: int | None) -> Figures:
+    with suppress(OSError):
+        if peak := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text()):
+            return {"peak_mb": int(peak[1]) * 1024 / 1e6}
+    return {}
+
+
+def speed() -> float:
+    """Millions of turns of a Python loop in a second, only to compare machines."""
+    began = time.monotonic()
+    for _ in range(10_000_000):
+        pass
+    return 10 / (time.monotonic() - began)
+
+
+def gateway_metrics(machine: Machine, name_of_copy: str) -> Figures:
     figures: Figures = {}
-    if machine.role == "gateway":
+    if machine.role in FRONTS:
         with suppress(OSError):
-            for line in machine.get("/metrics").splitlines():
+            metrics = machine.get("/metrics")
+            (machine.out / name_of_copy).write_text(metrics)
+            for line in metrics.splitlines():
                 name, _, value = line.removeprefix("gavel_gateway_").partition(" ")
                 if name in TOTALS + GAUGES:
                     figures[name] = float(value)
@@ -69,12 +91,39 @@ def rates(pid: int | None, start: float, seconds: float) -> Figures:
 def measure(machine: Machine, start: float, seconds: float) -> Figures:
     """Metrics are read outside the storm, so their totals also cover its close."""
     sleep_until(start - 2.5)
-    before = gateway_metrics(machine)
+    before = gateway_metrics(machine, f"metrics-{start:.0f}-before")
     figures = rates(machine.pid(), start, seconds)
     time.sleep(0.2)
-    after = gateway_metrics(machine)
+    after = gateway_metrics(machine, f"metrics-{start:.0f}-after")
+    figures |= resident(machine.pid())
     figures |= {name: value for name, value in (before | after).items() if name in GAUGES}
     return figures | {n: after[n] - before[n] for n in TOTALS if n in before and n in after}
+
+
+def steering(machine: Machine, sale: str, start: float) -> dict[int, Any]:
+    """What a gateway told pages while they connected, by the seconds left until the start."""
+    lists = {}
+    while machine.role == "gateway" and (left := start - time.time()) > 0:
+        with suppress(OSError):
+            lists[round(left)] = json.loads(machine.get(f"/v1/gateways?sale={sale}"))
+        time.sleep(STEERING_SECONDS)
+    return lists
+
+
+def profile(machine: Machine, start: float, seconds: float) -> None:
+    """Samples the whole machine, since its network may run outside the node."""
+    samples = str(machine.work / "perf.data")
+    sleep_until(start)
+    record = ["perf", "record", "-qa", "-F", "999", "-o", samples, "sleep", str(seconds)]
+    subprocess.run(record, check=True)
+    # The closes are timed too.
+    time.sleep(10)
+    jcmd = machine.gavel("--java-home").strip() + "/bin/jcmd"
+    subprocess.run([jcmd, str(machine.pid()), "Compiler.perfmap"], stdout=subprocess.DEVNULL)
+    with open(machine.out / f"profile-{start:.0f}", "w") as out:
+        for keys in ("comm,dso", "comm,dso,sym"):
+            report = ["perf", "report", "-qn", "-i", samples, "--sort", keys, "-t", "|"]
+            subprocess.run([*report, "--percent-limit", "0.03"], stdout=out)
 
 
 def summary(machines: list[Figures]) -> dict[str, list[float]]:

@@ -40,6 +40,7 @@ def pooled(readers: list[dict[str, Any]]) -> dict[str, Any]:
         "p99_ms": percentile(all, 0.99),
         "gateways_p99_ms": [each[0], statistics.median(each), each[-1]],
         "writes_per_s": statistics.median(rates.values()),
+        "p99_ms_and_writes_per_s": {w: [percentile(waits[w], 0.99), rates[w]] for w in rates},
     }
 
 

@@ -45,10 +45,14 @@ class Layout:
         if host not in self.hosts:
             raise SystemExit(f"{file} does not name {host}")
 
-    def roles(self) -> dict[str, list[str]]:
+    def last_of_each_cell(self, count: int) -> list[str]:
+        return [name for cell in self.cells for name in cell.gateways[len(cell.gateways) - count :]]
+
+    def roles(self, broadcasters: list[str]) -> dict[str, list[str]]:
         return {
             "ledgers": self.ledgers,
-            "gateways": self.gateways,
+            "gateways": [name for name in self.gateways if name not in broadcasters],
+            "broadcasters": broadcasters,
             "bidders": self.bidders,
             "watchers": self.watchers,
         }

@@ -18,6 +18,8 @@ from layout import Layout, gateway_urls, ledger_addresses
 
 FOUNDERS = 3
 READY_SECONDS = 60
+FRONTS = ("gateway", "broadcaster")
+SERVERS = ("ledger", *FRONTS)
 
 
 class Machine:
@@ -29,12 +31,21 @@ class Machine:
         self.witness = Path(f"/dev/shm/fleet-{self.host}")
         self.out = out
         self.founders = layout.ledgers[:FOUNDERS]
+
+    @property
+    def broadcasters(self) -> list[str]:
+        """Those of the layout's gateways' machines that run one instead."""
+        return self.recall("broadcasters").split()
+
+    @property
+    def role(self) -> str | None:
         roles = {
-            "ledger": layout.ledgers,
-            "gateway": layout.gateways,
-            "accounts": [layout.accounts],
+            "ledger": self.layout.ledgers,
+            "broadcaster": self.broadcasters,
+            "gateway": self.layout.gateways,
+            "accounts": [self.layout.accounts],
         }
-        self.role = next((role for role, hosts in roles.items() if self.host in hosts), None)
+        return next((role for role, hosts in roles.items() if self.host in hosts), None)
 
     def recall(self, name: str) -> str:
         return (self.work / name).read_text().strip()
@@ -43,19 +54,22 @@ class Machine:
         command = [self.recall("launcher"), *map(str, words)]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    def install(self, launcher: Path, gateway_options: list[str]) -> None:
+    def install(self, launcher: Path, broadcasters: list[str], options: list[str]) -> None:
         self.remove()
         self.work.mkdir(parents=True)
         self.witness.mkdir()
         (self.work / "launcher").write_text(str(launcher))
-        if self.role in ("ledger", "gateway"):
+        (self.work / "broadcasters").write_text(" ".join(broadcasters))
+        if self.role in SERVERS:
             self.gavel("prepare")
         for name in ("ca", "metrics-token"):
             (self.work / name).write_text(self.gavel(name, "--secrets", self.secrets))
         if self.role:
             words = [str(word) for pair in self.options().items() for word in pair]
-            if self.role == "gateway":
-                words += ["--no-balancer"] + gateway_options
+            if self.role in FRONTS:
+                words += ["--no-balancer"]
+            if self.host in (broadcasters or self.layout.gateways):
+                words += options
             (self.work / "options").write_text("\n".join(words))
 
     def options(self) -> dict[str, object]:
@@ -78,11 +92,14 @@ class Machine:
                 "--seed": seeds,
                 "--accounts": f"https://{self.layout.accounts}:{ACCOUNTS_PORT}/v1/settlements",
             }
+        if self.role == "gateway":
+            options["--peer"] = gateway_urls(
+                [g for g in cell.gateways if g not in self.broadcasters]
+            )
         return options | {
             "--listen": f"{self.host}:{GATEWAY_PORT}",
             "--advertise": gateway_urls([self.host]),
             "--ledger": seeds,
-            "--peer": gateway_urls(cell.gateways),
         }
 
     def found(self) -> None:
@@ -125,7 +142,7 @@ class Machine:
             shutil.rmtree(folder, ignore_errors=True)
 
     def get(self, path: str) -> str:
-        port = GATEWAY_PORT if self.role == "gateway" else MONITOR_PORT
+        port = GATEWAY_PORT if self.role in FRONTS else MONITOR_PORT
         request = urllib.request.Request(
             f"https://{self.host}:{port}{path}",
             headers={"Authorization": "Bearer " + self.recall("metrics-token")},
@@ -138,7 +155,7 @@ class Machine:
 
     def await_ready(self, check: str = "/readyz") -> bool:
         deadline = time.monotonic() + READY_SECONDS
-        while self.role in ("ledger", "gateway"):
+        while self.role in SERVERS:
             with suppress(OSError):
                 self.get(check)
                 break

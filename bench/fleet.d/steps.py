@@ -26,7 +26,9 @@ def clocks(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict
 
 
 def up(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[str, Any]:
-    machine.install(args.launcher, args.gateway_options)
+    machine.install(
+        args.launcher, machine.layout.last_of_each_cell(args.broadcasters), args.options
+    )
     began = barrier.meet().at
     if machine.host in machine.founders:
         machine.found()
@@ -69,13 +71,15 @@ def parse_step(text: str, tool: Path) -> argparse.Namespace:
     each = {run: steps.add_parser(run.__name__) for run in (clocks, up, storm, down, floor)}
     for run, step in each.items():
         step.set_defaults(run=run)
+    each[up].add_argument("--broadcasters", type=int, default=0)
     each[up].add_argument("launcher", type=Path)
-    each[up].add_argument("gateway_options", nargs=argparse.REMAINDER)
+    each[up].add_argument("options", nargs=argparse.REMAINDER)
     each[storm].add_argument("--evenings", type=int)
     each[storm].add_argument("--watchers-each", type=int)
     each[storm].add_argument("--lead", type=int, default=60)
     each[storm].add_argument("--seconds", type=float, default=3)
     each[storm].add_argument("--kill", type=lambda hosts: hosts.split(","), default=[])
+    each[storm].add_argument("--profile", type=lambda hosts: hosts.split(","), default=[])
     each[storm].add_argument("--sick", type=sicknesses, default={})
     each[storm].add_argument("--avoid-sick", action="store_true")
     each[storm].add_argument("load", nargs=argparse.REMAINDER)

@@ -10,6 +10,7 @@ import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 from pathlib import Path
+from string import ascii_lowercase, digits
 from typing import Any
 
 import counters
@@ -34,11 +35,13 @@ class Load:
         house = ["--house", f"h{number + 1}", "--secrets", machine.secrets]
         token.write_text(machine.gavel("token", "load", "--role", "admin", *house))
         # Staff's requests and the clock go to the first gateway, so sick ones come last.
-        first = number * len(layout.gateways) // len(layout.evenings)
-        healthy = [
-            g for g in layout.gateways[first:] + layout.gateways[:first] if g not in args.sick
+        gateways = layout.roles(machine.broadcasters)["gateways"]
+        first = number * len(gateways) // len(layout.evenings)
+        healthy = [g for g in gateways[first:] + gateways[:first] if g not in args.sick]
+        sick = [g for g in gateways if g in args.sick and not args.avoid_sick]
+        broadcasters = [
+            b for b in machine.broadcasters if b not in args.sick or not args.avoid_sick
         ]
-        sick = [g for g in layout.gateways if g in args.sick and not args.avoid_sick]
         # Start times 1 ms apart give the evenings different sales and seeds.
         at = datetime.fromtimestamp(start, timezone.utc).strftime(f"%FT%T.{number:03}Z")
         self.command = [args.tool, "load", *args.load, "--seconds", args.seconds, "--json"]
@@ -46,6 +49,8 @@ class Load:
         self.command += ["--accounts", f"https://{layout.accounts}:{ACCOUNTS_PORT}"]
         self.command += ["--token-file", token, "--ca-file", machine.work / "ca"]
         self.command += ["--out", self.traces]
+        if broadcasters:
+            self.command += ["--broadcasters", gateway_urls(broadcasters)]
         if args.watchers_each:
             self.command += ["--watchers", args.watchers_each * len(evening.watchers)]
         self.failures: list[str] = []
@@ -88,15 +93,24 @@ class Load:
         return json.loads(figures) if figures else None
 
 
+def base36(number: int) -> str:
+    return base36(number // 36) + (digits + ascii_lowercase)[number % 36] if number else ""
+
+
 def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[str, Any]:
     layout, host = machine.layout, machine.host
     evenings = layout.evenings[: args.evenings]
+    speed = counters.speed()
     offset = barrier.clock_offset()
     start = round(barrier.meet().at + args.lead)
     loads = [Load(machine, args, e, start) for e in evenings if host in e.bidders + e.watchers]
     cured = threading.Event()
     with ThreadPoolExecutor() as background:
         counted = background.submit(counters.measure, machine, start - offset, args.seconds)
+        hot_sale = f"load-{base36(1000 * start)}-hot"
+        steering = background.submit(counters.steering, machine, hot_sale, start - offset)
+        if host in args.profile:
+            background.submit(counters.profile, machine, start - offset, args.seconds)
         if host in args.sick:
             background.submit(SICKNESSES[args.sick[host]], machine, cured)
         try:
@@ -115,19 +129,22 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
         machine.start()
         machine.await_ready()
     barrier.meet()
-    figures = counted.result() | {"clock_offset_ms": 1000 * offset}
+    figures = counted.result() | {"clock_offset_ms": 1000 * offset, "speed": speed}
     for load in loads:
         figures |= load.counters
     mine = {
         "figures": [load.judge(barrier, machine.out) for load in loads],
         "failures": [failure for load in loads for failure in load.failures],
         "counters": figures,
+        "steering": steering.result(),
     }
     all = barrier.meet(mine).brought
     if not all:
         return {}
     by_host = {name: each["counters"] for name, each in all.items()}
     (machine.out / f"counters-{start}.json").write_text(json.dumps(by_host))
+    lists = {name: each["steering"] for name, each in all.items() if each["steering"]}
+    (machine.out / f"steering-{start}.json").write_text(json.dumps(lists))
     return {
         "start": start,
         "evenings": [all[e.judge]["figures"][0] if e.judge in all else None for e in evenings],
@@ -135,5 +152,6 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
         "failures": {name: each["failures"] for name, each in all.items() if each["failures"]},
     } | {
         role: counters.summary([by_host[n] for n in names if n in by_host])
-        for role, names in layout.roles().items()
+        for role, names in layout.roles(machine.broadcasters).items()
+        if names
     }
