@@ -114,7 +114,7 @@ def profile(machine: Machine, start: float, seconds: float) -> None:
     """Samples the whole machine, since its network may run outside the node."""
     samples = str(machine.work / "perf.data")
     sleep_until(start)
-    record = ["perf", "record", "-qa", "-F", "999", "-o", samples, "sleep", str(seconds)]
+    record = ["perf", "record", "-qag", "-F", "999", "-o", samples, "sleep", str(seconds)]
     subprocess.run(record, check=True)
     # The closes are timed too.
     time.sleep(10)
@@ -123,7 +123,7 @@ def profile(machine: Machine, start: float, seconds: float) -> None:
     with open(machine.out / f"profile-{start:.0f}", "w") as out:
         for keys in ("comm,dso", "comm,dso,sym"):
             report = ["perf", "report", "-qn", "-i", samples, "--sort", keys, "-t", "|"]
-            subprocess.run([*report, "--percent-limit", "0.03"], stdout=out)
+            subprocess.run([*report, "--no-children", "-g", "none"], stdout=out)
 
 
 def summary(machines: list[Figures]) -> dict[str, list[float]]:
