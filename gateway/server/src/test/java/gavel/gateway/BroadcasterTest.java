@@ -23,9 +23,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
@@ -38,13 +36,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** A broadcaster's own transport, on real sockets and real time. */
+/** A broadcaster's own transport, on real sockets. Only its router's clock stands still. */
 class BroadcasterTest extends GatewayFixture {
   private static final String UPGRADE =
       "GET /v1/stream HTTP/1.1|Upgrade: websocket|Connection: keep-alive, Upgrade|"
           + "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==|Sec-WebSocket-Version: 13|";
 
-  private final ScheduledExecutorService heart = Executors.newSingleThreadScheduledExecutor();
   private @Nullable Broadcaster broadcaster;
 
   @AfterEach
@@ -54,7 +51,6 @@ class BroadcasterTest extends GatewayFixture {
       client.close();
     }
     broadcaster().close();
-    heart.close();
     super.stop();
   }
 
@@ -156,6 +152,32 @@ class BroadcasterTest extends GatewayFixture {
   }
 
   @Test
+  void aStreamThatIsUnusedOrNeverReadsIsClosed() throws Exception {
+    Limits usual = Limits.DEFAULT;
+    start(
+        new Limits(
+            9,
+            1 << 30,
+            0,
+            usual.messageBytes(),
+            9,
+            9,
+            9,
+            9,
+            Duration.ZERO,
+            Duration.ofMillis(600)));
+    expect(stream(), "close 1001");
+    stream().send(watch("1"));
+    String title = "x".repeat(31_000);
+    var version = new AtomicLong(1);
+    await(
+        () -> {
+          owner.change(lot("1", version.incrementAndGet()).setTitle(title));
+          return metrics().contains("gavel_gateway_streams 0.0");
+        });
+  }
+
+  @Test
   void keyUpdatesAreAnsweredInOrderAndGarbageEndsTheConnection() throws Exception {
     X509Bundle identity = identity();
     SslContext server = server(identity);
@@ -238,6 +260,7 @@ class BroadcasterTest extends GatewayFixture {
     page.send(json("{'type':'join','sale':'s','lots':['1']}"));
     expect(page, "lot 1 v1");
     owner.goQuiet();
+    time.passForRequests(Duration.ofSeconds(2));
     assertThat(nextNews(page)).isEqualTo("stale 1");
     owner.set(lot("1", 2));
     owner.resume();
@@ -252,7 +275,7 @@ class BroadcasterTest extends GatewayFixture {
     start(Limits.DEFAULT);
     await(() -> readiness(checks).contains(" 200 "));
     BlockingStream early = watching(stream(), "1");
-    assertThat(exchange("GET /metrics HTTP/1.1\r\n\r\n")).contains("gavel_gateway_streams 1.0");
+    assertThat(metrics()).contains("gavel_gateway_streams 1.0");
 
     Thread stopping = Thread.ofPlatform().start(broadcaster()::close);
     await(() -> readiness(checks).contains("is stopping"));
@@ -287,6 +310,10 @@ class BroadcasterTest extends GatewayFixture {
       socket.getOutputStream().write(head("GET /readyz HTTP/1.1||"));
       return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
     }
+  }
+
+  private String metrics() throws IOException {
+    return exchange("GET /metrics HTTP/1.1\r\n\r\n");
   }
 
   private static byte[] head(String lines) {
@@ -328,7 +355,6 @@ class BroadcasterTest extends GatewayFixture {
   }
 
   private void start(GatewayConfig config) throws IOException {
-    broadcaster = Broadcaster.start(config);
-    var _ = heart.scheduleAtFixedRate(owner::beat, 0, 100, TimeUnit.MILLISECONDS);
+    broadcaster = Broadcaster.start(config, time::forRequests);
   }
 }

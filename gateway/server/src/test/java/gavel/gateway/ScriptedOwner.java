@@ -189,11 +189,6 @@ final class ScriptedOwner extends StandInOwner {
     return watermarks.take();
   }
 
-  /** Sends a heartbeat, unless it has gone quiet. */
-  void beat() {
-    run(this::heartbeatAll);
-  }
-
   void hold() {
     run(() -> holding = true);
   }

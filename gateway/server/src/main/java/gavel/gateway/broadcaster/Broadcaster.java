@@ -9,6 +9,7 @@ import gavel.gateway.admission.RollCall;
 import gavel.gateway.config.GatewayConfig;
 import gavel.gateway.fanout.LaneBalance;
 import gavel.ports.Deadlines;
+import gavel.ports.Loop;
 import gavel.routing.Cell;
 import gavel.routing.Router;
 import gavel.transport.Identity;
@@ -32,6 +33,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A running broadcaster. Closes wait for it only in the sales in which it invites bids. */
@@ -44,16 +46,17 @@ public final class Broadcaster implements AutoCloseable {
   private final Listener listener;
   private final InetSocketAddress address;
 
-  private Broadcaster(GatewayConfig config) throws IOException {
+  private Broadcaster(GatewayConfig config, Function<NettyLoop, Loop> forRequests)
+      throws IOException {
     shared = new Shared(config, () -> lanes.stream().mapToInt(Lane::capacity).sum());
     loops = Sockets.loops("lane", config.lanes());
     try {
-      startLanes(config);
+      startLanes(config, forRequests);
       Lane first = lanes.getFirst();
       Runnable ask = () -> onEach(lane -> lane.streams.spread(RollCall.ASKING, Stream::callRoll));
       shared.places.onFull(new RollCall(first.loop, shared.places, ask)::request);
-      TokenClock.start(first.loop, shared.tokens, first.router, first.loop);
-      Access.read(shared.tokens, first.router, first.loop);
+      TokenClock.start(first.loop, shared.tokens, first.router, first.api.loop());
+      Access.read(shared.tokens, first.router, first.api.loop());
       listener = new Listener(shared, lanes);
       address = call(first.loop, () -> listener.listen(config.listen()));
       serveChecks(config.balancer().checks());
@@ -71,10 +74,16 @@ public final class Broadcaster implements AutoCloseable {
 
   /** Returns once it is listening, which it does even if no ledger answers. */
   public static Broadcaster start(GatewayConfig config) throws IOException {
+    return start(config, lane -> lane);
+  }
+
+  /** For tests, which give each lane's router a clock of their own. */
+  public static Broadcaster start(GatewayConfig config, Function<NettyLoop, Loop> forRequests)
+      throws IOException {
     if (!Epoll.isAvailable() || !OpenSsl.isAvailable()) {
       throw new IOException("a broadcaster needs Linux, on x86-64 or Arm; run a gateway instead");
     }
-    return new Broadcaster(config);
+    return new Broadcaster(config, forRequests);
   }
 
   public InetSocketAddress address() {
@@ -118,7 +127,8 @@ public final class Broadcaster implements AutoCloseable {
     release();
   }
 
-  private void startLanes(GatewayConfig config) throws IOException {
+  private void startLanes(GatewayConfig config, Function<NettyLoop, Loop> forRequests)
+      throws IOException {
     Identity self = config.identity();
     ClusterFinder.start(new NettyLoop(loops.next()), self, config.ledgers());
     long id = new SecureRandom().nextLong();
@@ -129,9 +139,11 @@ public final class Broadcaster implements AutoCloseable {
       Callable<Lane> make =
           () -> {
             var network = new NettyNetwork(loop, self);
+            Loop requests = forRequests.apply(loop);
             var router =
-                new Router(loop, network, config.ledgers(), id, Cell.ofBroadcaster(config.cell()));
-            return new Lane(shared, loop, router, sweep);
+                new Router(
+                    requests, network, config.ledgers(), id, Cell.ofBroadcaster(config.cell()));
+            return new Lane(shared, loop, shared.api.lane(router, requests), sweep);
           };
       lanes.add(call(loop, make));
     }

@@ -37,10 +37,11 @@ final class Lane {
 
   private boolean stopping;
 
-  Lane(Shared shared, NettyLoop loop, Router router, LaneBalance.Lane sweep) {
+  Lane(Shared shared, NettyLoop loop, Api.Lane api, LaneBalance.Lane sweep) {
     this.shared = shared;
     this.loop = loop;
-    this.router = router;
+    this.api = api;
+    router = api.router();
     limits = shared.limits;
     input = new Input(loop, shared.tokens.revocations()::isInDoubt);
     fanout =
@@ -53,7 +54,6 @@ final class Lane {
             shared.memory,
             limits.watches(),
             shared.metrics.fanout);
-    api = shared.api.lane(router, loop);
     reads = new StreamReads(api, shared);
     router.intake().readsWith(input::afterReading);
     sessions =
