@@ -106,7 +106,9 @@ class Machine:
         self.start()
         if self.host == self.founders[0]:
             seeds = ledger_addresses(self.founders)
-            self.gavel("init", "--ledger", seeds, "--secrets", self.secrets, "--no-archive")
+            # 0.6.0 has no such option.
+            option = ["--no-archive"] * ("--no-archive" in self.gavel("init", "--help"))
+            self.gavel("init", "--ledger", seeds, "--secrets", self.secrets, *option)
 
     def start(self) -> None:
         command = [self.recall("launcher"), str(self.role), f"@{self.work / 'options'}"]
