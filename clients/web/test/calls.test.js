@@ -231,3 +231,33 @@ test("a bid whose token was refused is asked about when the outbox resumes", asy
     [[key, true]],
   );
 });
+
+test("a bid goes by HTTP for as long as a broadcaster says so, and reads stay on it", async (t) => {
+  const { socket, http, outbox, fetched, pass } = page(t);
+  socket.say({ type: "bidding", sale: "s", via: "gateway" });
+  outbox.place(BID);
+  http.get("/v1/sales/s");
+  await pass(10);
+  socket.say({ type: "bidding", sale: "s", via: "stream" });
+  outbox.place(BID);
+  assert.deepEqual([fetched, socket.sent.map(({ type }) => type)], [["one at 0"], ["read", "bid"]]);
+});
+
+test("a bid that a broadcaster will not take goes to a gateway at once", async (t) => {
+  const { socket, outbox, fetched, heard, pass } = page(t);
+  outbox.place(BID);
+  socket.say({ type: "error", key: socket.sent[0].key, status: 421, code: "use_gateway" });
+  await pass(10);
+  assert.deepEqual([fetched.length, heard], [1, []]);
+});
+
+test("a stream is hot for a second after each update of a price", async (t) => {
+  const { stream, socket, pass } = page(t);
+  socket.say({ type: "lot", ref: 1, lot: "1", version: 8 });
+  assert.equal(stream.hot, false);
+  socket.say({ type: "lot", lot: "1", version: 9, sent_at: 1 });
+  await pass(990);
+  assert.equal(stream.hot, true);
+  await pass(10);
+  assert.equal(stream.hot, false);
+});

@@ -50,7 +50,12 @@ export class Account {
         ? admission(this.#registration) !== "approved"
         : this.#step === "unregistered" && !document.hidden;
     setInterval(() => isBarred() && this.refresh(), BARRED_POLL_MS);
-    setInterval(() => document.hidden || this.refresh(), POLL_MS);
+    // A crowd's polls would be most of the reads in a storm. No two in a row are left out.
+    let skipped = false;
+    setInterval(() => {
+      skipped = room.stream.hot && !skipped;
+      if (!skipped && !document.hidden) this.refresh();
+    }, POLL_MS);
     this.#draw();
   }
 

@@ -15,6 +15,7 @@ import { CURRENT, Watches } from "./watches.js";
 export { CURRENT };
 
 const CHECK_MS = 100;
+const HOT_MS = 1000;
 /** After a gateway says that it lacks the identity provider's keys. */
 const SIGN_IN_AGAIN_MS = 1000;
 /** Long enough for a crowd that has lost its gateway to have settled. */
@@ -57,6 +58,7 @@ export class Stream {
   /** A broadcaster says while it takes none. */
   #takesBids = true;
   #signedOut = false;
+  #updatedAt = -Infinity;
   #reads = 0;
   #connections = 0;
   #gateways;
@@ -103,6 +105,11 @@ export class Stream {
   /** Whether the board may be out of date. */
   get stale() {
     return !this.connected || this.#watches.stale || this.lagging;
+  }
+
+  /** Whether a price has just moved, so that its server may be busy with a storm. */
+  get hot() {
+    return performance.now() - this.#updatedAt < HOT_MS;
   }
 
   /** Whether what arrives has waited long on its way. */
@@ -285,7 +292,8 @@ export class Stream {
   #take(message, watch) {
     switch (message.type) {
       case "lot":
-        if (!message.sent_at) this.#updates.note(message);
+        if (message.sent_at) this.#updatedAt = performance.now();
+        else this.#updates.note(message);
         this.#confirm(watch, message.lot, message.version);
         // It may have been on its way when the current lot was given up.
         return this.board.takeState(this.#watches.has(CURRENT) ? message : { ...message, turn: 0 });

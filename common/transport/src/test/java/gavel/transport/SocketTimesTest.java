@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.unix.UnixChannel;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,9 @@ class SocketTimesTest {
 
       SocketTimes times = SocketTimes.of(channel);
       assertThat(times.quietFor()).isBetween(100L, times.age() - 100);
+      var bare = (io.netty.channel.unix.Socket) ((UnixChannel) channel).fd();
+      long quietFor = SocketTimes.quietFor(bare);
+      assertThat(quietFor).isBetween(times.quietFor(), SocketTimes.of(channel).quietFor());
     } finally {
       var _ = loops.shutdownGracefully();
     }

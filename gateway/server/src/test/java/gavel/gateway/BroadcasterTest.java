@@ -254,6 +254,37 @@ class BroadcasterTest extends GatewayFixture {
   }
 
   @Test
+  void aBidThatWasNotInvitedIsRefusedAndItsSaleIsNotNamed() throws Exception {
+    start(Limits.DEFAULT);
+    BlockingStream joined = bidder("ann");
+    joined.send(json("{'type':'join','sale':'s','lots':['1']}"));
+    expect(joined, "signed_in");
+    assertThat(read(joined).path("via").asString()).isEqualTo("gateway");
+    expect(joined, "lot 1 v1");
+    for (BlockingStream stream : List.of(joined, bidder("bob"))) {
+      stream.send(bid("1", 20), bid("1", 30).replace("k30", "k\\u0033"));
+      assertThat(List.of(nextNews(stream), nextNews(stream))).containsOnly("use_gateway 1");
+    }
+    assertThat(owner.lastCommand.isEmpty()).isTrue();
+    assertThat(owner.watermarks).allMatch(mark -> mark.getSalesInUseCount() == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BIDDER, /v1/sales/s/lots/1, 200",
+    "BIDDER, /v1/gateways, 421",
+    "VIEWER, /v1/sales/s/lots/1, 421"
+  })
+  void onlyAPagesReadsOfASaleAreServed(Role role, String path, int status) throws IOException {
+    start(Limits.DEFAULT);
+    BlockingStream page = stream();
+    page.send(
+        auth(TOKENS.issue("h", "ann", role, Duration.ofHours(1))),
+        json("{'type':'read','id':1,'path':'" + path + "'}"));
+    assertThat(read(page).path("status").asInt()).isEqualTo(status);
+  }
+
+  @Test
   void aSilentOwnersLotsAreStaleUntilItAnswersAgain() throws Exception {
     start(Limits.DEFAULT);
     BlockingStream page = stream();

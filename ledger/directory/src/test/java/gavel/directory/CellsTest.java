@@ -149,6 +149,24 @@ class CellsTest {
     assertThat(steer(cluster, "a")).as("with no directory").containsExactly("https://c0");
   }
 
+  @Test
+  void aBroadcasterIsListedApartAndIsNoGatewayForItsCell() {
+    ToyCluster cluster = cluster(9, index -> "c" + index / 3);
+    var broadcaster = GatewayOffer.newBuilder().setName("b").setCell("c1").setCapacity(900);
+    for (int second = 0; second < 3; second++) {
+      offer(cluster, "c2");
+      var ask = Ask.newBuilder().setOffer(broadcaster.setBroadcasterUrl("https://b"));
+      cluster.ask(4, Link.Role.GATEWAY, ask);
+      cluster.run(1000);
+    }
+    assertThat(List.of(place(cluster, "a", "one"), place(cluster, "b", "two"))).containsOnly("c2");
+    assertThat(steer(cluster, "a")).containsExactly("https://c2");
+    var ask = Ask.newBuilder().setSteer(Steer.newBuilder().setSale("a"));
+    assertThat(cluster.ask(4, Link.Role.GATEWAY, ask).getTargets().getBroadcastersList())
+        .extracting(Targets.Target::getUrl)
+        .containsExactly("https://b");
+  }
+
   private static void offer(ToyCluster cluster, String cell) {
     var offer = GatewayOffer.newBuilder().setName(cell).setCell(cell).setUrl("https://" + cell);
     cluster.ask(4, Link.Role.GATEWAY, Ask.newBuilder().setOffer(offer.setCapacity(900)));

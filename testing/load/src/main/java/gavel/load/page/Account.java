@@ -42,6 +42,7 @@ final class Account {
   private int turn;
   private long bidsReadAt;
   private boolean hasPaddle;
+  private boolean skippedPoll;
 
   Account(Page page, Pages pages, Page.Visit visit, Browser browser, Board board) {
     this.page = page;
@@ -75,7 +76,10 @@ final class Account {
   private void pollAt(long due) {
     Runnable poll =
         () -> {
-          registration.refresh();
+          skippedPoll = page.isHot() && !skippedPoll;
+          if (!skippedPoll) {
+            registration.refresh();
+          }
           pollAt(due + POLL_MICROS);
         };
     network.reactor().at(due, poll);

@@ -27,6 +27,7 @@ final class JoiningPage extends Page {
   private static final long REST_MICROS = 60_000_000;
   private static final long FIRST_WORD_MICROS = 8_000_000;
   private static final long LAG_MICROS = 2_000_000;
+  private static final long HOT_MICROS = 1_000_000;
   private static final long SKEW_MICROS = 300_000;
 
   /** As in {@code bidder/aftermath.js}. */
@@ -175,6 +176,7 @@ final class JoiningPage extends Page {
     if (update.isBeat()) {
       return;
     }
+    hotUntil = heardAt + HOT_MICROS;
     for (Message base : bases) {
       if (base != null && base.ref() == update.ref()) {
         super.receive(messages.expand(base, update));

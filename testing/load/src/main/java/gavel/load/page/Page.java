@@ -87,6 +87,10 @@ public abstract sealed class Page implements Client permits JoiningPage {
   private long signInAgainAt = NEVER;
   long heardAt;
   long pingedAt;
+
+  /** A second after a price last moved. */
+  long hotUntil;
+
   private long busyUntil;
   private long edition;
   long serverAhead;
@@ -258,6 +262,10 @@ public abstract sealed class Page implements Client permits JoiningPage {
 
   boolean isLeaving() {
     return leaving;
+  }
+
+  boolean isHot() {
+    return reactor.now() < hotUntil;
   }
 
   boolean isBusy() {
