@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Gives one channel's due notices to its couriers, and records what became of them in batches. */
 final class Dispatcher {
-  private static final int IN_HAND = 500;
+  private static final int IN_HAND = 2_000;
   private static final long IDLE_SECONDS = 5;
   private static final long LONGEST_RETRY_MS = 30_000;
 
@@ -85,7 +85,7 @@ final class Dispatcher {
         verdict = new Verdict.Drop();
       }
       done.add(new Done(notice, verdict));
-    } catch (IOException | SQLException | RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       failures.report(e.toString());
       long wait = Math.min(500L << Math.min(notice.attempts(), 10), LONGEST_RETRY_MS);
       done.add(new Done(notice, new Verdict.Failed(clock.millis() + wait)));

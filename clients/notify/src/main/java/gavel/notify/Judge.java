@@ -4,7 +4,6 @@ import gavel.mail.Mail;
 import gavel.notify.Notice.Channel;
 import gavel.notify.Notice.Kind;
 import java.io.IOException;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -23,13 +22,11 @@ final class Judge {
   private static final Verdict DROP = new Verdict.Drop();
 
   private final Api api;
-  private final Outbox outbox;
   private final InstantSource clock;
   private final Wording wording;
 
-  Judge(Api api, Outbox outbox, InstantSource clock, Wording wording) {
+  Judge(Api api, InstantSource clock, Wording wording) {
     this.api = api;
-    this.outbox = outbox;
     this.clock = clock;
     this.wording = wording;
   }
@@ -39,9 +36,9 @@ final class Judge {
     return json.hasNonNull(name) ? Instant.parse(json.get(name).asString()).toEpochMilli() : 0;
   }
 
-  Verdict decide(Notice notice) throws IOException, SQLException {
+  Verdict decide(Notice notice) throws IOException {
     Notice.Key key = notice.key();
-    Notice.Told told = outbox.told(key);
+    Notice.Told told = notice.told();
     long now = clock.millis();
     if (told != null && notice.cause().isEmpty()) {
       return DROP;

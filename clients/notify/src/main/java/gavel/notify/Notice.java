@@ -1,5 +1,7 @@
 package gavel.notify;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Something that a bidder may have to be told. It has no words, since those must be true when they
  * are sent.
@@ -8,7 +10,7 @@ package gavel.notify;
  * @param latest the id of the last such event
  * @param at that event's time
  */
-record Notice(Key key, String cause, String latest, long at, int attempts) {
+record Notice(Key key, String cause, String latest, long at, int attempts, @Nullable Told told) {
   enum Channel {
     EMAIL,
     TEXT

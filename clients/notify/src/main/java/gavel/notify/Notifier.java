@@ -55,7 +55,7 @@ public final class Notifier implements AutoCloseable {
       couriers.put(Channel.TEXT, () -> hook);
     }
     outbox = new Outbox(settings.data, settings.house, couriers.keySet(), settings.clock.millis());
-    var judge = new Judge(settings.api, outbox, settings.clock, new Wording(settings));
+    var judge = new Judge(settings.api, settings.clock, new Wording(settings));
     repeat("follow the feed", new Follower(settings.api, outbox)::readPage);
     couriers.forEach(
         (channel, newCourier) -> {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 
 /**
@@ -150,26 +149,26 @@ final class Outbox implements AutoCloseable {
     }
   }
 
+  /** Each has all that its sender needs, who so never waits for the disk. */
   synchronized List<Notice> due(Channel channel, long now, int most) throws SQLException {
     return db.rows(
-        "SELECT sale, lot, bidder, kind, cause, latest, at, attempts FROM notices"
+        "SELECT sale, lot, bidder, kind, cause, latest, notices.at, attempts, gist, told.at"
+            + " FROM notices LEFT JOIN told USING ("
+            + KEY
+            + ")"
             + " WHERE channel = ? AND due <= ? ORDER BY due LIMIT ?",
         row -> {
           Kind kind = Kind.valueOf(row.getString(4));
           var key =
               new Notice.Key(row.getString(1), row.getString(2), row.getString(3), kind, channel);
-          return new Notice(key, row.getString(5), row.getString(6), row.getLong(7), row.getInt(8));
+          String gist = row.getString(9);
+          var told = gist == null ? null : new Notice.Told(gist, row.getLong(10));
+          return new Notice(
+              key, row.getString(5), row.getString(6), row.getLong(7), row.getInt(8), told);
         },
         channel.name(),
         now,
         most);
-  }
-
-  synchronized Notice.@Nullable Told told(Notice.Key key) throws SQLException {
-    return db.first(
-        "SELECT gist, at FROM told" + IS_KEY,
-        row -> new Notice.Told(row.getString(1), row.getLong(2)),
-        with(key));
   }
 
   /** A message here is one that has been handed over. */
