@@ -39,9 +39,15 @@ Many bidders have a token for one sale only, and an address may not be its giver
 `ONLY=Notices bench/features 500` outbids 1,000 bidders a second for 20 s, each on another lot, and times each notice from when its bid was due to be sent.
 Three ledger nodes, the gateways, the notifier, the bidders and the mail server shared three cores of a busy machine, with `GAVEL_PREPARE=no`. The mail server was the benchmark's own, on loopback, and stored nothing.
 
-| Run | p50, ms | p99, ms |
-|---|---|---|
-| 1 | 1,048 | 1,434 |
+| The notifier | The machine's load, on 32 cores | p50, ms | p99, ms |
+|---|---|---|---|
+| As first written | 8 | 1,048 | 1,434 |
+| The same | About 25 | 4,959, 5,008, 4,996 | **5,942, 6,052, 6,315** |
+| Senders that never wait for the outbox's lock | 33 | 5,687 | **6,508** |
+| That, with only the quick compiler | 32 | 3,348 | 3,888 |
+
+The guess that senders were waiting behind the outbox's syncs was wrong. The three cores were full, and the notifier took 1.24 of them while it warmed up, against 0.84 with only the quick compiler, which is now its default.
+So the aim was met in two runs and missed in four, all of those four with the former default. No run had an idle machine, a warm notifier or TLS.
 
 One second of each is the deliberate wait. A message takes four round trips, so 16 connections to a server 20 ms away carry about 200 a second. That is arithmetic, and was not measured.
 

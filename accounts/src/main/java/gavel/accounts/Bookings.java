@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.protocol.auction.Settlement;
+import gavel.sqlite.Sqlite;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -65,7 +66,7 @@ public final class Bookings {
     return rows(folder, "SELECT body FROM bookings", row -> parse(row.getString(1)));
   }
 
-  private static <T> List<T> rows(Path folder, String sql, SqliteDatabase.RowReader<T> reader)
+  private static <T> List<T> rows(Path folder, String sql, Sqlite.RowReader<T> reader)
       throws IOException {
     return ask(folder, database -> database.rows(sql, reader));
   }

@@ -4,6 +4,7 @@ import gavel.accounts.Books.Delivery;
 import gavel.accounts.Books.Verdict;
 import gavel.ports.SettlementSink.BooksRead;
 import gavel.ports.SettlementSink.Position;
+import gavel.sqlite.Sqlite;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ final class Bookkeeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Bookkeeper.class);
   private static final int MAX_WAITING = 8192;
 
-  private record Job(SqliteDatabase.Work<Verdict> work, CompletableFuture<Verdict> answer) {}
+  private record Job(Sqlite.Work<Verdict> work, CompletableFuture<Verdict> answer) {}
 
   private final BlockingQueue<Job> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
   private final SqliteDatabase database;
@@ -89,11 +90,11 @@ final class Bookkeeper implements AutoCloseable {
         });
   }
 
-  private CompletableFuture<Verdict> submit(String cluster, SqliteDatabase.Work<Verdict> work) {
+  private CompletableFuture<Verdict> submit(String cluster, Sqlite.Work<Verdict> work) {
     return submit(() -> served.admits(cluster) ? work.run() : Verdict.OTHER_CLUSTER);
   }
 
-  private CompletableFuture<Verdict> submit(SqliteDatabase.Work<Verdict> work) {
+  private CompletableFuture<Verdict> submit(Sqlite.Work<Verdict> work) {
     var job = new Job(work, new CompletableFuture<>());
     if (!waiting.offer(job)) {
       job.answer().completeExceptionally(new RejectedExecutionException("too many are waiting"));

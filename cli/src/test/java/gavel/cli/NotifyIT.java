@@ -343,15 +343,16 @@ class NotifyIT {
   }
 
   private void open(String kind, int lots, String title) throws Exception {
-    String terms = "{'title':'Spring','currency':'GBP','registration':'open','kind':'%s'}";
-    staff("PUT", "", terms.formatted(kind));
+    staff(
+        "PUT",
+        "",
+        "{'title':'Spring','currency':'GBP','registration':'open','kind':'%s'}".formatted(kind));
     String end = kind.equals("timed") ? ",'ends_at':'" + END + "'" : "";
-    String lot = "{'lot':'%d','title':'%s','opening':100%s}";
     staff(
         "POST",
         "/lots",
         IntStream.rangeClosed(1, lots)
-            .mapToObj(n -> lot.formatted(n, title, end))
+            .mapToObj(n -> "{'lot':'%d','title':'%s','opening':100%s}".formatted(n, title, end))
             .toList()
             .toString());
   }

@@ -20,6 +20,8 @@ public final class Notifier implements AutoCloseable {
   private static final long RETRY_MS = 500;
 
   /**
+   * What it reads, keeps and sends through.
+   *
    * @param pages the address of the house's pages, with no last slash
    * @param stopCodes gives the code for a bidder's link to stop notices
    * @param connections how many notices of each channel are sent at once
