@@ -1,0 +1,44 @@
+# A sealed book
+
+**Problem.** In a live sale one commission bid of 4,500 at once showed strangers a price of 3,800, which was the secret reserve, days before the sale.
+A later, lower commission was refused as `too_low`, so if the first client withdrew, the second had nothing standing. And to withdraw at all took a strike, which renames the lot.
+
+## What a held bid is
+
+A row under the lot, keyed by negated amount and sequence, and two fields in its bidder's own record of the lot. Holding one reads no other bidder's record and makes no version.
+That is why nothing can leak: there is no answer to censor. `SealedBookTest` runs a rival through every refusal and every kind of query against a full book and an empty one, and demands equal answers.
+
+A receipt says `held` by having no price. So the flat outcome record and the stored answers gained no field, and a plain bid gained one test of a flag in the terms.
+
+## The opening
+
+| Option | Verdict |
+|---|---|
+| Play all in one entry | Unbounded. Each bid is another bidder's, with a record to read and write |
+| Play only the top two | Constant work, but the rest never become bids. Striking the top one must fall back on the third, and any number of the highest may have been declined since |
+| Play all, 200 to an entry, as a long strike does | Chosen. Watchers keep the old state, the feed and the lot's bids wait, and a new owner carries on, all by code that strikes had already |
+
+The same steps move a book to a re-offer. After the opening the lot has only ordinary accepted bids, so strikes, paddles and adjustments needed no change.
+
+**Highest first, and not oldest first.** The leader and the price are the same either way. Oldest first would need a second index for the auctioneer's book, and would put a run of leaders
+in the feed who never led for anyone to see, each of whom a house would tell that they had been outbid. The cost is one odd tie: a maximum that a limit cuts down to an earlier bid's amount wins against it.
+
+## Limits
+
+Counting every sealed maximum against its bidder's limit would refuse a client who leaves twenty bids to win two, and withdrawing a lot would have to free 10,000 bidders.
+So a bid must fit when it is left, uses nothing, and is checked again at the opening, as any maximum is before it acts.
+
+## Smaller choices
+
+- A lower bid does not replace a higher, since two devices' bids can arrive in either order. For the same reason a cancellation names the amount.
+- A bid under the opening price is still refused. That price is public, and a receipt for a bid that can never be played would mislead.
+- The first idea was that a lot with a price is no longer sealed. A lot that is put back, or a passed one offered again with its bids, would then give its reserve away to the next commission. Every upcoming lot holds new bids.
+- A timed sale has no moment of opening, so it is refused. Sealed tenders are another feature.
+- Terms that leave `book` out keep it, or a program written for 0.6.0 would unseal a sale by correcting its title.
+
+## Figures
+
+FIGURES
+
+The simulator's first two runs passed without having run any of this: the command's build does not compile the simulator, and its old classes were used.
+Equal counts of bids in both gave it away. `keep-cancelled-bid` is planted so that the seeds must go on reaching a book.
