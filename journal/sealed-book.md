@@ -38,7 +38,20 @@ So a bid must fit when it is left, uses nothing, and is checked again at the ope
 
 ## Figures
 
-FIGURES
+From one run of `ONLY='Running|Sealed' bench/features 100`, with the whole cluster and its driver on three cores of a shared machine. An idle machine has yet to run it.
+
+| | Took, ms | Slowest bid meanwhile in another sale of that owner, ms |
+|---|---|---|
+| Open a lot with 9,999 sealed bids | 546 | 38 |
+| List 10,000, or cancel one | 356, 19 | 24, 24 |
+| Import 2,000 from one file | 603 | **510** |
+| For comparison, five small commands in the same run | 29 to 100 | 34 to 62 |
+
+A file of bids is still one entry, as it is with an open book. This was a new process's first, and no open book was timed beside it.
+
+A plain bid with `Max-Total` was timed in the state machine alone, against 0.6.0 and so with all else that has changed since: three alternated runs, each the best of eight rounds of 50,000 accepted bids.
+0.6.0 took 3,423, 2,540 and 2,601 ns, and allocated 4,344 to 4,528 bytes. With the book and the charges it took 2,756, 2,726 and 2,875 ns, and 4,544 to 4,657 bytes.
+So it may cost 0.2 µs more, of the 40 µs or more that the ledgers spend on a bid. The likely cause is that its records have more fields. It stores nothing more.
 
 The simulator's first two runs passed without having run any of this: the command's build does not compile the simulator, and its old classes were used.
 Equal counts of bids in both gave it away. `keep-cancelled-bid` is planted so that the seeds must go on reaching a book.

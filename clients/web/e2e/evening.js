@@ -49,6 +49,7 @@ async function prepare({ cluster, browser }, staff) {
   await staff.getByLabel(/^Id/).fill("evening");
   await staff.getByLabel("Title").fill("Evening sale of fine things");
   await staff.getByLabel("Kind").selectOption("live");
+  await staff.getByLabel(/^Book/).selectOption("open");
   await staff.getByLabel("Visibility").selectOption("draft");
   await staff.getByLabel("Buyer's premium").fill("24");
   await staff.getByLabel("Tax on the premium").fill("20");
