@@ -63,14 +63,16 @@ class HousesApartTest extends ClosingLot {
   /** The other house's end becomes final while the owner's timers do not yet show the new lot. */
   @Test
   void aBacklogHoldsAnEndThatHasYetToBeApplied() {
-    save(-5000, LOT.id(), 600_000);
+    var lot = Command.newBuilder();
+    lot.getPutLotBuilder().setLot("2").setTitle("Jug").setOpening(100).setEndsAt(end + 5300);
+    clients.insist(fromStaffOf(OTHER_HOUSE, other.sale(), lot), _ -> {});
     for (Machine follower : cluster.machines) {
-      at(-1000, () -> cluster.network.slow(follower.name, owner().name, 250));
+      at(4000, () -> cluster.network.slow(follower.name, owner().name, 250));
     }
-    save(120, "2", 280);
-    List<Result> answers = bidInABacklog(Messages.HOUSE, "2", 130, 1500);
+    save(5120, "2", 5280);
+    List<Result> answers = bidInABacklog(Messages.HOUSE, "2", 5130, 6500);
 
-    lotAt(10_000);
+    lotAt(15_000);
     assertThat(answers).singleElement().matches(Result::hasReceipt);
   }
 
