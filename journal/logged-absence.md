@@ -120,7 +120,7 @@ Each guard was broken in turn, and each gave a counterexample:
 | `NO_CLAIM` | A is started elsewhere, and goes on with B. Its first machine returns, releases, and goes on with C, which never heard of the later generation |
 | `ONE_WORD` | A is empty and B is old. That is beyond the promise, but today it waits |
 
-The model also found [a hole in today's survey](bugs/survey-skips-an-uncommitted-removal.md). The searches with changes of members have that mended. With every member free to stand and release, they were stopped unfinished after 22 million states, as was one of three entries and any number of faults after 51 million.
+The model also found [a hole in today's survey](bugs/survey-skips-an-uncommitted-removal.md). The searches with changes of members have that mended. They were run again with the product's own mend, in 1,399,317 and 7,045,591 states. With every member free to stand and release, they were stopped unfinished after 22 million states, as was one of three entries and any number of faults after 51 million.
 
 ## Progress
 
@@ -228,6 +228,21 @@ Its random runs add joint quorums, snapshots, reads and leaves, but no vouches o
 `LoggedAbsenceTest` plays the rows of the table above that matter most, a twin, a vouch beside an absence and a cluster in mid-upgrade. The fault `LONG_ABSENCE` draws reboots, leaves and run 2 at random.
 Five planted bugs each fail a scripted test: a release, a claim or a vouch overlooked, an end with no withdrawal, and no check of the format.
 The twin's test first passed with its bug planted, because C saw that the machine's clock had gone back. That clock now runs on.
+
+### On real processes
+
+`testing/recovery-drills/unattended.py`, one run of each, two at a time on three shared cores with no start-up cache. Each sale takes five bids a second. The time runs from the start or waking of the second node until the last sale has a receipt, and every receipt was checked afterwards.
+
+| Event | Current disk | Old disk |
+|---|---|---|
+| One is dead; 10 s later another's machine crashes | 1.7 s | 6.1 s, beside a build |
+| The same with a shutdown, and no archive | 3.1 s | 4.3 s, beside a build |
+| One is dead; both others pause for 11 s | 3.9 s | |
+| Six nodes lose a zone; 10 s later another crashes | 2.0 s, and rebuilt 85 s after the loss | 2.5 s, and 87 s |
+| Rolling reboots, a drain, and an upgrade from 0.6.0 | No failed bid, and no moved end | |
+| A power cut; one never returns | Waits. The status's command paused no sale | |
+
+The planned work was not tried under the storm, nor with new certificates. Neither systemd nor Kubernetes ran the hook: the drill gives the same command.
 
 ## A vouch that pauses nothing
 
