@@ -19,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("faults")
 class RebootIT {
   private static final String SALE = "/v1/sales/spring";
+  private static final Map<String, Object> LOT =
+      Map.of("title", "Vase", "opening", 1000, "ends_at", "2099-01-01T00:00:00.000Z");
 
   @TempDir Path temp;
 
@@ -53,8 +55,8 @@ class RebootIT {
     }
     gavel("start", "ledger-2", "--dir", dir).succeeded();
 
-    assertThat(staff.sendJson("PUT", SALE + "/lots/1", Map.of("title", "Vase", "opening", 1)).ok())
-        .isTrue();
+    var saved = staff.sendJson("PUT", SALE + "/lots/1", LOT);
+    assertThat(saved.ok()).as("%s", saved).isTrue();
     assertThat(staff.get(SALE).body().get("paused").asBoolean()).isFalse();
   }
 
