@@ -405,10 +405,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   /** It has lost its place, and is now like a connection that never had one. */
   void ousted() {
+    closeIfFlooding();
+    if (!answering && !closing) {
+      timer.expectProgress();
+    }
+  }
+
+  /** A refusal that has been put off keeps no place from another, nor a gateway from stopping. */
+  void closeIfFlooding() {
     if (place.refusalsPutOff > 0) {
       channel.close();
-    } else if (!answering && !closing) {
-      timer.expectProgress();
     }
   }
 

@@ -271,6 +271,7 @@ final class Lane implements CheckPort.Checks {
   void shed(long overNanos) {
     stopping = true;
     api.router().leaving();
+    List.copyOf(connections).forEach(HttpConnection::closeIfFlooding);
     List.copyOf(connections).forEach(HttpConnection::finish);
     streams.shed(overNanos);
   }
