@@ -226,8 +226,13 @@ class LoggedAbsenceTest {
 
     trio.sale.operator.withoutArchive = true;
     trio.vouchWithout(trio.b);
+    trio.run(SOON_MILLIS);
 
-    assertThat(trio.sale.view(LOT).getPrice()).isEqualTo(trio.price);
+    assertThat(trio.sale.replicas()).allMatch(it -> it.getProven() && !it.getLeader().isEmpty());
+    assertThat(trio.sale.replicas())
+        .filteredOn(it -> it.getOpenLots() > 0)
+        .singleElement()
+        .matches(ReplicaStatus::getAwaitsBooks);
   }
 
   /** The bid is only on C, since the archive takes nothing but releases and claims. */
