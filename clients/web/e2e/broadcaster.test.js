@@ -1,29 +1,13 @@
 // A page whose stream is at a broadcaster, beside a cluster of real processes.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
 import { sees, startBrowser, tap } from "./browser.js";
-import { GAVEL, startCluster } from "./cluster.js";
+import { startBroadcaster, startCluster } from "./cluster.js";
 import { test } from "./part.js";
 import { until } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
-
-/** @param {World["cluster"]} cluster */
-function startBroadcaster({ dir }) {
-  const { port, nodes } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
-  const ledger = nodes.find((/** @type {{role: string}} */ node) => node.role === "ledger");
-  const host = `127.0.0.1:${port + 50}`;
-  const options = [`--listen=${host}`, `--advertise=http://${host}`, `--ledger=${ledger.address}`];
-  const secrets = `--secrets=${join(dir, "secrets")}`;
-  const process = spawn(GAVEL, ["broadcaster", ...options, secrets, "--no-balancer"], {
-    stdio: ["ignore", "ignore", "inherit"],
-  });
-  return { host, process };
-}
 
 /**
  * Notes what a page's streams hear from one address.

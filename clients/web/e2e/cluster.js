@@ -1,4 +1,4 @@
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
@@ -78,6 +78,22 @@ async function freePorts() {
     if (!free.includes(false)) return first;
   }
   throw new Error(`no ${PORTS} ports in a row are free`);
+}
+
+/**
+ * Starts a broadcaster beside a cluster. The caller must kill it.
+ * @param {{dir: string}} cluster
+ */
+export function startBroadcaster({ dir }) {
+  const { port, nodes } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
+  const ledger = nodes.find((/** @type {{role: string}} */ node) => node.role === "ledger");
+  const host = `127.0.0.1:${port + 50}`;
+  const options = [`--listen=${host}`, `--advertise=http://${host}`, `--ledger=${ledger.address}`];
+  const secrets = `--secrets=${join(dir, "secrets")}`;
+  const process = spawn(GAVEL, ["broadcaster", ...options, secrets, "--no-balancer"], {
+    stdio: ["ignore", "ignore", "inherit"],
+  });
+  return { host, process };
 }
 
 /** Starts a cluster of real processes in a temporary folder. GAVEL_PORT fixes its first port. */
