@@ -39,6 +39,7 @@ Several figures between two semicolons are two or three storms on one cluster. T
 
 Those broadcasters' receipts were slower than a gateway's. All input shared one queue and 2 ms a turn, and the sweep was then owed as long again as input had taken, up to 50 ms.
 On four real two-core machines that left bids unread for 700 ms, and closes were 757 to 1,020 ms late. Streams that may bid now have their own 8 ms, for which the sweep is owed nothing, as in a gateway.
+On the same machines, in a separately run test of a build with other changes too, two storms then had receipt p99s of 55 and 58 ms, and closes of **231** and 17 ms. With 2,727 first bids the figures were 73 and 14 ms.
 
 There, 1,180 of a broadcaster's 1,600 reads in a storm were each page's check of its registration, once a minute. A page now leaves that out if a price has moved in the last second, but never twice in a row.
 
@@ -68,6 +69,9 @@ These are single simulated runs of one sale with ten ends, and 250 lanes of whic
 | A lease only while some page has its confirmation open | Among 12,500 pages one always has in a storm, and a single tap would wait for the grant |
 | A lease only near an end | A gap moves nothing unless a lot is due, so there is nothing to save |
 | Moving a page to a gateway after its first bid | Closes would still wait for the broadcaster, and the gateways would get the same handshakes |
+
+On real processes, with one of two broadcasters struck during a storm of first bids, no run had a violation. A freeze of 0.4 s or a `SIGTERM` moved no end. A freeze of 2.5 s or a kill did, and after the kill the close was 1.3 s late.
+`clients/web/bench/frozen-broadcaster.js` freezes one across an end. Without the kernel's time for a socket's input, its first case loses a bid that came 200 ms early.
 
 ## The model
 
