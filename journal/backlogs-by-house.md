@@ -58,5 +58,7 @@ Before, the one bidder moved two or three ends, and 236 of the other house's 240
 ## What remains
 
 - Anyone can stay unbound, by sending no token or a proxy's header. Such a flood gets one share of a lane, but holds every close. So does an honest one over HTTP behind a balancer that ends TLS.
+- A lane that is starved as a whole still holds every close. With the whole cluster and the one bidder's flood on two shared cores, one run had closes 5.6 s late, three moved ends and errors.
+- The plain storm has not been timed against these changes.
 - A gateway's memory and a ledger's room for watches still trust any token.
 - A lane that refuses bids near their own sale's end for 5 s loses its lease for every house.
