@@ -59,6 +59,7 @@ These are single simulated runs of one sale with ten ends, and 250 lanes of whic
 
 - The first row surprised me: an owner's probation had already dealt with those, 20 s before the ends. Fitness adds the stutter, which is too short for an owner to revoke, and by design the gaps of a crash loop's first rounds.
 - A lossy broadcaster passes for fit, since one lost packet is under the threshold of lag. It got its lease later than the gateways, which is probably why the owner had yet to revoke it.
+- At first a broadcaster withdrew whenever it heard no owner. After an outage of the ledgers, none then invited bids for 5 s, just when the storm resumed. It now withdraws only once its lease is lost.
 - A sale waits for as many broadcasters as have its bidders, so steering should keep each sale on few. Each lease costs an entry in the shard's table, and the 250 healthy lanes closed 3 ms after the end. An owner's processor time with so many was not measured.
 
 [Narrowing a guest's lease](attempts-on-the-limits.md#a-sick-guest-delays-every-sale-of-its-shard) lost bids, because a gateway cannot tell a client where not to bid. A broadcaster's clients are all new, so it can.

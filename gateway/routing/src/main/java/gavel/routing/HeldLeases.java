@@ -80,7 +80,7 @@ public final class HeldLeases {
    * would send its bidders to the next.
    */
   void cutOff(ShardRoute shard) {
-    if (shard.isVisited && !shard.lease.isLost() && (cell.byInvitation() || !isAtHome(shard))) {
+    if (shard.isVisited && !shard.lease.isLost() && !isAtHome(shard)) {
       shard.lease.giveUp();
       lost.add(shard);
       onLost.accept(shard);

@@ -150,7 +150,8 @@ public final class Invitations {
         }
       }
       case OPEN -> {
-        if (!isWanted || !shard.lease.isHeld()) {
+        // Silence may be the shard's own outage, and a stale lot's bidders go to gateways anyway.
+        if (!isWanted || shard.lease.isLost()) {
           move(sale, invitation, State.WITHDRAWN);
         }
       }

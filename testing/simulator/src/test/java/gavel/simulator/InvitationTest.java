@@ -121,6 +121,31 @@ class InvitationTest extends ClosingLot {
     assertThat(world.time() - (end - 4000)).isGreaterThanOrEqualTo(Deadlines.FIT);
   }
 
+  /** Otherwise the storm that follows an outage would dial the gateways. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOutageOfTheLedgersEndsNoInvitation(boolean restart) {
+    attendAt(-7000, LOT.sale());
+    for (Machine machine : cluster.machines) {
+      SimProcess process = Objects.requireNonNull(machine.running()).process();
+      at(-6000, restart ? () -> machine.stop(true) : process::pause);
+      at(-3000, restart ? machine::start : process::resume);
+    }
+    for (long time = -3000; time < 3000; time += 250) {
+      at(time, () -> assertThat(broadcaster().invites(LOT.sale())).isTrue());
+    }
+    closed();
+  }
+
+  @Test
+  void oneThatAloneWasCutOffWithdrawsOnItsReturn() {
+    attendAt(-7000, LOT.sale());
+    List<String> ledgers = cluster.machines.stream().map(machine -> machine.name).toList();
+    cut(List.of(broadcaster()), ledgers, -6000, -3000);
+    at(-1000, () -> assertThat(broadcaster().invites(LOT.sale())).isFalse());
+    assertThat(closed().getView().getEndsAt()).isEqualTo(end);
+  }
+
   @Test
   void itIsNoWayInWhileEveryGatewayIsDown() {
     attendAt(-6000, LOT.sale());
