@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A joined screen's watches of lots in which it has no part, as nearly all of a crowd's are. Each
- * is a slot in two arrays and a bit in its feed's {@link Audience}, a tenth of a {@link Watch}.
+ * is a slot in two arrays and a bit in its feed's {@link Audience}.
  *
  * <p>This only shows a confirmed public state. For anything else a slot is unfolded into a watch,
  * which has all the rules, and which is folded again once it is plain. See
