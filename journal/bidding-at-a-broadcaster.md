@@ -7,7 +7,7 @@ on 24 two-core machines for both roles. The aims were a receipt p99 of 150 ms fr
 
 ## Both ways
 
-The other way is [a second stream](../experiments/second-stream) to a gateway. Each row is one machine's share under `bench/throttled`, with TLS, on an otherwise idle 32-core machine with three rigs side by side.
+The other way is [a second stream](../experiments/second-stream) to a gateway. Each row is one machine's share of the first build, under `bench/throttled`, with TLS, on an otherwise idle 32-core machine with three rigs side by side.
 The host took much of the machine in the first of each three runs, when the bare loop's p99 was 314 ms, against 226 and 193. No run had a violation or moved an end, and no close was over 33 ms late.
 
 | 15,000 first bids | Quota | Receipt p99, ms |
@@ -42,6 +42,19 @@ On four real two-core machines that left bids unread for 700 ms, and closes were
 On the same machines, in a separately run test of a build with other changes too, two storms then had receipt p99s of 55 and 58 ms, and closes of **231** and 17 ms. With 2,727 first bids the figures were 73 and 14 ms.
 
 There, 1,180 of a broadcaster's 1,600 reads in a storm were each page's check of its registration, once a minute. A page now leaves that out if a price has moved in the last second, but never twice in a row.
+
+### As it stands
+
+These are first storms at `e8421697`, each beside the bare loop. That commit has both changes above and others to the sweep and the reads, so neither was timed by itself. No close was over 18 ms late.
+
+| Storm | Quota | Receipt p99, ms | Bid-to-screen p99, ms | Bare loop |
+|---|---|---|---|---|
+| Ordinary | 1 | 40, 42, 42 | 292, 281, 297 | 205, 200, 203 |
+| First bids | 1 | 48, 41, 43 | 309, 311, 300 | |
+| Ordinary | 1.5 | 24, 27, 24 | 230, 186, 206 | 141, 137, 135 |
+| First bids | 1.5 | 29, 38, 23 | 228, 207, 195 | |
+
+Receipts and closes meet their aims. Prices take 1.4 to 1.6 times the bare loop, where the aim is 1.4. A close here waits for one broadcaster, and in the whole storm for the slowest of 22.
 
 ## What the leases cost
 
