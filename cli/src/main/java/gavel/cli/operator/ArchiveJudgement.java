@@ -164,7 +164,10 @@ final class ArchiveJudgement {
           (shard, workspace) -> {
             var loader = new ShardLoader(store, workspace);
             ShardState state = loader.load(shard.getShard(), shard.getSource());
-            loader.loadPacks(shard.getShard(), shard.getSource(), state);
+            // A plain restore leaves the past sales for later, so that running ones need not wait.
+            if (options.check || options.bookings != null || needsBookings()) {
+              loader.loadPacks(shard.getShard(), shard.getSource(), state);
+            }
             var auction = (AuctionMachine) state.machine();
             Map<String, Long> settled = new TreeMap<>();
             for (String sale : auction.houses("", Integer.MAX_VALUE).keySet()) {

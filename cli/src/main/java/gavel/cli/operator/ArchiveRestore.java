@@ -289,6 +289,7 @@ final class ArchiveRestore {
                 ? "Start this node, and then the others on empty folders. Wait"
                 : "Run '" + options.target.folder.command("up") + "', wait";
     out.printf("%s until 'gavel status' says healthy, then resume each paused sale.%n", start);
+    out.println("That need not wait for replicas that are only copying past sales.");
     if (!plan.getCallsHouses()) {
       options.sayHowToCallHouses(plan.getClusterId());
     }

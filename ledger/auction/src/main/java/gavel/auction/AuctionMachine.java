@@ -9,6 +9,7 @@ import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Installer;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.query.Queries;
+import gavel.auction.settlement.Comparison;
 import gavel.auction.settlement.DeliveryHolds;
 import gavel.auction.settlement.PendingSettlements;
 import gavel.auction.settlement.Reconciliation;
@@ -451,6 +452,22 @@ public final class AuctionMachine implements StateMachine {
     SequencedMap<String, String> houses = new LinkedHashMap<>();
     workingSet.listings.after(after, max).forEach(it -> houses.put(it.getSale(), it.getHouse()));
     return houses;
+  }
+
+  /** {@link OwnerCommands#booked}, or what spares a retired sale its revival. */
+  public ByteString commandFor(Settlement booking) {
+    return past().isRetired(booking.getSale()) && !needsRevival(booking)
+        ? OwnerCommands.bookedAsPacked(booking)
+        : OwnerCommands.booked(booking);
+  }
+
+  /** A recovery is given every booking that there has ever been, and few of them are news. */
+  public boolean needsRevival(Settlement booking) {
+    boolean needs =
+        past().isRetired(booking.getSale())
+            && !new Comparison(workingSet, reconciliation).repeatsItsClose(booking);
+    workingSet.trim();
+    return needs;
   }
 
   public PastSales past() {

@@ -85,6 +85,11 @@ public final class OwnerCommands {
     return command(OwnerCommand.newBuilder().setBooked(settlement).setLostReoffer(word));
   }
 
+  /** In place of that, for a close that a retired sale has already. */
+  static ByteString bookedAsPacked(Settlement close) {
+    return command(OwnerCommand.newBuilder().setBooked(close).setBookedAsPacked(true));
+  }
+
   /**
    * Before any booking or resend, and before any bid that may meet a close which one will overrule.
    */

@@ -91,6 +91,10 @@ final class OwnerDuties {
         }
       }
       case BOOKED -> {
+        if (command.getBookedAsPacked() && command.getBooked().getAdjusts().isEmpty()) {
+          workingSet.houses.recovered(command.getBooked());
+          return Result.getDefaultInstance();
+        }
         workingSet.requireNotRetired(command.getBooked().getSale());
         commands.finishStrike(command.getBooked().getSale());
         workingSet.houses.recovered(command.getBooked());

@@ -134,7 +134,7 @@ class RetirementPropertyTest {
           case 4 -> erase(sale);
           case 5 -> register(sale);
           case 6 -> send(OwnerCommands.resend(sale, ""));
-          case 7 -> send(OwnerCommands.booked(pick(booked)));
+          case 7 -> book(pick(booked));
           case 8 -> restore();
           case 9 -> owner = restarted();
           case 10 -> reviveSome(sale);
@@ -153,17 +153,20 @@ class RetirementPropertyTest {
 
       SALES.forEach(this::revive);
       assertThat(packs.byId).isEmpty();
-      assertThat(rowsBesidesClocks(ownerStore)).isEqualTo(rowsBesidesClocks(twinStore));
+      SALES.forEach(this::compare);
+      // A restore shifts the twin's sales, and so the timers in lots that are added later.
+      String clocks = epoch == 0 ? "AsC" : "AsCL";
+      assertThat(rowsBesides(clocks, ownerStore)).isEqualTo(rowsBesides(clocks, twinStore));
     }
 
     /** Saving a sale also saves the gaps that it has folded, which the twin may do later. */
-    private static List<ByteString> rowsBesidesClocks(Store store) {
+    private static List<ByteString> rowsBesides(String tables, Store store) {
       List<ByteString> rows = new ArrayList<>();
       store.scan(
           new byte[] {0},
           new byte[] {(byte) 0xff},
           (key, value) ->
-              "AsC".indexOf(key[0]) >= 0
+              tables.indexOf(key[0]) >= 0
                   || rows.add(ByteString.copyFrom(key).concat(ByteString.copyFrom(value))));
       return rows;
     }
@@ -223,10 +226,34 @@ class RetirementPropertyTest {
       send(OwnerCommands.settled(pending.stream().map(Settlement::getSequence).toList()));
     }
 
+    /** The books have it as it was sent, or else with another amount. */
+    private void book(Settlement sent) {
+      var booking = sent.toBuilder().clearPublicSequence().setBookedByHouse(random.nextBoolean());
+      booking.setSequence(sent.getPublicSequence());
+      boolean differs = random.nextInt(3) == 0;
+      if (differs) {
+        booking.setHammer(sent.getHammer() + 1).setTotal(sent.getTotal() + 1);
+      }
+      ByteString plain = OwnerCommands.booked(booking.build());
+      ByteString chosen = owner.commandFor(booking.build());
+      boolean spared =
+          !differs && sent.getAdjusts().isEmpty() && owner.past().isRetired(sent.getSale());
+      assertThat(!chosen.equals(plain)).isEqualTo(spared);
+      if (spared) {
+        assertThat(applyToBoth(List.of(chosen))).isEqualTo(twin.apply(1, now, List.of(plain)));
+      } else {
+        send(plain);
+      }
+    }
+
     private void restore() {
       if (random.nextInt(3) == 0) {
-        send(OwnerCommands.restored(++epoch));
-        SALES.forEach(sale -> send(OwnerCommands.reconciled(sale)));
+        var restored = List.of(OwnerCommands.restored(++epoch));
+        log(restored, restored);
+        for (String sale : SALES) {
+          var reconciled = List.of(OwnerCommands.reconciled(sale));
+          log(owner.past().isRetired(sale) ? List.of() : reconciled, reconciled);
+        }
       }
     }
 

@@ -106,7 +106,7 @@ final class SimLink implements Link {
   public void send(Message message) {
     if (!open
         || severed
-        || (message.hasPacksGiven() && network.losesPacks)
+        || (message.getPacksGiven().getRequest() != 0 && network.losesPacks)
         || (message.hasRequest() && process.name.equals(network.requestsLostFrom))
         || (message.hasPeerHeartbeat() && process.name.equals(network.peerHeartbeatsLostFrom))) {
       return;

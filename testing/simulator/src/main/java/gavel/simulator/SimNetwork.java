@@ -47,7 +47,7 @@ final class SimNetwork {
   /** The gateway, if any, whose requests are all lost, though its watermarks arrive. */
   String requestsLostFrom = "";
 
-  /** Whether no ledger node gets a pack from another. */
+  /** Whether ledger nodes get no packs from each other, except those that a request waits for. */
   boolean losesPacks;
 
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();

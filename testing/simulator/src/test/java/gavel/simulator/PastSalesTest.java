@@ -12,6 +12,7 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
+import gavel.protocol.directory.ArchiveStatus;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.Pairs;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -107,12 +109,17 @@ class PastSalesTest {
       return this;
     }
 
+    Machine owner() {
+      Predicate<Machine> owns = it -> replicaOn(it).filter(ReplicaStatus::getOwner).isPresent();
+      sale.await(() -> machines.stream().anyMatch(owns));
+      return machines.stream().filter(owns).findFirst().orElseThrow();
+    }
+
     /** Every later snapshot has the packs, and not the sale's rows. */
-    void renewSnapshots() {
+    void renew() {
       var renew = Ask.newBuilder().setRenewArchive(Ask.Empty.getDefaultInstance());
       sale.operator.ask(machines.getFirst().name, renew, _ -> {});
       world.run(3000);
-      sale.awaitArchived();
     }
 
     void adjustAndAwaitBooking() {
@@ -156,6 +163,32 @@ class PastSalesTest {
   }
 
   @Test
+  void anOwnerThatLacksThePastFetchesWhatIsAskedForAndLeavesSnapshotsToAnother()
+      throws IOException {
+    Site site = new Site(4, 3).retired();
+    Set<String> parts = packParts(site.sale.store);
+    site.sale.store.damaged.addAll(parts);
+    site.cluster.network.losesPacks = true;
+    Machine lost = site.machines.getFirst();
+    site.sale.empty(lost);
+    site.sale.await(() -> site.replicaOn(lost).filter(ReplicaStatus::getProven).isPresent());
+    while (!site.owner().equals(lost)) {
+      Machine owner = site.owner();
+      owner.stop(true);
+      site.world.run(2000);
+      owner.start();
+      site.world.run(2000);
+    }
+    assertThat(site.read()).isEqualTo(site.before);
+    assertThat(site.replicaOn(lost).orElseThrow().getLacksPacks()).isTrue();
+
+    site.renew();
+    site.sale.await(() -> !site.owner().equals(lost));
+    site.sale.await(() -> site.sale.owners().stream().allMatch(ArchiveStatus::getRestorable));
+    ArchiveAudit.of(site.sale.store).requireCloses(site.cluster.receiver.export());
+  }
+
+  @Test
   void aDrainedNodeKeepsItsPacksUntilItsSuccessorHasThem() throws IOException {
     Site site = new Site(2, 4).retired();
     Machine leaver = site.holders().getFirst();
@@ -175,7 +208,8 @@ class PastSalesTest {
   @Test
   void aRestoreTakesBidsFirstAndSaysThatThePastIsOnItsWay() throws IOException {
     Site site = new Site(3, 3).retired();
-    site.renewSnapshots();
+    site.renew();
+    site.sale.awaitArchived();
     Set<String> parts = packParts(site.sale.store);
     site.sale.store.damaged.addAll(parts);
     assertThatThrownBy(() -> ArchiveAudit.of(site.sale.store)).hasMessageContaining("past sales");

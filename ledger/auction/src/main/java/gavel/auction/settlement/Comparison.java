@@ -5,6 +5,7 @@ import gavel.auction.state.Installation;
 import gavel.auction.state.Lot;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
+import gavel.ports.Packs;
 import gavel.protocol.auction.Dispute;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
@@ -28,6 +29,26 @@ public final class Comparison {
     reoffers = new Reoffers(workingSet);
     kept = new KeptBookings(workingSet);
     disputes = new Disputes(workingSet);
+  }
+
+  /**
+   * Whether the booking is a close that a settled sale has already, so that {@link #booked} would
+   * change nothing. False if the lot's pack is missing.
+   */
+  public boolean repeatsItsClose(Settlement booking) {
+    try {
+      Lot lot = reoffers.find(booking.getSale(), booking.getLot());
+      if (lot == null || !lot.isClosed()) {
+        return false;
+      }
+      Settlement known = lot.state.getSettlement();
+      return PendingSettlements.told(known) != 0
+          && Disputes.asBooked(known).equals(Disputes.asBooked(booking))
+          && (known.getAddressGivenAt() == 0
+              || known.getAddressGivenAt() >= booking.getAddressGivenAt());
+    } catch (Packs.MissingException _) {
+      return false;
+    }
   }
 
   public Result booked(Settlement booking, Installation installation) {

@@ -25,12 +25,15 @@ public final class Clocks {
     this.ends = ends;
   }
 
+  /** A recovery does not pause a retired sale, and so need not visit each to resume it. */
   void fold(Sale sale) {
     var state = sale.state;
     long last = shard.state.getGaps();
     while (state.getGaps() < last) {
       long number =
-          sale.isPaused() || sale.isDraft() ? NONE : Math.min(nextRestore(sale), nextNearGap(sale));
+          sale.isPaused() || sale.isDraft() || state.getRetired()
+              ? NONE
+              : Math.min(nextRestore(sale), nextNearGap(sale));
       if (number <= last) {
         fold(sale, number);
       }

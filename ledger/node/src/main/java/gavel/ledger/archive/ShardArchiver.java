@@ -35,6 +35,9 @@ final class ShardArchiver {
 
   private static final int EARLIER_ENTRIES = 16;
 
+  /** A shard logs nothing while it is handed over, so one that failed is not soon repeated. */
+  private static final long HAND_OVER_MILLIS = 10_000;
+
   /** What has yet to go into a segment, by how soon it should. */
   enum Unsent {
     NOTHING,
@@ -76,6 +79,7 @@ final class ShardArchiver {
   private Archived archived = Archived.NOTHING;
   private long currentAt;
   private long notedAt;
+  private long nextHandOver = Long.MIN_VALUE;
   private boolean publishing;
 
   /** The entry that logged this owner's tenure, or 0 until that is applied. */
@@ -217,8 +221,7 @@ final class ShardArchiver {
       }
     }
     if (!isStreaming() && stream.isOpen() && succession.mayArchive()) {
-      // Settlements wait for a snapshot, which only that one can take.
-      fullerVoter().ifPresent(voter -> replica.drive(core -> core.transfer(voter)));
+      fullerVoter().ifPresent(this::handOver);
     }
     if (isLevel()) {
       currentAt = loop.millis();
@@ -286,6 +289,14 @@ final class ShardArchiver {
             .filter(raft.membership().getVotersList()::contains)
             .findFirst()
         : Optional.empty();
+  }
+
+  /** Settlements wait for a snapshot, which only that voter can take. */
+  private void handOver(String voter) {
+    if (loop.millis() >= nextHandOver) {
+      nextHandOver = loop.millis() + HAND_OVER_MILLIS;
+      replica.drive(core -> core.transfer(voter));
+    }
   }
 
   void beginSnapshot() {

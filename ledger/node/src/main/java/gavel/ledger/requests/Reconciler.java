@@ -109,9 +109,9 @@ public final class Reconciler {
   private void reviveAndLog(AuctionOwner owner) {
     List<String> retired =
         request.getBookingsList().stream()
+            .filter(booking -> auction.needsRevival(inShardsFormat(booking)))
             .map(Settlement::getSale)
             .distinct()
-            .filter(auction.past()::isRetired)
             .toList();
     int[] left = {retired.size() + 1};
     Consumer<Boolean> oneDone =
@@ -150,7 +150,7 @@ public final class Reconciler {
     List<Settlement> bookings = request.getBookingsList();
     owner.enqueue(OwnerCommands.overruleFully(), (_, _) -> {});
     List<ByteString> commands = new ArrayList<>();
-    bookings.forEach(booking -> commands.add(OwnerCommands.booked(inShardsFormat(booking))));
+    bookings.forEach(booking -> commands.add(auction.commandFor(inShardsFormat(booking))));
     commands.add(OwnerCommands.reconciled(request.getSale()));
     commands.add(booksGivenOrRead(owner));
     BooksGiven hold = auction.heldHouses();

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
 import gavel.auction.state.Cache;
-import gavel.auction.state.PastSales;
 import gavel.auction.state.Work;
 import gavel.consensus.SavedState;
 import gavel.directory.DirectoryMachine;
@@ -180,16 +179,17 @@ public final class Restore {
       return Optional.empty();
     }
     ShardState state = state(shard);
-    PastSales past = ((AuctionMachine) state.machine()).past();
-    while (past.isRetired(booked.getSale())) {
-      apply(state, past.revival(booked.getSale(), Work.STEP_BYTES).toArray(ByteString[]::new));
+    var auction = (AuctionMachine) state.machine();
+    while (auction.needsRevival(booked)) {
+      List<ByteString> steps = auction.past().revival(booked.getSale(), Work.STEP_BYTES);
+      apply(state, steps.toArray(ByteString[]::new));
       breathe.run();
     }
-    while (((AuctionMachine) state.machine()).hasStepsLeft(booked.getSale())) {
+    while (auction.hasStepsLeft(booked.getSale())) {
       apply(state, OwnerCommands.carryOn(booked.getSale()));
       breathe.run();
     }
-    return BookingRemarks.of(booked, apply(state, OwnerCommands.booked(booked)));
+    return BookingRemarks.of(booked, apply(state, auction.commandFor(booked)));
   }
 
   private Optional<String> reconcile(HandOver handOver) {
@@ -232,8 +232,10 @@ public final class Restore {
   public void releaseFinishedSales(Runnable breathe) {
     forEachOwnSale(
         (sale, state) -> {
-          apply(state, OwnerCommands.reconciled(sale));
-          breathe.run();
+          if (!((AuctionMachine) state.machine()).past().isRetired(sale)) {
+            apply(state, OwnerCommands.reconciled(sale));
+            breathe.run();
+          }
         });
   }
 
