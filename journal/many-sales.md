@@ -21,6 +21,7 @@ The end is in the key, so a seek replaces the bisection, whose cost grew with th
 - `hasSale`, and five more questions whose answers no gap changes, fold nothing.
 - From format 6 a batch of closes takes no more sales once it has folded 2,000 gaps. It counts the gaps that concerned each sale since that was saved, which is the same whether or not a read folded them first.
 - An owner ends an entry by the same count, in any format.
+- A gap for every sale marks the watches of 32 sales a turn. Its first turn only copies their ids.
 - The directory remembers each house's first sale. I expected a new sale to read a whole page, but it read two rows from each of three shelves. The count grew only with rows that a restore had hidden.
   Whether those scans explain all of the 264 s that making 100,000 sales took is not known.
 
@@ -57,5 +58,6 @@ Afterwards the lots read the same with each ledger killed in turn. Nothing showe
 - **Nothing was timed, and real processes have had only 2,000 sales.** The 100,000 above are counts in one shard.
 - Gaps from before format 6 are not indexed. A sale still reads them one by one if its first end was at most two minutes after them.
 - One sale's fold cannot stop halfway. An owner folds for a whole batch in one turn, even if that becomes several entries.
-- By reading, three things still grow with sales. A gap for every sale marks all watched sales in one turn. While only guests are a way in, each review lists all sales that are due within a second.
+- By reading, two things still grow with sales. While only guests are a way in, each review lists all sales that are due within a second.
   And a review passes over each sale that a lane reports, or that is owed a gap.
+  One gap for all in place of many would bound both, but it would also keep moving the ends of sales that guests do serve.
