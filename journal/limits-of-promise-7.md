@@ -30,7 +30,7 @@ The promise begins when a gateway reads the bid and can tell whose it is. These 
 Three more cases concern the end itself:
 
 - **A bid is read less than 100 ms before the end.** It is in time only if it reaches the owner before the end is final, as it usually does.
-  A bid from just after the end can count too, because its date can be early by its link's quickest round trip, up to 100 ms.
+  A bid from just after the end can count too, because its date can be early by its link's quickest round trip, up to 100 ms. On a [long link](distance.md) it is up to 100 ms more than the usual round trip, and as a rule half of that round trip.
 - **A retry is slow.** After a 503, a lot is certain to stay open for only 2 s more. `Retry-After` is 1 s.
 - **Clocks are wrong on several machines, or on one while a replica is down.** If most clocks [dispute the shard's time](../docs/timing.md#time), no timed lot closes until that is mended. Otherwise lots close by the shard's time, right or wrong.
 

@@ -13,9 +13,13 @@ final class CellOption {
 
   /** Empty if it has none. */
   String name() {
+    return checked("--cell", name);
+  }
+
+  static String checked(String option, @Nullable String name) {
     if (name != null && !name.matches("[A-Za-z0-9._-]{1,64}")) {
       throw new CommandFailure(
-          "--cell takes 1 to 64 letters, digits, dots, dashes and underscores");
+          option + " takes 1 to 64 letters, digits, dots, dashes and underscores");
     }
     return name == null ? "" : name;
   }

@@ -13,6 +13,7 @@ import gavel.ledger.archive.Archive;
 import gavel.ledger.owning.Retirer;
 import gavel.ports.ObjectStore;
 import gavel.ports.OwnCluster;
+import gavel.ports.Region;
 import gavel.protocol.wire.Node;
 import gavel.storage.LedgerConfig;
 import gavel.storage.LedgerProcess;
@@ -125,6 +126,15 @@ final class LedgerCommand implements Callable<Integer> {
 
   @Option(names = "--zone", description = "Nodes that may fail together share a zone.")
   @Nullable String zone;
+
+  @Mixin RegionOption region = new RegionOption();
+
+  @Option(
+      names = "--max-round-trip-ms",
+      paramLabel = "N",
+      description =
+          "The longest usual round trip that counts as distance, and not as a fault: 350 with --region, and otherwise 0.")
+  @Nullable Long maxRoundTripMillis;
 
   @Option(
       names = "--monitor",
@@ -285,6 +295,17 @@ final class LedgerCommand implements Callable<Integer> {
     return toJoin;
   }
 
+  private Region region() {
+    if (maxRoundTripMillis == null) {
+      return Region.named(region.name());
+    }
+    if (maxRoundTripMillis < 0 || maxRoundTripMillis > Region.MAX_CEILING_MILLIS) {
+      throw new CommandFailure(
+          "--max-round-trip-ms must be from 0 to " + Region.MAX_CEILING_MILLIS);
+    }
+    return new Region(region.name(), maxRoundTripMillis);
+  }
+
   private Settings place() {
     List<Node> founding = nodes(founders);
     if (founding.stream().anyMatch(founder -> founder.getName().isEmpty())) {
@@ -307,6 +328,7 @@ final class LedgerCommand implements Callable<Integer> {
         name,
         address(),
         zone == null ? "" : zone,
+        region(),
         cell.name(),
         known,
         founding,

@@ -60,7 +60,7 @@ final class Calls implements Locator.Listener {
     this.loop = loop;
     this.ledgers = ledgers;
     this.shards = shards;
-    batches = new BidBatches(loop, watermarks);
+    batches = watermarks.batches;
     tickedAt = loop.millis();
     this.locator = new Locator(loop, ledgers, this);
   }

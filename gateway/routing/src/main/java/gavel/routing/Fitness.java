@@ -1,6 +1,7 @@
 package gavel.routing;
 
 import gavel.ports.Deadlines;
+import gavel.ports.Distance;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import java.util.HashMap;
@@ -13,7 +14,9 @@ import java.util.Map;
 final class Fitness {
   private static final class Spell {
     long since;
-    long heardAt;
+
+    /** When the next heartbeat will have been missed. */
+    long missedAt;
   }
 
   private final Loop loop;
@@ -38,14 +41,14 @@ final class Fitness {
    *
    * @param isSlow whether it was long on its way, or shows that the lane's answers are
    */
-  void heard(Link link, boolean isSlow) {
+  void heard(Link link, Distance distance, boolean isSlow) {
     long now = loop.millis();
     boolean isNew = !links.containsKey(link);
     Spell spell = links.computeIfAbsent(link, _ -> new Spell());
-    if (isNew || isSlow || now - spell.heardAt > Deadlines.MISSED_HEARTBEATS) {
+    if (isNew || isSlow || now > spell.missedAt) {
       spell.since = now;
     }
-    spell.heardAt = now;
+    spell.missedAt = now + Deadlines.MISSED_HEARTBEATS + distance.silence();
   }
 
   void closed(Link link) {
@@ -56,7 +59,7 @@ final class Fitness {
     Spell spell = shard.owner == null ? null : links.get(shard.owner);
     long now = loop.millis();
     return spell != null
-        && now - spell.heardAt <= Deadlines.MISSED_HEARTBEATS
+        && now <= spell.missedAt
         && now - Math.max(spell.since, stalledAt) >= Deadlines.FIT;
   }
 }

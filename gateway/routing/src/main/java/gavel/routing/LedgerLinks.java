@@ -3,6 +3,7 @@ package gavel.routing;
 import static java.util.stream.Collectors.toSet;
 
 import gavel.ports.Deadlines;
+import gavel.ports.Distance;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
@@ -162,7 +163,7 @@ final class LedgerLinks {
       if (ledger.everHeard && ledger.link != null && now > ledger.secondDueAt) {
         ledger.closeSecond();
         ledger.second = network.dial(ledger.address, ledger);
-        ledger.secondDueAt = now + Deadlines.DIAL_AFRESH;
+        ledger.secondDueAt = now + ledger.dialMillis();
       }
       boolean seemsDead = !lacksAnOwner && ledger.relayRounds >= QUICK_RELAY_ROUNDS;
       if (now > ledger.relayDueAt + (seemsDead ? SLOW_RELAY_MILLIS : 0)) {
@@ -304,6 +305,11 @@ final class LedgerLinks {
               .anyMatch(other -> other.link instanceof RelayedLink inner && inner.isCarriedBy(own));
     }
 
+    /** How long an attempt is given before the next. */
+    long dialMillis() {
+      return Deadlines.DIAL_AFRESH + new Distance(heartbeat.getDistanceMs()).dial();
+    }
+
     boolean worked() {
       return heartbeatAt != Long.MIN_VALUE;
     }
@@ -311,7 +317,7 @@ final class LedgerLinks {
     void dial() {
       if (!dropped && link == null) {
         link = network.dial(address, this);
-        secondDueAt = loop.millis() + Deadlines.DIAL_AFRESH;
+        secondDueAt = loop.millis() + dialMillis();
       }
     }
 
@@ -328,7 +334,7 @@ final class LedgerLinks {
 
     /** Tries each other node twice, since the first try may only make it dial this one. */
     void relay() {
-      relayDueAt = loop.millis() + Deadlines.DIAL_AFRESH;
+      relayDueAt = loop.millis() + dialMillis();
       closeDetours();
       List<Link> answering = responsive();
       // Its own link may lead to another node, but is closed as soon as a detour speaks.

@@ -3,6 +3,7 @@ package gavel.routing;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Bids that have no outcome yet. One that has finished is dropped when it becomes the oldest. */
@@ -31,6 +32,10 @@ final class OpenBids {
       calls.remove();
     }
     return calls.peek();
+  }
+
+  Stream<Call> all() {
+    return calls.stream().filter(OpenBids::isOpen);
   }
 
   private static boolean isOpen(Call call) {

@@ -2,6 +2,7 @@ package gavel.routing;
 
 import com.google.protobuf.ByteString;
 import gavel.ports.Deadlines;
+import gavel.ports.Distance;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
@@ -418,7 +419,9 @@ public final class Router {
         long journey = watermarks.journey(link);
         clock.heard(link.peer(), message.getHeartbeat().getTime(), journey);
         shards.heartbeat(link, message.getHeartbeat(), journey);
-        invitations.fitness.heard(link, unheard || journey > Deadlines.LAG);
+        var distance = new Distance(message.getHeartbeat().getDistanceMs());
+        invitations.fitness.heard(
+            link, distance, unheard || journey > Deadlines.LAG + distance.lag());
         questions.tick();
       }
       case CREDIT -> calls.granted(link, message.getCredit());

@@ -1,7 +1,9 @@
 package gavel.routing;
 
+import gavel.ports.Link;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** One shard's bids that have no outcome yet, by sale. */
@@ -15,6 +17,18 @@ final class ShardBids {
   boolean has(String sale) {
     OpenBids bids = bySale.get(sale);
     return bids != null && bids.oldest(_ -> false) != null;
+  }
+
+  /** When the oldest was read that the node at this link's end cannot answer for. */
+  long oldestNotSentOn(Link link) {
+    // A long file may wait its turn there, or be overtaken on the way.
+    Predicate<Call> isUnsent =
+        bid -> !link.equals(bid.link) || bid.place == Window.Place.WAITING || bid.isBulk();
+    return bySale.values().stream()
+        .flatMap(OpenBids::all)
+        .filter(isUnsent)
+        .mapToLong(bid -> bid.reading.from())
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   boolean isEmpty() {

@@ -1,6 +1,7 @@
 package gavel.routing;
 
 import gavel.ports.Deadlines;
+import gavel.ports.Distance;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.bids.BidDate;
@@ -18,7 +19,10 @@ import java.util.stream.Stream;
  * lot closes on a bid that is still on its way.
  */
 final class Watermarks {
-  /** A date that is known this well is given in the bidder's favour, and a vaguer one as a span. */
+  /**
+   * A date that is known this well, but for the link's distance, is given in the bidder's favour,
+   * and a vaguer one as a span.
+   */
   static final long DOUBT_MILLIS = 100;
 
   /** A node's clock understates a suspend, so one that it shows as longer can matter. */
@@ -36,6 +40,10 @@ final class Watermarks {
     /** When each sale last had a bid dated, unless the node's clock has since borne that out. */
     final Map<String, Long> dated = new LinkedHashMap<>();
 
+    Distance distance() {
+      return new Distance(heartbeat.getDistanceMs());
+    }
+
     Listener(long now) {
       unechoedSince = now;
       clock = new NodeClock(now);
@@ -49,6 +57,8 @@ final class Watermarks {
   final TurnedAway unlocated = new TurnedAway();
 
   final Intake intake;
+
+  final BidBatches batches;
 
   private final Loop loop;
   private final ShardRoutes shards;
@@ -72,6 +82,7 @@ final class Watermarks {
     // Those who have no page open can bid only through gateways.
     wayIn = !cell.byInvitation();
     intake = new Intake(loop);
+    batches = new BidBatches(loop, this);
   }
 
   /** Call before acting on the heartbeat, which may send bids on their way. */
@@ -117,7 +128,8 @@ final class Watermarks {
   /** Whether the heartbeat in hand shows that its node is slow to hear this lane. */
   boolean isUnheard(Link link) {
     Listener node = nodes.get(link);
-    return node != null && loop.millis() - node.unechoedSince > Deadlines.LAG;
+    return node != null
+        && loop.millis() - node.unechoedSince > Deadlines.LAG + node.distance().lag();
   }
 
   /** Asks for a guest's lease now, at each node that could grant it. */
@@ -162,18 +174,19 @@ final class Watermarks {
     if (stopping) {
       // The node may be handed a shard when the lane is no longer there to be asked.
       watermark.setCoversEveryShard(true);
-      shards.all().forEach(shard -> report(watermark, shard, clock, now));
+      shards.all().forEach(shard -> report(watermark, shard, link, node, now));
     } else {
       for (GatewayHeartbeat.Owned owned : node.heartbeat.getOwnedList()) {
-        report(watermark, shards.get(owned.getShard()), clock, now);
+        report(watermark, shards.get(owned.getShard()), link, node, now);
       }
     }
     watermark.setStarting(starting).setLeaving(starting || !wayIn || leaving).setStopping(stopping);
     link.send(Message.newBuilder().setWatermark(watermark).build());
   }
 
-  private static void report(
-      Watermark.Builder watermark, ShardRoute shard, NodeClock clock, long now) {
+  private void report(
+      Watermark.Builder watermark, ShardRoute shard, Link link, Listener node, long now) {
+    NodeClock clock = node.clock;
     OptionalLong unlisted = shard.turnedAway.report(watermark::addSalesBuilder, clock, now);
     Map<String, Long> oldest = shard.bids.holdFrom(shard.turnedAway::lastAt);
     if (!oldest.isEmpty() || unlisted.isPresent() || shard.lease.isLost()) {
@@ -182,6 +195,10 @@ final class Watermarks {
       oldest.forEach((sale, from) -> report.putOldestBySale(sale, clock.earliest(from)));
       oldest.values().stream().reduce(Math::min).map(clock::earliest).ifPresent(report::setOldest);
       unlisted.ifPresent(at -> report.setTurnedAwayAt(clock.earliest(at)));
+      if (node.distance().isFar()) {
+        batches.send(shard);
+        report.setOldestUnsent(clock.earliest(Math.min(now, shard.bids.oldestNotSentOn(link))));
+      }
     }
   }
 
@@ -195,7 +212,7 @@ final class Watermarks {
     long earliest = node.clock.earliest(bid.reading.from());
     // The bounds on the node's clock may not show a suspend yet.
     long latest = node.clock.latest(bid.reading.by()) + intake.suspendedFor();
-    return node.clock.isEchoed() && latest - earliest <= DOUBT_MILLIS
+    return node.clock.isEchoed() && latest - earliest <= DOUBT_MILLIS + node.distance().millis()
         ? new BidDate(earliest, BidDate.NONE, false)
         : new BidDate(latest, earliest, !node.clock.isEchoed());
   }

@@ -93,7 +93,7 @@ public final class Agent {
     this.cluster = cluster;
     copy = new DirectoryRecords(saved);
     book = new AddressBook(settings, copy);
-    calls = new PeerCalls(loop, random.nextLong(), this::send);
+    calls = new PeerCalls(loop, settings.region(), random.nextLong(), this::send);
     client = new DirectoryClient(loop, calls, book);
     locator = new SaleLocator(copy, client, book);
     copier = new Copier(copy, host, calls, book, random, loop::millis);

@@ -2,6 +2,7 @@ package gavel.directory;
 
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import gavel.ports.Region;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
@@ -14,17 +15,20 @@ import java.util.function.Consumer;
 /** Questions to other ledger nodes. Each gets exactly one answer, if only that time ran out. */
 final class PeerCalls {
   private static final int MAX_PENDING = 10_000;
-  private static final long TIMEOUT_NANOS = Deadlines.PEER_CALL * 1_000_000;
+
   private static final Answer SILENCE = ControlAnswers.unavailable("no answer");
 
   private final Loop loop;
+  private final long timeoutNanos;
   private final BiConsumer<Node, Control> sender;
   private final Map<Long, Consumer<Answer>> pending = new HashMap<>();
   private long nextId;
 
   /** A random first id keeps answers meant for an earlier process from being taken for ours. */
-  PeerCalls(Loop loop, long firstId, BiConsumer<Node, Control> sender) {
+  PeerCalls(Loop loop, Region region, long firstId, BiConsumer<Node, Control> sender) {
     this.loop = loop;
+    // The question may cross the world, and so may the quorum that confirms its answer.
+    timeoutNanos = (Deadlines.PEER_CALL + 2 * region.ceilingMillis()) * 1_000_000;
     this.nextId = firstId;
     this.sender = sender;
   }
@@ -35,10 +39,10 @@ final class PeerCalls {
       return;
     }
     long id = nextId++;
-    long deadline = loop.nanos() + TIMEOUT_NANOS;
+    long deadline = loop.nanos() + timeoutNanos;
     // An answer that waited out a pause in a socket's buffer is no longer news.
     pending.put(id, answer -> done.accept(loop.nanos() > deadline ? SILENCE : answer));
-    loop.schedule(TIMEOUT_NANOS, () -> answered(id, SILENCE));
+    loop.schedule(timeoutNanos, () -> answered(id, SILENCE));
     sender.accept(to, Control.newBuilder().setId(id).setAsk(ask).build());
   }
 

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.ports.Region;
 import gavel.protocol.wire.Node;
 import java.util.List;
 
@@ -19,6 +20,7 @@ public record Settings(
     String name,
     String address,
     String zone,
+    Region region,
     String cell,
     List<Node> seeds,
     List<Node> founders,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.directory.ToyCluster.Group;
 import gavel.ports.Link;
+import gavel.ports.Region;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
@@ -265,7 +266,16 @@ class OperatingTest {
         new ToyNode(
             cluster,
             new Settings(
-                name, address, "", "", old.seeds(), List.of(), 3, 4, REPLACE_AFTER_MILLIS));
+                name,
+                address,
+                "",
+                Region.NONE,
+                "",
+                old.seeds(),
+                List.of(),
+                3,
+                4,
+                REPLACE_AFTER_MILLIS));
     cluster.nodes.put("elsewhere", twin);
     return twin;
   }

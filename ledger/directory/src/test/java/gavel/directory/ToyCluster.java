@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.Link;
 import gavel.ports.MemoryStore;
+import gavel.ports.Region;
 import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -99,6 +100,7 @@ final class ToyCluster {
               name,
               name + ":1",
               "z" + index % zones,
+              Region.NONE,
               cells.apply(index),
               List.of(Node.newBuilder().setAddress(name(0) + ":1").build()),
               index < founders.size() ? founders : List.of(),

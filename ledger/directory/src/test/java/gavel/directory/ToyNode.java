@@ -86,6 +86,7 @@ final class ToyNode implements Host {
             name,
             old.address(),
             old.zone(),
+            old.region(),
             cell,
             old.seeds(),
             old.founders(),

@@ -19,6 +19,7 @@ import gavel.ledger.disk.Recovered;
 import gavel.ledger.disk.WalWriter;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.ElectionTimeout;
+import gavel.ledger.health.PeerDistances;
 import gavel.ledger.houses.HouseWork;
 import gavel.ledger.houses.RehearsalGuard;
 import gavel.ledger.owning.Applications;
@@ -142,6 +143,7 @@ public final class LedgerNode implements Link.Listener {
     publisher =
         new Publisher(
             loop,
+            settings.place().region(),
             () -> gatewayHeartbeats().heartbeat(),
             (shard, lane) -> gatewayHeartbeats().leaseOf(shard, lane));
     var rehearsalGuard = new RehearsalGuard(houseCalls, () -> agent().policy());
@@ -173,6 +175,7 @@ public final class LedgerNode implements Link.Listener {
             snapshots,
             wallClocks,
             electionTimeout,
+            new PeerDistances(loop, name, settings.place().region()),
             contention,
             Proposers.of(loop, keyspaces, publisher::isBusy),
             this::expectEntry,
@@ -186,7 +189,14 @@ public final class LedgerNode implements Link.Listener {
             recovered,
             settings.logMemoryBytes());
     diskShares = new DiskShares(services, replicas.all());
-    requests = new GatewayRequests(loop, replicas, diskShares, peers, () -> agent().policy());
+    requests =
+        new GatewayRequests(
+            loop,
+            publisher.lanes().allowDistance(),
+            replicas,
+            diskShares,
+            peers,
+            () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     houseWork = new HouseWork(replicas, services, rehearsalGuard);
     exports = new Exports(replicas, settings.snapshotChunkBytes());

@@ -2,6 +2,7 @@ package gavel.ledger;
 
 import gavel.directory.Agent;
 import gavel.ledger.health.CpuContention;
+import gavel.ledger.health.PeerDistances;
 import gavel.ledger.owning.DiskShares;
 import gavel.ledger.packs.PackHolders;
 import gavel.ledger.peers.Origins;
@@ -27,6 +28,7 @@ final class PeerHeartbeats {
   private final Loop loop;
   private final Peers peers;
   private final CpuContention contention;
+  private final PeerDistances distances;
   private final Replicas replicas;
   private final DiskShares diskShares;
   private final Agent agent;
@@ -55,6 +57,7 @@ final class PeerHeartbeats {
     loop = services.loop();
     peers = services.peers();
     contention = services.contention();
+    distances = services.distances();
     this.replicas = replicas;
     this.agent = agent;
     this.vetting = vetting;
@@ -136,6 +139,7 @@ final class PeerHeartbeats {
     PackHolders.describe(replicas.all(), heartbeat);
     vetting.describe(heartbeat, others);
     origins.describe(heartbeat);
+    distances.describe(heartbeat);
     absences.get().describe(heartbeat);
     return heartbeat;
   }

@@ -5,6 +5,7 @@ import gavel.directory.Agent;
 import gavel.ledger.clocks.WallClocks;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.ElectionTimeout;
+import gavel.ledger.health.PeerDistances;
 import gavel.ledger.packs.PackCopier;
 import gavel.ledger.peers.Absences;
 import gavel.ledger.peers.NameConflicts;
@@ -32,6 +33,7 @@ final class PeerMessages {
   private final WallClocks wallClocks;
   private final ElectionTimeout electionTimeout;
   private final CpuContention contention;
+  private final PeerDistances distances;
   private final Replicas replicas;
   private final Agent agent;
   private final Vetting vetting;
@@ -56,6 +58,7 @@ final class PeerMessages {
     wallClocks = services.wallClocks();
     electionTimeout = services.electionTimeout();
     contention = services.contention();
+    distances = services.distances();
     this.replicas = replicas;
     this.agent = agent;
     this.vetting = vetting;
@@ -173,6 +176,7 @@ final class PeerMessages {
         silences.heard(peer, message.getPeerHeartbeat());
         contention.heard(peer, message.getPeerHeartbeat());
         replicas.diskHealth().heard(peer, message.getPeerHeartbeat());
+        distances.heard(peer, message.getPeerHeartbeat());
         long silence = wallClocks.heard(peer, message.getPeerHeartbeat().getWallTime());
         if (!isWarmingUpAside(peer, message.getPeerHeartbeat().getCold())) {
           stalled(silence - Deadlines.PEER_HEARTBEAT);

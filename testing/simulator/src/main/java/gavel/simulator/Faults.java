@@ -48,7 +48,11 @@ final class Faults {
     FAR_GATEWAYS,
     CRASH_IN_SNAPSHOT,
     STARVATION,
-    LONG_ABSENCE
+    LONG_ABSENCE,
+    DISTANCE,
+    REGION_CUT,
+    REGION_FLAPS,
+    REGION_LOST
   }
 
   /** Each is a rare case of another kind, so a run has it only if it is asked for by name. */
@@ -59,7 +63,15 @@ final class Faults {
           Kind.FAR_GATEWAYS,
           Kind.CRASH_IN_SNAPSHOT,
           Kind.STARVATION,
-          Kind.LONG_ABSENCE);
+          Kind.LONG_ABSENCE,
+          Kind.DISTANCE,
+          Kind.REGION_CUT,
+          Kind.REGION_FLAPS,
+          Kind.REGION_LOST);
+
+  /** A run that has any of these has its machines in three regions. */
+  static final List<Kind> REGIONAL =
+      List.of(Kind.DISTANCE, Kind.REGION_CUT, Kind.REGION_FLAPS, Kind.REGION_LOST);
 
   /** The kinds that affect one ledger node only. */
   static final List<Kind> LOCAL =
@@ -101,6 +113,10 @@ final class Faults {
     scapegoat = world.pick(cluster.machines);
     badDisks = aMinority();
     badClocks = aMinority();
+    if (scenario.faults().stream().anyMatch(REGIONAL::contains)) {
+      cluster.network.geography.scatter(scenario.ledgers());
+      cluster.network.geography.scatter(gatewayNames());
+    }
   }
 
   /** Reads kinds that are separated by commas. */
@@ -185,6 +201,11 @@ final class Faults {
       case STARVATION -> starve();
       case LONG_ABSENCE -> beginLongAbsence();
       case HICCUP -> hiccup();
+      case DISTANCE -> cluster.network.geography.loss = world.pick(List.of(0.0, 0.01));
+      case REGION_CUT -> repairLater(new RegionFaults(cluster).cutOneWay());
+      case REGION_FLAPS -> repairAfter(LONGEST_MILLIS, new RegionFaults(cluster).flap());
+      case REGION_LOST ->
+          repairLater(new RegionFaults(cluster).lose(world.pick(Geography.REGIONS)));
       case UNREACHABLE -> cut(List.of(target().name), gatewayNames());
       case BROKEN_PATH -> cut(List.of(target().name), List.of(world.pick(gatewayNames())));
       case FAR_GATEWAYS -> delayGateways();

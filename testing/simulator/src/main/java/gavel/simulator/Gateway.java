@@ -321,11 +321,16 @@ final class Gateway {
         });
   }
 
-  /** Whether server time is right, though this machine's clock is hours out. */
+  /**
+   * Whether server time is right, though this machine's clock is hours out. Nothing can show it a
+   * heartbeat's journey from another region.
+   */
   boolean knowsTheTime() {
+    long limit = 100 + network.geography.longestRoundTripMillis(process.name) / 2;
     return lanes.stream()
         .allMatch(
-            lane -> lane.router != null && Math.abs(lane.router.serverTime() - world.time()) < 100);
+            lane ->
+                lane.router != null && Math.abs(lane.router.serverTime() - world.time()) < limit);
   }
 
   /** Whether every screen shows its lot's newest version, with no warning. */

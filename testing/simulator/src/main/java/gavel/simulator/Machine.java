@@ -9,6 +9,7 @@ import gavel.ledger.owning.Retirer;
 import gavel.ports.Affiliations;
 import gavel.ports.Link;
 import gavel.ports.OwnCluster;
+import gavel.ports.Region;
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.wire.Node;
 import java.util.List;
@@ -200,6 +201,7 @@ final class Machine {
             name,
             name,
             zone,
+            Region.named(network.geography.regionOf(name)),
             cell,
             nodes(seeds),
             nodes(founders),

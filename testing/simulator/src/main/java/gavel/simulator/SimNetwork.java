@@ -38,6 +38,7 @@ final class SimNetwork {
   }
 
   final World world;
+  final Geography geography;
   Weather weather;
   Tap tap = (_, _, _) -> {};
 
@@ -59,6 +60,7 @@ final class SimNetwork {
 
   SimNetwork(World world, Weather weather) {
     this.world = world;
+    geography = new Geography(world);
     this.weather = weather;
   }
 
@@ -152,7 +154,7 @@ final class SimNetwork {
     Impairment receiver = impaired.get(to);
     long outbound = sender == null ? 0 : sender.outbound().getAsLong();
     long inbound = receiver == null ? 0 : receiver.inbound().getAsLong();
-    return (outbound + inbound) * World.MILLI;
+    return (outbound + inbound) * World.MILLI + geography.journeyNanos(from, to);
   }
 
   long delayNanos() {
@@ -161,7 +163,8 @@ final class SimNetwork {
 
   Link dial(SimProcess from, String address, Link.Listener listener) {
     SimLink link = new SimLink(this, from, listener);
-    world.afterNanos(3 * delayNanos(), () -> connect(from, link, address));
+    long distance = geography.roundTripMillis(from.name, address) * World.MILLI;
+    world.afterNanos(3 * (delayNanos() + distance), () -> connect(from, link, address));
     return link;
   }
 

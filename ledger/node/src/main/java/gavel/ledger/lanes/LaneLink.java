@@ -2,11 +2,14 @@ package gavel.ledger.lanes;
 
 import static gavel.ledger.leases.LaneReport.NEVER;
 
+import gavel.ledger.health.UsualRoundTrip;
 import gavel.ledger.leases.Gap;
 import gavel.ledger.leases.LaneReport;
 import gavel.ledger.leases.LaneReport.Stage;
 import gavel.ports.Deadlines;
+import gavel.ports.Distance;
 import gavel.ports.Link;
+import gavel.ports.Region;
 import gavel.protocol.wire.Echo;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
@@ -29,6 +32,8 @@ public final class LaneLink {
     /** If its leases are by sale, when a watermark last named each. */
     final Map<String, Long> namedAt = new TreeMap<>();
 
+    final UsualRoundTrip usual = new UsualRoundTrip();
+    Distance distance = Distance.NONE;
     long firstHeardAt = Long.MAX_VALUE;
     long laggedAt = NEVER;
     long heartbeat = NEVER;
@@ -40,6 +45,7 @@ public final class LaneLink {
   public long heardAt;
   public long askedAt = NEVER;
   public boolean closed;
+  private final Map<Integer, ArrivedBids> arrived = new HashMap<>();
   private History history = new History();
   private long reportedAt;
   private boolean owedAnEcho;
@@ -56,6 +62,14 @@ public final class LaneLink {
   /** The lane's cell, or "" if it has none or has yet to say. */
   public String cell() {
     return watermark == null ? "" : watermark.getCell();
+  }
+
+  public Distance distance() {
+    return history.distance;
+  }
+
+  public ArrivedBids arrived(int shard) {
+    return arrived.computeIfAbsent(shard, _ -> new ArrivedBids());
   }
 
   public boolean isGuest() {
@@ -94,7 +108,7 @@ public final class LaneLink {
    *
    * @param last the link that has spoken for the lane until now
    */
-  boolean reported(Watermark mark, @Nullable LaneLink last, long now) {
+  boolean reported(Watermark mark, @Nullable LaneLink last, Region region, long now) {
     watermark = mark;
     reportedAt = now;
     owedAnEcho = mark.hasSentAt();
@@ -106,10 +120,15 @@ public final class LaneLink {
       history.namedAt.values().removeIf(at -> at < mark.getHeartbeat());
     }
     long roundTrip = now - mark.getHeartbeat();
-    boolean lostAPacket =
-        mark.getPrompt() && roundTrip - history.roundTrip > Deadlines.RETRANSMISSION;
     if (mark.getHeartbeat() > history.heartbeat) {
-      history.laggedAt = roundTrip > Deadlines.LAG || lostAPacket ? now : history.laggedAt;
+      history.usual.took(roundTrip, now);
+      history.distance = history.usual.under(region);
+      boolean lostAPacket =
+          mark.getPrompt()
+              && !distance().isFar()
+              && roundTrip - history.roundTrip > Deadlines.RETRANSMISSION;
+      history.laggedAt =
+          roundTrip > Deadlines.LAG + distance().lag() || lostAPacket ? now : history.laggedAt;
       history.roundTrip = roundTrip;
     }
     history.heartbeat = Math.max(history.heartbeat, mark.getHeartbeat());
@@ -147,7 +166,10 @@ public final class LaneLink {
         if (own.hasOldest() && own.getOldestBySaleCount() == 0) {
           answered = Math.min(answered, own.getOldest());
         }
-        own.getOldestBySaleMap().forEach((sale, at) -> unanswered.merge(sale, at, Math::min));
+        ArrivedBids bids = arrived.get(shard);
+        long decided = bids == null ? NEVER : bids.decidedBefore(own, mark.getHeartbeat());
+        own.getOldestBySaleMap()
+            .forEach((sale, at) -> unanswered.merge(sale, Math.max(at, decided), Math::min));
         leaseLost = own.getLeaseLost();
         if (own.hasTurnedAwayAt()) {
           turnedAway.put(Gap.EVERY_SALE, own.getTurnedAwayAt());
@@ -161,6 +183,7 @@ public final class LaneLink {
         history.firstHeardAt,
         heardAt,
         history.laggedAt,
+        distance(),
         heartbeat,
         answered,
         unanswered,

@@ -2,6 +2,7 @@ package gavel.ledger.lanes;
 
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import gavel.ports.Region;
 import gavel.protocol.wire.Watermark;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -14,20 +15,27 @@ public final class LaneLinks {
   private static final long FORGET_MILLIS = Deadlines.LAST_WORD;
 
   private final Loop loop;
+  private final Region region;
   private final Map<Long, LaneLink> byLane = new LinkedHashMap<>();
   private long firstHeardAt = Long.MAX_VALUE;
   private long changes;
 
-  public LaneLinks(Loop loop) {
+  public LaneLinks(Loop loop, Region region) {
+    this.region = region;
     this.loop = loop;
   }
 
   public void reported(LaneLink link, Watermark watermark) {
     firstHeardAt = Math.min(firstHeardAt, loop.millis());
-    if (link.reported(watermark, byLane.get(watermark.getLane()), loop.millis())) {
+    if (link.reported(watermark, byLane.get(watermark.getLane()), region, loop.millis())) {
       byLane.put(watermark.getLane(), link);
       changes++;
     }
+  }
+
+  /** Whether any lane may come to count as far. */
+  public boolean allowDistance() {
+    return region.allowsDistance();
   }
 
   public void tidy() {

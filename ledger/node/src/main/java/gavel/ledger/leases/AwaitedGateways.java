@@ -33,7 +33,7 @@ final class AwaitedGateways {
   }
 
   private static String fault(TrackedLane lane, long end, long now) {
-    if (!lane.isHeardWithin(Deadlines.QUIET, now)) {
+    if (lane.isQuiet(now)) {
       return "is silent";
     }
     return lane.report.heartbeat() + Deadlines.SLACK < end

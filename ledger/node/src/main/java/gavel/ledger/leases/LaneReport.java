@@ -1,5 +1,6 @@
 package gavel.ledger.leases;
 
+import gavel.ports.Distance;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -33,6 +34,7 @@ public record LaneReport(
     long firstHeardAt,
     long heardAt,
     long laggedAt,
+    Distance distance,
     long heartbeat,
     long answeredElsewhere,
     Map<String, Long> unanswered,
@@ -86,6 +88,7 @@ public record LaneReport(
         NEVER,
         NEVER,
         NEVER,
+        Distance.NONE,
         NEVER,
         NEVER,
         Map.of(),

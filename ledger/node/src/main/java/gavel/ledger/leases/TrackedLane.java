@@ -110,7 +110,7 @@ final class TrackedLane {
   /** The bids that it turned away before it could know that its lease had expired. */
   Map<String, Long> turnedAwayUnheard() {
     Map<String, Long> refusals = new HashMap<>(report.turnedAway());
-    refusals.values().removeIf(at -> at > returnedAt + Deadlines.QUIET);
+    refusals.values().removeIf(at -> at > returnedAt + Deadlines.QUIET + report.distance().lag());
     return refusals;
   }
 
@@ -149,9 +149,10 @@ final class TrackedLane {
       }
     }
     health.saw(Symptom.LAGGING, report.laggedAt());
-    if (!isHeardWithin(Deadlines.QUIET, now)) {
+    if (isQuiet(now)) {
       health.saw(Symptom.SILENT, now);
-    } else if (report.heartbeat() != NEVER && now - report.heartbeat() > Deadlines.QUIET) {
+    } else if (report.heartbeat() != NEVER
+        && now - report.heartbeat() > Deadlines.QUIET + report.distance().lag()) {
       health.saw(Symptom.LAGGING, now);
     }
     shareLag(gateway.laggedAt());
@@ -179,9 +180,13 @@ final class TrackedLane {
     return now - report.heardAt() < millis;
   }
 
+  /** Whether it has missed a heartbeat. */
+  boolean isQuiet(long now) {
+    return !isHeardWithin(Deadlines.QUIET + report.distance().silence(), now);
+  }
+
   boolean wantsLease(long now) {
-    return (report.stage() == Stage.WAY_IN || report.stage() == Stage.ASIDE)
-        && isHeardWithin(Deadlines.QUIET, now);
+    return (report.stage() == Stage.WAY_IN || report.stage() == Stage.ASIDE) && !isQuiet(now);
   }
 
   boolean isWayIn(long now) {

@@ -4,8 +4,10 @@ import gavel.ledger.lanes.LaneLink;
 import gavel.ledger.lanes.LaneLinks;
 import gavel.ledger.proposing.Credits;
 import gavel.ledger.publishing.Watches.Watch;
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
+import gavel.ports.Region;
 import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
@@ -36,6 +38,9 @@ public final class Publisher {
 
   /** Between two requests to one lane, or longer if they would take over half of the budget. */
   private static final long ASK_MILLIS = 20;
+
+  /** Between two to a far lane, whose answer to the last may come too late for the next end. */
+  private static final long ASK_FAR_MILLIS = 50;
 
   /** The heap for all of a node's watches. One sale may have three quarters. */
   private static final long WATCH_BYTES = 160L << 20;
@@ -127,11 +132,12 @@ public final class Publisher {
   private @Nullable GatewayHeartbeat question;
   private final PublishedLedgers ledgers = new PublishedLedgers();
 
-  public Publisher(Loop loop, Supplier<GatewayHeartbeat.Builder> heartbeat, LeaseLookup leases) {
+  public Publisher(
+      Loop loop, Region region, Supplier<GatewayHeartbeat.Builder> heartbeat, LeaseLookup leases) {
     this.loop = loop;
     this.heartbeat = heartbeat;
     this.leases = leases;
-    lanes = new LaneLinks(loop);
+    lanes = new LaneLinks(loop, region);
     budgetSpentUntil = loop.nanos();
   }
 
@@ -227,15 +233,13 @@ public final class Publisher {
     return lanes;
   }
 
-  /**
-   * Asks a lane for its watermark ahead of the next heartbeat, if it has answered the last request.
-   */
+  /** Asks a lane for its watermark ahead of the next heartbeat, unless one is on its way. */
   public void ask(long id) {
     LaneLink lane = lanes.of(id);
     long now = loop.millis();
     if (lane != null
         && lane.watermark != null
-        && lane.watermark.getHeartbeat() >= lane.askedAt
+        && (lane.watermark.getHeartbeat() >= lane.askedAt || isFarAndDue(lane, now))
         && now
             >= lane.askedAt
                 + Math.max(ASK_MILLIS, 2L * gateways.size() * NANOS_PER_WRITE / 1_000_000)) {
@@ -245,6 +249,12 @@ public final class Publisher {
       }
       send(question, lane);
     }
+  }
+
+  private static boolean isFarAndDue(LaneLink lane, long now) {
+    return lane.distance().isFar()
+        && now >= lane.askedAt + ASK_FAR_MILLIS
+        && now - lane.heardAt < Deadlines.QUIET;
   }
 
   /**
@@ -294,7 +304,7 @@ public final class Publisher {
 
   private void send(GatewayHeartbeat common, LaneLink to) {
     long lane = to.id();
-    GatewayHeartbeat.Builder own = common.toBuilder();
+    GatewayHeartbeat.Builder own = common.toBuilder().setDistanceMs((int) to.distance().millis());
     own.getOwnedBuilderList().forEach(owned -> owned.setLease(leases.of(owned.getShard(), lane)));
     to.link.send(Message.newBuilder().setHeartbeat(own).build());
   }

@@ -207,7 +207,8 @@ public final class Replica {
             ? contention.graceFor(raft.leader(), raft.membership().getVotersList())
             : 0;
     int withGrace = (services.electionMillis() + grace) / Ticker.TICK_MILLIS;
-    raft.setElectionTicks(Math.max(electionTicks, withGrace));
+    long distance = services.distances().toQuorum(raft.membership().getVotersList()).millis();
+    raft.setElectionTicks(Math.max(electionTicks, withGrace) + (int) distance / Ticker.TICK_MILLIS);
     leaderlessTicks = raft.leader() == null ? leaderlessTicks + 1 : 0;
     if (raft.role() != RaftRole.LEADER) {
       // That a slow disk won shows that they may be gone, so only a far slower sync is news.

@@ -5,6 +5,7 @@ import gavel.ledger.disk.Keyspaces;
 import gavel.ledger.disk.WalWriter;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.ElectionTimeout;
+import gavel.ledger.health.PeerDistances;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.proposing.Proposers;
 import gavel.ports.Loop;
@@ -31,6 +32,7 @@ public record ReplicaServices(
     SnapshotSender snapshots,
     WallClocks wallClocks,
     ElectionTimeout electionTimeout,
+    PeerDistances distances,
     CpuContention contention,
     Proposers proposers,
     IntConsumer expectEntry,

@@ -6,6 +6,7 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.query.LongPages;
 import gavel.directory.Recoveries;
 import gavel.ledger.closing.Undecided;
+import gavel.ledger.lanes.ArrivedBids;
 import gavel.ledger.owning.AuctionOwner;
 import gavel.ledger.owning.DiskShares;
 import gavel.ledger.peers.Peers;
@@ -70,19 +71,23 @@ public final class GatewayRequests {
       new ByteTurns(RUNNING_LONG_BYTES, (int) QueueRoom.MAX_BULK_BYTES);
 
   private final Loop loop;
+  private final boolean followsBids;
   private final Replicas replicas;
   private final DiskShares diskShares;
   private final Peers peers;
   private final LongReads longReads;
   private final Supplier<@Nullable Policy> policy;
 
+  /** With {@code followsBids}, it keeps each link's {@link ArrivedBids}. */
   public GatewayRequests(
       Loop loop,
+      boolean followsBids,
       Replicas replicas,
       DiskShares diskShares,
       Peers peers,
       Supplier<@Nullable Policy> policy) {
     this.loop = loop;
+    this.followsBids = followsBids;
     this.policy = policy;
     this.replicas = replicas;
     this.diskShares = diskShares;
@@ -195,15 +200,17 @@ public final class GatewayRequests {
   }
 
   /** Hands an owner the commands of one message. */
-  private static final class Submitter {
+  private final class Submitter {
     private final AuctionOwner owner;
     private final long lane;
     private final long roundTripMillis;
     private final CommandQueue.Sender usual;
+    private final @Nullable ArrivedBids arrived;
 
     Submitter(Publisher.Gateway gateway, AuctionOwner owner, Credits.@Nullable Account account) {
       this.owner = owner;
       lane = gateway.lane.id();
+      arrived = followsBids ? gateway.lane.arrived(owner.shard()) : null;
       roundTripMillis = gateway.roundTripMillis;
       usual =
           new CommandQueue.Sender(
@@ -212,7 +219,7 @@ public final class GatewayRequests {
 
     void submit(ByteString command, BidDate date, long timeout, Completion reply) {
       Credits.Account account = usual.account();
-      Completion answer = account == null ? reply : account.received(reply);
+      Completion answer = followed(date, account == null ? reply : account.received(reply));
       long doubt = date.beforeEcho() ? roundTripMillis : 0;
       owner.submit(
           command,
@@ -223,6 +230,19 @@ public final class GatewayRequests {
           date.perhapsFrom() == BidDate.NONE
               ? answer
               : new Undecided.Vague(answer, date.perhapsFrom(), lane));
+    }
+
+    private Completion followed(BidDate date, Completion answer) {
+      ArrivedBids bids = arrived;
+      if (bids == null || date.readAt() == BidDate.NONE) {
+        return answer;
+      }
+      long from = date.perhapsFrom() == BidDate.NONE ? date.readAt() : date.perhapsFrom();
+      bids.came(from);
+      return (status, result) -> {
+        bids.answered(from);
+        answer.give(status, result);
+      };
     }
   }
 
@@ -372,6 +392,9 @@ public final class GatewayRequests {
   }
 
   private void refuse(Publisher.Gateway gateway, int shard, Reply.Builder reply) {
+    if (followsBids) {
+      gateway.lane.arrived(shard).sentBack(loop.millis());
+    }
     Replica replica = replicas.get(shard);
     String leader = replica == null ? null : replica.raft().leader();
     if (leader != null) {

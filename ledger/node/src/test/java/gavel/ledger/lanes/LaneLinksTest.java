@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.StillLoop;
 import gavel.ports.Link;
+import gavel.ports.Region;
 import gavel.protocol.wire.Watermark;
 import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Tag;
@@ -19,7 +20,7 @@ class LaneLinksTest {
 
   private static final int SHARD = 1;
 
-  private final LaneLinks lanes = new LaneLinks(new StillLoop());
+  private final LaneLinks lanes = new LaneLinks(new StillLoop(), Region.NONE);
   private boolean isOnProbation = true;
 
   @Test

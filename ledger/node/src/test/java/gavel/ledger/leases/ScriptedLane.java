@@ -4,6 +4,7 @@ import static gavel.ledger.leases.LaneReport.NEVER;
 
 import gavel.ledger.leases.LaneReport.Stage;
 import gavel.ports.Deadlines;
+import gavel.ports.Distance;
 import gavel.protocol.wire.GatewayHeartbeat;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -55,6 +56,7 @@ final class ScriptedLane {
             firstHeardAt,
             arrival,
             laggedAt,
+            Distance.NONE,
             now,
             Math.min(now, oldestBid),
             Map.of(),

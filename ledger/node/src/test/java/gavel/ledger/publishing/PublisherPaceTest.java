@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.StillLoop;
 import gavel.ports.Link;
+import gavel.ports.Region;
 import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import java.util.List;
@@ -14,7 +15,10 @@ import org.junit.jupiter.api.Test;
 class PublisherPaceTest {
   private final Publisher publisher =
       new Publisher(
-          new StillLoop(), GatewayHeartbeat::newBuilder, (_, _) -> GatewayHeartbeat.Lease.HELD);
+          new StillLoop(),
+          Region.NONE,
+          GatewayHeartbeat::newBuilder,
+          (_, _) -> GatewayHeartbeat.Lease.HELD);
   private final List<Gaps> links = Stream.generate(Gaps::new).limit(480).toList();
 
   PublisherPaceTest() {

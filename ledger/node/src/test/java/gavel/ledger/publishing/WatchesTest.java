@@ -9,6 +9,7 @@ import gavel.auction.state.Editions;
 import gavel.ledger.StillLoop;
 import gavel.ports.Link;
 import gavel.ports.MemoryStore;
+import gavel.ports.Region;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
@@ -28,7 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WatchesTest {
   private final StillLoop loop = new StillLoop();
   private final Publisher publisher =
-      new Publisher(loop, GatewayHeartbeat::newBuilder, (_, _) -> GatewayHeartbeat.Lease.HELD);
+      new Publisher(
+          loop, Region.NONE, GatewayHeartbeat::newBuilder, (_, _) -> GatewayHeartbeat.Lease.HELD);
   private final Watches watches = new Watches(1, publisher);
   private final AuctionMachine auction = new AuctionMachine(new MemoryStore(), watches);
   private final List<Message> sent = new ArrayList<>();

@@ -1,0 +1,64 @@
+# Distance is not sickness
+
+**Problem.** A separately run test put a gateway in Hong Kong, behind a relay that delays bytes. From a round trip of 235 ms it lost its lease and answered every bid with 503.
+At 200 ms it kept the lease, but London's closes were 443 ms late, and all nine storms moved an end with no fault. These had three different causes.
+
+## Lost leases
+
+A lane lagged if a round trip took 250 ms, or 180 ms more than the last. Now each link has a usual round trip, its quickest in 30 to 60 s, and the node tells the lane in each heartbeat, so both ends go by one figure.
+
+| Option | Verdict |
+|---|---|
+| Raise the limit for all | A sick gateway next door would delay closes for longer before it lost its lease |
+| A mean and a deviation, as TCP keeps | A queue that grows slowly becomes the usual. A minimum ignores queues |
+| The link's quickest ever | A route that grows longer stays sick until the link is replaced |
+| Allow the usual round trip only | At 1% loss, 30 writes a second meet a resend every 3 s. Each counts as 1 s of sickness, which drains at a fifth of that rate, so the lease goes |
+| **Allow it, and one resend of 200 ms and a round trip** | Chosen |
+
+The first four were judged by arithmetic, and not built. The price is that a far gateway may lag by up to 1 s and keep its lease, and closes then wait that long.
+The ceiling is 0 unless the node has a region, so other clusters keep every threshold. Silence for 1.5 s still expires any lease.
+
+## Moved ends
+
+A lane knows the owner's clock only to within a round trip. A date that was vaguer than 100 ms was sent as a span, and a span that straddled an end earned a gap. Over 100 ms, every date was such a span.
+
+| Option | Verdict |
+|---|---|
+| The middle of the span | Right on a symmetric link, and up to 140 ms late on another, which breaks promise 7 |
+| The start, plus up to 80 ms | Keeps the promise on paper, and lets fewer late bids in. But the same margin already covers slews and the owner's small steps, and cannot be spent twice |
+| **The start** | Chosen. It is the date that near lanes use, so the promise's proof is unchanged |
+
+So a far bid from up to half a round trip after the end counts, or a whole one if all the delay is towards the gateway. Its bidder also sees each price that much later.
+A date that is vaguer than the distance explains is still a span.
+
+## Late closes
+
+My first guess was the commits that follow the watermark. The cause was that a watermark holds ends back for the lane's unanswered bids, and a far lane always has some whose answers are on their way. So the owner had to ask twice.
+
+Now a far lane also names its oldest bid that it has *not* sent on this link. The link keeps order, so the owner has all the others, and knows which it has decided (`ArrivedBids`). It goes by the later of the two views.
+After any refusal it uses only the lane's own view, until a watermark answers a later heartbeat, since the lane will repeat that bid or turn it away. While an end waits, far lanes are asked every 50 ms, since ends may be closer together than a round trip.
+
+Skipping a region whose gateways have no bidders in the sale was not built. A gateway of another cell is already a guest, and holds no lease until it has some.
+
+## Between ledgers
+
+Peer heartbeats echo each other's clocks. An election timeout grows by the round trip to the nearest majority, which covers one resend, and leaves a shard within one region as quick as before.
+A question to the directory may cross the world and then wait for a quorum that does too, so its timeout grows by twice the ceiling. A second dial was given up after 600 ms, which three handshakes at 280 ms never meet, so that grows too.
+
+## Measured
+
+Real processes on three cores, behind the same relay, with 10 ms of jitter. The owner's nearest follower is 30 ms away, and a lot closes every second. Each row is one run of 15 closes; the "before" rows are the separate test's, of 0.6.0.
+
+| Hong Kong's round trip | Errors | Ends moved | London's closes, median and worst lateness |
+|---|---|---|---|
+| 200 ms, before | 0 | | 443 ms |
+| 200 ms | 0 | 0 | 235 and 244 ms |
+| 270 ms, before | 281 | | 568 ms |
+| 280 ms | 0 | 0 | 312 and 320 ms |
+| 280 ms, with 1% of writes held as lost packets are | 0 | 0 | 312 and 792 ms |
+
+The last figure is a watermark that was sent again. No close may go ahead without it, so only a second path could shorten it.
+The relay has no congestion window, and nothing was run on real long links.
+
+The simulator has the same three regions (`Geography`), and the faults `DISTANCE`, `REGION_CUT`, `REGION_FLAPS` and `REGION_LOST`.
+Its check that a gateway knows the time to 100 ms now allows half a round trip more between regions, which no gateway can measure.

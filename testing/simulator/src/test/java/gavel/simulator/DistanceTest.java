@@ -1,0 +1,93 @@
+package gavel.simulator;
+
+import static gavel.simulator.Geography.HONG_KONG;
+import static gavel.simulator.Geography.LONDON;
+import static gavel.simulator.Geography.NEW_YORK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.auction.Result;
+import gavel.simulator.WorldSale.Attempt;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Regions that are 80, 200 and 280 ms apart. */
+class DistanceTest {
+  private static final List<String> AT_HOME = List.of(LONDON, LONDON, LONDON);
+
+  @ParameterizedTest
+  @CsvSource({"lon lon lon, 0", "lon lon lon, 0.01", "lon nyc hkg, 0", "lon nyc hkg, 0.01"})
+  void distanceCostsNoErrorLeaseOwnerOrEnd(String replicas, double loss) {
+    var sale = new WorldSale(1, List.of(replicas.split(" ", -1)), 30);
+    sale.cluster.network.geography.loss = loss;
+    List<String> lost = new ArrayList<>();
+    for (String region : Geography.REGIONS) {
+      sale.in(region).tell(router -> router.onLeaseLost(() -> lost.add(region)));
+    }
+    List<Result> inTime = new ArrayList<>();
+    sale.ends.forEach(
+        (lot, end) -> {
+          sale.at(end - 120, () -> sale.bid(HONG_KONG, lot, inTime::add));
+          sale.at(end + sale.world.between(-100, 300), () -> sale.bid(HONG_KONG, lot, _ -> {}));
+        });
+    long tokens = sale.tokens();
+    sale.keepBidding();
+    sale.runToTheEnd();
+    assertThat(sale.attempts).noneMatch(Attempt::failed);
+    assertThat(lost).isEmpty();
+    assertThat(sale.tokens()).isEqualTo(tokens);
+    assertThat(sale.moved()).isEmpty();
+    assertThat(inTime).hasSize(30).allMatch(Result::hasReceipt);
+  }
+
+  @Test
+  void closesWaitForOneRoundTripThoughFarBidsAreUnanswered() {
+    var sale = new WorldSale(1, AT_HOME, 15);
+    sale.keepBidding();
+    sale.runToTheEnd();
+    assertThat(sale.lateness()).allMatch(late -> late <= Geography.LONGEST_MILLIS + 100);
+  }
+
+  @Test
+  void aFarBidFromWellAfterTheEndIsRefused() {
+    var sale = new WorldSale(1, AT_HOME, 5);
+    List<Result> late = new ArrayList<>();
+    sale.ends.forEach((lot, end) -> sale.at(end + 170, () -> sale.bid(HONG_KONG, lot, late::add)));
+    sale.runToTheEnd();
+    assertThat(late).hasSize(5).noneMatch(Result::hasReceipt);
+    assertThat(sale.moved()).isEmpty();
+  }
+
+  @Test
+  void aLinkThatIsUsuallyOverTheCeilingLosesItsLease() {
+    var sale = new WorldSale(1, AT_HOME, 1);
+    String name = sale.in(HONG_KONG).process.name;
+    sale.cluster.network.impair(name, new SimNetwork.Impairment(() -> 50, () -> 50));
+    List<String> lost = new ArrayList<>();
+    sale.in(HONG_KONG).tell(router -> router.onLeaseLost(() -> lost.add(name)));
+    sale.world.run(70_000);
+    assertThat(lost).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lon nyc hkg", "lon lon nyc nyc hkg"})
+  void bidsAreDecidedSoonAfterTheHomeRegionIsLost(String replicas) {
+    var sale = new WorldSale(1, List.of(replicas.split(" ", -1)), 5);
+    sale.keepBidding();
+    sale.world.run(3000);
+    assertThat(sale.ownersRegion()).isEqualTo(LONDON);
+    long lostAt = sale.world.time();
+    var _ = new RegionFaults(sale.cluster).lose(LONDON);
+    sale.world.run(5000);
+    assertThat(sale.attempts)
+        .filteredOn(it -> it.region().equals(NEW_YORK) && it.sentAt() > lostAt && !it.failed())
+        .anyMatch(it -> it.answeredAt() < lostAt + 2000);
+  }
+
+  @Test
+  void faultsOfRegionsKeepThePromises() {
+    assertThat(Seeds.run(0, 10, Faults.REGIONAL)).filteredOn(it -> it.broken() != null).isEmpty();
+  }
+}
