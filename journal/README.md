@@ -36,6 +36,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Recoveries that stay open](recoveries-that-stay-open.md)
 - [Bounding the work of an entry, and of a turn](bounded-work.md)
 - [Very many sales at once](many-sales.md)
+- [Finished sales leave the path of running ones](past-sales.md)
 - [A replica that knows no auctions](node-packages.md)
 
 ## The rules
@@ -45,6 +46,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Closing on time: wait for the gateways, or give time back](closing-on-time.md)
 - [Evidence for an end: no count or timeout closes a lot](evidence-for-an-end.md)
 - [Leases: which gateways an end waits for](leases.md)
+- [Distance is not sickness](distance.md)
 - [A lease that expires where no word can reach its lane](lapsed-leases.md)
 - [A brief wait for a gateway that has no lease](stragglers.md)
 - [Ends become final sale by sale](finality-by-sale.md)
@@ -79,6 +81,9 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [One merge for every cell](weighing-cells.md)
 - [Imports refuse where they used to guess](refusing-doubtful-rows.md)
 - [One description of each command, and layers in the rules](describing-commands.md)
+- [Conditions of sale](conditions-of-sale.md)
+- [A sealed book](sealed-book.md)
+- [Charges by lot, buyer and channel](charge-lines.md)
 
 ## Gateways and pages
 
@@ -104,6 +109,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A quiet sale beside an overloaded one](beside-an-overloaded-sale.md)
 - [Gateways that are short of CPU](weak-gateways.md)
 - [Input that a lane has left waiting](unread-input.md)
+- [A backlog belongs to a house](backlogs-by-house.md)
+- [A crowd reads one catalogue](common-reads.md)
 - [Joined streams, and both cores](joined-streams.md)
 - [Arriving](arriving.md)
 - [Admitting a crowd](admitting-a-crowd.md)
@@ -114,6 +121,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A sign-in link works once](sign-in-links.md)
 - [A stranger signs in](signing-up.md)
 - [Where a bidder's profile lives](profiles.md)
+- [Notices when the page is shut](notices.md)
 - [Server time after a gateway's pause](stale-beats.md)
 - [The time that pages count down by](countdown-clock.md)
 - [Binding a clerk's command at its first key](bound-at-the-first-key.md)
@@ -168,6 +176,9 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [What the restructuring cost](cost-of-making-room.md)
 - [A rig for throttled machines](throttled-rig.md)
 - [A process that only shows prices](broadcaster.md)
+- [A page's watches with no object, confirmed at once](plain-watches.md)
+- [How a broadcaster's watcher bids](bidding-at-a-broadcaster.md)
+- [Broadcasters on separate machines](broadcasters-on-separate-machines.md)
 
 ## Checking it
 
