@@ -49,7 +49,7 @@ public final class RestartCommand implements Callable<Integer> {
         Survey survey = ledgers.survey();
         // These were drained and stopped.
         left.removeIf(node -> isLedger(node) && survey.node(node.name()).isEmpty());
-        List<ClusterFile.Node> round = nextRound(left, survey.isInCells());
+        List<ClusterFile.Node> round = nextRound(left, survey);
         left.removeAll(round);
         restart(round, ledgers);
       }
@@ -59,14 +59,24 @@ public final class RestartCommand implements Callable<Integer> {
   }
 
   /**
-   * The first node, and with a ledger one from each other cell, since those share nothing. A cell's
-   * bidders need the other cells' gateways while their own is away.
+   * The first node, and with a ledger one from each other cell, but only one that holds the
+   * directory. A cell's bidders need the other cells' gateways while their own is away.
    */
-  private static List<ClusterFile.Node> nextRound(List<ClusterFile.Node> left, boolean inCells) {
+  private static List<ClusterFile.Node> nextRound(List<ClusterFile.Node> left, Survey survey) {
+    if (!survey.isInCells() || left.isEmpty() || !isLedger(left.getFirst())) {
+      return left.stream().limit(1).toList();
+    }
     Set<String> cells = new HashSet<>();
-    return inCells && !left.isEmpty() && isLedger(left.getFirst())
-        ? left.stream().filter(node -> isLedger(node) && cells.add(node.cell())).toList()
-        : left.stream().limit(1).toList();
+    List<ClusterFile.Node> round = new ArrayList<>();
+    for (ClusterFile.Node node : left) {
+      boolean clashes =
+          survey.holdsDirectory(node.name())
+              && round.stream().anyMatch(it -> survey.holdsDirectory(it.name()));
+      if (isLedger(node) && !clashes && cells.add(node.cell())) {
+        round.add(node);
+      }
+    }
+    return round;
   }
 
   private void restart(List<ClusterFile.Node> round, Ledgers ledgers)

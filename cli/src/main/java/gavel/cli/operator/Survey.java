@@ -104,10 +104,14 @@ public final class Survey {
         .filter(shard -> CellNames.meet(cell, shard.getRecord().getCell()));
   }
 
-  /** Whether no two nodes of different cells share a shard, so that they may be down together. */
+  /** Whether nodes of different cells share no shard but the directory. */
   boolean isInCells() {
-    return cluster.getShardsList().stream()
-        .noneMatch(shard -> shard.getRecord().getCell().isEmpty());
+    return shards.stream()
+        .noneMatch(shard -> shard.getShard() != Shards.DIRECTORY && shard.getCell().isEmpty());
+  }
+
+  boolean holdsDirectory(String node) {
+    return !shards.isEmpty() && Shards.holders(shards.getFirst()).contains(node);
   }
 
   /** The oldest format that any shard's owner applies, or 0 if no shard has an owner. */

@@ -2,6 +2,7 @@ package gavel.directory;
 
 import gavel.directory.Placement.Health;
 import gavel.directory.Placement.Member;
+import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ShardRecord;
 import java.util.Collection;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Says in which cell each shard belongs. The nodes that have no cell count as one, named "". */
@@ -21,9 +23,10 @@ final class Cells {
   private final List<String> seats;
 
   private final boolean allLabelled;
+  private final boolean spreadsDirectory;
 
-  Cells(int replicas, Collection<Member> members) {
-    this.replicas = replicas;
+  Cells(Policy policy, Collection<Member> members) {
+    replicas = policy.getReplicas();
     members.forEach(member -> byNode.put(member.name(), member.cell()));
     List<String> staying =
         members.stream()
@@ -33,6 +36,30 @@ final class Cells {
     Map<String, Long> sizes = counts(staying);
     seats = staying.stream().filter(cell -> sizes.getOrDefault(cell, 0L) >= replicas).toList();
     allLabelled = !sizes.containsKey("");
+    // A lost cell still counts, or the directory would gather in one of those that are left.
+    Stream<String> undrained = members.stream().filter(it -> !it.draining()).map(Member::cell);
+    spreadsDirectory =
+        allLabelled
+            && new DirectoryRules(policy.getFormat()).spreadsDirectory()
+            && canOutliveAny(replicas, undrained);
+  }
+
+  /** Whether nodes in these cells can hold a shard with only a minority in each cell. */
+  static boolean canOutliveAny(int replicas, Stream<String> cellsOfNodes) {
+    Map<String, Long> sizes = counts(cellsOfNodes.filter(cell -> !cell.isEmpty()).toList());
+    return sizes.values().stream().mapToLong(size -> Math.min(size, (replicas - 1) / 2)).sum()
+        >= replicas;
+  }
+
+  /** Whether the shard's replicas belong in as many cells as possible. */
+  boolean isSpread(ShardRecord shard) {
+    return spreadsDirectory && shard.getShard() == Shards.DIRECTORY;
+  }
+
+  /** How many of the members, leaving one out, are in this cell. */
+  int countIn(String cell, List<String> members, @Nullable String except) {
+    return (int)
+        members.stream().filter(it -> !it.equals(except) && cell.equals(byNode.get(it))).count();
   }
 
   /** Those that can hold a shard. */
@@ -47,9 +74,12 @@ final class Cells {
 
   /**
    * The cell that a shard has, or else that most of its replicas are in, or else one that is drawn
-   * by its number. Null if no cell can hold it.
+   * by its number. Null if it is spread, or no cell can hold it.
    */
   @Nullable String of(ShardRecord shard) {
+    if (isSpread(shard)) {
+      return null;
+    }
     if (!shard.getCell().isEmpty()) {
       return shard.getCell();
     }

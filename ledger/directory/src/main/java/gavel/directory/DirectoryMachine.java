@@ -210,12 +210,14 @@ public final class DirectoryMachine implements StateMachine {
   /** An unformed shard's founders never change: two sets of them could form it twice. */
   private void move(Change.Assign assign) {
     ShardRecord shard = records.shard(assign.getShard());
-    if (shard != null
-        && shard.getState() == State.FORMED
-        && assign.getWantedCount() > 0
-        && (shard.getCell().isEmpty()
-            || shard.getCell().equals(commonCell(assign.getWantedList())))) {
-      write(shard.toBuilder().clearWanted().addAllWanted(Shards.sorted(assign.getWantedList())));
+    if (shard == null || shard.getState() != State.FORMED || assign.getWantedCount() == 0) {
+      return;
+    }
+    var moved = shard.toBuilder().clearWanted().addAllWanted(Shards.sorted(assign.getWantedList()));
+    if (shard.getCell().isEmpty() || shard.getCell().equals(commonCell(assign.getWantedList()))) {
+      write(moved);
+    } else if (shard.getShard() == Shards.DIRECTORY && records.rules().spreadsDirectory()) {
+      write(moved.clearCell());
     }
   }
 
@@ -314,7 +316,7 @@ public final class DirectoryMachine implements StateMachine {
     return cells.size() == 1 ? cells.getFirst() : "";
   }
 
-  /** A shard gets its cell for good, as soon as it has all its replicas there. */
+  /** A shard gets its cell as soon as it has all its replicas there. */
   private void write(ShardRecord.Builder shard) {
     Policy policy = records.policy();
     if (shard.getCell().isEmpty()

@@ -37,6 +37,11 @@ record DirectoryRules(int format) {
     return format >= 5;
   }
 
+  /** The directory may leave its cell, to have replicas in several. */
+  boolean spreadsDirectory() {
+    return format >= 6;
+  }
+
   /** A house can revoke everyone, so its other revocations may be refused. */
   boolean capsRevocations() {
     return format >= 6;

@@ -180,10 +180,18 @@ final class Inquiry {
         .toList();
   }
 
-  /** A shard never leaves its cell, and only a node that has none can still join that. */
-  private Stream<Node> unheardNodes(int shard) {
+  /** A shard never leaves its cell, but the directory may have been spread since this copy. */
+  private String cellOf(int shard) {
     ShardRecord record = copy.shard(shard);
-    String cell = record == null ? "" : record.getCell();
+    boolean mayBeSpread =
+        shard == Shards.DIRECTORY
+            && Cells.canOutliveAny(replicas(), copy.nodes().stream().map(NodeRecord::getCell));
+    return record == null || mayBeSpread ? "" : record.getCell();
+  }
+
+  /** A node that has no cell can still join any. */
+  private Stream<Node> unheardNodes(int shard) {
+    String cell = cellOf(shard);
     return copy.nodes().stream()
         .filter(node -> CellNames.meet(cell, node.getCell()))
         .map(AddressBook::node)

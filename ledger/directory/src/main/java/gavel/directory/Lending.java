@@ -87,7 +87,8 @@ final class Lending {
       // Those who are coming to other cells may all be this one's.
       lacking += lenders.stream().mapToLong(Gateway::coming).sum();
       // A gateway lets clients in only so fast, so a busy cluster opens every door that has room.
-      wanted = mean > LIGHT ? lenders.size() : home.size();
+      // So does a large crowd, which could overfill a few lenders before the next list.
+      wanted = mean > LIGHT || lacking > LIGHT * capacity(home) ? lenders.size() : home.size();
     }
     // If the lenders cannot take that many and stay at the mean, they all rise together.
     double share = (double) Math.max(0, lacking) / capacity(lenders);

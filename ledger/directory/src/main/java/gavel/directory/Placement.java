@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Called again and again, it ends with nothing left to do.
  *
  * <p>A node holds about {@code replicas * shardsPerNode} replicas whatever the cluster's size, and
- * that alone bounds its peers. They are all in its cell.
+ * that alone bounds its peers. They are all in its cell, but for the directory's.
  */
 final class Placement {
   private static final int MAX_CHANGES = 128;
@@ -103,6 +103,7 @@ final class Placement {
     if (!outage) {
       placement.addShards();
       shards.forEach(placement::gather);
+      placement.spreadOverCells(shards.getFirst());
       shards.forEach(placement::spreadOverZones);
       placement.relieve();
       placement.balance(slot -> slot.withSales, true);
@@ -119,7 +120,7 @@ final class Placement {
     nextShard = shards.size();
     members.forEach(member -> slots.put(member.name, new Slot(member)));
     available = slots.values().stream().filter(Slot::available).toList();
-    cells = new Cells(policy.getReplicas(), members);
+    cells = new Cells(policy, members);
     zones = available.stream().map(slot -> slot.member.zone).distinct().count();
     movesLeft = Math.clamp(available.size() / 4, 1, MAX_CHANGES);
     repairsLeft = movesLeft;
@@ -235,7 +236,7 @@ final class Placement {
     List<String> wanted = new ArrayList<>(record.getVotersList());
     wanted.remove(lost);
     if (wanted.size() < record.getWantedCount()) {
-      Slot target = best(record.getVotersList(), lost, cells.of(record));
+      Slot target = best(record, record.getVotersList(), lost);
       if (target == null || target.repairing) {
         return false;
       }
@@ -251,7 +252,7 @@ final class Placement {
 
   /** A shard that has no cell yet takes a node of any, if its own has none to spare. */
   private @Nullable Slot newcomer(ShardRecord shard, @Nullable String leaver) {
-    Slot slot = best(shard.getWantedList(), leaver, cells.of(shard));
+    Slot slot = best(shard, shard.getWantedList(), leaver);
     return slot == null && shard.getCell().isEmpty()
         ? best(shard.getWantedList(), leaver, null)
         : slot;
@@ -299,6 +300,23 @@ final class Placement {
       Slot target =
           !slot(name).isIn(cell) && movable(shard, name) ? best(wanted, name, cell) : null;
       if (target != null && target.hasLeisure()) {
+        move(shard, name, target);
+      }
+    }
+  }
+
+  /** Takes one more of the directory's replicas to a cell that has fewer. The owner's goes last. */
+  private void spreadOverCells(Shard shard) {
+    List<String> wanted = shard.record.getWantedList();
+    for (String name : wanted.stream().sorted(Comparator.comparing(shard.owner::equals)).toList()) {
+      Slot target =
+          cells.isSpread(shard.record) && movable(shard, name)
+              ? best(shard.record, wanted, name)
+              : null;
+      if (target != null
+          && target.hasLeisure()
+          && cells.countIn(target.member.cell, wanted, name)
+              < cells.countIn(slot(name).member.cell, wanted, name)) {
         move(shard, name, target);
       }
     }
@@ -388,12 +406,27 @@ final class Placement {
         && shard.record.getWantedList().stream().allMatch(name -> slot(name).available());
   }
 
+  /** The best node in the shard's cell, or if it is spread, in those that have least of it. */
+  private @Nullable Slot best(ShardRecord shard, List<String> members, @Nullable String leaver) {
+    return cells.isSpread(shard)
+        ? best(members, leaver, null, slot -> cells.countIn(slot.member.cell, members, leaver))
+        : best(members, leaver, cells.of(shard));
+  }
+
+  private @Nullable Slot best(
+      List<String> members, @Nullable String leaver, @Nullable String cell) {
+    return best(members, leaver, cell, _ -> 0);
+  }
+
   /**
    * The node of a cell, or of any, to join these members: in the zone that has fewest of them,
    * calm, emptiest, and idle. A repair avoids a node that is in the midst of a planned move.
    */
   private @Nullable Slot best(
-      List<String> members, @Nullable String leaver, @Nullable String cell) {
+      List<String> members,
+      @Nullable String leaver,
+      @Nullable String cell,
+      ToIntFunction<Slot> rank) {
     boolean urgent = leaver != null && isLost(leaver);
     Map<String, Integer> crowds = new HashMap<>();
     for (String name : members) {
@@ -404,7 +437,8 @@ final class Placement {
     return available.stream()
         .filter(slot -> slot.isIn(cell) && !members.contains(slot.member.name))
         .min(
-            Comparator.<Slot>comparingInt(slot -> crowds.getOrDefault(slot.member.zone, 0))
+            Comparator.comparingInt(rank)
+                .thenComparingInt(slot -> crowds.getOrDefault(slot.member.zone, 0))
                 .thenComparing(slot -> urgent && slot.receiving && !slot.repairing)
                 .thenComparing(slot -> !slot.load.isCalm())
                 .thenComparingInt(slot -> slot.replicas)

@@ -40,16 +40,63 @@ class CellsTest {
     return cluster.ask(0, Link.Role.TOOL, ask).getInspection();
   }
 
-  /** Asserts that each shard is whole in the cell that it names, and returns those cells. */
+  /**
+   * Asserts that each shard of sales is whole in the cell that it names, and returns those cells.
+   */
   private static List<String> cellsOfShards(ToyCluster cluster) {
-    List<ShardRecord> shards = copy(cluster).getShardsList();
+    List<ShardRecord> shards = copy(cluster).getShardsList().stream().skip(1).toList();
     for (ShardRecord shard : shards) {
       assertThat(cluster.group(shard.getShard()).voters)
           .hasSize(3)
           .allMatch(name -> cluster.node(name).up)
           .allMatch(name -> cluster.node(name).settings.cell().equals(shard.getCell()));
     }
-    return shards.stream().skip(1).map(ShardRecord::getCell).toList();
+    return shards.stream().map(ShardRecord::getCell).toList();
+  }
+
+  private static List<String> cellsOfDirectory(ToyCluster cluster) {
+    return cluster.group(0).voters.stream()
+        .map(cluster::node)
+        .filter(node -> node.up)
+        .map(node -> node.settings.cell())
+        .toList();
+  }
+
+  @Test
+  void theDirectoryIsSpreadOnceOneNodeIsInAThirdCell() {
+    ToyCluster cluster = cluster(6, index -> "c" + index / 3);
+    assertThat(cellsOfDirectory(cluster)).containsExactly("c0", "c0", "c0");
+    cluster.add(1);
+    cluster.run(60_000);
+    assertThat(cellsOfDirectory(cluster)).containsExactlyInAnyOrder("c0", "c1", "c2");
+    assertThat(copy(cluster).getShards(0).getCell()).isEmpty();
+    assertThat(cellsOfShards(cluster)).containsOnly("c0", "c1");
+  }
+
+  @Test
+  void theDirectoryIsSpreadOnlyOnceEveryNodeWouldApplyThat() {
+    var cluster = new ToyCluster(3, 3, 3, index -> "c" + index / 3);
+    cluster.setFormat(5);
+    cluster.add(6);
+    cluster.run(60_000);
+    assertThat(cellsOfDirectory(cluster)).containsExactly("c0", "c0", "c0");
+    cluster.setFormat(Release.FORMAT);
+    cluster.run(60_000);
+    assertThat(cellsOfDirectory(cluster)).containsExactlyInAnyOrder("c0", "c1", "c2");
+  }
+
+  @Test
+  void theDirectoryIsRebuiltWithoutALostCellAndReturnsToIt() {
+    ToyCluster cluster = cluster(9, index -> "c" + index / 3);
+    IntStream.range(6, 9).forEach(index -> cluster.node(index).kill());
+    cluster.run(180_000);
+    assertThat(cellsOfDirectory(cluster)).hasSize(3).containsOnly("c0", "c1");
+    IntStream.range(6, 9).forEach(index -> cluster.node(index).start());
+    cluster.run(60_000);
+    assertThat(cellsOfDirectory(cluster)).containsExactlyInAnyOrder("c0", "c1", "c2");
+    cluster.learnersAdded = 0;
+    cluster.run(60_000);
+    assertThat(cluster.learnersAdded).isZero();
   }
 
   private static String place(ToyCluster cluster, String sale, String house) {
@@ -144,7 +191,9 @@ class CellsTest {
     }
     assertThat(steer(cluster, "a")).as("once its own is silent").containsExactly("https://c0");
 
-    IntStream.range(0, 3).forEach(index -> cluster.node(index).kill());
+    List.copyOf(cluster.group(0).voters).stream()
+        .filter(name -> !name.equals(ToyCluster.name(4)))
+        .forEach(name -> cluster.node(name).kill());
     cluster.run(5000);
     assertThat(steer(cluster, "a")).as("with no directory").containsExactly("https://c0");
   }

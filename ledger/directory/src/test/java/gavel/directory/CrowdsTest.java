@@ -115,6 +115,16 @@ class CrowdsTest {
     assertThat(lists.values()).allMatch(list -> list.getTargetsCount() == GATEWAYS / CELLS);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+  void noLenderBorrowsInTurnWheneverTheCrowdBegins(int steps) {
+    run(steps, _ -> 0);
+    fill(0.7, 1.0 / 3);
+    assertThat(fullest()).isLessThan(CAPACITY);
+    assertThat(used.values().stream().skip(1))
+        .allMatch(gateways -> gateways.size() == GATEWAYS / CELLS);
+  }
+
   @Test
   void theOwnerIsAskedForListsOnlyByItsNeighboursInTheTree() {
     cluster.nodes.values().forEach(node -> node.askedToSteerBy.clear());

@@ -46,9 +46,12 @@ final class ArchivedSale {
   }
 
   ArchivedSale(int seed, int nodes, Consumer<Cluster> beforeTheStart) {
+    this(seed, Scenario.calm(3, nodes), beforeTheStart);
+  }
+
+  ArchivedSale(int seed, Scenario scenario, Consumer<Cluster> beforeTheStart) {
     world = new World(seed, null);
     world.allow(4);
-    Scenario scenario = Scenario.calm(3, nodes);
     cluster = new Cluster(world, scenario, new Evidence(world, false));
     store = cluster.addArchive();
     machines = cluster.machines;
