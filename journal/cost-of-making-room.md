@@ -56,3 +56,16 @@ No run had a violation or a failed bid.
 **Verdict.** None of the three rows that were worse before is worse in every pair again. The first storm's p99 was better in all three, and the other two in two.
 A ledger's CPU afterwards still has the higher median, 6.9% against 6.1%, and the worst run. The receipt p99's median is 18.3 ms against 16.7, just above 0.6.0's range.
 For accepted bids alone it was 4 to 9 ms worse in every pair. That was not traced, and three pairs cannot tell it from chance.
+
+## Were accepted bids really slower?
+
+A storm has 67 to 97 accepted bids, so their p99 is the slowest one. 0.6.0 and `bc16ae8e` ran the same storm nine times more, side by side on 16 cores each, and changed sides.
+The host was busy: the machine's processors waited 29 to 272 s in each call of about 90 s.
+
+| ms | 0.6.0 | `bc16ae8e` |
+|---|---|---|
+| Receipt p99 of accepted bids | 31, 41, 16, 21, 27, 24, 14, 21, 26 | 18, 50, 14, 29, 34, 16, 18, 30, 33 |
+| Of all bids | 25, 45, 16, 29, 25, 21, 25, 25, 23 | 16, 50, 19, 25, 33, 19, 28, 41, 20 |
+| Their p50 | 5.8, 18.0, 5.9, 9.0, 9.9, 6.4, 6.2, 6.7, 7.4 | 5.7, 19.6, 6.3, 8.8, 9.6, 6.2, 6.3, 7.3, 6.9 |
+
+**Verdict.** It did not show again. The newer build was worse in six pairs of nine, by a mean of 2.5 ms with a standard error of 2.6, and the medians agree. That does not rule out a few milliseconds either. Nothing was changed.

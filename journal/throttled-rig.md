@@ -36,3 +36,17 @@ of 12,500 TLS pages at a quota of one core. The bare loop's p99 was 195 to 220 m
 - **Only the last is in the product.** A receipt's version spares a page its read of `my/bids`, and that list carries the registration. I had expected least from it. It saves a fifth of the reads, and about a tenth of the p99, though the ranges overlap.
 - **The curb** cut the compilers' time from 1.0 s to 0.7, but left the p99 inside its parent's range. The prototype's bursts of over a second never came in these 24 storms, so there was nothing for it to prevent. The last patch was timed only on top of it.
 - **The tool's cost did not move.** Both patches are in [experiments/storm-waste](../experiments/storm-waste).
+
+## Bun in the rig
+
+The first comparison with Bun used a C client and a protocol of its own, so it could not run beside `gavel load`. [The relay](../bench/throttled.d/relay.ts) now speaks as much of the stream as guests need, and the load tool checks it like any server.
+It has no limits, leases or pacing, and its rate is chosen with hindsight. It passes each of the 84 bidders' streams on to a gateway. These are first storms of 12,500 guests at a quota of one core, side by side on a busy host, at `5d46a7f7`.
+
+| | Bid-to-screen p99, ms | Receipt p99, ms | Thousands of states a second |
+|---|---|---|---|
+| The bare loop, just before | 198, 208, 209 | | 68, 63, 65 |
+| Bun 1.5 at 45,000 writes a second | 375, 345, 322 | 90, 41, 37 | 38, 37, 38 |
+| At 60,000 | 417, 336, 329 | 122, 53, 47 | 41, 41, 44 |
+| The broadcaster | 413, 412, 368 | 64, 53, 62 | 35, 35, 37 |
+
+So the broadcaster took 1.10, 1.22 and 1.14 times Bun's best, and 1.8 to 2.1 times the floor.
