@@ -7,6 +7,8 @@ const HEAD_START_MS = 600;
 const MOST_DIALS = 3;
 /** After a dead gateway, one of so many is next. Those at the end of a list are a last resort. */
 const NEAR = 4;
+/** A move that takes longer might end in the storm that it was meant to precede. */
+const MOVE_MS = 2000;
 
 /**
  * @typedef {object} Listener
@@ -69,6 +71,23 @@ export class Dialler {
   /** Looks for another gateway, and keeps the socket until one opens. */
   search() {
     if (!this.searching) this.#dialAfter(0);
+  }
+
+  /**
+   * Changes to a broadcaster that has more room, if that opens soon. Until then nothing changes.
+   * @param {string} broadcaster
+   * @param {() => boolean} isConvenient
+   */
+  move(broadcaster, isConvenient) {
+    const present = this.#socket;
+    const socket = dial(broadcaster);
+    const timeout = setTimeout(() => hangUp(socket), MOVE_MS);
+    socket.onopen = () => {
+      clearTimeout(timeout);
+      if (this.#socket !== present || !isConvenient()) return hangUp(socket);
+      this.#gateways = [...new Set([broadcaster, ...this.#gateways])];
+      this.#adopt(socket, broadcaster, false);
+    };
   }
 
   /** Gives the search up. */

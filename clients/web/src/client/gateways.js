@@ -3,8 +3,7 @@
  * @property {string[]} gateways
  * @property {number[]} [weights]
  * @property {string[]} [peers]
- * @property {string[]} [broadcasters]
- * @property {number[]} [broadcaster_weights]
+ * @property {string[]} [broadcasters] for a stream to try, in order, before any gateway
  */
 
 /**
@@ -16,14 +15,6 @@ function draw(urls, weights) {
     .map((url, i) => ({ url, wait: -Math.log(1 - Math.random()) / (weights?.[i] ?? 1) }))
     .sort((a, b) => a.wait - b.wait)
     .map(({ url }) => url);
-}
-
-/**
- * The broadcasters that a stream tries, in order, before any gateway.
- * @param {Listed} listed
- */
-export function broadcastersOf({ broadcasters = [], broadcaster_weights }) {
-  return draw(broadcasters, broadcaster_weights);
 }
 
 /**

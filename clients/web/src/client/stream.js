@@ -316,6 +316,8 @@ export class Stream {
         return this.#answered();
       case "bidding":
         return void (this.#takesBids = message.via === "stream");
+      case "move":
+        return this.#dialler.move(message.to, () => !this.#calls.anyBid && !this.hot);
       case "reconnect":
         this.#leaving = true;
         return this.#dialler.search();

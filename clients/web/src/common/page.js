@@ -1,5 +1,5 @@
 import { backoff } from "../client/backoff.js";
-import { broadcastersOf, gatewaysOf, lineUp } from "../client/gateways.js";
+import { gatewaysOf, lineUp } from "../client/gateways.js";
 import { Http, isPassing, path, Problem } from "../client/http.js";
 import { explain, field, fill, finalForm, form, h, ignoreHeldEnter, setText } from "./dom.js";
 import { askWhoNextTime, goToProvider, holdsArrival, takeArrival } from "./provider.js";
@@ -50,7 +50,7 @@ export async function boot(main) {
     const listed = await new Http([location.origin]).get(gatewaysOf(sale));
     loaded.at = Date.parse(listed.server_time);
     peers.push(...(listed.peers ?? listed.gateways));
-    broadcasters.push(...broadcastersOf(listed));
+    broadcasters.push(...(listed.broadcasters ?? []));
     signIns.push(...(listed.sign_in ?? []));
     const http = new Http(lineUp(location.origin, listed));
     // Until its stream is open, the page needs no new connection and no preflights.

@@ -53,7 +53,7 @@ public final class Invitations {
     this.shards = shards;
     this.visits = visits;
     this.intake = intake;
-    fitness = new Fitness(loop);
+    fitness = new Fitness(loop::millis);
   }
 
   /** Sets what hears of each sale for which {@link #isOpen} has changed. */

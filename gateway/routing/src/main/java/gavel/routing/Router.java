@@ -8,6 +8,7 @@ import gavel.ports.Loop;
 import gavel.ports.Network;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.BroadcasterHealth;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Topic;
@@ -150,6 +151,11 @@ public final class Router {
   /** Null for a gateway, which takes bids in any sale. */
   public @Nullable Invitations invitations() {
     return cell.byInvitation() ? invitations : null;
+  }
+
+  /** How well the lane has lately been. */
+  public BroadcasterHealth.Builder health() {
+    return invitations.fitness.health();
   }
 
   /** Without one it is at home everywhere, and needs no visit for a lease. */

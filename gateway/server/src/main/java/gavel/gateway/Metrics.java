@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's or broadcaster's Prometheus registry. It names no sale, lot or bidder. */
 public final class Metrics {
-  private final PrometheusRegistry registry = new PrometheusRegistry();
+  public final PrometheusRegistry registry = new PrometheusRegistry();
   private final AnswerTimes requestSeconds =
       new AnswerTimes(registry, "http_request_seconds", "an HTTP request");
 

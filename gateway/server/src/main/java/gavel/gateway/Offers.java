@@ -6,6 +6,7 @@ import gavel.protocol.directory.GatewayOffer;
 import gavel.routing.Router;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * What a gateway or a broadcaster tells the directory that it can carry, so that clients can be
@@ -17,39 +18,28 @@ public final class Offers {
 
   private Offers() {}
 
-  /** Call once it listens. */
-  public static void start(
+  /** For a gateway. Call once it listens. */
+  static void start(
       Api.Lane lane, BooleanSupplier draining, IntSupplier clients, IntSupplier swept) {
-    lane.loop()
-        .execute(
-            () ->
-                lane.steering()
-                    .offer(
-                        () ->
-                            offer(
-                                lane,
-                                draining.getAsBoolean(),
-                                clients.getAsInt(),
-                                swept.getAsInt())));
+    Supplier<GatewayOffer> offer =
+        () ->
+            of(lane, draining.getAsBoolean(), clients.getAsInt(), swept.getAsInt())
+                .setUrl(lane.config().url())
+                .build();
+    lane.loop().execute(() -> lane.steering().offer(offer, _ -> {}));
   }
 
-  private static GatewayOffer offer(Api.Lane lane, boolean isDraining, int clients, int swept) {
+  /** All but the address. */
+  public static GatewayOffer.Builder of(Api.Lane lane, boolean isDraining, int clients, int swept) {
     GatewayConfig config = lane.config();
     Router router = lane.router();
     boolean isReady = router.reachesItsCell() && !router.leases().areMostLost() && !isDraining;
     int capacity = Math.min(config.limits().connections(), Math.max(STEP, swept / STEP * STEP));
-    GatewayOffer.Builder offer = GatewayOffer.newBuilder();
-    if (router.invitations() == null) {
-      offer.setUrl(config.url());
-    } else {
-      offer.setBroadcasterUrl(config.url());
-    }
-    return offer
+    return GatewayOffer.newBuilder()
         .setName(config.name())
         .setCell(config.cell())
         .setCapacity(isReady ? capacity : 0)
         .setClients(clients)
-        .setPlaces(config.limits().connections())
-        .build();
+        .setPlaces(config.limits().connections());
   }
 }

@@ -2918,8 +2918,7 @@ components:
       properties:
         gateways: {type: array, items: {type: string}}
         weights: {type: array, items: {type: integer, format: int64}, description: "For each gateway, its share of new clients. If absent, all are equal."}
-        broadcasters: {type: array, items: {type: string}, description: "Addresses that serve only the stream, to a client that heeds its `bidding` message."}
-        broadcaster_weights: {type: array, items: {type: integer, format: int64}, description: "For each broadcaster, its share of new streams."}
+        broadcasters: {type: array, items: {type: string}, description: "Addresses that serve only the stream, to a client that heeds its `bidding` message. Try them in order, and ask afresh for each client."}
         peers: {type: array, items: {type: string}, description: "With `weights`, the gateways of `--peer`, which are the last to try."}
         demo: {type: boolean}
         sign_in: {type: array, items: {$ref: "#/components/schemas/HouseSignIn"}, description: "The houses to which anyone may sign in, if any."}

@@ -147,7 +147,7 @@ final class Director {
               ask.getReport(),
               answer -> reply.accept(answer.toBuilder().setRevision(records.revision()).build()));
       case OFFER -> reply.accept(gateways.heard(ask.getOffer()));
-      case STEER -> reply.accept(gateways.steer(ask.getSteer().getCell()));
+      case STEER -> reply.accept(gateways.steer(ask.getSteer()));
       case FIND_SALE -> sales.find(ask.getFindSale(), reply);
       case LIST_SALES -> sales.list(ask.getListSales(), reply);
       case RELIST -> sales.relist(ask.getRelist(), reply);

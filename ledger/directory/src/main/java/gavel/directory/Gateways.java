@@ -4,6 +4,7 @@ import gavel.ports.CellNames;
 import gavel.ports.Deadlines;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.GatewayOffer;
+import gavel.protocol.directory.Steer;
 import gavel.protocol.directory.Targets;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Gateways {
   /** The last offers of those that have fallen silent. */
   private final Map<String, Heard> silent = new TreeMap<>();
 
+  private final Broadcasters broadcasters = new Broadcasters();
   private final Map<String, Answer> answers = new HashMap<>();
   private long reviewedAt;
 
@@ -42,8 +44,13 @@ final class Gateways {
   }
 
   Answer heard(GatewayOffer offer) {
-    silent.remove(offer.getName());
     long now = clock.getAsLong();
+    if (offer.hasBroadcasterUrl()) {
+      broadcasters.heard(offer, now);
+      review();
+      return again().setSurplus(isInformed() ? broadcasters.surplus(offer) : 0).build();
+    }
+    silent.remove(offer.getName());
     long period = periodMillis();
     Heard last = byName.get(offer.getName());
     long coming =
@@ -64,31 +71,35 @@ final class Gateways {
   /** Whether a gateway is at home in the cell. Without one, only guests let its lots close. */
   boolean serve(String cell) {
     review();
-    return byName.values().stream()
-        .filter(heard -> !heard.offer.hasBroadcasterUrl())
-        .anyMatch(heard -> CellNames.meet(cell, heard.offer.getCell()));
+    return byName.values().stream().anyMatch(heard -> CellNames.meet(cell, heard.offer.getCell()));
   }
 
-  Answer steer(String cell) {
-    if (clock.getAsLong() - since < periodMillis() + Deadlines.PEER_CALL) {
+  Answer steer(Steer steer) {
+    if (!isInformed()) {
       return ControlAnswers.unavailable("the directory's owner has yet to hear every gateway");
     }
     review();
-    return answers.computeIfAbsent(cell, _ -> again().setTargets(targets(cell)).build());
+    return steer.getPool()
+        ? again().setTargets(pool()).build()
+        : answers.computeIfAbsent(steer.getCell(), it -> again().setTargets(targets(it)).build());
+  }
+
+  private boolean isInformed() {
+    return clock.getAsLong() - since >= periodMillis() + Deadlines.PEER_CALL;
   }
 
   private Targets.Builder targets(String cell) {
-    List<Lending.Gateway> broadcasters =
-        byName.values().stream()
-            .filter(it -> it.offer.getCapacity() > 0 && !it.offer.getBroadcasterUrl().isEmpty())
-            .map(
-                it ->
-                    new Lending.Gateway(
-                        it.offer.toBuilder().setUrl(it.offer.getBroadcasterUrl()).build(),
-                        it.coming))
-            .toList();
-    return Lending.targets(cell, open(cell)).toBuilder()
-        .addAllBroadcasters(Lending.targets(cell, broadcasters).getTargetsList());
+    Targets.Builder targets = Lending.targets(cell, open(cell)).toBuilder();
+    return broadcasters.running() > 0 ? targets.setHasBroadcasters(true) : targets;
+  }
+
+  /** It has aged since the last review, and is said to have had so much more life. */
+  private Targets.Builder pool() {
+    return Targets.newBuilder()
+        .setPool(
+            broadcasters.pool().toBuilder()
+                .setGateways(byName.size())
+                .setLifeMs(Math.toIntExact(periodMillis() + clock.getAsLong() - reviewedAt)));
   }
 
   /**
@@ -117,8 +128,10 @@ final class Gateways {
     long period = periodMillis();
     if (now - reviewedAt >= period / 4) {
       reviewedAt = now;
+      long silence = 2 * period + Deadlines.PEER_CALL;
+      broadcasters.review(now, silence);
       byName.values().stream()
-          .filter(heard -> now - heard.at > 2 * period + Deadlines.PEER_CALL)
+          .filter(heard -> now - heard.at > silence)
           .forEach(heard -> silent.put(heard.offer.getName(), heard));
       silent.keySet().forEach(byName::remove);
       silent.values().removeIf(heard -> now - heard.at > Deadlines.FORGOTTEN);
@@ -132,6 +145,7 @@ final class Gateways {
 
   /** As with reports, the owner hears about 200 offers a second at most. */
   private long periodMillis() {
-    return Math.max(Deadlines.OFFER, 5L * Math.max(byName.size(), records.nodes().size()));
+    int offering = byName.size() + broadcasters.running();
+    return Math.max(Deadlines.OFFER, 5L * Math.max(offering, records.nodes().size()));
   }
 }

@@ -15,9 +15,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Tells gateways where to steer a sale's clients. Each cell's list comes from the directory's owner
- * down the tree of copies, and runs out on every node at the same time. While there is no owner,
- * the last one is repeated.
+ * Tells gateways where to steer a sale's clients. Each cell's list, and the pool of broadcasters,
+ * comes from the directory's owner down the tree of copies, and runs out on every node at the same
+ * time. While there is no owner, the last one is repeated.
  */
 final class TargetCache {
   private static final class Entry {
@@ -39,7 +39,7 @@ final class TargetCache {
   private final DirectoryClient client;
   private final Copier copier;
   private final PeerCalls calls;
-  private final Map<String, Entry> byCell = new HashMap<>();
+  private final Map<Steer, Entry> byQuestion = new HashMap<>();
 
   TargetCache(
       Loop loop, DirectoryRecords copy, DirectoryClient client, Copier copier, PeerCalls calls) {
@@ -54,14 +54,18 @@ final class TargetCache {
     SalePlacement sale = copy.sale(steer.getSale());
     ShardRecord shard = sale == null ? null : copy.shard(sale.getShard());
     String cell = shard == null ? steer.getCell() : shard.getCell();
-    Entry entry = byCell.computeIfAbsent(cell, _ -> new Entry());
+    Steer question =
+        steer.getPool()
+            ? Steer.newBuilder().setPool(true).build()
+            : Steer.newBuilder().setCell(cell).build();
+    Entry entry = byQuestion.computeIfAbsent(question, _ -> new Entry());
     if (loop.millis() < entry.staleAt) {
       reply.accept(entry.at(loop.millis()));
       return;
     }
     entry.waiting.add(reply);
     if (entry.waiting.size() == 1) {
-      renew(entry, Ask.newBuilder().setSteer(Steer.newBuilder().setCell(cell)).build());
+      renew(entry, Ask.newBuilder().setSteer(question).build());
     }
   }
 

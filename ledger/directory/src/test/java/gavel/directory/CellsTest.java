@@ -210,9 +210,9 @@ class CellsTest {
     }
     assertThat(List.of(place(cluster, "a", "one"), place(cluster, "b", "two"))).containsOnly("c2");
     assertThat(steer(cluster, "a")).containsExactly("https://c2");
-    var ask = Ask.newBuilder().setSteer(Steer.newBuilder().setSale("a"));
-    assertThat(cluster.ask(4, Link.Role.GATEWAY, ask).getTargets().getBroadcastersList())
-        .extracting(Targets.Target::getUrl)
+    var ask = Ask.newBuilder().setSteer(Steer.newBuilder().setPool(true));
+    assertThat(cluster.ask(4, Link.Role.GATEWAY, ask).getTargets().getPool().getMembersList())
+        .extracting(member -> member.getUrl())
         .containsExactly("https://b");
   }
 

@@ -19,17 +19,18 @@ final class ClusterRoutes {
   static void gateways(ApiCall call) {
     String sale = call.request().parameter("sale");
     if (sale.isEmpty()) {
-      gateways(call, Targets.getDefaultInstance());
+      gateways(call, sale, Targets.getDefaultInstance());
     } else {
       call.lane()
           .steering()
-          .targets(Fields.checkId("sale", sale), targets -> gateways(call, targets));
+          .targets(Fields.checkId("sale", sale), targets -> gateways(call, sale, targets));
     }
   }
 
-  private static void gateways(ApiCall call, Targets steered) {
+  private static void gateways(ApiCall call, String sale, Targets steered) {
     List<Targets.Target> targets = steered.getTargetsList();
-    List<Targets.Target> broadcasters = steered.getBroadcastersList();
+    List<String> broadcasters =
+        steered.hasPool() ? call.lane().steering().broadcastersFor(sale) : List.of();
     GatewayConfig config = call.lane().config();
     Router router = call.lane().router();
     call.reply(
@@ -43,11 +44,7 @@ final class ClusterRoutes {
                     .texts("peers", config.peers());
               }
               if (!broadcasters.isEmpty()) {
-                out.texts(
-                        "broadcasters", broadcasters.stream().map(Targets.Target::getUrl).toList())
-                    .numbers(
-                        "broadcaster_weights",
-                        broadcasters.stream().map(Targets.Target::getWeight).toList());
+                out.texts("broadcasters", broadcasters);
               }
               out.flag("demo", config.demo());
               if (!config.signIns().isEmpty()) {

@@ -3,7 +3,6 @@ package gavel.gateway.broadcaster;
 import gavel.gateway.Access;
 import gavel.gateway.CheckPort;
 import gavel.gateway.ClusterFinder;
-import gavel.gateway.Offers;
 import gavel.gateway.TokenClock;
 import gavel.gateway.admission.RollCall;
 import gavel.gateway.config.GatewayConfig;
@@ -61,11 +60,7 @@ public final class Broadcaster implements AutoCloseable {
       address = call(first.loop, () -> listener.listen(config.listen()));
       serveChecks(config.balancer().checks());
       serveChecks(config.balancer().probes());
-      Offers.start(
-          first.api,
-          () -> shared.draining,
-          shared.sockets::get,
-          () -> lanes.stream().mapToInt(lane -> lane.fanout.offer()).sum());
+      Membership.start(shared, lanes);
     } catch (IOException e) {
       release();
       throw e;

@@ -31,6 +31,7 @@ final class Lane {
   final Routes routes;
   final Api.Lane api;
   final StreamReads reads;
+  final Moves moves = new Moves(this);
 
   /** Its part of {@link Shared#sockets}. For any thread. */
   final AtomicInteger sockets = new AtomicInteger();

@@ -21,6 +21,7 @@ final class Shared {
   final ClientMemory memory;
   final Places places;
   final Metrics metrics;
+  final PoolMetrics pool;
   final Api api;
 
   /** Open client sockets, from the moment that each is accepted. */
@@ -35,6 +36,7 @@ final class Shared {
     memory = new ClientMemory(limits.clientBytes());
     places = new Places(limits.connections());
     metrics = new Metrics(config, sockets::get, capacity);
+    pool = new PoolMetrics(metrics.registry);
     api = new Api(config, tokens, new BidRates(limits.bidsPerSecond(), System::nanoTime), memory);
   }
 

@@ -29,6 +29,12 @@ public final class Fanout {
 
   static final long TICK_MILLIS = 50;
 
+  /** Until it is measured, a lane is taken to write 50,000 times a second. */
+  private static final int USUAL_SPEED = 10_000;
+
+  public final Calm calm = new Calm(this);
+  public final Drill drill = new Drill(this);
+
   final Loop loop;
   final Upstream upstream;
   final WriteBuffer buffer;
@@ -91,6 +97,11 @@ public final class Fanout {
 
   /** How many it could if it had nothing else to do. For any thread. */
   public int offer() {
+    return speed() == 0 ? USUAL_SPEED : speed();
+  }
+
+  /** The same, but zero until it has been measured. */
+  public int speed() {
     return sweeper.rate.watchersInGoodTime();
   }
 

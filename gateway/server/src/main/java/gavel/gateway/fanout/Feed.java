@@ -220,6 +220,9 @@ public final class Feed implements Watcher {
     renderings.forget();
     states++;
     lane.metrics.updates.inc();
+    if (watches >= Calm.CROWD) {
+      lane.calm.changed();
+    }
     urgent.wake(Priority.FIRST);
     if (!next.getLeader().equals(leader)) {
       leader = next.getLeader();

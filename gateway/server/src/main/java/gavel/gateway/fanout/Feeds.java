@@ -3,6 +3,7 @@ package gavel.gateway.fanout;
 import gavel.protocol.wire.Topic;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,10 @@ final class Feeds {
   @Nullable Feed find(String sale, String lot) {
     Map<String, Feed> lots = bySale.get(sale);
     return lots == null ? null : lots.get(lot);
+  }
+
+  List<Feed> all() {
+    return bySale.values().stream().flatMap(lots -> lots.values().stream()).toList();
   }
 
   Feed acquire(Topic topic) {

@@ -93,6 +93,10 @@ public final class PublicMessages {
     return Frames.text(JsonWriter.object(out -> out.text("type", "reconnect")));
   }
 
+  public static byte[] move(String url) {
+    return Frames.text(JsonWriter.object(out -> out.text("type", "move").text("to", url)));
+  }
+
   static byte[] pong(String idAsJson, long serverTime, Map<String, Long> saleTimes) {
     String json =
         "{\"type\":\"pong\",\"id\":"

@@ -178,6 +178,14 @@ public final class Screen extends Recipient {
     return owed;
   }
 
+  /** Has a beat sent in its turn, if the client watches. */
+  void beatNow() {
+    if (watches.anyVisible()) {
+      quietRounds = Beats.QUIET_ROUNDS;
+      plan(Priority.IN_ORDER);
+    }
+  }
+
   void hurryBeat() {
     if (quietRounds >= Beats.QUIET_ROUNDS) {
       plan(Priority.FIRST);

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,10 @@ final class Seats {
 
   private @Nullable Screen[] screens = new Screen[ROW];
 
+  private int count;
+
   int take(Screen screen) {
+    count++;
     BitSet withRoom = rowsWithRoom.get(screen.group);
     int row = withRoom.isEmpty() ? rowsInUse.nextClearBit(0) : withRoom.nextSetBit(0);
     if (row == taken.length) {
@@ -42,11 +46,25 @@ final class Seats {
   }
 
   void leave(int seat) {
+    count--;
     int row = seat / ROW;
     taken[row] &= ~(1 << (seat % ROW));
     rowsWithRoom.get(at(seat).group).set(row, taken[row] != 0);
     rowsInUse.set(row, taken[row] != 0);
     screens[seat] = null;
+  }
+
+  int count() {
+    return count;
+  }
+
+  /** In the order of a lap. */
+  void forEach(Consumer<Screen> action) {
+    for (Screen screen : screens) {
+      if (screen != null) {
+        action.accept(screen);
+      }
+    }
   }
 
   Screen at(int seat) {

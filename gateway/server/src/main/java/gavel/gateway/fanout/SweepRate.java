@@ -1,8 +1,10 @@
 package gavel.gateway.fanout;
 
+import java.util.Arrays;
+
 /**
  * How fast a lane has lately swept, waits for the network included. Machines of one size differ
- * threefold, and the slowest gateway sets a sale's slowest screens. Only long sweeps count: beats
+ * threefold, and the slowest sets a sale's slowest screens. Only long sweeps count: ordinary beats
  * cost less the more there are, so they would make a full gateway look fast. {@link LapRate} says
  * what one really carries.
  */
@@ -10,33 +12,45 @@ final class SweepRate {
   /** A gateway can carry as many watchers as it writes to in this time. */
   static final double GOOD_LAP_NANOS = 200e6;
 
-  /** Until it is measured, a lane is taken to write 50,000 times a second. */
-  private static final double FIRST_NANOS_A_WRITE = 20_000;
+  /** It goes by their median, so that a freeze of any length counts for nothing. */
+  static final int SAMPLES_KEPT = 5;
 
-  /** A few laps, so that one pause of the machine counts for little. */
-  private static final int WRITES_A_SAMPLE = 20_000;
+  private static final int LEAST_SAMPLES = 3;
 
-  private static final int SAMPLES_REMEMBERED = 4;
+  /** Long enough to meet a host's quota, which is counted in tenths of a second. */
+  private static final long NANOS_A_SAMPLE = 250_000_000;
 
-  private volatile double nanosAWrite = FIRST_NANOS_A_WRITE;
+  private final double[] kept = new double[SAMPLES_KEPT];
+  private volatile int watchersInGoodTime;
+  private long samples;
   private long writes;
   private long nanos;
 
   void swept(int sockets, long tookNanos) {
     writes += sockets;
     nanos += tookNanos;
-    if (writes >= WRITES_A_SAMPLE) {
-      double before = nanosAWrite;
-      // One long freeze must not empty a gateway that may then see no sweep to correct it.
-      double sample = Math.min((double) nanos / writes, 2 * before);
-      nanosAWrite = before + (sample - before) / SAMPLES_REMEMBERED;
-      writes = 0;
-      nanos = 0;
+    if (nanos >= NANOS_A_SAMPLE) {
+      sample();
     }
   }
 
-  /** For any thread. */
+  private void sample() {
+    kept[(int) (samples++ % SAMPLES_KEPT)] = GOOD_LAP_NANOS * writes / nanos;
+    writes = 0;
+    nanos = 0;
+    if (samples >= LEAST_SAMPLES) {
+      double[] sorted = Arrays.copyOf(kept, (int) Math.min(samples, SAMPLES_KEPT));
+      Arrays.sort(sorted);
+      watchersInGoodTime = Math.max(1, (int) sorted[sorted.length / 2]);
+    }
+  }
+
+  long samples() {
+    return samples;
+  }
+
+  /** Zero until it has been measured. For any thread. */
   int watchersInGoodTime() {
-    return (int) (GOOD_LAP_NANOS / nanosAWrite);
+    return watchersInGoodTime;
   }
 }

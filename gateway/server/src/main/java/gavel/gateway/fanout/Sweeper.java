@@ -4,6 +4,7 @@ import gavel.gateway.admission.Pressure;
 import gavel.gateway.metrics.FanoutMetrics;
 import gavel.ports.Loop;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a lane's sockets is written next. A recipient joins the queue when it falls
@@ -47,6 +48,9 @@ final class Sweeper {
   // A lambda that was first made in a storm would have the sweep compiled again just then.
   private final Runnable afterPause = this::planNextSlice;
   private final Runnable afterHold = this::recheck;
+
+  /** Set during a lap of a {@link Drill}. */
+  private @Nullable Runnable afterLap;
 
   private boolean firstPlanned;
   private boolean slicePlanned;
@@ -120,6 +124,13 @@ final class Sweeper {
     long latest = loop.nanos() + LONGEST_REST_NANOS;
     long usual = Math.min(audience * REST_NANOS_A_WATCHER, USUAL_REST_NANOS);
     loop.schedule(usual, () -> awaitNetwork(latest, rested));
+  }
+
+  /**
+   * Counts the sweep towards its rate, however short the queue, and calls back once that is empty.
+   */
+  void timeUntilCaughtUp(Runnable then) {
+    afterLap = queue.any() ? then : null;
   }
 
   private void awaitNetwork(long latest, Runnable rested) {
@@ -220,9 +231,14 @@ final class Sweeper {
     }
     metrics.writes.inc(writes);
     metrics.sweepSeconds.inc((now - start) / 1e9);
-    laps.swept(writes, queue.inCrowds(), now);
-    if (isCrowd) {
+    Runnable drill = afterLap;
+    laps.swept(writes, drill == null ? queue.inCrowds() : 0, now);
+    if (isCrowd || drill != null) {
       rate.swept(writes, paced + now - start);
+    }
+    if (drill != null && caughtUp) {
+      afterLap = null;
+      drill.run();
     }
   }
 

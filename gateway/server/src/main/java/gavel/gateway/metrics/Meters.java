@@ -5,10 +5,10 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 
 /** Registers a gateway's plain metrics. */
-final class Meters {
+public final class Meters {
   private Meters() {}
 
-  static Gauge gauge(PrometheusRegistry registry, String name, String help) {
+  public static Gauge gauge(PrometheusRegistry registry, String name, String help) {
     return Gauge.builder()
         .name("gavel_gateway_" + name)
         .help(help)
@@ -16,7 +16,7 @@ final class Meters {
         .register(registry);
   }
 
-  static Counter counter(PrometheusRegistry registry, String name, String help) {
+  public static Counter counter(PrometheusRegistry registry, String name, String help) {
     return Counter.builder()
         .name("gavel_gateway_" + name)
         .help(help)

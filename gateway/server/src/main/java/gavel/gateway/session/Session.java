@@ -114,6 +114,10 @@ public final class Session {
     }
   }
 
+  public void tell(byte[] frame) {
+    connection.send(frame);
+  }
+
   public void readEnded() {
     unreadable = 0;
   }

@@ -126,7 +126,7 @@ class ApiFixture {
         new SignIns(signIns, _ -> ledger::execute, ledger::nanos),
         new KeyWait(ledger, router, tokens, new KeyWaitRoom(Api.KEY_WAIT_BYTES)),
         router,
-        new Steering(ledger, router, ""),
+        new Steering(ledger, router, "", 1),
         ledger);
   }
 

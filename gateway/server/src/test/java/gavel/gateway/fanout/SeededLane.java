@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 final class SeededLane implements Loop, Upstream, Pressure {
   static final String SALE = "s";
   static final int LOTS = 12;
+  static final long ENDS_AT = 3_600_000;
   static final long MILLISECOND = 1_000_000;
 
   private record Task(long at, long serial, Runnable run) {}
@@ -99,6 +100,7 @@ final class SeededLane implements Loop, Upstream, Pressure {
         .setLot("" + lot)
         .setStatus(LotStatus.OPEN)
         .setTitle("title " + versions[lot] / 40)
+        .setEndsAt(ENDS_AT)
         .setVersion(versions[lot])
         .setPrice(100 * versions[lot])
         .build()

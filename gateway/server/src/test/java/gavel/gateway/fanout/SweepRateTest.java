@@ -19,9 +19,11 @@ class SweepRateTest {
   }
 
   @Test
-  void aFreezeOfAnyLengthCostsAFifth() {
-    int before = rate.watchersInGoodTime();
+  void aFreezeOfAnyLengthCostsNothing() {
+    rate.swept(25_000, 250_000_000);
+    rate.swept(25_000, 250_000_000);
+    assertThat(rate.watchersInGoodTime()).as("too few samples").isZero();
     rate.swept(20_000, 60_000_000_000L);
-    assertThat(rate.watchersInGoodTime()).isEqualTo(before * 4 / 5);
+    assertThat(rate.watchersInGoodTime()).isEqualTo(20_000);
   }
 }

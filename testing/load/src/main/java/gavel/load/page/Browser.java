@@ -2,6 +2,7 @@ package gavel.load.page;
 
 import java.net.URI;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Writes one page's requests with the headers that Chromium adds, which a gateway must parse. */
 final class Browser {
@@ -38,6 +39,10 @@ final class Browser {
   /** Its stream tries these before the gateways. */
   void useBroadcasters(List<Integer> order) {
     broadcasters = order;
+  }
+
+  void putFirst(int broadcaster) {
+    broadcasters = Stream.concat(Stream.of(broadcaster), broadcasters.stream()).distinct().toList();
   }
 
   int knownStreams() {

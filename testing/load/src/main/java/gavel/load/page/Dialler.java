@@ -16,6 +16,7 @@ final class Dialler {
   private static final long LONGEST_BACKOFF_MICROS = 5_000_000;
   private static final int MOST_DIALS = 3;
   private static final int NEAR = 4;
+  private static final long MOVE_MICROS = 2_000_000;
   private static final long FIRST_SCOUT_MICROS = 4_000_000;
   private static final int SCOUT_DOUBLINGS = 2;
 
@@ -34,6 +35,7 @@ final class Dialler {
   /** Timers cannot be cancelled, so only the one with this number dials. */
   private int timer;
 
+  private @Nullable Dial mover;
   private @Nullable Dial scout;
   private List<String> scoutAsks = List.of();
   private int scouts;
@@ -75,6 +77,16 @@ final class Dialler {
   void search() {
     if (!searching) {
       dialAfter(0);
+    }
+  }
+
+  /** Changes to a broadcaster that has more room, if the run was given it and it opens soon. */
+  void move(int broadcaster) {
+    if (broadcaster >= 0) {
+      hangUp(mover);
+      Dial dial = new Dial(broadcaster);
+      mover = dial;
+      network.reactor().at(network.reactor().now() + MOVE_MICROS, dial::stopMoving);
     }
   }
 
@@ -150,6 +162,8 @@ final class Dialler {
     Dial before = inUse;
     inUse = kept;
     hangUp(before);
+    hangUp(mover);
+    mover = null;
     opening.forEach(this::hangUp);
     opening.clear();
     stopScouting();
@@ -187,6 +201,13 @@ final class Dialler {
       }
     }
 
+    void stopMoving() {
+      if (equals(mover)) {
+        mover = null;
+        socket.close();
+      }
+    }
+
     private void adopt() {
       boolean scouted = equals(scout);
       keep(this);
@@ -198,8 +219,13 @@ final class Dialler {
     public void opened() {
       if (equals(scout)) {
         scoutAsks.forEach(socket::send);
-      } else {
+      } else if (!equals(mover)) {
         adopt();
+      } else if (inUse != null && page.mayMove()) {
+        browser.putFirst(gateway);
+        adopt();
+      } else {
+        stopMoving();
       }
     }
 

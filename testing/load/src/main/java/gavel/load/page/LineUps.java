@@ -40,29 +40,36 @@ final class LineUps {
   }
 
   List<Integer> steered(int home, JsonNode listed) {
-    List<Integer> order = draw(addresses, listed.path("gateways"), listed.path("weights"));
+    List<Integer> order = draw(listed.path("gateways"), listed.path("weights"));
     order.addAll(unsteered(home, order.isEmpty()));
     return List.copyOf(new LinkedHashSet<>(order));
   }
 
   /** They are numbered after the gateways. If none is listed, all are drawn evenly. */
   List<Integer> broadcasters(JsonNode listed) {
-    List<Integer> order =
-        draw(broadcasters, listed.path("broadcasters"), listed.path("broadcaster_weights"));
+    List<Integer> order = new ArrayList<>();
+    listed.path("broadcasters").forEach(url -> order.add(broadcasterAt(url.asString())));
+    order.removeIf(server -> server < 0);
     if (order.isEmpty()) {
-      IntStream.range(0, broadcasters.size()).forEach(order::add);
+      IntStream.range(0, broadcasters.size()).forEach(it -> order.add(addresses.size() + it));
       Collections.shuffle(order, random);
     }
-    return order.stream().map(index -> addresses.size() + index).toList();
+    return List.copyOf(order);
+  }
+
+  /** Its number, or -1 if the run was not given it. */
+  int broadcasterAt(String url) {
+    int index = broadcasters.indexOf(URI.create(url).getRawAuthority());
+    return index < 0 ? -1 : addresses.size() + index;
   }
 
   /** Listed addresses that the run was not given are passed over, so no proxy is gone round. */
-  private List<Integer> draw(List<String> given, JsonNode urls, JsonNode weights) {
+  private List<Integer> draw(JsonNode urls, JsonNode weights) {
     Map<Integer, Double> waits = new LinkedHashMap<>();
     for (int i = 0; i < weights.size(); i++) {
       URI url = URI.create(urls.path(i).asString());
       waits.put(
-          given.indexOf(url.getRawAuthority()),
+          addresses.indexOf(url.getRawAuthority()),
           random.nextExponential() / weights.path(i).asLong());
     }
     waits.remove(-1);

@@ -268,6 +268,10 @@ public abstract sealed class Page implements Client permits JoiningPage {
     return reactor.now() < hotUntil;
   }
 
+  boolean mayMove() {
+    return joined && !frozen && !bids.isAnyWaiting() && !isHot();
+  }
+
   boolean isBusy() {
     return reactor.now() < busyUntil;
   }
@@ -475,6 +479,8 @@ public abstract sealed class Page implements Client permits JoiningPage {
       }
       case "error" -> takeError(lot, message);
       case "bidding" -> takesBids = message.json().path("via").asString().equals("stream");
+      case "move" ->
+          dialler.move(pages.lineUps.broadcasterAt(message.json().path("to").asString()));
       case "reconnect" -> {
         leaving = true;
         dialler.search();

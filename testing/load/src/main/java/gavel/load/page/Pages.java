@@ -34,7 +34,7 @@ public final class Pages {
   /** The gateways, and then the broadcasters. */
   final List<InetSocketAddress> streamServers;
 
-  private final LineUps lineUps;
+  final LineUps lineUps;
   private final List<Page> pages = new ArrayList<>();
   private long start = Long.MAX_VALUE;
   private JsonNode lastSame = MissingNode.getInstance();

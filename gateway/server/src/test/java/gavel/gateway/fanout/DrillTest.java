@@ -1,0 +1,81 @@
+package gavel.gateway.fanout;
+
+import static gavel.gateway.fanout.SeededLane.LOTS;
+import static gavel.gateway.fanout.SeededLane.SALE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.json.Fields;
+import gavel.gateway.metrics.FanoutMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import org.junit.jupiter.api.Test;
+
+/** A lane with 2,000 pages on one lot measures itself, and knows when it has no time for that. */
+class DrillTest {
+  private final SeededLane lane = new SeededLane(1);
+  private final FakeSockets sockets = new FakeSockets();
+  private final Fanout fanout =
+      new Fanout(
+          lane,
+          lane,
+          sockets,
+          lane,
+          new LaneBalance(1).of(0),
+          new ClientMemory(1 << 30),
+          LOTS,
+          new FanoutMetrics(new PrometheusRegistry()));
+  private long nanosAWrite = 20_000;
+
+  DrillTest() {
+    for (int page = 0; page < 2_000; page++) {
+      Screen screen = fanout.open(sockets.new Socket(_ -> lane.spend(nanosAWrite)), Watch::new);
+      screen.join(SALE);
+      String join = "{\"sale\":\"" + SALE + "\",\"lots\":[\"0\"]}";
+      Join.of(Fields.parse(join.getBytes(UTF_8)), LOTS).applyTo(screen);
+    }
+    lane.run(100, () -> {});
+  }
+
+  private int drillFor(int seconds) {
+    int drills = 0;
+    for (long end = lane.millis() + 1000L * seconds; lane.millis() < end; lane.run(500, () -> {})) {
+      if (fanout.drill.isDue()) {
+        fanout.drill.start();
+        drills++;
+      }
+    }
+    return drills;
+  }
+
+  private Calm.Outlook outlook() {
+    return fanout.calm.outlook(lane.serverTime());
+  }
+
+  @Test
+  void findsItsSpeedWithNoBidAndAStormCorrectsIt() {
+    assertThat(fanout.speed()).isZero();
+    drillFor(20);
+    assertThat(fanout.speed()).isBetween(9_500, 10_500);
+    assertThat(drillFor(60)).as("once it is known").isEqualTo(2);
+
+    nanosAWrite *= 3;
+    lane.run(2_000, () -> lane.bid(0));
+    assertThat(fanout.speed()).isBetween(3_200, 3_500);
+  }
+
+  @Test
+  void isNotCalmInAStormOrNearAClose() {
+    lane.bid(0);
+    lane.run(200, () -> {});
+    assertThat(outlook().isCalm()).as("after one bid").isTrue();
+    lane.run(300, () -> lane.bid(0));
+    assertThat(outlook().isCalm()).isFalse();
+    lane.run(4_000, () -> {});
+    assertThat(outlook().isCalm()).isTrue();
+
+    Calm.Outlook late = fanout.calm.outlook(SeededLane.ENDS_AT - 5_000);
+    assertThat(late.isCalm()).isFalse();
+    assertThat(late.closing()).containsExactly(SALE);
+  }
+}

@@ -1,0 +1,143 @@
+package gavel.directory;
+
+import static gavel.directory.PoolWorld.PAGE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.directory.PoolWorld.Caster;
+import gavel.directory.PoolWorld.Sickness;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How crowds are shared among broadcasters, by lists that are as old as real ones. */
+class PoolTest {
+  private static final List<Sickness> SICKNESSES =
+      List.of(
+          Sickness.FLAPS,
+          Sickness.STUTTERS,
+          Sickness.CRASHES,
+          Sickness.FLAPS_SLOWLY,
+          Sickness.CRASHES_SLOWLY);
+
+  /** The first has 1,000 nodes. In the last, a tenth of the gateways are asked by the million. */
+  @ParameterizedTest
+  @CsvSource({"880, 80", "260, 80", "260, 8"})
+  void aMillionComeToOneLotIn20SecondsBesideSickAndSlowMachines(int size, int asked) {
+    var world = new PoolWorld(40, 80, size);
+    for (Caster each : world.broadcasters) {
+      each.speed = (int) (18_000 / Math.pow(3, world.random.nextDouble()));
+      if (each.number % 50 == 0) {
+        each.sickness = SICKNESSES.get(each.number / 50 % SICKNESSES.size());
+      }
+    }
+    List<Caster> well = world.broadcasters.stream().filter(it -> it.number % 50 != 0).toList();
+    world.run(50_000);
+    arrive(world, 30, 50_000, () -> world.arrive("s" + world.random.nextInt(400)));
+    arrive(
+        world,
+        20,
+        50_000,
+        () -> world.arrive("hot", world.gateways.get(world.random.nextInt(asked))));
+    world.run(1_000);
+    double onArrival = most(well, Caster::lapMillis);
+    world.run(30_000);
+
+    double even = 200 * sum(well, it -> it.clients) / sum(well, it -> it.speed);
+    System.out.printf(
+        "MEASURED %d broadcasters: lap %.0f ms on arrival, %.0f after moves, %.0f if even;"
+            + " most %.0f pages, %.0f a second; %.0f moved; a sale is on %.1f%n",
+        size,
+        onArrival,
+        most(well, Caster::lapMillis),
+        even,
+        most(well, it -> it.clients),
+        most(well, it -> it.mostInASecond),
+        sum(well, it -> it.movedAway),
+        IntStream.range(0, 400).map(it -> world.carrying("s" + it).size()).average().orElseThrow());
+    assertThat(sum(well, it -> it.clients)).as("none was lost").isGreaterThan(2_490_000);
+    assertThat(world.broadcasters).allMatch(it -> well.contains(it) || it.everAdmitted == 0);
+    assertThat(most(well, it -> it.clients)).isLessThan(0.92 * PoolWorld.PLACES);
+    assertThat(most(well, it -> it.mostInASecond)).isLessThan(2_000);
+    assertThat(most(well, Caster::lapMillis)).isLessThan(1.35 * Math.max(100, even));
+  }
+
+  @Test
+  void eachSaleStaysOnAsFewAsCarryIt() {
+    var world = evening();
+    arrive(world, 60, 200, () -> world.arrive("large"));
+    assertThat(world.carrying("large")).hasSizeBetween(4, 6);
+
+    int[] tick = {0};
+    world.run(
+        60_000,
+        _ -> {
+          IntStream.range(0, 14).forEach(_ -> world.arrive("hot"));
+          if (tick[0]++ % 10 == 0) {
+            world.arrive("small" + tick[0] / 10 % 40);
+          }
+        });
+    assertThat(world.carrying("hot")).hasSize(22);
+    assertThat(IntStream.range(0, 40).map(it -> world.carrying("small" + it).size()).sum())
+        .isLessThan(50);
+    assertThat(most(world.broadcasters, it -> it.clients))
+        .isLessThan(1.06 * sum(world.broadcasters, it -> it.clients) / 22);
+  }
+
+  @Test
+  void pagesLeaveAMachineThatSlowsOrSickensButNotForOneInAStorm() {
+    var world = evening();
+    arrive(world, 40, 5_000, () -> world.arrive("hot"));
+    world.run(10_000);
+    assertThat(world.broadcasters).as("noise moves nobody").allMatch(it -> it.movedAway < 300);
+
+    Caster slow = world.broadcasters.get(0);
+    Caster sick = world.broadcasters.get(1);
+    Caster storming = world.broadcasters.get(2);
+    int before = storming.clients;
+    storming.isCalm = false;
+    world.run(3_000);
+    slow.speed /= 3;
+    sick.sickness = Sickness.STUTTERS;
+    world.run(60_000);
+    assertThat(slow.lapMillis()).isLessThan(1.2 * world.broadcasters.getLast().lapMillis());
+    assertThat(sick.clients).isLessThan(PAGE);
+    assertThat(storming.clients).isEqualTo(before);
+  }
+
+  @Test
+  void aHitchAtMostOfThePoolDoesNotSendTheCrowdToTheRest() {
+    var world = evening();
+    world.broadcasters.stream().skip(2).forEach(it -> it.sickness = Sickness.STUTTERS);
+    world.run(3_000);
+    arrive(world, 20, 5_000, () -> world.arrive("hot"));
+    assertThat(most(world.broadcasters, it -> it.clients)).isLessThan(6_000);
+  }
+
+  private static PoolWorld evening() {
+    var world = new PoolWorld(3, 2, 22);
+    world.run(15_000);
+    return world;
+  }
+
+  private static void arrive(PoolWorld world, int seconds, int aSecond, Runnable page) {
+    double[] owed = {0};
+    world.run(
+        seconds * 1000L,
+        step -> {
+          for (owed[0] += step * aSecond; owed[0] >= PAGE; owed[0] -= PAGE) {
+            page.run();
+          }
+        });
+  }
+
+  private static double most(List<Caster> among, ToDoubleFunction<Caster> figure) {
+    return among.stream().mapToDouble(figure).max().orElseThrow();
+  }
+
+  private static double sum(List<Caster> among, ToDoubleFunction<Caster> figure) {
+    return among.stream().mapToDouble(figure).sum();
+  }
+}
