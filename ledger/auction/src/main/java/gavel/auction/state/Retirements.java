@@ -95,11 +95,12 @@ public final class Retirements {
    * since feeds search for where each begins.
    */
   OptionalLong epochIfUnneeded(PastUnit block) {
-    long after = block.getBlock() * PastUnits.BLOCK_EVENTS;
-    long last = after + PastUnits.BLOCK_EVENTS;
-    if (after < 0 || last >= workingSet.history.end(block.getHouse())) {
+    long passedBlocks = (workingSet.history.end(block.getHouse()) - 1) / PastUnits.BLOCK_EVENTS;
+    if (block.getBlock() < 0 || block.getBlock() >= passedBlocks) {
       return OptionalLong.empty();
     }
+    long after = block.getBlock() * PastUnits.BLOCK_EVENTS;
+    long last = after + PastUnits.BLOCK_EVENTS;
     long epoch = workingSet.history.epochAt(block.getHouse(), last);
     boolean[] unneeded = {true};
     workingSet.history.readHouse(
