@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.ports.CellNames;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -17,7 +18,7 @@ final class CellOption {
   }
 
   static String checked(String option, @Nullable String name) {
-    if (name != null && !name.matches("[A-Za-z0-9._-]{1,64}")) {
+    if (name != null && !CellNames.isValid(name)) {
       throw new CommandFailure(
           option + " takes 1 to 64 letters, digits, dots, dashes and underscores");
     }

@@ -15,6 +15,9 @@ public record Region(String name, long ceilingMillis) {
   /** One lost packet must not make a link silent for {@link Deadlines#SILENCE}. */
   public static final long MAX_CEILING_MILLIS = 500;
 
+  /** The first format in which nodes have regions, and houses homes. */
+  public static final int FORMAT = 6;
+
   /** With the default ceiling. */
   public static Region named(String name) {
     return name.isEmpty() ? NONE : new Region(name, DEFAULT_CEILING_MILLIS);

@@ -51,7 +51,11 @@ public final class Release {
 
   /** The oldest format whose directory would skip no part of a gateway's change. */
   public static int neededBy(Ask ask) {
-    return ask.hasRevoke() || ask.hasChangeHouse() || ask.hasClaimIds()
+    return ask.hasRevoke()
+            || ask.hasChangeHouse()
+            || ask.hasClaimIds()
+            || ask.hasSetHome()
+            || ask.hasReadHome()
         ? formatOf(ask.toByteString(), Ask.getDescriptor())
         : OLDEST_SERVED_FORMAT;
   }

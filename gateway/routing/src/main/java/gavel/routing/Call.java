@@ -10,6 +10,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.bids.FlatBid;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from when the gateway makes it until it has an outcome. */
@@ -39,6 +40,9 @@ final class Call {
 
   /** The house for which to place the sale if it has no shard, or null not to. */
   @Nullable String house;
+
+  /** With that, the sale's own home, if it has one. */
+  List<String> home = List.of();
 
   /** Whose it is, so that callers can take turns. */
   String caller = "";

@@ -12,6 +12,10 @@ public enum Failure {
   RECOVERING,
   /** A disk is filling, and the house that wants a new sale has had its share. */
   NO_ROOM,
+  /** No shard lies within a new sale's home. */
+  NO_PLACE_AT_HOME,
+  /** The sale already has a shard, which lies outside the home that is asked for. */
+  PLACED_ELSEWHERE,
   /** The owner's release would skip part of the request. */
   UPGRADING,
   /** The call's {@link Permit} turned out to have been revoked. */

@@ -3,6 +3,7 @@ package gavel.routing;
 import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
+import gavel.ports.Region;
 import gavel.protocol.wire.Locate;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
@@ -31,7 +32,7 @@ final class Locator {
   }
 
   /** One that names a house also places the sale, and has it listed for that house. */
-  private record Question(String sale, @Nullable String house) {}
+  private record Question(String sale, @Nullable String house, List<String> home) {}
 
   private static final class Lookup {
     final Question question;
@@ -63,11 +64,11 @@ final class Locator {
     // A bid that is turned away here has no shard to give its time back.
     return call.isBid
         || open.size() < MAX_LOOKUPS
-        || open.containsKey(new Question(call.sale, call.house));
+        || open.containsKey(new Question(call.sale, call.house, call.home));
   }
 
   void locate(Call call) {
-    Lookup lookup = lookupOf(new Question(call.sale, call.house));
+    Lookup lookup = lookupOf(new Question(call.sale, call.house, call.home));
     call.firstLookup = lookup.attempts + 1;
     lookup.waiting.add(call);
     if (lookup.attempts == 0) {
@@ -77,7 +78,7 @@ final class Locator {
 
   /** Asks once more about a known sale, because its shard's replicas may have moved. */
   void relocate(String sale) {
-    var question = new Question(sale, null);
+    var question = new Question(sale, null, List.of());
     if (!open.containsKey(question)) {
       ask(lookupOf(question));
     }
@@ -98,6 +99,9 @@ final class Locator {
       case UNAVAILABLE, UNRECOGNIZED -> {
         switch (answer.getRefusal()) {
           case "recovering" -> refused(lookup, answer, Failure.RECOVERING);
+          case "upgrading" -> refused(lookup, answer, Failure.UPGRADING);
+          case "no_place_at_home" -> refused(lookup, answer, Failure.NO_PLACE_AT_HOME);
+          case "placed_elsewhere" -> refused(lookup, answer, Failure.PLACED_ELSEWHERE);
           case "too_large" -> refused(lookup, answer, Failure.NO_ROOM);
           default -> lookup.retryAt = Long.MIN_VALUE;
         }
@@ -140,13 +144,19 @@ final class Locator {
     if (link == null) {
       return;
     }
+    if (!lookup.question.home().isEmpty() && link.peerFormat() < Region.FORMAT) {
+      // It would place the sale anywhere.
+      end(lookup);
+      lookup.waiting.forEach(call -> listener.refused(call, Failure.UPGRADING));
+      return;
+    }
     lookup.retryAt = loop.millis() + Deadlines.LOCATE_AGAIN;
     Locate.Builder locate =
         Locate.newBuilder()
             .setId(lookup.serial << ATTEMPT_BITS | ++lookup.attempts)
             .setSale(lookup.question.sale());
     if (lookup.question.house() != null) {
-      locate.setPlace(true).setHouse(lookup.question.house());
+      locate.setPlace(true).setHouse(lookup.question.house()).addAllHome(lookup.question.home());
     }
     link.send(Message.newBuilder().setLocate(locate).build());
   }

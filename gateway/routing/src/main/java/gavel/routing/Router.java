@@ -264,8 +264,19 @@ public final class Router {
   /** Like {@link #command}, but first gives the sale a shard and a place in the house's list. */
   public void create(
       String sale, String house, ByteString command, Consumer<Outcome<ByteString>> done) {
+    create(sale, house, List.of(), command, done);
+  }
+
+  /** Likewise within these regions, in place of the house's home. */
+  public void create(
+      String sale,
+      String house,
+      List<String> home,
+      ByteString command,
+      Consumer<Outcome<ByteString>> done) {
     Call call = new Call(Call.Kind.COMMAND, sale, command, to(done));
     call.house = house;
+    call.home = home;
     calls.start(call, permit);
   }
 

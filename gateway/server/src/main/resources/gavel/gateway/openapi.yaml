@@ -569,6 +569,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/based_on"
+        - {name: home, in: query, description: "Regions, with commas between, in place of the house's home. A sale that lies outside them gets 409 placed_elsewhere.", schema: {type: string}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SaleTerms"}}}
@@ -1185,6 +1186,38 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/House"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/house/home:
+    get:
+      operationId: getHome
+      tags: [House]
+      summary: The regions in which the house's sales and profiles may lie
+      security: [bearer: [viewer]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Home"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putHome
+      tags: [House]
+      summary: Give the house a home
+      description: It gets 409 no_place_at_home if no shard lies within it, and 409 placed_elsewhere if any of the house's sales lies outside.
+      security: [bearer: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [regions]
+              additionalProperties: false
+              properties:
+                regions: {type: array, maxItems: 8, items: {type: string}, description: "One, three or more, or none for no home. Owners keep to the first."}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Home"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/house/history:
     get:
@@ -2729,6 +2762,13 @@ components:
         at: {$ref: "#/components/schemas/Time"}
         by: {type: string}
         reason: {type: string}
+    Home:
+      type: object
+      required: [regions, survives]
+      additionalProperties: false
+      properties:
+        regions: {type: array, items: {type: string}}
+        survives: {type: [string, "null"], enum: [zone, region, null]}
     HouseChangePage:
       type: object
       required: [changes, next]

@@ -113,6 +113,7 @@ public final class Agent {
             .setAddress(settings.address())
             .setZone(settings.zone())
             .setCell(settings.cell())
+            .setRegion(settings.region().name())
             .build();
   }
 
@@ -214,6 +215,8 @@ public final class Agent {
         && !ask.hasRevoke()
         && !ask.hasChangeHouse()
         && !ask.hasReadHouse()
+        && !ask.hasSetHome()
+        && !ask.hasReadHome()
         && !ask.hasListRevocations()
         && !ask.hasOffer()
         && !ask.hasSteer()

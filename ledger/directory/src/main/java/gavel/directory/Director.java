@@ -157,6 +157,8 @@ final class Director {
       case LIST_REVOCATIONS -> houses.listRevocations(ask.getListRevocations().getSince(), reply);
       case CHANGE_HOUSE -> houses.edit(ask, reply);
       case READ_HOUSE -> houses.read(ask.getReadHouse(), reply);
+      case SET_HOME -> houses.setHome(ask.getSetHome(), reply);
+      case READ_HOME -> houses.readHome(ask.getReadHome(), reply);
       case DRAIN -> operator.drain(ask.getDrain(), reply);
       case RENEW_ARCHIVE -> operator.renewArchive(reply);
       case PREFER_ZONE -> operator.preferZone(ask.getPreferZone(), reply);

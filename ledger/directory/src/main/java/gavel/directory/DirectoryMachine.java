@@ -11,6 +11,7 @@ import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.HouseCaller;
+import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.HousePrefix;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
@@ -33,11 +34,13 @@ import java.util.Optional;
 public final class DirectoryMachine implements StateMachine {
   private final DirectoryRecords records;
   private final Renewal renewal;
+  private final Residence residence;
   private final StagedCopy staged;
 
   public DirectoryMachine(Store store) {
     records = new DirectoryRecords(store);
     renewal = new Renewal(store, records);
+    residence = new Residence(records);
     staged = new StagedCopy(store);
   }
 
@@ -77,6 +80,9 @@ public final class DirectoryMachine implements StateMachine {
         case ARCHIVE -> archive(change.getArchive());
         case HOUSE_CALLER -> noteCaller(change.getHouseCaller());
         case PREFER_ZONE -> preferZone(change.getPreferZone());
+        case ADMIT -> admit(change.getAdmit());
+        case SET_HOME -> setHome(change.getSetHome());
+        case RESTORE_HOME -> records.write(Fact.newBuilder().setHome(change.getRestoreHome()));
         case BODY_NOT_SET -> {}
       }
     }
@@ -185,10 +191,16 @@ public final class DirectoryMachine implements StateMachine {
 
   private void register(NodeRecord node) {
     NodeRecord old = records.node(node.getName());
-    if (old == null || old.getCell().isEmpty() || old.getCell().equals(node.getCell())) {
+    if (old == null
+        || (keeps(old.getCell(), node.getCell()) && keeps(old.getRegion(), node.getRegion()))) {
       write(node.toBuilder().setDraining(old != null && old.getDraining()).build());
       records.shardsOn(node.getName()).forEach(shard -> write(shard.toBuilder()));
     }
+  }
+
+  /** A node's cell and its region are for good. */
+  static boolean keeps(String had, String has) {
+    return had.isEmpty() || had.equals(has);
   }
 
   private void drain(Drain drain) {
@@ -203,6 +215,7 @@ public final class DirectoryMachine implements StateMachine {
       write(
           ShardRecord.newBuilder()
               .setShard(assign.getShard())
+              .addAllHome(assign.getHomeList())
               .addAllWanted(Shards.sorted(assign.getWantedList())));
     }
   }
@@ -210,7 +223,10 @@ public final class DirectoryMachine implements StateMachine {
   /** An unformed shard's founders never change: two sets of them could form it twice. */
   private void move(Change.Assign assign) {
     ShardRecord shard = records.shard(assign.getShard());
-    if (shard == null || shard.getState() != State.FORMED || assign.getWantedCount() == 0) {
+    if (shard == null
+        || shard.getState() != State.FORMED
+        || assign.getWantedCount() == 0
+        || !residence.allows(shard, assign.getWantedList())) {
       return;
     }
     var moved = shard.toBuilder().clearWanted().addAllWanted(Shards.sorted(assign.getWantedList()));
@@ -242,6 +258,26 @@ public final class DirectoryMachine implements StateMachine {
     ShardRecord shard = records.shard(id);
     if (shard != null && id != Shards.DIRECTORY && shard.getState() == State.UNFORMED) {
       write(shard.toBuilder().setState(State.ABANDONED));
+    }
+  }
+
+  private void admit(SalePlacement asked) {
+    SalePlacement placed = renewal.sale(asked.getSale());
+    int id = (placed == null ? asked : placed).getShard();
+    List<String> home = residence.homeOf(asked.getHouse(), asked.getHomeList());
+    if (residence.holds(id, home)) {
+      place(asked);
+      claim(asked);
+      Optional.ofNullable(records.shard(id)).ifPresent(shard -> write(Residence.bind(shard, home)));
+    }
+  }
+
+  private void setHome(HouseHome home) {
+    if (!home.equals(records.home(home.getHouse())) && residence.holdsAllOf(home)) {
+      residence
+          .shardsOf(home.getHouse())
+          .forEach(shard -> write(Residence.bind(shard, home.getRegionsList())));
+      records.write(Fact.newBuilder().setHome(home));
     }
   }
 

@@ -8,6 +8,7 @@ import gavel.protocol.Epoch;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.NodeRecord;
@@ -51,6 +52,7 @@ final class DirectoryRecords {
   private static final byte BY_REVISION = 6;
 
   private static final byte IDS = 8;
+  private static final byte HOME = 12;
 
   /** Present from a copy's first fact of an epoch until its last page. */
   private static final byte[] PARTIAL = {1, 3};
@@ -165,6 +167,11 @@ final class DirectoryRecords {
   HouseIds ids(String house) {
     byte[] value = store.get(key(IDS, house));
     return value == null ? HouseIds.newBuilder().setHouse(house).build() : fact(value).getIds();
+  }
+
+  HouseHome home(String house) {
+    byte[] value = store.get(key(HOME, house));
+    return value == null ? HouseHome.newBuilder().setHouse(house).build() : fact(value).getHome();
   }
 
   RevocationRecords revocations() {
@@ -364,6 +371,7 @@ final class DirectoryRecords {
           case SHARD -> key(SHARD, fact.getShard().getShard());
           case SALE -> key(SALE, fact.getSale().getSale());
           case IDS -> key(IDS, fact.getIds().getHouse());
+          case HOME -> key(HOME, fact.getHome().getHouse());
           case REVOCATION -> RevocationRecords.key(fact.getRevocation());
           case HOUSE_CHANGE -> HouseRecords.key(fact.getHouseChange());
           case BODY_NOT_SET -> throw new IllegalStateException("a fact from a newer version");
@@ -420,7 +428,7 @@ final class DirectoryRecords {
       case SHARD -> remember(fact.getShard());
       case SALE -> houses(fact.getSale()).forEach(house -> houses.remember(house, fact));
       case HOUSE_CHANGE -> houses.remember(fact.getHouseChange());
-      case IDS, REVOCATION, BODY_NOT_SET -> {}
+      case IDS, HOME, REVOCATION, BODY_NOT_SET -> {}
     }
   }
 

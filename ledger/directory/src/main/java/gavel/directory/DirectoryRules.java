@@ -1,5 +1,7 @@
 package gavel.directory;
 
+import gavel.ports.Region;
+
 /** The features of the format that the cluster has agreed on. */
 record DirectoryRules(int format) {
   /** The log says when every shard's sales have been listed again after a recovery. */
@@ -45,5 +47,10 @@ record DirectoryRules(int format) {
   /** A house can revoke everyone, so its other revocations may be refused. */
   boolean capsRevocations() {
     return format >= 6;
+  }
+
+  /** A node's record names its region, and a sale is placed only in its home. */
+  boolean hasRegions() {
+    return format >= Region.FORMAT;
   }
 }

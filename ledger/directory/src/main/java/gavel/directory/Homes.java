@@ -1,6 +1,10 @@
 package gavel.directory;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +44,25 @@ final class Homes {
       long live,
       int sales) {}
 
+  /** How well a shard suits a sale's home, best first. */
+  enum Fit {
+    OWNED_AT_HOME,
+    OWNER_CAN_MOVE,
+    OWNED_AWAY,
+    NONE
+  }
+
   private static final class Node {
+    final String name;
     final List<Home> held = new ArrayList<>();
     boolean cold;
     double rate;
     long liveOwned;
     long liveHeld;
+
+    Node(String name) {
+      this.name = name;
+    }
   }
 
   private static final class Home {
@@ -99,7 +117,7 @@ final class Homes {
 
   Homes(List<Shard> shards) {
     Map<String, Node> nodes = new HashMap<>();
-    Function<String, Node> named = name -> nodes.computeIfAbsent(name, _ -> new Node());
+    Function<String, Node> named = name -> nodes.computeIfAbsent(name, Node::new);
     List<Home> homes = new ArrayList<>();
     for (Shard shard : shards) {
       List<Node> members =
@@ -136,11 +154,29 @@ final class Homes {
             .map(NavigableSet::getFirst)
             .min(IDLEST.thenComparing(home -> !home.cell.equals(cell)).thenComparing(BEST))
             .orElseThrow();
+    return Optional.of(count(best));
+  }
+
+  /** Likewise among those that suit a home best. */
+  Optional<Integer> takeFitting(BiFunction<Integer, String, Fit> fitOfShardAndOwner) {
+    Map<Fit, List<Home>> byFit =
+        byCell.values().stream()
+            .flatMap(NavigableSet::stream)
+            .collect(
+                groupingBy(
+                    home -> fitOfShardAndOwner.apply(home.id, home.owner.name),
+                    TreeMap::new,
+                    toList()));
+    byFit.remove(Fit.NONE);
+    return byFit.values().stream().findFirst().map(homes -> count(Collections.min(homes, BEST)));
+  }
+
+  private int count(Home best) {
     List<Home> affected =
         best.members.stream().flatMap(node -> node.held.stream()).distinct().toList();
     affected.forEach(home -> rankingOf(home).remove(home));
     best.add(1, 1);
     affected.forEach(home -> rankingOf(home).add(home));
-    return Optional.of(best.id);
+    return best.id;
   }
 }

@@ -5,6 +5,7 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HousePrefix;
 import gavel.protocol.directory.Revocation;
@@ -60,6 +61,25 @@ final class HouseRequests {
       log.change(
           Change.newBuilder().setReleasePrefix(prefix).build(), reply, () -> ControlAnswers.OK);
     }
+  }
+
+  void setHome(HouseHome home, Consumer<Answer> reply) {
+    Supplier<Answer> verdict =
+        () ->
+            home.equals(records.home(home.getHouse()))
+                ? Answer.newBuilder().setHome(home).build()
+                : ControlAnswers.refused(Residence.ELSEWHERE);
+    if (home.equals(records.home(home.getHouse()))
+        || new Residence(records).hasPlaceIn(home.getRegionsList())) {
+      log.change(Change.newBuilder().setSetHome(home).build(), reply, verdict);
+    } else {
+      reply.accept(ControlAnswers.refused(Residence.NO_PLACE));
+    }
+  }
+
+  void readHome(String house, Consumer<Answer> reply) {
+    log.confirm(
+        DirectoryLog.answer(reply, () -> Answer.newBuilder().setHome(records.home(house)).build()));
   }
 
   void revoke(Ask ask, Consumer<Answer> reply) {

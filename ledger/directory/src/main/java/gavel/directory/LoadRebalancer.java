@@ -125,11 +125,15 @@ final class LoadRebalancer {
   /** Counts a replica as moved to the best node with room, in its cell and with its zones kept. */
   private Optional<Move> send(Shard shard, Node from, Predicate<Node> room, Comparator<Node> best) {
     List<Node> members = Objects.requireNonNull(holders.get(shard.record().getShard()));
-    long crowd = sameZone(members, from, from);
+    long crowd = risk(members, from, from);
     Optional<Node> target =
         cells.getOrDefault(from.member.cell(), List.of()).stream()
             .filter(to -> room.test(to) && !members.contains(to))
-            .filter(to -> sameZone(members, from, to) <= crowd)
+            .filter(to -> risk(members, from, to) <= crowd)
+            .filter(
+                to ->
+                    shard.record().getHomeCount() == 0
+                        || to.member.region().equals(from.member.region()))
             .min(best);
     target.ifPresent(
         to -> {
@@ -141,9 +145,10 @@ final class LoadRebalancer {
     return target.map(to -> new Move(shard, from.member.name(), to.member.name()));
   }
 
-  private static long sameZone(List<Node> members, Node except, Node node) {
+  private static long risk(List<Node> members, Node except, Node node) {
     return members.stream()
-        .filter(other -> !other.equals(except) && other.member.zone().equals(node.member.zone()))
-        .count();
+        .filter(other -> !other.equals(except))
+        .mapToInt(other -> other.member.riskWith(node.member))
+        .sum();
   }
 }

@@ -8,10 +8,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ final class Placement {
   /** In an outage, one replica is rebuilt at a time for this many nodes that are left. */
   private static final int NODES_PER_REBUILD = 20;
 
+  private static final int SAME_REGION = 100;
+
   enum Health {
     UP,
     /** It reports, but its release is older than the cluster's format. */
@@ -48,6 +52,7 @@ final class Placement {
   record Member(
       String name,
       String zone,
+      String region,
       String cell,
       Health health,
       boolean draining,
@@ -55,6 +60,13 @@ final class Placement {
       boolean cold) {
     boolean available() {
       return health == Health.UP && !draining && !stalled;
+    }
+
+    /**
+     * How much two replicas would risk together. Sharing a region outweighs any number of zones.
+     */
+    int riskWith(Member other) {
+      return !region.equals(other.region) ? 0 : SAME_REGION + (zone.equals(other.zone) ? 1 : 0);
     }
   }
 
@@ -77,6 +89,10 @@ final class Placement {
   private final Map<String, Slot> slots = new LinkedHashMap<>();
   private final List<Slot> available;
   private final long zones;
+
+  /** The cells that have nodes in several regions. */
+  private final Set<String> spanning = new HashSet<>();
+
   private final Cells cells;
   private final Predicate<String> settled;
   private final Map<Integer, Change> changes = new LinkedHashMap<>();
@@ -122,6 +138,14 @@ final class Placement {
     available = slots.values().stream().filter(Slot::available).toList();
     cells = new Cells(policy, members);
     zones = available.stream().map(slot -> slot.member.zone).distinct().count();
+    Map<String, String> regionOfCell = new HashMap<>();
+    for (Slot slot : available) {
+      if (!regionOfCell
+          .computeIfAbsent(slot.member.cell, _ -> slot.member.region)
+          .equals(slot.member.region)) {
+        spanning.add(slot.member.cell);
+      }
+    }
     movesLeft = Math.clamp(available.size() / 4, 1, MAX_CHANGES);
     repairsLeft = movesLeft;
     rebuildsLeft = Math.ceilDiv(available.size(), NODES_PER_REBUILD);
@@ -254,7 +278,7 @@ final class Placement {
   private @Nullable Slot newcomer(ShardRecord shard, @Nullable String leaver) {
     Slot slot = best(shard, shard.getWantedList(), leaver);
     return slot == null && shard.getCell().isEmpty()
-        ? best(shard.getWantedList(), leaver, null)
+        ? best(shard, shard.getWantedList(), leaver, null)
         : slot;
   }
 
@@ -281,7 +305,7 @@ final class Placement {
     for (; room > 0 && changes.size() < MAX_CHANGES; nextShard++, room--) {
       List<String> founders = new ArrayList<>();
       while (founders.size() < size) {
-        Slot slot = best(founders, null, cell);
+        Slot slot = best(ShardRecord.getDefaultInstance(), founders, null, cell);
         if (slot == null || slot.replicas >= quota) {
           return;
         }
@@ -298,7 +322,9 @@ final class Placement {
     List<String> wanted = shard.record.getWantedList();
     for (String name : wanted) {
       Slot target =
-          !slot(name).isIn(cell) && movable(shard, name) ? best(wanted, name, cell) : null;
+          !slot(name).isIn(cell) && movable(shard, name)
+              ? best(shard.record, wanted, name, cell)
+              : null;
       if (target != null && target.hasLeisure()) {
         move(shard, name, target);
       }
@@ -325,11 +351,13 @@ final class Placement {
   private void spreadOverZones(Shard shard) {
     List<String> wanted = shard.record.getWantedList();
     for (String name : wanted) {
-      int crowd = sameZone(wanted, name, slot(name));
+      int crowd = risk(wanted, name, slot(name));
       // With this many to a zone, some other zone must have fewer.
-      if (crowd * zones >= wanted.size() && movable(shard, name)) {
-        Slot target = best(wanted, name, slot(name).member.cell);
-        if (target != null && target.hasLeisure() && sameZone(wanted, name, target) < crowd) {
+      if ((crowd % SAME_REGION * zones >= wanted.size()
+              || spanning.contains(slot(name).member.cell))
+          && movable(shard, name)) {
+        Slot target = best(shard.record, wanted, name, slot(name).member.cell);
+        if (target != null && target.hasLeisure() && risk(wanted, name, target) < crowd) {
           move(shard, name, target);
         }
       }
@@ -385,12 +413,13 @@ final class Placement {
     return false;
   }
 
-  /** Whether a replica is movable, and would leave its shard as well spread over zones. */
+  /** Whether a replica is movable, and would leave its shard as well spread, and in its home. */
   private boolean fits(Shard shard, Slot source, Slot target) {
     List<String> wanted = shard.record.getWantedList();
     String name = source.member.name;
     return !wanted.contains(target.member.name)
-        && sameZone(wanted, name, target) <= sameZone(wanted, name, source)
+        && risk(wanted, name, target) <= risk(wanted, name, source)
+        && mayHold(shard.record, target)
         && movable(shard, name);
   }
 
@@ -409,36 +438,34 @@ final class Placement {
   /** The best node in the shard's cell, or if it is spread, in those that have least of it. */
   private @Nullable Slot best(ShardRecord shard, List<String> members, @Nullable String leaver) {
     return cells.isSpread(shard)
-        ? best(members, leaver, null, slot -> cells.countIn(slot.member.cell, members, leaver))
-        : best(members, leaver, cells.of(shard));
+        ? best(
+            shard, members, leaver, null, slot -> cells.countIn(slot.member.cell, members, leaver))
+        : best(shard, members, leaver, cells.of(shard));
   }
 
   private @Nullable Slot best(
-      List<String> members, @Nullable String leaver, @Nullable String cell) {
-    return best(members, leaver, cell, _ -> 0);
+      ShardRecord shard, List<String> members, @Nullable String leaver, @Nullable String cell) {
+    return best(shard, members, leaver, cell, _ -> 0);
   }
 
   /**
-   * The node of a cell, or of any, to join these members: in the zone that has fewest of them,
-   * calm, emptiest, and idle. A repair avoids a node that is in the midst of a planned move.
+   * The node of a cell, or of any, to join these members: in the region and zone that have fewest
+   * of them, calm, emptiest, and idle. A repair avoids a node that is in the midst of a planned
+   * move.
    */
   private @Nullable Slot best(
+      ShardRecord shard,
       List<String> members,
       @Nullable String leaver,
       @Nullable String cell,
       ToIntFunction<Slot> rank) {
     boolean urgent = leaver != null && isLost(leaver);
-    Map<String, Integer> crowds = new HashMap<>();
-    for (String name : members) {
-      if (!name.equals(leaver)) {
-        crowds.merge(slot(name).member.zone, 1, Integer::sum);
-      }
-    }
     return available.stream()
-        .filter(slot -> slot.isIn(cell) && !members.contains(slot.member.name))
+        .filter(
+            slot -> slot.isIn(cell) && !members.contains(slot.member.name) && mayHold(shard, slot))
         .min(
             Comparator.comparingInt(rank)
-                .thenComparingInt(slot -> crowds.getOrDefault(slot.member.zone, 0))
+                .thenComparingInt(slot -> risk(members, leaver, slot))
                 .thenComparing(slot -> urgent && slot.receiving && !slot.repairing)
                 .thenComparing(slot -> !slot.load.isCalm())
                 .thenComparingInt(slot -> slot.replicas)
@@ -446,12 +473,16 @@ final class Placement {
         .orElse(null);
   }
 
-  /** How many of the members, leaving one out, are in this node's zone. */
-  private int sameZone(List<String> members, String except, Slot slot) {
+  private boolean mayHold(ShardRecord shard, Slot slot) {
+    return Residence.admits(shard, slot.member.name, name -> slot(name).member.region);
+  }
+
+  /** What this node would risk with the members, leaving one out. */
+  private int risk(List<String> members, @Nullable String except, Slot slot) {
     int count = 0;
     for (String name : members) {
-      if (!name.equals(except) && slot(name).member.zone.equals(slot.member.zone)) {
-        count++;
+      if (!name.equals(except)) {
+        count += slot(name).member.riskWith(slot.member);
       }
     }
     return count;

@@ -108,6 +108,7 @@ final class Planner {
     return new Placement.Member(
         node.getName(),
         node.getZone(),
+        node.getRegion(),
         node.getCell(),
         nodeReports.health(node.getName()),
         node.getDraining(),
@@ -144,7 +145,7 @@ final class Planner {
                 owned.owner,
                 shard.getWantedList(),
                 successors,
-                ownerZone.recalls(owned.owner, successors),
+                ownerZone.recalls(id, owned.owner, successors),
                 shard.getSales() > 0,
                 owned.meter.load()));
         tokens.put(id, owned.status.getFencingToken());
@@ -190,11 +191,14 @@ final class Planner {
   }
 
   /** Chooses a new sale's shard, from a ranking that lasts until owners are next planned. */
-  Optional<Integer> placeSale(String house) {
+  Optional<Integer> placeSale(String house, List<String> home) {
     if (homes == null) {
       homes = rankHomes();
     }
-    Optional<Integer> chosen = homes.take(records.cellOfHouse(house));
+    Optional<Integer> chosen =
+        home.isEmpty()
+            ? homes.take(records.cellOfHouse(house))
+            : homes.takeFitting((shard, owner) -> new Residence(records).fit(shard, owner, home));
     chosen.ifPresent(shard -> newSales.merge(shard, 1.0, Double::sum));
     return chosen;
   }

@@ -114,7 +114,11 @@ public final class Recoveries {
       List<String> voters = cluster.voters().apply(id);
       changes.add(
           Change.newBuilder()
-              .setCreate(Change.Assign.newBuilder().setShard(id).addAllWanted(voters))
+              .setCreate(
+                  Change.Assign.newBuilder()
+                      .setShard(id)
+                      .addAllWanted(voters)
+                      .addAllHome(shard.getHomeList()))
               .build());
       changes.add(
           shard.getState() == ShardRecord.State.ABANDONED
@@ -136,6 +140,7 @@ public final class Recoveries {
       case POLICY, NODE, SHARD -> Stream.empty();
       case SALE -> Stream.of(change.setPlace(fact.getSale()).build());
       case IDS -> Stream.of(change.setClaimIds(fact.getIds()).build());
+      case HOME -> Stream.of(change.setRestoreHome(fact.getHome()).build());
       case REVOCATION -> Stream.of(change.setRevoke(fact.getRevocation()).build());
       case HOUSE_CHANGE -> Stream.of(change.setChangeHouse(fact.getHouseChange()).build());
       case BODY_NOT_SET -> throw new IllegalStateException("a fact from a newer version");

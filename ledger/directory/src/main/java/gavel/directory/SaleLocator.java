@@ -35,7 +35,13 @@ final class SaleLocator {
             .setSale(locate.getSale())
             .setHouse(locate.getHouse())
             .setPlace(locate.getPlace())
+            .addAllHome(locate.getHomeList())
             .build();
+    if (find.getHomeCount() > 0 && !copy.rules().hasRegions()) {
+      reply.accept(
+          Located.newBuilder().setStatus(Located.Status.UNAVAILABLE).setRefusal("upgrading"));
+      return;
+    }
     Located.Builder known = fromCopy(find);
     if (known != null) {
       reply.accept(known);
@@ -45,7 +51,8 @@ final class SaleLocator {
         Ask.newBuilder().setFindSale(find).build(),
         answer -> {
           copy.receive(answer.getFacts());
-          Located.Builder found = fromCopy(find);
+          Located.Builder found =
+              fromCopy(answer.hasFacts() ? find.toBuilder().clearHome().build() : find);
           Located.Status otherwise =
               answer.hasFacts() && answer.getFacts().getFactsCount() == 0
                   ? Located.Status.NO_SUCH_SALE
@@ -61,6 +68,7 @@ final class SaleLocator {
   Located.@Nullable Builder fromCopy(FindSale find) {
     SalePlacement record = copy.sale(find.getSale());
     if (record == null
+        || (find.getHomeCount() > 0 && !find.getHomeList().equals(record.getHomeList()))
         || (find.getPlace() && !DirectoryRecords.isListed(record, find.getHouse()))) {
       return null;
     }

@@ -47,23 +47,40 @@ final class SaleRequests {
       reply.accept(ControlAnswers.refused("recovering"));
       return;
     }
-    Optional<Integer> shard = planner.placeSale(find.getHouse());
+    var residence = new Residence(records);
+    List<String> home = residence.homeOf(find.getHouse(), find.getHomeList());
+    if (!home.isEmpty() && !residence.hasPlaceIn(home)) {
+      reply.accept(ControlAnswers.refused(Residence.NO_PLACE));
+      return;
+    }
+    Optional<Integer> shard = planner.placeSale(find.getHouse(), home);
     if (shard.isEmpty()) {
       reply.accept(ControlAnswers.unavailable("no shard is ready for a new sale"));
       return;
     }
     SalePlacement.Builder sale =
-        SalePlacement.newBuilder().setSale(find.getSale()).setHouse(find.getHouse());
+        SalePlacement.newBuilder()
+            .setSale(find.getSale())
+            .setHouse(find.getHouse())
+            .setShard(shard.get());
     log.propose(
-        List.of(
-            Change.newBuilder().setPlace(sale.setShard(shard.get())).build(),
-            Change.newBuilder().setClaim(sale).build()),
-        DirectoryLog.answer(
-            reply,
-            () ->
-                records.sale(find.getSale()) == null
-                    ? ControlAnswers.unavailable("the sale could not be placed")
-                    : ControlAnswers.of(records.route(find.getSale()))));
+        records.rules().hasRegions()
+            ? List.of(Change.newBuilder().setAdmit(sale.addAllHome(find.getHomeList())).build())
+            : List.of(
+                Change.newBuilder().setPlace(sale).build(),
+                Change.newBuilder().setClaim(sale).build()),
+        DirectoryLog.answer(reply, () -> placed(find)));
+  }
+
+  private Answer placed(FindSale find) {
+    SalePlacement sale = records.sale(find.getSale());
+    if (sale == null) {
+      return ControlAnswers.unavailable("the sale could not be placed");
+    }
+    var residence = new Residence(records);
+    return residence.holds(sale.getShard(), residence.homeOf(find.getHouse(), find.getHomeList()))
+        ? ControlAnswers.of(records.route(find.getSale()))
+        : ControlAnswers.refused(Residence.ELSEWHERE);
   }
 
   void relist(Relist relist, Consumer<Answer> reply) {

@@ -36,13 +36,12 @@ final class Supervisor {
           ControlAnswers.refused(known.getName() + " is already running at " + known.getAddress()));
       return;
     }
-    if (known != null
-        && !known.getCell().isEmpty()
-        && !known.getCell().equals(status.getNode().getCell())) {
-      reply.accept(
-          ControlAnswers.refused(
-              "%s is in cell %s for good: start it with that --cell, or empty and under a new name"
-                  .formatted(known.getName(), known.getCell())));
+    if (known != null && !DirectoryMachine.keeps(known.getCell(), status.getNode().getCell())) {
+      reply.accept(isThereForGood(known, "cell", known.getCell()));
+      return;
+    }
+    if (known != null && !DirectoryMachine.keeps(known.getRegion(), status.getNode().getRegion())) {
+      reply.accept(isThereForGood(known, "region", known.getRegion()));
       return;
     }
     nodeReports.heard(status);
@@ -53,6 +52,12 @@ final class Supervisor {
       log.confirm(
           DirectoryLog.answer(reply, () -> Answer.newBuilder().setOrders(orders(status)).build()));
     }
+  }
+
+  private static Answer isThereForGood(NodeRecord node, String kind, String place) {
+    return ControlAnswers.refused(
+        "%s is in %s %s for good: start it with that --%s, or empty and under a new name"
+            .formatted(node.getName(), kind, place, kind));
   }
 
   /** What in a report the records do not yet say. */
@@ -66,11 +71,15 @@ final class Supervisor {
     if (records.policy() == null || !records.rules().knowsArchives()) {
       node = node.toBuilder().clearLacksArchive().build();
     }
+    if (!records.rules().hasRegions()) {
+      node = node.toBuilder().clearRegion().build();
+    }
     NodeRecord known = records.node(node.getName());
     if (known == null
         || known.getLacksArchive() != node.getLacksArchive()
         || !known.getAddress().equals(node.getAddress())
         || !known.getZone().equals(node.getZone())
+        || !known.getRegion().equals(node.getRegion())
         || !known.getCell().equals(node.getCell())) {
       changes.add(Change.newBuilder().setRegister(node).build());
     }

@@ -29,7 +29,7 @@ class PlacementTest {
 
   private void set(int index, int zones, Health health) {
     String name = ToyCluster.name(index);
-    members.put(name, new Member(name, "z" + index % zones, "", health, false, false, false));
+    members.put(name, new Member(name, "z" + index % zones, "", "", health, false, false, false));
   }
 
   private void growTo(int size, int zones) {
@@ -161,7 +161,7 @@ class PlacementTest {
     settle();
     for (int index = 6; index < 9; index++) {
       members.put(
-          "late" + index, new Member("late" + index, "z2", "", Health.UP, false, false, false));
+          "late" + index, new Member("late" + index, "z2", "", "", Health.UP, false, false, false));
     }
     settle();
     assertEvenAndBounded(12);

@@ -6,6 +6,7 @@ import gavel.ports.MemoryStore;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Fact.BodyCase;
+import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
@@ -73,6 +74,7 @@ class RecoveriesTest {
                   HouseIds.newBuilder()
                       .setHouse("h")
                       .addProviders(HouseIds.Provider.newBuilder().setIssuer("i").setPrefix("p"))));
+      case HOME -> Stream.of(fact.setHome(HouseHome.newBuilder().setHouse("h").addRegions("lon")));
       case REVOCATION ->
           Stream.of(
               fact.setRevocation(Revocation.newBuilder().setHouse("h").setName("eve").setAt(7)));

@@ -67,6 +67,7 @@ final class ToyCluster {
   private final int replicas;
   private final int zones;
   private final IntFunction<String> cells;
+  private final IntFunction<String> regions;
   private final List<Node> founders;
   private long order;
 
@@ -76,7 +77,17 @@ final class ToyCluster {
   }
 
   ToyCluster(int founders, int replicas, int zones, IntFunction<String> cells) {
+    this(founders, replicas, zones, cells, _ -> "");
+  }
+
+  ToyCluster(
+      int founders,
+      int replicas,
+      int zones,
+      IntFunction<String> cells,
+      IntFunction<String> regions) {
     this.cells = cells;
+    this.regions = regions;
     this.replicas = replicas;
     this.zones = zones;
     this.founders =
@@ -100,7 +111,7 @@ final class ToyCluster {
               name,
               name + ":1",
               "z" + index % zones,
-              Region.NONE,
+              Region.named(regions.apply(index)),
               cells.apply(index),
               List.of(Node.newBuilder().setAddress(name(0) + ":1").build()),
               index < founders.size() ? founders : List.of(),
@@ -181,8 +192,14 @@ final class ToyCluster {
     return locate(via, sale, place, "house");
   }
 
-  Located locate(int via, String sale, boolean place, String house) {
-    Locate locate = Locate.newBuilder().setSale(sale).setHouse(house).setPlace(place).build();
+  Located locate(int via, String sale, boolean place, String house, String... home) {
+    Locate locate =
+        Locate.newBuilder()
+            .setSale(sale)
+            .setHouse(house)
+            .setPlace(place)
+            .addAllHome(List.of(home))
+            .build();
     return call(Link.Role.GATEWAY, link -> node(via).agent.locate(link, locate)).getLocated();
   }
 

@@ -9,6 +9,7 @@ import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.MemoryStore;
 import gavel.ports.OwnCluster;
+import gavel.ports.Region;
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
@@ -80,13 +81,17 @@ final class ToyNode implements Host {
   }
 
   void restartIn(String cell) {
+    restartIn(cell, settings.region());
+  }
+
+  void restartIn(String cell, Region region) {
     Settings old = settings;
     settings =
         new Settings(
             name,
             old.address(),
             old.zone(),
-            old.region(),
+            region,
             cell,
             old.seeds(),
             old.founders(),

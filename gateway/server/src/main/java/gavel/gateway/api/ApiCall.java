@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
@@ -331,8 +332,9 @@ final class ApiCall {
 
   private void placeAndSend(Command command, Function<Result, FullHttpResponse> render) {
     String house = command.getActor().getHouse();
+    List<String> home = HomeRoutes.ofSale(request);
     outlast(
-        (router, done) -> router.create(request.sale(), house, command.toByteString(), done),
+        (router, done) -> router.create(request.sale(), house, home, command.toByteString(), done),
         then(
             bytes -> {
               Result result = Bids.result(bytes);

@@ -16,6 +16,7 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Records a change to a house in the directory, and answers once it holds in all its sales. */
@@ -55,33 +56,33 @@ final class HouseChanges {
   }
 
   static void commit(ApiCall call, Ask ask, Function<HouseChange, FullHttpResponse> render) {
+    ask(
+        call,
+        ask,
+        outcome -> {
+          Answer answer = recorded(outcome);
+          HousePage house = answer.getHouse();
+          HouseChange first = house.getChanges(0);
+          if (!HouseEdit.isCopy(ask.getChangeHouse(), first)) {
+            throw new Problem(422, "key_reused", "the key was used for another request");
+          }
+          if (!answer.getSpreading()) {
+            HouseShards.awaitChange(call, house, first, () -> call.reply(render.apply(first)));
+          } else if (call.isOverdue()) {
+            throw HouseShards.notEverywhereYet();
+          } else {
+            commit(call, ask, render);
+          }
+        });
+  }
+
+  /** Asks the directory to record something. */
+  static void ask(ApiCall call, Ask ask, Consumer<Outcome<Answer>> next) {
     if (call.lane().tokens().revocations().isStale()) {
       // The question would wait for a link, and its author may have been revoked meanwhile.
       throw Problem.of(Failure.NO_QUORUM);
     }
-    call.lane()
-        .router()
-        .ask(
-            ask,
-            outcome ->
-                call.step(
-                    () -> {
-                      Answer answer = recorded(outcome);
-                      HousePage house = answer.getHouse();
-                      HouseChange first = house.getChanges(0);
-                      if (!HouseEdit.isCopy(ask.getChangeHouse(), first)) {
-                        throw new Problem(
-                            422, "key_reused", "the key was used for another request");
-                      }
-                      if (!answer.getSpreading()) {
-                        HouseShards.awaitChange(
-                            call, house, first, () -> call.reply(render.apply(first)));
-                      } else if (call.isOverdue()) {
-                        throw HouseShards.notEverywhereYet();
-                      } else {
-                        commit(call, ask, render);
-                      }
-                    }));
+    call.lane().router().ask(ask, outcome -> call.step(() -> next.accept(outcome)));
   }
 
   /**

@@ -64,6 +64,16 @@ public final class Problem extends RuntimeException {
               "upgrading",
               "this request must wait until every ledger node and gateway has been upgraded");
       case NO_ROOM -> tooLarge("a disk is filling, and this house has had its share of it");
+      case NO_PLACE_AT_HOME ->
+          new Problem(
+              409,
+              "no_place_at_home",
+              "no shard lies within that home; one region needs a cell wholly inside it, and several need a cell that spans three of them and no other");
+      case PLACED_ELSEWHERE ->
+          new Problem(
+              409,
+              "placed_elsewhere",
+              "a sale or a profile already lies outside that home, and cannot move; give a new sale a new id, with ?home= if the house's home cannot change");
       case RECOVERING ->
           new Problem(
               503, "recovering", "the sale is held until an operator has finished a recovery");

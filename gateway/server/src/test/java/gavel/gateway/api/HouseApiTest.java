@@ -39,6 +39,26 @@ class HouseApiTest extends ApiFixture {
   }
 
   @Test
+  void aHomeSaysWhatItSurvives() {
+    String home = "/v1/house/home";
+    get(home, admin).is(200, "regions=[]");
+    put(home, admin, "{'regions':['lon']}").is(200, "survives=zone");
+    put(home, admin, "{'regions':['lon','nyc','hkg']}").is(200, "survives=region");
+    put(home, admin, "{'regions':['lon','nyc']}").is(400);
+    put(home, admin, "{'regions':['lon','lon','nyc']}").is(400);
+    put(home, admin, "{}").is(400);
+    get(home, admin).is(200, "regions/0=lon", "survives=region");
+  }
+
+  @Test
+  void aSaleWithNoPlaceInItsOwnHomeIsRefused() {
+    String terms = "{'title':'Jade','currency':'HKD','increments':[{'from':0,'step':1}]}";
+    put("/v1/sales/jade?home=mars", admin, terms).refuses(409, "no_place_at_home", "cell");
+    put("/v1/sales/jade?home=", admin, terms).is(400);
+    put("/v1/sales/jade?home=hkg", admin, terms).is(201);
+  }
+
+  @Test
   void aHouseWhoseBarsAreFillingADiskIsToldSo() {
     ledger.directoryIsFull = true;
     put(BEN, admin, "{'status':'barred'}").refuses(413, "too_large", "tell the operator");

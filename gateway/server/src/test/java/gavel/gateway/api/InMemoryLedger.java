@@ -21,6 +21,7 @@ import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.Revocation;
@@ -93,6 +94,8 @@ final class InMemoryLedger implements Loop, Network {
   Watermark watermark = Watermark.getDefaultInstance();
 
   int queries;
+
+  private HouseHome home = HouseHome.getDefaultInstance();
 
   private record Task(long due, long order, Runnable work) {}
 
@@ -227,6 +230,12 @@ final class InMemoryLedger implements Loop, Network {
   }
 
   private Located.Builder locate(Locate locate) {
+    if (locate.getHomeList().contains("mars")) {
+      return Located.newBuilder()
+          .setId(locate.getId())
+          .setStatus(Located.Status.UNAVAILABLE)
+          .setRefusal("no_place_at_home");
+    }
     if (locate.getPlace()) {
       housesOfSale.computeIfAbsent(locate.getSale(), _ -> new HashSet<>()).add(locate.getHouse());
     }
@@ -277,6 +286,11 @@ final class InMemoryLedger implements Loop, Network {
       directory.apply(1, wallMillis(), List.of(change.toByteString()));
       addShard(
           answer.mergeFrom(new HouseEdit(directory.houses(), asked).answer()), asked.getHouse());
+    } else if (control.getAsk().hasSetHome()) {
+      home = control.getAsk().getSetHome();
+      answer.setHome(home);
+    } else if (control.getAsk().hasReadHome()) {
+      answer.setHome(home);
     } else if (control.getAsk().hasReadHouse()) {
       ReadHouse read = control.getAsk().getReadHouse();
       addShard(answer.setHouse(directory.houses().read(read)), read.getHouse());

@@ -1,0 +1,106 @@
+package gavel.directory;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import gavel.protocol.directory.HouseHome;
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.ShardRecord;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+
+/** Says which shards lie within a home. See journal/homes.md. */
+record Residence(DirectoryRecords records) {
+  static final String NO_PLACE = "no_place_at_home";
+  static final String ELSEWHERE = "placed_elsewhere";
+
+  /** A sale's own home, or else its house's. */
+  List<String> homeOf(String house, List<String> own) {
+    return own.isEmpty() ? records.home(house).getRegionsList() : own;
+  }
+
+  /** Whether all its replicas are there, and with several regions, outlast the loss of any. */
+  boolean holds(int id, List<String> home) {
+    ShardRecord shard = records.shard(id);
+    if (home.isEmpty()) {
+      return true;
+    }
+    if (shard == null
+        || !Shards.holders(shard).stream().map(this::regionOf).allMatch(home::contains)) {
+      return false;
+    }
+    return home.size() == 1
+        || shard.getWantedList().stream()
+            .collect(groupingBy(this::regionOf, counting()))
+            .values()
+            .stream()
+            .allMatch(count -> 2 * count < shard.getWantedCount());
+  }
+
+  boolean hasPlaceIn(List<String> home) {
+    return records.shards().stream()
+        .filter(
+            it -> it.getShard() != Shards.DIRECTORY && it.getState() != ShardRecord.State.ABANDONED)
+        .anyMatch(it -> holds(it.getShard(), home));
+  }
+
+  /** The shards that have the house's sales or profiles. */
+  List<ShardRecord> shardsOf(String house) {
+    return records.houses().shardsWithSales(house).stream()
+        .map(records::shard)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  boolean holdsAllOf(HouseHome home) {
+    return shardsOf(home.getHouse()).stream()
+        .allMatch(it -> holds(it.getShard(), home.getRegionsList()));
+  }
+
+  /**
+   * How well a shard suits a new sale. Its first home decides where its owner belongs, so a home
+   * takes those that are owned there already, and leaves the rest to others.
+   */
+  Homes.Fit fit(int id, String owner, List<String> home) {
+    if (!holds(id, home)) {
+      return Homes.Fit.NONE;
+    }
+    List<String> bound = Objects.requireNonNull(records.shard(id)).getHomeList();
+    String ownedIn = bound.isEmpty() ? regionOf(owner) : bound.getFirst();
+    if (ownedIn.equals(home.getFirst())) {
+      return Homes.Fit.OWNED_AT_HOME;
+    }
+    return bound.isEmpty() ? Homes.Fit.OWNER_CAN_MOVE : Homes.Fit.OWNED_AWAY;
+  }
+
+  /** Confines a shard to a home that {@link #holds} it, as well as to its earlier ones. */
+  static ShardRecord.Builder bind(ShardRecord shard, List<String> home) {
+    if (home.isEmpty() || shard.getHomeCount() == 0) {
+      return shard.toBuilder().addAllHome(home);
+    }
+    return shard.toBuilder()
+        .clearHome()
+        .addAllHome(shard.getHomeList().stream().filter(home::contains).toList());
+  }
+
+  boolean allows(ShardRecord shard, List<String> nodes) {
+    return nodes.stream().allMatch(node -> admits(shard, node, this::regionOf));
+  }
+
+  /**
+   * Whether a replica may go to a node. A shard that a restore has put outside its home must still
+   * be repaired.
+   */
+  static boolean admits(ShardRecord shard, String node, UnaryOperator<String> regionOf) {
+    List<String> home = shard.getHomeList();
+    return home.isEmpty()
+        || home.contains(regionOf.apply(node))
+        || !shard.getWantedList().stream().map(regionOf).allMatch(home::contains);
+  }
+
+  private String regionOf(String name) {
+    NodeRecord node = records.node(name);
+    return node == null ? "" : node.getRegion();
+  }
+}

@@ -1,0 +1,140 @@
+package gavel.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.directory.ToyCluster.Group;
+import gavel.ports.Link;
+import gavel.ports.Region;
+import gavel.ports.Release;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.HouseHome;
+import gavel.protocol.wire.Located;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HomesTest {
+  /** Each node's cell and region. */
+  private static final String TWO_CELLS = "l/lon l/lon l/lon h/hkg h/hkg h/hkg";
+
+  private static final String WORLD = "w/lon w/lon w/lon w/nyc w/nyc w/nyc w/hkg w/hkg w/hkg";
+
+  private ToyCluster cluster = new ToyCluster(1, 1, 1);
+
+  private void start(int replicas, int nodes, String layout) {
+    List<String> places = List.of(layout.split(" ", -1));
+    cluster =
+        new ToyCluster(
+            replicas,
+            replicas,
+            3,
+            i -> places.get(i).substring(0, 1),
+            i -> places.get(i).substring(2));
+    cluster.setFormat(Release.FORMAT);
+    cluster.add(nodes - replicas);
+    cluster.run(180_000);
+  }
+
+  private Answer setHome(String house, String... regions) {
+    var home = HouseHome.newBuilder().setHouse(house).addAllRegions(List.of(regions));
+    return cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setSetHome(home));
+  }
+
+  private Group place(String house, String sale, String... home) {
+    Located located = cluster.locate(0, sale, true, house, home);
+    assertThat(located.getStatus()).as(located.getRefusal()).isEqualTo(Located.Status.FOUND);
+    return cluster.group(located.getShard());
+  }
+
+  private List<Group> placeMany(String house) {
+    return IntStream.range(0, 16).mapToObj(n -> place(house, house + n)).toList();
+  }
+
+  private String regionOf(String node) {
+    return cluster.node(node).settings.region().name();
+  }
+
+  private List<String> regionsOf(Group group) {
+    return group.voters.stream().map(this::regionOf).sorted().toList();
+  }
+
+  @Test
+  void noSaleLiesOutsideItsHomeHoweverIdleOtherCellsAre() {
+    start(3, 6, TWO_CELLS);
+    assertThat(placeMany("homeless")).anyMatch(group -> regionsOf(group).contains("hkg"));
+    assertThat(setHome("vey", "lon").getHome().getRegionsList()).containsExactly("lon");
+    assertThat(placeMany("vey")).flatMap(this::regionsOf).containsOnly("lon");
+    assertThat(regionsOf(place("vey", "jade", "hkg"))).containsOnly("hkg");
+    assertThat(setHome("vey", "lon").hasHome()).isTrue();
+  }
+
+  @Test
+  void aHomeThatNoShardFitsIsRefused() {
+    start(3, 6, TWO_CELLS);
+    assertThat(setHome("vey", "nyc").getDetail()).isEqualTo("no_place_at_home");
+    assertThat(setHome("vey", "lon", "nyc", "hkg").getDetail()).isEqualTo("no_place_at_home");
+    assertThat(cluster.locate(0, "s", true, "vey", "nyc").getRefusal())
+        .isEqualTo("no_place_at_home");
+    assertThat(cluster.locate(0, "s", false).getStatus()).isEqualTo(Located.Status.NO_SUCH_SALE);
+  }
+
+  @Test
+  void nothingThatLiesElsewhereIsTakenToBeAtHome() {
+    start(3, 6, TWO_CELLS);
+    place("other", "jade", "hkg");
+    assertThat(setHome("other", "lon").getDetail()).isEqualTo("placed_elsewhere");
+    assertThat(cluster.locate(0, "jade", true, "other", "lon").getRefusal())
+        .isEqualTo("placed_elsewhere");
+    // The other house may never create the sale whose id it has placed.
+    setHome("vey", "lon");
+    assertThat(cluster.locate(0, "jade", true, "vey").getRefusal()).isEqualTo("placed_elsewhere");
+  }
+
+  @Test
+  void fiveReplicasLieTwoTwoAndOneAndEachHouseHasItsOwnersAtHome() {
+    start(5, 9, WORLD);
+    setHome("vey", "lon", "nyc", "hkg");
+    setHome("astor", "nyc", "lon", "hkg");
+    List<Group> london = placeMany("vey");
+    List<Group> newYork = placeMany("astor");
+    cluster.run(3 * Planner.QUIET_MILLIS);
+    assertThat(cluster.saleGroups())
+        .allMatch(group -> regionsOf(group).stream().distinct().count() == 3);
+    assertThat(london).extracting(group -> regionOf(group.leader)).containsOnly("lon");
+    assertThat(newYork).extracting(group -> regionOf(group.leader)).containsOnly("nyc");
+  }
+
+  @Test
+  void ownersReturnHomeAfterTheirRegionWasLost() {
+    start(3, 3, "w/lon w/nyc w/hkg");
+    setHome("vey", "lon", "nyc", "hkg");
+    List<Group> groups = placeMany("vey");
+    cluster.node(0).kill();
+    cluster.run(10_000);
+    assertThat(groups).extracting(group -> regionOf(group.leader)).doesNotContain("lon");
+    cluster.node(0).start();
+    cluster.run(2 * Planner.QUIET_MILLIS);
+    assertThat(groups).extracting(group -> regionOf(group.leader)).containsOnly("lon");
+  }
+
+  @Test
+  void noReplicaLeavesItsHomeForBalanceOrForARepair() {
+    start(3, 4, "w/lon w/nyc w/hkg w/hkg w/syd w/syd");
+    setHome("vey", "lon", "nyc", "hkg");
+    List<Group> groups = placeMany("vey");
+    cluster.add(2);
+    cluster.run(120_000);
+    cluster.node(1).kill();
+    cluster.run(300_000);
+    assertThat(groups).allMatch(group -> regionsOf(group).equals(List.of("hkg", "hkg", "lon")));
+  }
+
+  @Test
+  void aNodeCannotTakeItsReplicasToAnotherRegion() {
+    start(3, 6, TWO_CELLS);
+    cluster.node(4).restartIn("h", Region.named("lon"));
+    assertThatThrownBy(() -> cluster.run(60_000)).hasMessageContaining("is in region hkg for good");
+  }
+}
