@@ -43,6 +43,8 @@ Skipping a region whose gateways have no bidders in the sale was not built. A ga
 ## Between ledgers
 
 Peer heartbeats echo each other's clocks. An election timeout grows by the round trip to the nearest majority, which covers one resend, and leaves a shard within one region as quick as before.
+With all three regions up that made no difference that eight simulated runs could show. With New York down and 1% loss, London's only follower is 280 ms away, and owners changed in 20 s even with it.
+A leader hears answers, which a loss in either direction holds up, so it now waits for two resends. A cut that it can only send through therefore takes that much longer to fail over.
 A question to the directory may cross the world and then wait for a quorum that does too, so its timeout grows by twice the ceiling. A second dial was given up after 600 ms, which three handshakes at 280 ms never meet, so that grows too.
 
 ## Measured

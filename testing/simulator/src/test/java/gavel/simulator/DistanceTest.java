@@ -87,6 +87,18 @@ class DistanceTest {
   }
 
   @Test
+  void anOwnerWhoseLastFollowerIsFarOutlastsLostPackets() {
+    var sale = new WorldSale(1, Geography.REGIONS, 20);
+    var _ = new RegionFaults(sale.cluster).lose(NEW_YORK);
+    sale.world.run(5000);
+    long tokens = sale.tokens();
+    sale.cluster.network.geography.loss = 0.01;
+    sale.keepBidding();
+    sale.runToTheEnd();
+    assertThat(sale.tokens()).isEqualTo(tokens);
+  }
+
+  @Test
   void faultsOfRegionsKeepThePromises() {
     assertThat(Seeds.run(0, 10, Faults.REGIONAL)).filteredOn(it -> it.broken() != null).isEmpty();
   }

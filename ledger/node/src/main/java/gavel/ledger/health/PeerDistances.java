@@ -53,13 +53,21 @@ public final class PeerDistances {
         });
   }
 
-  /** The furthest of the nearest majority of these voters. */
+  /** The furthest of the nearest majority of these voters that can be heard. */
   public Distance toQuorum(List<String> voters) {
-    if (peers.isEmpty() || voters.isEmpty()) {
+    if (peers.isEmpty()) {
       return Distance.NONE;
     }
-    return new Distance(
-        voters.stream().mapToLong(this::millisTo).sorted().toArray()[voters.size() / 2]);
+    long[] heard =
+        voters.stream().filter(this::answers).mapToLong(this::millisTo).sorted().toArray();
+    return heard.length == 0
+        ? Distance.NONE
+        : new Distance(heard[Math.min(voters.size() / 2, heard.length - 1)]);
+  }
+
+  private boolean answers(String node) {
+    Peer peer = peers.get(node);
+    return peer == null ? node.equals(name) : loop.millis() - peer.heardAt < Deadlines.STALE;
   }
 
   private long millisTo(String node) {

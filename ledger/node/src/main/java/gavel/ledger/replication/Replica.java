@@ -12,6 +12,7 @@ import gavel.ledger.disk.Recovered;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.DiskHealth;
 import gavel.ledger.proposing.Proposer;
+import gavel.ports.Distance;
 import gavel.ports.Results;
 import gavel.protocol.Epoch;
 import gavel.protocol.disk.ShardSave;
@@ -207,7 +208,9 @@ public final class Replica {
             ? contention.graceFor(raft.leader(), raft.membership().getVotersList())
             : 0;
     int withGrace = (services.electionMillis() + grace) / Ticker.TICK_MILLIS;
-    long distance = services.distances().toQuorum(raft.membership().getVotersList()).millis();
+    Distance quorum = services.distances().toQuorum(raft.membership().getVotersList());
+    // A leader waits for answers, which a packet that is lost either way holds up.
+    long distance = raft.role() == RaftRole.LEADER ? 2 * quorum.silence() : quorum.millis();
     raft.setElectionTicks(Math.max(electionTicks, withGrace) + (int) distance / Ticker.TICK_MILLIS);
     leaderlessTicks = raft.leader() == null ? leaderlessTicks + 1 : 0;
     if (raft.role() != RaftRole.LEADER) {

@@ -1,0 +1,55 @@
+# A house's home
+
+**Problem.** With cells in London and Hong Kong, a separately run test found 7 of a London house's 16 sales in Hong Kong. A receipt took 214 ms there and 5 ms at home, and the bidders' data went too.
+
+## What a home is
+
+| Option | Verdict |
+|---|---|
+| A list of cells | Cells are the operator's, and come and go. A house knows only where it may be |
+| Regions, and a separate choice of what to survive | Half the pairs make no sense, such as surviving a region within one |
+| **A list of regions, whose length is that choice** | Chosen. One survives a zone, and three or more a region. Two cannot, and are refused |
+| Shards made for each home, on any nodes | A node's links would no longer be bounded by its cell |
+| **Choose among the shards that the cells give** | Chosen. A house that no cell fits is refused |
+
+The home is a fact of its own in the directory. As one of a house's changes it would have been copied into every shard's log, where nothing reads it. The price is that it is not in the house's history.
+Profiles are placed as a sale is, so they needed no code.
+
+The owner plans from reports, and a home or a move can be logged meanwhile. So the log's `admit` checks again as it is applied, and records the home on the shard. From then on a move outside it does nothing, and a repair waits rather than leave it.
+A node cannot change its region, which would move data with no entry at all. An id that one house has placed and another creates is checked too.
+
+A shard has one owner, and houses in London and New York may share a cell that spans both. If a home took the idlest shards, the first house would claim them all for London.
+So it takes those that are owned there already, which are about a third, and claims another only if there are none.
+
+A home is refused if any of the house's sales is outside it. Accepting it for new sales only would have made "no sale lies outside its home" false without saying so.
+
+## Three replicas or five
+
+In the simulator, with round trips of 80 (London to New York), 200 and 280 ms (London to Hong Kong), up to 10 ms of jitter, 30 bids a second and the owner in London. Faults were run on three seeds, and the worst is shown.
+
+| | Three in London | One, one and one | Two, two and one |
+|---|---|---|---|
+| London's receipts, median and p99 | 4 and 8 ms | 92 and 127 ms | 91 and 125 ms |
+| Hong Kong's | 289 and 294 ms | 376 and 410 ms | 376 and 408 ms |
+| Closes in London, median and worst | 219 and 222 ms | 508 and 554 ms | 460 and 534 ms |
+| The owner's node is lost: New York's next bid is decided in | 0.49 s | 1.40 s | 0.91 s |
+| London's median receipt after that | 5 ms | 335 ms | 95 ms |
+| London is lost: New York's next bid is decided in | never | 1.42 s | 1.43 s |
+| New York's median receipt after that | | 245 ms | 245 ms |
+
+I expected the second replica at home to make commits quicker. It cannot, since a majority of five still needs another region. Five gain only when one node is lost, and cost two thirds more disks and twice the traffic between regions.
+The number is the whole cluster's, so every cell in one region would pay too. **The default stays three,** and a house that names one region survives a zone, at a twentieth of the latency.
+
+**A miss:** a close should be within one longest round trip and 100 ms, which is 380 ms. A shard that spans regions takes 508, since after the watermark it commits the bids that came with it, then the end's finality, then the close.
+Logging the close in the entry that makes the end final would save one commit, but the rule that an owner proposes a close only after that entry is what stops a cut-off owner closing ahead of a gap.
+
+## Plans that are not built
+
+**An update crosses an ocean once.** A gateway's lanes each watch at the owner. Let one lane of each process hold the far watch and hand updates to the others, and then let a ledger node of the gateway's region relay them:
+`RelayedLink` already carries a link through a node, and `distance_ms` tells a lane when that pays. Watermarks and bids must keep their own links, since [the owner relies on their order](distance.md#late-closes).
+A far page's first state can come from the lane's copy, marked unconfirmed until the confirmation that is already in flight returns.
+
+**A shard changes cell.** Add a wanted cell to its record. `DirectoryMachine.move` then allows members of either cell, `Placement.gather` brings one replica over at a time as it does for a shard that predates cells, and the cell changes when the last has.
+The new cell's gateways must hold leases before the owner moves, and the old ones become guests. `Residence.holds` says which cells a shard may go to, and `ShardRecord.home` what it owes its sales.
+`gavel drain --cell` sets a wanted cell for each shard, and refuses if a home leaves none. A changed home does so for the house's shards, skipping sales with a `SalePlacement.home` of their own.
+That works only where houses that share a shard have homes that meet, so keeping homes apart in the first place, in `Residence.fit`, should come with it. It would also mend a restore from a backup, which keeps each shard's home but may put it outside.
