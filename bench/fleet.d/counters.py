@@ -16,8 +16,8 @@ from machine import FRONTS, Machine
 Figures = dict[str, float]
 
 TICKS = os.sysconf("SC_CLK_TCK")
-TOTALS = ("socket_writes_total", "sweep_seconds_total", "paced_seconds_total")
-GAUGES = ("streams", "capacity")
+TOTALS = ("socket_writes_total", "sweep_seconds_total", "paced_seconds_total", "moves_total")
+GAUGES = ("streams", "capacity", "speed", "fit", "surplus")
 STEERING_SECONDS = 5
 
 
@@ -55,7 +55,7 @@ def resident(pid: int | None) -> Figures:
     return {}
 
 
-def speed() -> float:
+def processor_speed() -> float:
     """Millions of turns of a Python loop in a second, only to compare machines."""
     began = time.monotonic()
     for _ in range(10_000_000):

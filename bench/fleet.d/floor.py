@@ -89,6 +89,7 @@ def floor(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
             if all := barrier.meet(mine).brought:
                 gateways = counters.summary([all[host] for host in layout.gateways])
                 readers = pooled([all[host] for host in layout.watchers])
+                readers["readers_p99_ms"] = {h: pooled([all[h]])["p99_ms"] for h in layout.watchers}
                 storms.append({"window_ms": window} | readers | {"gateways": gateways})
         if program:
             program.communicate()

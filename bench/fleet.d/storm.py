@@ -100,7 +100,7 @@ def base36(number: int) -> str:
 def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[str, Any]:
     layout, host = machine.layout, machine.host
     evenings = layout.evenings[: args.evenings]
-    speed = counters.speed()
+    speed = counters.processor_speed()
     offset = barrier.clock_offset()
     start = round(barrier.meet().at + args.lead)
     loads = [Load(machine, args, e, start) for e in evenings if host in e.bidders + e.watchers]
@@ -129,7 +129,7 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
         machine.start()
         machine.await_ready()
     barrier.meet()
-    figures = counted.result() | {"clock_offset_ms": 1000 * offset, "speed": speed}
+    figures = counted.result() | {"clock_offset_ms": 1000 * offset, "processor_speed": speed}
     for load in loads:
         figures |= load.counters
     mine = {
