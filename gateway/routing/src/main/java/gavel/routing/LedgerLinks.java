@@ -73,6 +73,8 @@ final class LedgerLinks {
   /** The nodes of other cells, in the last list that had any. */
   private List<Node> foreign = List.of();
 
+  private List<Node> spares = List.of();
+
   private long firstForeignCarrier;
   private long foreignCarriersDueAt;
   private long lastRelayed;
@@ -170,13 +172,13 @@ final class LedgerLinks {
         ledger.relay();
       }
     }
-    if (!foreign.isEmpty() && now >= foreignCarriersDueAt) {
-      seekForeignCarriers(now);
+    if (!(foreign.isEmpty() && spares.isEmpty()) && now >= foreignCarriersDueAt) {
+      seekMoreCarriers(now);
     }
   }
 
   /** Keeps to the same few while one answers, since the whole cell may be down for long. */
-  private void seekForeignCarriers(long now) {
+  private void seekMoreCarriers(long now) {
     Set<String> answering = responsive().stream().map(Link::peer).collect(toSet());
     Predicate<Node> answers = node -> answering.contains(node.getName());
     List<Node> home = lastLedgerList.getNodesList();
@@ -184,6 +186,10 @@ final class LedgerLinks {
       return;
     }
     foreignCarriersDueAt = now + Deadlines.CONNECT;
+    want(spares, 2L * Deadlines.CONNECT);
+    if (foreign.isEmpty()) {
+      return;
+    }
     firstForeignCarrier += foreign.stream().anyMatch(answers) ? 0 : CARRIERS_AT_ONCE;
     for (int i = 0; i < CARRIERS_AT_ONCE; i++) {
       Node carrier = foreign.get(Math.floorMod(firstForeignCarrier + i, foreign.size()));
@@ -417,6 +423,7 @@ final class LedgerLinks {
         if (home.size() < listed.size()) {
           foreign = listed.stream().filter(node -> !cell.isHome(node.getCell())).toList();
         }
+        spares = message.getLedgerList().getSparesList();
         // Nodes nearly always agree, and then share one list, which is walked once.
         if (!home.equals(lastLedgerList.getNodesList())) {
           lastLedgerList = LedgerList.newBuilder().addAllNodes(home).build();

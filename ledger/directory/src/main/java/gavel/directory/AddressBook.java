@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Where nodes are: from the saved copy, and before there is one, from the settings. */
 final class AddressBook {
+  private static final int SPARES = 4;
+
   private final Settings settings;
   private final DirectoryRecords copy;
   private final Node self;
   private final Set<Node> configured;
+  private List<Node> spares = List.of();
   private List<Node> allHolders = List.of();
   private long allHoldersAt;
 
@@ -64,11 +67,22 @@ final class AddressBook {
   }
 
   List<Node> allHolders() {
+    followLayout();
+    return allHolders;
+  }
+
+  List<Node> spares() {
+    followLayout();
+    return spares;
+  }
+
+  private void followLayout() {
     if (allHoldersAt != copy.layoutChanges()) {
       allHoldersAt = copy.layoutChanges();
       allHolders = nodes(this::holdsShards);
+      spares =
+          nodes(node -> !node.getDraining() && !holdsShards(node)).stream().limit(SPARES).toList();
     }
-    return allHolders;
   }
 
   List<Node> undrained() {

@@ -353,6 +353,11 @@ public final class Agent {
     return book.allHolders();
   }
 
+  /** A few nodes that hold no replica, through which a lane can still relay. */
+  public List<Node> spares() {
+    return book.spares();
+  }
+
   public @Nullable Node node(String name) {
     return book.node(name);
   }

@@ -283,8 +283,8 @@ public final class LedgerNode implements Link.Listener {
     replicas.start(peerMessages::ticked, this::tick);
     houseWork.start();
     loop.every(Deadlines.PEER_HEARTBEAT, this::peerHeartbeat);
-    publisher.name(agent.holders());
-    loop.every(Deadlines.GATEWAY_HEARTBEAT, () -> publisher.name(agent.holders()));
+    publisher.name(agent.holders(), agent.spares());
+    loop.every(Deadlines.GATEWAY_HEARTBEAT, () -> publisher.name(agent.holders(), agent.spares()));
     loop.every(Deadlines.GATEWAY_HEARTBEAT, publisher::announce);
     loop.every(Pace.PERIOD_MILLIS, publisher::reviewPace);
     loop.every(HOUSEKEEPING_MILLIS, keyspaces::makeDurableIfWorthwhile);

@@ -19,6 +19,7 @@ final class PublishedLedgers {
   private static final int FOREIGN_CARRIERS = 4;
 
   private List<Node> named = List.of();
+  private List<Node> namedSpares = List.of();
   private Message whole = Message.getDefaultInstance();
 
   /** For a new link, whose lane has yet to name its cell. */
@@ -27,10 +28,12 @@ final class PublishedLedgers {
   }
 
   /** A lane hears of a change only if it is at home there, or may need that node as a relay. */
-  void change(List<Node> nodes, Supplier<List<LaneLink>> lanes) {
+  void change(List<Node> nodes, List<Node> spares, Supplier<List<LaneLink>> lanes) {
     List<Node> before = named;
+    boolean sameSpares = spares.equals(namedSpares);
     named = nodes;
-    if (nodes.equals(before)) {
+    namedSpares = spares;
+    if (sameSpares && nodes.equals(before)) {
       return;
     }
     whole = message(nodes);
@@ -39,7 +42,7 @@ final class PublishedLedgers {
         .forEach(
             (cell, links) -> {
               List<Node> told = toldTo(cell, nodes);
-              if (!told.equals(toldTo(cell, before))) {
+              if (!sameSpares || !told.equals(toldTo(cell, before))) {
                 Message news = message(told);
                 links.forEach(lane -> lane.link.send(news));
               }
@@ -56,7 +59,8 @@ final class PublishedLedgers {
         .toList();
   }
 
-  private static Message message(List<Node> nodes) {
-    return Message.newBuilder().setLedgerList(LedgerList.newBuilder().addAllNodes(nodes)).build();
+  private Message message(List<Node> nodes) {
+    var list = LedgerList.newBuilder().addAllNodes(nodes).addAllSpares(namedSpares);
+    return Message.newBuilder().setLedgerList(list).build();
   }
 }

@@ -149,8 +149,9 @@ public final class Publisher {
   }
 
   /** Tells each lane of any change in the nodes at which it is at home, to which it must link. */
-  public void name(List<Node> nodes) {
-    ledgers.change(nodes, () -> gateways.values().stream().map(gateway -> gateway.lane).toList());
+  public void name(List<Node> nodes, List<Node> spares) {
+    ledgers.change(
+        nodes, spares, () -> gateways.values().stream().map(gateway -> gateway.lane).toList());
   }
 
   public void closed(Link link) {
