@@ -1,6 +1,7 @@
 package gavel.simulator;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.state.RetiredSale;
 import gavel.auction.state.Wait;
 import gavel.ports.Canvass;
 import gavel.ports.Deadlines;
@@ -223,7 +224,7 @@ final class Gateway {
   /** An owner's "try again" for an undecided bid is a 503 like any other. */
   private static <T> Outcome<T> asClientsSeeIt(Outcome<T> outcome) {
     return outcome instanceof Outcome.Done<T>(ByteString bytes)
-            && bytes.equals(Wait.OPEN_END.bytes())
+            && (bytes.equals(Wait.OPEN_END.bytes()) || bytes.equals(RetiredSale.RETRY))
         ? new Outcome.Failed<>(Failure.OUTCOME_UNKNOWN)
         : outcome;
   }
