@@ -4,6 +4,7 @@ kind: Kustomization
 resources:
   - ledgers.yaml
   - gateways.yaml
+  - broadcasters.yaml
   - accounts.yaml
 images:
   - name: gavel

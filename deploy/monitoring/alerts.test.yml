@@ -167,6 +167,28 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'gavel_gateway_fit{instance="a"}', values: "1x10 0x9"}
+      - {series: 'gavel_gateway_fit{instance="b"}', values: "1x18 0 1"}
+    alert_rule_test:
+      - alertname: GavelBroadcasterIsUnfit
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "a"}
+            exp_annotations: {summary: "a stalls or lags, so it is given no pages."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'gavel_gateway_surplus{instance="a"}', values: "900x20"}
+      - {series: 'gavel_gateway_surplus{instance="b"}', values: "0x18 900 900"}
+    alert_rule_test:
+      - alertname: GavelBroadcasterIsOverfull
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "a"}
+            exp_annotations: {summary: "a cannot pass on the pages beyond its share."}
+
+  - interval: 1m
+    input_series:
       - {series: 'gavel_shard_unsettled_lots{shard="1"}', values: "3x20"}
       - {series: 'gavel_shard_unsettled_lots{shard="2"}', values: "3x16 0 3x2"}
     alert_rule_test:

@@ -95,6 +95,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has few places left. Add gateways."
 
+      - alert: GavelBroadcasterIsUnfit
+        expr: avg_over_time(gavel_gateway_fit[5m]) < 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} stalls or lags, so it is given no pages."
+
+      - alert: GavelBroadcasterIsOverfull
+        expr: gavel_gateway_surplus > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot pass on the pages beyond its share."
+
       - alert: GavelSettlementsWait
         expr: max by (shard) (gavel_shard_unsettled_lots) > 0
         for: 5m

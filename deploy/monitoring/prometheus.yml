@@ -20,3 +20,10 @@ scrape_configs:
     authorization: {credentials_file: gavel-metrics-token}
     static_configs:
       - targets: ["gateway-1.internal:8080", "gateway-2.internal:8080"]
+
+  - job_name: gavel-broadcasters
+    scheme: https
+    authorization: {credentials_file: gavel-metrics-token}
+    static_configs:
+      # If there are any, such as "broadcaster-1.bid.example.com:8443".
+      - targets: []

@@ -8,9 +8,11 @@ import gavel.protocol.auction.Bid;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.wire.Topic;
+import gavel.routing.Cell;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
@@ -44,6 +46,7 @@ import org.HdrHistogram.Histogram;
  */
 public final class Links {
   private static final int THREADS = Integer.getInteger("threads", 2);
+  private static final boolean BROADCASTERS = Boolean.getBoolean("broadcasters");
   private static final int BIDDERS = 20_000;
   private static final int RECENT_BIDS = 10_000;
   private static final int TURN_BIDS = 250;
@@ -60,6 +63,8 @@ public final class Links {
   private final LongAdder timedOut = new LongAdder();
   private final LongAdder ended = new LongAdder();
   private final Histogram errorMicros = new ConcurrentHistogram(3);
+  private final Histogram updateMicros = new ConcurrentHistogram(3);
+  private volatile long bidsInAll;
   private long start;
   private long end;
 
@@ -74,7 +79,8 @@ public final class Links {
       for (int i = 0; i < Integer.parseInt(given[0]); i++) {
         NettyLoop loop = loops.get(i % THREADS);
         var network = new NettyNetwork(loop, self);
-        run.lanes.add(new Lane(loop, network, new Router(loop, network, List.of(args[1]))));
+        Cell cell = BROADCASTERS ? Cell.ofBroadcaster("") : Cell.NONE;
+        run.lanes.add(new Lane(loop, network, new Router(loop, network, List.of(args[1]), i + 1, cell)));
       }
       run.openSales(given.length > 3 ? Integer.parseInt(given[3]) : 1);
       int seconds = given.length > 2 ? Integer.parseInt(given[2]) : 3;
@@ -106,9 +112,13 @@ public final class Links {
       commit(command(sale, Actor.Role.ADMIN, "staff", "lot").setPutLot(lot));
       commit(command(sale, Actor.Role.BIDDER, "rich", "max").setBid(unbeatable));
       Topic topic = Topic.newBuilder().setSale(sale).setLot("1").build();
-      lanes.forEach(lane -> lane.loop().execute(() -> lane.router().watch(topic, new Blind())));
+      lanes.forEach(lane -> lane.loop().execute(() -> lane.router().watch(topic, new Timed())));
+      if (BROADCASTERS) {
+        lanes.forEach(lane -> lane.loop().execute(() -> lane.router().invitations().want(sale)));
+      }
     }
-    Thread.sleep(2000);
+    // A broadcaster takes a lease once it has been well for 5 s.
+    Thread.sleep(BROADCASTERS ? 7000 : 2000);
   }
 
   private void commit(Command.Builder command) {
@@ -125,6 +135,7 @@ public final class Links {
     long bids = rate * seconds;
     start = System.nanoTime() + 100_000_000;
     end = start + seconds * 1_000_000_000L;
+    bidsInAll = bids;
     int senders = Math.min(THREADS, lanes.size());
     for (int i = 0; i < senders; i++) {
       var sender = new Sender(i, senders, bids);
@@ -149,7 +160,7 @@ public final class Links {
       Thread.sleep(20);
     }
     System.out.printf(
-        "%s p50=%.1f p99=%.1f max=%.0f ms; answered/s=%d accepted=%d errors=%d (p99 %d ms, %d timed out) unanswered=%d%n  cpu%% %s%n",
+        "%s p50=%.1f p99=%.1f max=%.0f ms; answered/s=%d accepted=%d errors=%d (p99 %d ms, %d timed out) unanswered=%d%n  to a lane p50=%.1f p99=%.1f ms; %d leases; cpu%% %s%n",
         name,
         micros.getValueAtPercentile(50) / 1e3,
         micros.getValueAtPercentile(99) / 1e3,
@@ -160,6 +171,9 @@ public final class Links {
         errorMicros.getValueAtPercentile(99) / 1000,
         timedOut.sum(),
         bids - micros.getTotalCount(),
+        updateMicros.getValueAtPercentile(50) / 1e3,
+        updateMicros.getValueAtPercentile(99) / 1e3,
+        lanes.stream().filter(lane -> lane.router().holdsLease(sales.getFirst())).count(),
         percent.getFirst());
   }
 
@@ -273,9 +287,23 @@ public final class Links {
         .setKey(key);
   }
 
-  private static final class Blind implements Watcher {
+  /** Times each state from when the first bid was due that the last state lacked. */
+  private final class Timed implements Watcher {
+    private long seen;
+
     @Override
-    public void updated(ByteString view) {}
+    public void updated(ByteString view) {
+      try {
+        long covered = Math.max(0, LotView.parseFrom(view).getPrice() - 9) / 2;
+        if (covered > seen) {
+          long due = start + (long) ((double) (end - start) * (seen + 1) / bidsInAll);
+          updateMicros.recordValue(Math.max(0, System.nanoTime() - due) / 1000);
+          seen = covered;
+        }
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException(e);
+      }
+    }
 
     @Override
     public void stale() {}

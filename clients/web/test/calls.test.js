@@ -40,7 +40,7 @@ function page(t, token = "token") {
   };
   const [socket] = sockets;
   socket.sent.length = 0;
-  return { stream, socket, http, outbox, fetched, heard, pass };
+  return { stream, sockets, socket, http, outbox, fetched, heard, pass };
 }
 
 test("a bid goes on the stream alone, and its refusal does not disturb the lot's watch", async (t) => {
@@ -260,4 +260,19 @@ test("a stream is hot for a second after each update of a price", async (t) => {
   assert.equal(stream.hot, true);
   await pass(10);
   assert.equal(stream.hot, false);
+});
+
+test("a page moves once the other broadcaster has opened, but not with a bid waiting", (t) => {
+  const { stream, sockets, outbox } = page(t);
+  sockets[0].say({ type: "move", to: "https://three" });
+  assert.deepEqual([stream.sound, stream.gateway], [true, "http://one"]);
+  sockets[1].accept();
+  assert.deepEqual([stream.gateway, sockets[0].readyState], ["https://three", 3]);
+
+  sockets[1].say({ type: "lot", lot: "1", version: 7 });
+  sockets[1].say({ type: "move", to: "https://four" });
+  outbox.place(BID);
+  sockets[2].readyState = 1;
+  sockets[2].onopen();
+  assert.deepEqual([stream.gateway, sockets[2].readyState], ["https://three", 3]);
 });

@@ -32,8 +32,14 @@ public record ClusterFile(
     LEDGER,
     @JsonProperty("gateway")
     GATEWAY,
+    @JsonProperty("broadcaster")
+    BROADCASTER,
     @JsonProperty("accounts")
     ACCOUNTS;
+
+    public boolean servesBidders() {
+      return this == GATEWAY || this == BROADCASTER;
+    }
 
     @Override
     public String toString() {
@@ -46,7 +52,7 @@ public record ClusterFile(
    *
    * @param pid its latest process, which may have ended; null before the first start
    * @param address where it listens, as host:port
-   * @param cell null unless it is a ledger or a gateway of a cluster with cells
+   * @param cell null for the receiver, and in a cluster without cells
    * @param witness the folder of a ledger's witness
    */
   public record Node(

@@ -29,6 +29,12 @@ final class ClusterPlan {
   @Nullable Integer gateways;
 
   @Option(
+      names = "--broadcasters",
+      paramLabel = "N",
+      description = "Broadcasters, for large crowds; none at first.")
+  @Nullable Integer broadcasters;
+
+  @Option(
       names = "--cells",
       paramLabel = "N",
       description =
@@ -84,6 +90,9 @@ final class ClusterPlan {
             cellCount,
             1);
     nodes.addAll(gatewayNodes);
+    int portsLeft = Ports.MAX_GATEWAYS - gatewayNodes.size();
+    nodes.addAll(
+        inCells(grown(folder, before, Role.BROADCASTER, broadcasters, 0, portsLeft), cellCount, 0));
     nodes.addAll(grown(folder, before, Role.ACCOUNTS, 1, 1, 1));
     return new ClusterFile(
         gatewayNodes.stream().map(Node::url).toList(),
@@ -129,7 +138,7 @@ final class ClusterPlan {
       int most) {
     var nodes = new ArrayList<>(before.nodes(role));
     int wanted = Objects.requireNonNullElse(asked, nodes.isEmpty() ? initial : nodes.size());
-    requireWithin("--" + role + "s", wanted, 1, most);
+    requireWithin("--" + role + "s", wanted, Math.min(1, initial), most);
     if (wanted < nodes.size()) {
       throw new CommandFailure(
           "this cluster has %d %ss, and 'up' only adds nodes".formatted(nodes.size(), role));

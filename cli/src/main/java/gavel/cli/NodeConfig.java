@@ -29,6 +29,7 @@ final class NodeConfig {
     switch (node.role()) {
       case LEDGER -> config.ledger(folder, cluster, node);
       case GATEWAY -> config.gateway(folder, cluster, node);
+      case BROADCASTER -> config.front(cluster, node);
       case ACCOUNTS -> config.accounts(cluster, node);
     }
     Path file = folder.configFile(node.name());
@@ -59,16 +60,21 @@ final class NodeConfig {
     }
   }
 
-  private void gateway(ClusterFolder folder, ClusterFile cluster, Node node) {
+  private void front(ClusterFile cluster, Node node) {
     int cores = Runtime.getRuntime().availableProcessors();
+    int fronts = cluster.gateways().size() + cluster.nodes(Role.BROADCASTER).size();
     add("--name", node.name());
     addLedgers(cluster);
-    add("--lanes", Math.clamp(cores / cluster.gateways().size(), 1, MAX_LANES));
+    add("--lanes", Math.clamp(cores / fronts, 1, MAX_LANES));
     text.append("--no-balancer\n");
+    add("--advertise", node.url());
+  }
+
+  private void gateway(ClusterFolder folder, ClusterFile cluster, Node node) {
+    front(cluster, node);
     if (cluster.demo()) {
       text.append("--demo\n");
     }
-    add("--advertise", node.url());
     add("--peer", String.join(",", cluster.gateways()));
     add("--mail", folder.mailDir().toUri());
   }

@@ -3,7 +3,6 @@ package gavel.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.cli.ClusterFile.Node;
-import gavel.cli.ClusterFile.Role;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -101,10 +100,10 @@ final class NodeProcesses {
     }
   }
 
-  /** Stops gateways first, so that the bids they hold are answered. */
+  /** Stops gateways and broadcasters first, so that the bids they hold are answered. */
   void stop(List<Node> nodes) throws IOException, InterruptedException {
     resume(nodes);
-    terminate(nodes.stream().filter(node -> node.role() == Role.GATEWAY).toList());
+    terminate(nodes.stream().filter(node -> node.role().servesBidders()).toList());
     terminate(nodes);
   }
 

@@ -19,6 +19,7 @@ final class Ports {
     return first
         + switch (role) {
           case GATEWAY -> number - 1;
+          case BROADCASTER -> MAX_GATEWAYS - number;
           case ACCOUNTS -> MAX_GATEWAYS;
           case LEDGER -> MAX_GATEWAYS + number;
         };

@@ -48,7 +48,8 @@ class DeploymentIT {
             first,
             "--ledgers=1",
             "--replicas=1",
-            "--gateways=1");
+            "--gateways=1",
+            "--broadcasters=1");
     up.environment()
         .put("GAVEL_JAVA_OPTS", "-Djava.io.tmpdir=" + Files.createFile(dir.resolve("no-folder")));
     Run.of(up).succeeded();
@@ -57,6 +58,26 @@ class DeploymentIT {
   @AfterAll
   static void stop() throws Exception {
     Run.discardCluster(dir);
+  }
+
+  private static int broadcasterPort() {
+    return Ports.of(first, ClusterFile.Role.BROADCASTER, 1);
+  }
+
+  @Test
+  void theStatusCountsTheBroadcasters() throws Exception {
+    Poll.until(Duration.ofMinutes(2), () -> status().contains("Broadcasters: 1 in use"));
+    assertThat(status())
+        .contains("Broadcasters: 1 in use")
+        .containsPattern("broadcaster-1 +broadcaster");
+  }
+
+  private static String status() {
+    try {
+      return Run.gavel("status", "--dir", dir).succeeded();
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 
   @Test
@@ -72,7 +93,10 @@ class DeploymentIT {
     Poll.until(
         Duration.ofMinutes(2),
         () -> {
-          unseen.removeAll(matches("(?m)^gavel_\\w+", scrape(first) + scrape(ledgerPort())));
+          unseen.removeAll(
+              matches(
+                  "(?m)^gavel_\\w+",
+                  scrape(first) + scrape(broadcasterPort()) + scrape(ledgerPort())));
           return unseen.isEmpty();
         });
     assertThat(unseen).isEmpty();

@@ -66,7 +66,12 @@ class OperationsGuideTest {
 
   @Test
   void eachRoleTakesTheOptionsThatItsUnitGives() {
-    for (Object role : List.of(new LedgerCommand(), new GatewayCommand(), new AccountsCommand())) {
+    for (Object role :
+        List.of(
+            new LedgerCommand(),
+            new GatewayCommand(),
+            new BroadcasterCommand(),
+            new AccountsCommand())) {
       var command =
           new CommandLine(role).registerConverter(InetSocketAddress.class, Addresses::convert);
       String file = "@../deploy/systemd/" + command.getCommandName() + ".conf";

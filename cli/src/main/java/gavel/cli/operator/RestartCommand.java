@@ -27,7 +27,11 @@ public final class RestartCommand implements Callable<Integer> {
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(2);
 
   private static final List<ClusterFile.Role> ORDER =
-      List.of(ClusterFile.Role.ACCOUNTS, ClusterFile.Role.LEDGER, ClusterFile.Role.GATEWAY);
+      List.of(
+          ClusterFile.Role.ACCOUNTS,
+          ClusterFile.Role.LEDGER,
+          ClusterFile.Role.GATEWAY,
+          ClusterFile.Role.BROADCASTER);
 
   @Spec CommandSpec spec;
   @Mixin ClusterFolder folder;

@@ -186,10 +186,12 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /** A gateway keeps to the lost cluster for as long as it runs. */
+  /** A gateway or broadcaster keeps to the lost cluster for as long as it runs. */
   void stopLocalGateways() throws IOException, InterruptedException {
-    for (ClusterFile.Node gateway : target.folder.read().nodes(ClusterFile.Role.GATEWAY)) {
-      LocalCluster.stop(target.folder, gateway.name());
+    for (ClusterFile.Node node : target.folder.read().nodes()) {
+      if (node.role().servesBidders()) {
+        LocalCluster.stop(target.folder, node.name());
+      }
     }
   }
 

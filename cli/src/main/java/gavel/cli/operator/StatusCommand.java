@@ -51,6 +51,7 @@ import tools.jackson.databind.json.JsonMapper;
       "  absent         Members that this shard can do without after a reboot.",
       "  sick_gateways  Gateways that hold up this shard's closes, or have lost its",
       "                 lease. They do not affect 'healthy'.",
+      "  broadcasters   Their pool, and those that get no pages. Nor do they.",
       "  overdue_close  What a close awaits that is 5 s late. Nor does that.",
       "  over_share     Houses whose saves are refused, as this ledger's disk is",
       "                 filling. Nor do they.",
@@ -59,7 +60,8 @@ import tools.jackson.databind.json.JsonMapper;
 public final class StatusCommand implements Callable<Integer> {
   private static final Status UNKNOWN =
       new Status(
-          null, false, false, 0, "", 0, List.of(), List.of(), List.of(), List.of(), null, null);
+          null, false, false, 0, "", 0, List.of(), List.of(), List.of(), List.of(), null, null,
+          null);
 
   @Spec CommandSpec spec;
   @Mixin TargetCluster target;
@@ -129,6 +131,7 @@ public final class StatusCommand implements Callable<Integer> {
       List<Node> nodes,
       List<Shard> shards,
       @Nullable ArchiveView archive,
+      @Nullable PoolView broadcasters,
       @Nullable String vouch) {}
 
   @Override
@@ -185,6 +188,7 @@ public final class StatusCommand implements Callable<Integer> {
           nodes,
           shards,
           archive,
+          PoolView.of(ledgers, survey),
           survey.vouchForAwaited(local.isEmpty()).map(target::command).orElse(null));
     }
   }
@@ -330,6 +334,9 @@ public final class StatusCommand implements Callable<Integer> {
                   members(s)));
     }
     out.println();
+    if (status.broadcasters != null) {
+      status.broadcasters.print(out);
+    }
     printSickGateways(status, out);
     for (Shard shard : status.shards) {
       if (shard.settlementTrouble != null) {

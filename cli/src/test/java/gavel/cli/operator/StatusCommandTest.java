@@ -39,6 +39,7 @@ class StatusCommandTest {
             nodes,
             List.of(),
             null,
+            null,
             null);
     var out = new StringWriter();
     StatusCommand.print(status, new PrintWriter(out));

@@ -30,11 +30,13 @@ public final class Seating {
   /** In a fuller pool, none is filled beyond this many times the mean. */
   private static final double ABOVE_MEAN = 1.015;
 
-  /** A sale with few arrivals may go so far beyond that, to stay in one place. */
-  private static final double SLACK = 1.1;
+  /** A small sale may go so far beyond that, to stay in one place. */
+  private static final double SLACK = 1.07;
 
-  /** More arrivals than this in {@link #SECONDS} are not few. */
-  private static final int FEW = 250;
+  /** A sale is small until it has had this many arrivals in about {@link #STAY_MILLIS}. */
+  private static final int SMALL = 4_000;
+
+  private static final double STAY_MILLIS = 600_000;
 
   /** A broadcaster admits its capacity in this many seconds, with time to spare. */
   private static final double SECONDS_TO_FILL = 16;
@@ -101,17 +103,13 @@ public final class Seating {
   private List<Choice> choices = List.of();
   private long second;
 
-  /**
-   * @param lanes how many of this process's lanes hand out places
-   */
+  /** For one of a process's {@code lanes}, which all hand out places. */
   public Seating(int lanes, long seed) {
     this.lanes = lanes;
     random = new SplittableRandom(seed);
   }
 
-  /**
-   * @param lifeLeft the {@code again_ms} that came with it
-   */
+  /** Takes a pool, with the {@code again_ms} that came with it. */
   public void take(BroadcasterPool fresh, long lifeLeft, long now) {
     if (fresh.getMadeAt() == pool.getMadeAt()) {
       return;
@@ -139,11 +137,11 @@ public final class Seating {
     advance(now);
     double peers = (double) lanes * Math.max(1, pool.getGateways());
     Sale sale = sale(id);
-    boolean isQuiet = sale.arrivals * Math.exp((sale.cameAt - now) / 1e3 / SECONDS) * peers < FEW;
-    sale.arrivals = sale.arrivals * Math.exp((sale.cameAt - now) / 1e3 / SECONDS) + 1;
+    sale.arrivals *= sale.arrivals == 0 ? 0 : Math.exp((sale.cameAt - now) / STAY_MILLIS);
+    boolean isSmall = sale.arrivals++ * peers < SMALL;
     sale.cameAt = now;
     double level = level(peers);
-    Choice first = firstWithRoom(sale, isQuiet ? SLACK * level : level, peers, now, null);
+    Choice first = firstWithRoom(sale, isSmall ? SLACK * level : level, peers, now, null);
     if (first == null) {
       first = leastBusy(level, peers, now);
     }

@@ -45,9 +45,7 @@ public final class Steering {
   private final Seating seating;
   private int asking;
 
-  /**
-   * @param lanes how many its process has
-   */
+  /** For one of a process's {@code lanes}. */
   public Steering(Loop loop, Router router, String cell, int lanes) {
     seating = new Seating(lanes, loop.nanos());
     this.loop = loop;

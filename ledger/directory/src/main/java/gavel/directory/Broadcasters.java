@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -19,14 +20,17 @@ final class Broadcasters {
   /** Until any has measured itself. */
   private static final double USUAL_SPEED = 10_000;
 
-  /** Equal machines differ by this factor from one minute to the next, so that is ignored. */
+  /** A machine gets less if even its best sample is slower than the median by this factor. */
   private static final double NOISE = 1.15;
 
-  /** A difference of this factor or more counts in full. */
+  /** From this factor on, that counts in full. */
   private static final double CERTAIN = 1.35;
 
-  /** A smaller change of speed is followed over about so many offers, lest noise move pages. */
-  private static final int SMOOTHING = 8;
+  /**
+   * It gets more only as far as its worst sample is faster than the median by this factor. Speeds
+   * change by the minute, and one machine with too many pages sets everybody's worst time.
+   */
+  private static final double CAUTION = 1.4;
 
   /** Pages are moved off one that is this many times as full as the pool. */
   private static final double OVERFULL = 1.1;
@@ -37,6 +41,7 @@ final class Broadcasters {
   /** The rest of its places are left for a dead neighbour's pages. */
   private static final double STEERED_PLACES = 0.85;
 
+  private static final int MOST_EXPLAINED = 20;
   private static final int LEVELLING_ROUNDS = 4;
 
   /** One that has been unfit for this long has not merely had a hitch. */
@@ -48,9 +53,6 @@ final class Broadcasters {
   private static final class Known {
     GatewayOffer offer = GatewayOffer.getDefaultInstance();
     long heardAt;
-
-    /** Zero until it is measured. */
-    double speed;
 
     /** How many of its runs in a row were short, and the length of the last. */
     int shortRuns;
@@ -78,6 +80,17 @@ final class Broadcasters {
       return health().getUnfitMs() >= SICK_MILLIS || isOnProbation();
     }
 
+    String whyLeftOut() {
+      if (offer.getBroadcasterUrl().isEmpty()) {
+        return "has no --advertise";
+      } else if (offer.getCapacity() == 0) {
+        return "is stopping, is cut off or has lost its leases";
+      } else if (isOnProbation()) {
+        return "keeps restarting or freezing";
+      }
+      return health().getUnbrokenMs() < Deadlines.FIT ? "has just started" : "stalls or lags";
+    }
+
     boolean isOpen() {
       return offer.getCapacity() > 0 && !offer.getBroadcasterUrl().isEmpty();
     }
@@ -103,9 +116,6 @@ final class Broadcasters {
       known.lastRun = now - unbroken - lastBreak;
       known.shortRuns = known.lastRun < MEMORY_MILLIS ? known.shortRuns + 1 : 0;
     }
-    double speed = offer.getHealth().getSpeed();
-    boolean isLeap = speed > CERTAIN * known.speed || known.speed > CERTAIN * speed;
-    known.speed += (speed - known.speed) / (isLeap ? 1 : SMOOTHING);
     known.offer = offer;
     known.heardAt = now;
   }
@@ -145,12 +155,22 @@ final class Broadcasters {
       limitToPlaces(byUrl);
       findSurpluses(open, byUrl);
     }
-    pool =
+    BroadcasterPool.Builder made =
         BroadcasterPool.newBuilder()
             .addAllMembers(byUrl.values())
             .setMovers(allowed.size())
             .setMadeAt(now)
-            .build();
+            .setLeftOutInAll(byName.size() - listed.size());
+    Set<Known> given = Set.copyOf(listed);
+    byName.values().stream()
+        .filter(known -> !given.contains(known))
+        .limit(MOST_EXPLAINED)
+        .forEach(
+            it ->
+                made.addLeftOutBuilder()
+                    .setName(it.offer.getName())
+                    .setWhy(now - it.heardAt > silence ? "is silent" : it.whyLeftOut()));
+    pool = made.build();
   }
 
   /** A fast one's share may be more than it can hold, and the others' are then larger. */
@@ -190,19 +210,30 @@ final class Broadcasters {
   /** The median. */
   private static double usualSpeed(List<Known> listed) {
     double[] speeds =
-        listed.stream().mapToDouble(it -> it.speed).filter(speed -> speed > 0).sorted().toArray();
+        listed.stream()
+            .mapToDouble(it -> it.health().getSpeed())
+            .filter(speed -> speed > 0)
+            .sorted()
+            .toArray();
     int count = speeds.length;
     return count == 0 ? USUAL_SPEED : Math.sqrt(speeds[count / 2] * speeds[(count - 1) / 2]);
   }
 
+  /** Its share, where a usual machine's is 1. */
+  private static double share(BroadcasterHealth health, double usual) {
+    if (health.getSpeed() == 0) {
+      return 1;
+    }
+    double slower = Math.log(usual / health.getFastest());
+    double trust = Math.clamp((slower - Math.log(NOISE)) / Math.log(CERTAIN / NOISE), 0, 1);
+    return Math.exp(-trust * slower) * Math.max(1, health.getSlowest() / usual / CAUTION);
+  }
+
   private static Member member(Known known, double usual, long now) {
-    double apart = known.speed == 0 ? 0 : Math.log(known.speed / usual);
-    double trust =
-        Math.clamp((Math.abs(apart) - Math.log(NOISE)) / Math.log(CERTAIN / NOISE), 0, 1);
     int places = Math.max(1, known.offer.getPlaces());
     return Member.newBuilder()
         .setUrl(known.offer.getBroadcasterUrl())
-        .setCapacity(Math.clamp(Math.round(usual * Math.exp(trust * apart)), 1, 2 * places))
+        .setCapacity(Math.clamp(Math.round(usual * share(known.health(), usual)), 1, 2 * places))
         .setClients(known.offer.getClients())
         .setMost((int) Math.ceil(STEERED_PLACES * places))
         .setAgeMs((int) (now - known.heardAt))

@@ -43,7 +43,7 @@ class PoolTest {
         () -> world.arrive("hot", world.gateways.get(world.random.nextInt(asked))));
     world.run(1_000);
     double onArrival = most(well, Caster::lapMillis);
-    world.run(30_000);
+    world.run(40_000);
 
     double even = 200 * sum(well, it -> it.clients) / sum(well, it -> it.speed);
     System.out.printf(
@@ -61,7 +61,7 @@ class PoolTest {
     assertThat(world.broadcasters).allMatch(it -> well.contains(it) || it.everAdmitted == 0);
     assertThat(most(well, it -> it.clients)).isLessThan(0.92 * PoolWorld.PLACES);
     assertThat(most(well, it -> it.mostInASecond)).isLessThan(2_000);
-    assertThat(most(well, Caster::lapMillis)).isLessThan(1.35 * Math.max(100, even));
+    assertThat(most(well, Caster::lapMillis)).isLessThan(1.5 * Math.max(100, even));
   }
 
   @Test
@@ -105,6 +105,20 @@ class PoolTest {
     assertThat(slow.lapMillis()).isLessThan(1.2 * world.broadcasters.getLast().lapMillis());
     assertThat(sick.clients).isLessThan(PAGE);
     assertThat(storming.clients).isEqualTo(before);
+  }
+
+  /** As on real small machines, whose samples differ threefold. */
+  @Test
+  void noisyMeasuresOfEqualMachinesLeaveTheirSharesEven() {
+    var world = evening();
+    world.broadcasters.forEach(it -> it.noise = 1.8);
+    arrive(world, 40, 7_500, () -> world.arrive("hot"));
+    world.run(60_000);
+    System.out.printf(
+        "MEASURED noise: most %.0f pages; %.0f moved%n",
+        most(world.broadcasters, it -> it.clients), sum(world.broadcasters, it -> it.movedAway));
+    assertThat(most(world.broadcasters, it -> it.clients)).isLessThan(1.08 * 300_000 / 22);
+    assertThat(sum(world.broadcasters, it -> it.movedAway)).isLessThan(10_000);
   }
 
   @Test

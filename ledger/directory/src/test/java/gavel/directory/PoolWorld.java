@@ -6,13 +6,16 @@ import gavel.ports.Link;
 import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.BroadcasterHealth;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.GatewayOffer;
 import gavel.protocol.directory.Steer;
 import gavel.routing.Fitness;
 import gavel.routing.Seating;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,8 +159,11 @@ final class PoolWorld {
   }
 
   final class Caster extends Front {
-    /** What it measures, to within a tenth, once it has a thousand pages. */
+    /** What it measures once it has a thousand pages. */
     int speed = 12_000;
+
+    /** A sample may be wrong by this factor, either way. */
+    double noise = 1.1;
 
     Sickness sickness = Sickness.NONE;
     boolean isCalm = true;
@@ -169,7 +175,7 @@ final class PoolWorld {
     private final Map<String, Integer> pages = new HashMap<>();
     private Fitness fitness = new Fitness(() -> cluster.now);
     private long startedAt = cluster.now;
-    private int measured;
+    private final Deque<Integer> samples = new ArrayDeque<>();
     private int inThisSecond;
 
     Caster(int number) {
@@ -197,7 +203,6 @@ final class PoolWorld {
       fitness.tick();
       fitness.heard(heartbeats, new Distance(0), false);
       if (cluster.now >= offerAt) {
-        measured = clients < 1_000 ? measured : (int) (speed * random.nextDouble(0.9, 1.1));
         offer(
             GatewayOffer.newBuilder()
                 .setName("b" + number)
@@ -205,15 +210,31 @@ final class PoolWorld {
                 .setCapacity(1)
                 .setClients(clients)
                 .setPlaces(PLACES)
-                .setHealth(fitness.health().setSpeed(measured).setCalm(isCalm)),
+                .setHealth(measure(fitness.health().setCalm(isCalm))),
             this::heed);
       }
+    }
+
+    private BroadcasterHealth.Builder measure(BroadcasterHealth.Builder health) {
+      if (clients >= 1_000) {
+        samples.add((int) (speed * Math.pow(noise, random.nextDouble(-1, 1))));
+      }
+      if (samples.size() > 7) {
+        samples.remove();
+      }
+      List<Integer> sorted = samples.stream().sorted().toList();
+      return sorted.size() < 5
+          ? health
+          : health
+              .setSlowest(sorted.getFirst())
+              .setSpeed(sorted.get(sorted.size() / 2))
+              .setFastest(sorted.getLast());
     }
 
     private void heed(Answer answer) {
       int pagesToMove = Math.min(answer.getSurplus(), answer.getAgainMs() * 600 / 1000) / PAGE;
       for (int i = 0; i < pagesToMove; i++) {
-        cluster.after(i * PAGE * 1000L / 600, () -> withPool(this::moveOne));
+        cluster.after(1000L * i * PAGE / 600, () -> withPool(this::moveOne));
       }
     }
 

@@ -3,7 +3,6 @@ package gavel.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.gateway.json.Problem;
-import gavel.protocol.directory.BroadcasterPool;
 import gavel.protocol.directory.Targets;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -67,11 +66,6 @@ final class Pages {
       this.hashes = hashes;
     }
   }
-
-  private static final int MOST_NAMED_BROADCASTERS = 32;
-
-  /** Of a host's name that has at least three, and is no IP address. */
-  private static final Pattern FIRST_LABEL = Pattern.compile("//[^.]+(?=\\.[^.]+\\.[^:/]*[a-z])");
 
   private Pages() {}
 
@@ -209,23 +203,10 @@ final class Pages {
     return ("default-src 'self' " + file.hashes).strip()
         + "; img-src 'self' https:; connect-src 'self'"
         + others
-        + broadcasters(steered.getPool())
+        + BroadcasterSources.of(steered.getPool())
         + "; frame-src "
         + gateways
         + "; base-uri 'none'; form-action 'none'; frame-ancestors "
         + (name.equals(SIGN_OUT) ? gateways : "'none'");
-  }
-
-  /**
-   * A page may be moved to any of them. Proxies refuse long headers, so a large pool is named by
-   * its domains.
-   */
-  static String broadcasters(BroadcasterPool pool) {
-    boolean isLarge = pool.getMembersCount() > MOST_NAMED_BROADCASTERS;
-    return pool.getMembersList().stream()
-        .map(member -> " ws" + member.getUrl().substring("http".length()))
-        .map(url -> isLarge ? FIRST_LABEL.matcher(url).replaceFirst("//*") : url)
-        .distinct()
-        .collect(Collectors.joining());
   }
 }

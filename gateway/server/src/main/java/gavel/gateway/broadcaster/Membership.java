@@ -1,6 +1,7 @@
 package gavel.gateway.broadcaster;
 
 import gavel.gateway.Offers;
+import gavel.gateway.fanout.Speed;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.BroadcasterHealth;
 import gavel.protocol.directory.GatewayOffer;
@@ -35,9 +36,8 @@ final class Membership {
       lanes.forEach(lane -> lane.loop.execute(lane.fanout.drill::start));
     }
     BroadcasterHealth.Builder health = first.router.health().setCalm(isCalm);
-    if (lanes.stream().allMatch(lane -> lane.fanout.speed() > 0)) {
-      health.setSpeed(lanes.stream().mapToInt(lane -> lane.fanout.speed()).sum());
-    }
+    Speed speed = lanes.stream().map(lane -> lane.fanout.speed()).reduce(Speed::plus).orElseThrow();
+    health.setSpeed(speed.median()).setSlowest(speed.slowest()).setFastest(speed.fastest());
     shared.pool.speed.set(health.getSpeed());
     shared.pool.fit.set(health.getUnfitMs() == 0 ? 1 : 0);
     return Offers.of(first.api, shared.draining, shared.sockets.get(), health.getSpeed())

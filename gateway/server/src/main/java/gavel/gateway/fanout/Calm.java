@@ -16,9 +16,7 @@ public final class Calm {
   private static final long AFTER_STORM_MILLIS = 3_000;
   private static final long BEFORE_CLOSE_MILLIS = 10_000;
 
-  /**
-   * @param closing the sales with a watched lot that is about to close, whatever its audience
-   */
+  /** {@code closing} has the sales with a watched lot that is about to close, however small. */
   public record Outlook(boolean isCalm, Set<String> closing) {}
 
   private final Fanout lane;

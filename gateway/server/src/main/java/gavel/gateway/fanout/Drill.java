@@ -7,18 +7,23 @@ package gavel.gateway.fanout;
  */
 public final class Drill {
   /** A machine is measured this often while its audience is new, and then seldom. */
-  private static final long SOON_MILLIS = 2_000;
+  private static final long SOON_MILLIS = 1_500;
 
   private static final long SELDOM_MILLIS = 30_000;
 
   /** An audience that has changed by this factor is new. */
   private static final double CHANGE = 1.2;
 
+  /** More pages coming and going in a second make a machine seem slow, and so lose it more. */
+  private static final int MOST_TURNOVER = 100;
+
   /** However few its pages see their screens, a drill ends. */
   private static final int MOST_LAPS = 20;
 
   private final Fanout lane;
   private long lastAt = Long.MIN_VALUE / 2;
+  private long lookedAt;
+  private long changesSeen;
   private int audience;
   private int owed;
   private int lapsLeft;
@@ -30,13 +35,19 @@ public final class Drill {
 
   /** Call on any one lane, about once a second while all are calm. */
   public boolean isDue() {
+    long now = lane.loop.millis();
+    boolean isSettled =
+        1000 * (lane.seats.changes() - changesSeen) <= MOST_TURNOVER * (now - lookedAt);
+    changesSeen = lane.seats.changes();
+    lookedAt = now;
     int seated = lane.seats.count();
     if (seated > CHANGE * audience || audience > CHANGE * seated) {
       audience = seated;
       owed = SweepRate.SAMPLES_KEPT;
     }
-    return seated >= LapRate.CROWD
-        && lane.loop.millis() - lastAt >= (owed > 0 ? SOON_MILLIS : SELDOM_MILLIS);
+    return isSettled
+        && seated >= LapRate.CROWD
+        && now - lastAt >= (owed > 0 ? SOON_MILLIS : SELDOM_MILLIS);
   }
 
   /** Call on every lane at once, since they share the machine. */

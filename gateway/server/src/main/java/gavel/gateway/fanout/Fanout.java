@@ -97,12 +97,13 @@ public final class Fanout {
 
   /** How many it could if it had nothing else to do. For any thread. */
   public int offer() {
-    return speed() == 0 ? USUAL_SPEED : speed();
+    int measured = speed().median();
+    return measured == 0 ? USUAL_SPEED : measured;
   }
 
-  /** The same, but zero until it has been measured. */
-  public int speed() {
-    return sweeper.rate.watchersInGoodTime();
+  /** The same, as far as it has been measured. */
+  public Speed speed() {
+    return sweeper.rate.speed();
   }
 
   /**

@@ -28,9 +28,11 @@ final class Seats {
   private @Nullable Screen[] screens = new Screen[ROW];
 
   private int count;
+  private long changes;
 
   int take(Screen screen) {
     count++;
+    changes++;
     BitSet withRoom = rowsWithRoom.get(screen.group);
     int row = withRoom.isEmpty() ? rowsInUse.nextClearBit(0) : withRoom.nextSetBit(0);
     if (row == taken.length) {
@@ -47,6 +49,7 @@ final class Seats {
 
   void leave(int seat) {
     count--;
+    changes++;
     int row = seat / ROW;
     taken[row] &= ~(1 << (seat % ROW));
     rowsWithRoom.get(at(seat).group).set(row, taken[row] != 0);
@@ -56,6 +59,11 @@ final class Seats {
 
   int count() {
     return count;
+  }
+
+  /** How often a seat has been taken or left. */
+  long changes() {
+    return changes;
   }
 
   /** In the order of a lap. */

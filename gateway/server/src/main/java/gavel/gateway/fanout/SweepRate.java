@@ -12,16 +12,15 @@ final class SweepRate {
   /** A gateway can carry as many watchers as it writes to in this time. */
   static final double GOOD_LAP_NANOS = 200e6;
 
-  /** It goes by their median, so that a freeze of any length counts for nothing. */
-  static final int SAMPLES_KEPT = 5;
+  static final int SAMPLES_KEPT = 7;
 
-  private static final int LEAST_SAMPLES = 3;
+  private static final int LEAST_SAMPLES = 5;
 
   /** Long enough to meet a host's quota, which is counted in tenths of a second. */
   private static final long NANOS_A_SAMPLE = 250_000_000;
 
-  private final double[] kept = new double[SAMPLES_KEPT];
-  private volatile int watchersInGoodTime;
+  private final int[] kept = new int[SAMPLES_KEPT];
+  private volatile Speed speed = Speed.UNKNOWN;
   private long samples;
   private long writes;
   private long nanos;
@@ -35,13 +34,13 @@ final class SweepRate {
   }
 
   private void sample() {
-    kept[(int) (samples++ % SAMPLES_KEPT)] = GOOD_LAP_NANOS * writes / nanos;
+    kept[(int) (samples++ % SAMPLES_KEPT)] = Math.max(1, (int) (GOOD_LAP_NANOS * writes / nanos));
     writes = 0;
     nanos = 0;
     if (samples >= LEAST_SAMPLES) {
-      double[] sorted = Arrays.copyOf(kept, (int) Math.min(samples, SAMPLES_KEPT));
+      int[] sorted = Arrays.copyOf(kept, (int) Math.min(samples, SAMPLES_KEPT));
       Arrays.sort(sorted);
-      watchersInGoodTime = Math.max(1, (int) sorted[sorted.length / 2]);
+      speed = new Speed(sorted[0], sorted[sorted.length / 2], sorted[sorted.length - 1]);
     }
   }
 
@@ -49,8 +48,8 @@ final class SweepRate {
     return samples;
   }
 
-  /** Zero until it has been measured. For any thread. */
-  int watchersInGoodTime() {
-    return watchersInGoodTime;
+  /** For any thread. */
+  Speed speed() {
+    return speed;
   }
 }

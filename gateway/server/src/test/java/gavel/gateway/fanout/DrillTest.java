@@ -28,7 +28,11 @@ class DrillTest {
   private long nanosAWrite = 20_000;
 
   DrillTest() {
-    for (int page = 0; page < 2_000; page++) {
+    admit(2_000);
+  }
+
+  private void admit(int pages) {
+    for (int page = 0; page < pages; page++) {
       Screen screen = fanout.open(sockets.new Socket(_ -> lane.spend(nanosAWrite)), Watch::new);
       screen.join(SALE);
       String join = "{\"sale\":\"" + SALE + "\",\"lots\":[\"0\"]}";
@@ -54,14 +58,24 @@ class DrillTest {
 
   @Test
   void findsItsSpeedWithNoBidAndAStormCorrectsIt() {
-    assertThat(fanout.speed()).isZero();
+    assertThat(fanout.speed().median()).isZero();
     drillFor(20);
-    assertThat(fanout.speed()).isBetween(9_500, 10_500);
+    assertThat(fanout.speed().median()).isBetween(9_500, 10_500);
     assertThat(drillFor(60)).as("once it is known").isEqualTo(2);
 
     nanosAWrite *= 3;
     lane.run(2_000, () -> lane.bid(0));
-    assertThat(fanout.speed()).isBetween(3_200, 3_500);
+    assertThat(fanout.speed().median()).isBetween(3_200, 3_500);
+  }
+
+  @Test
+  void waitsWhilePagesArrive() {
+    for (int second = 0; second < 5; second++) {
+      admit(300);
+      lane.run(900, () -> {});
+      assertThat(fanout.drill.isDue()).isFalse();
+    }
+    assertThat(drillFor(2)).isPositive();
   }
 
   @Test

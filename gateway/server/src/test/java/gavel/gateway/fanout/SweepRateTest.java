@@ -15,15 +15,16 @@ class SweepRateTest {
     for (int slice = 0; slice < 10_000; slice++) {
       rate.swept(40, 40 * nanosAWrite);
     }
-    assertThat(rate.watchersInGoodTime()).isBetween(watchers * 98 / 100, watchers * 102 / 100);
+    assertThat(rate.speed().median()).isBetween(watchers * 98 / 100, watchers * 102 / 100);
   }
 
   @Test
   void aFreezeOfAnyLengthCostsNothing() {
-    rate.swept(25_000, 250_000_000);
-    rate.swept(25_000, 250_000_000);
-    assertThat(rate.watchersInGoodTime()).as("too few samples").isZero();
+    for (int sample = 0; sample < 4; sample++) {
+      rate.swept(25_000, 250_000_000);
+    }
+    assertThat(rate.speed().median()).as("too few samples").isZero();
     rate.swept(20_000, 60_000_000_000L);
-    assertThat(rate.watchersInGoodTime()).isEqualTo(20_000);
+    assertThat(rate.speed().median()).isEqualTo(20_000);
   }
 }
