@@ -51,6 +51,7 @@ def _arguments() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("record", help="bid, watch and write down what happens")
     run.add_argument("--gateways", required=True, metavar="URL,URL")
+    run.add_argument("--broadcasters", metavar="URL,URL", help="which then get most bids")
     run.add_argument("--accounts", required=True, metavar="URL")
     run.add_argument("--token-file", required=True, type=Path, help="holds an admin's token")
     run.add_argument("--seconds", type=float, default=60, help="over which lots fall due")
@@ -80,7 +81,7 @@ def _arguments() -> argparse.Namespace:
             action="append",
             default=[],
             metavar=("N", "FROM", "TO"),
-            help=f"the Nth gateway, from 0, was {state} between these Unix times",
+            help=f"the Nth of the gateways and then the broadcasters, from 0, was {state} between these Unix times",
         )
     verdict.add_argument("--logs", type=Path, help="holds ledger-*.log, to tell hand-overs by")
     tap = commands.add_parser("tap", help="relay settlements to the receiver, and write them down")
@@ -129,6 +130,7 @@ def main() -> int:
         pauses=given.pauses,
         pieces=given.pieces,
         spared=given.spared,
+        broadcasters=given.broadcasters.split(",") if given.broadcasters else [],
     )
     asyncio.run(record(options, given.slips))
     return 0

@@ -8,7 +8,8 @@ from collections.abc import Coroutine
 from typing import Any, NamedTuple
 
 from .net import PATIENCE_S, Http
-from .record import NO_ANSWER, Attempt, Json, Note, Recorder, Sighting, millis
+from .page import Page
+from .record import NO_ANSWER, USE_GATEWAY, Attempt, Json, Note, Recorder, Sighting, millis
 from .rules import next_bid
 from .staff import BIDDERS_PER_WORKER, Plan, Sale
 from .stream import LOTS_IN_PLAY, Stream, View
@@ -19,6 +20,7 @@ LAST_RETRIES = 1000
 CONTEST_S = 1.5
 LAST_CALL_MS = 250
 STALL_S = 0.05
+RESTLESS_PAGES = 4
 
 
 class Bid(NamedTuple):
@@ -45,6 +47,13 @@ class Bidders:
             name: [Stream(self._view, [url], name, watches=name == self._names[0]) for url in urls]
             for name in self._names
         }
+        self._pages = [
+            {
+                name: Page(self._view, url, name, sale.name, restless=number < RESTLESS_PAGES)
+                for number, (name, sale) in enumerate(zip(self._names, itertools.cycle(plan.sales)))
+            }
+            for url in plan.options.broadcasters
+        ]
         self._in_flight: set[asyncio.Task[None]] = set()
         self._settled: list[Bid] = []
         self._contest_ends: dict[tuple[str, str], float] = {}
@@ -52,8 +61,13 @@ class Bidders:
     async def run(self) -> None:
         roamer = Stream(self._view, self._plan.options.gateways, watches=True)
         streams = [stream for streams in self._streams.values() for stream in streams]
+        pages = [page for pages in self._pages for page in pages.values()]
         async with asyncio.TaskGroup() as group:
             background = [group.create_task(stream.run(self._chance)) for stream in streams]
+            for number, page in enumerate(pages):
+                lifetime = 8 if number % 3 == 0 else float("inf")
+                background.append(group.create_task(page.run(self._chance, lifetime)))
+            background += [group.create_task(self._read_on(pages))] if pages else []
             background.append(group.create_task(roamer.run(self._chance, lifetime=3)))
             background += [group.create_task(self._read(http)) for http in self._http]
             background.append(group.create_task(self._note_stalls()))
@@ -63,7 +77,7 @@ class Bidders:
                 self._start(group, self._settle(bid))
                 await asyncio.sleep(0.001)
             await asyncio.gather(*self._in_flight)
-            await self._let_watchers_finish(streams)
+            await self._let_watchers_finish([*streams, *pages])
             for task in background:
                 task.cancel()
         self._recorder.close()
@@ -117,7 +131,9 @@ class Bidders:
                 amount = next_bid(sale.terms, amount)
         amount = min(amount, MAX_AMOUNT) + (chance.random() < 0.05)
         kind = chance.choice(["exact", "max"])
-        return Bid(sale.name, lot, chance.choice(self._names), key, amount, kind)
+        joined = [name for at in self._pages for name, page in at.items() if page.sale == sale.name]
+        names = joined if joined and chance.random() < 0.8 else self._names
+        return Bid(sale.name, lot, chance.choice(names), key, amount, kind)
 
     def _contested(self, sale: Sale, state: Sighting) -> bool:
         """Serious bids must stop, but for snipers, or no soft close or hammer would ever fall."""
@@ -150,11 +166,21 @@ class Bidders:
     async def _settle(self, bid: Bid, copy: int = 0, abandon: bool = False) -> None:
         for gateway in itertools.count(hash(bid.key) % len(self._http) + copy):
             attempt = await self._send(bid, gateway, abandon)
-            if attempt.status not in (NO_ANSWER, 429, 503):
+            if attempt.status not in (NO_ANSWER, USE_GATEWAY, 429, 503):
                 return
             if self._now() > self._plan.deadline + PATIENCE_S:
                 return
-            await asyncio.sleep(self._chance.uniform(0.05, 0.5))
+            if attempt.status != USE_GATEWAY:
+                await asyncio.sleep(self._chance.uniform(0.05, 0.5))
+
+    def _page_for(self, bid: Bid) -> tuple[int, Page] | None:
+        """A few bids go to a broadcaster that has not invited them."""
+        if not self._pages or self._chance.random() < 0.15:
+            return None
+        place = self._chance.randrange(len(self._pages))
+        page = self._pages[place][bid.bidder]
+        is_tried = page.is_invited(bid.sale) or (page.may_try() and self._chance.random() < 0.1)
+        return (len(self._http) + place, page) if is_tried and page.can_take(bid.key) else None
 
     async def _send(self, bid: Bid, gateway: int, abandon: bool = False) -> Attempt:
         gateway %= len(self._plan.gateways_of(bid.sale))
@@ -173,7 +199,11 @@ class Bidders:
             nonlocal pong
             pong = self._now()
 
-        if stream.can_take(bid.key) and self._chance.random() < 0.85:
+        invited = True
+        if broadcaster := self._page_for(bid):
+            gateway, stream = broadcaster
+            invited = stream.is_invited(bid.sale)
+        if broadcaster or (stream.can_take(bid.key) and self._chance.random() < 0.85):
             via = stream.name
             message = {"sale": bid.sale, "lot": bid.lot, "key": bid.key, **body}
             status, text, done = await stream.bid(message, on_written, on_pong)
@@ -183,9 +213,21 @@ class Bidders:
             status, text = await http.call("POST", path, token, body, bid.key, on_written)
             via, done = "", self._now()
         request = (bid.lot, bid.bidder, bid.key, bid.amount, bid.kind)
-        attempt = Attempt(*request, via, sent, done, status, text, gateway, written, abandon, pong)
+        attempt = Attempt(
+            *request, via, sent, done, status, text, gateway, written, abandon, pong, invited
+        )
         self._recorder.add(bid.sale, attempt)
         return attempt
+
+    async def _read_on(self, pages: list[Page]) -> None:
+        while in_play := self._view.in_play():
+            (sale, lot), page = self._chance.choice(in_play), self._chance.choice(pages)
+            if page.socket:
+                asked = self._now()
+                status, state = await page.read(f"/v1/sales/{sale}/lots/{lot}")
+                if status == 200:
+                    self._view.saw(sale, Sighting.of(state, "", asked, 0, self._now()))
+            await asyncio.sleep(0.05)
 
     async def _read(self, http: Http) -> None:
         while in_play := self._view.in_play():

@@ -18,6 +18,8 @@ ONSET_S = 0.5
 STAFF_HELD = "recovering (staff)"
 # Its one excuse: a restored shard takes no command until its new replicas have copied it.
 COPYING = "recovering (being copied)"
+AT_BROADCASTERS = "decided at broadcasters"
+SENT_TO_GATEWAY = "use_gateway"
 KEPT = "kept by a sick gateway"
 # Repeated for the sales whose bidders and clerks never used a sick gateway.
 SPARED = {"close late": "spared close late", "hammer": "spared hammer"}
@@ -84,6 +86,7 @@ def measure(
         return phases[bisect_right(starts, at) - 1]
 
     copying = set() if restored is None else _while_copied(record, starts, restored)
+    pages = {note.stream for note in record.notes if note.what == "looks_current"}
     decided = []
     for (sender, _), attempts in record.attempts_by_key().items():
         answers = [attempt for attempt in attempts if attempt.settles]
@@ -91,6 +94,8 @@ def measure(
             first = min(answers, key=lambda attempt: attempt.done)
             decided.append((first.done, attempts[0].sent))
             phase(first.done).counts["receipts" if first.status == 201 else "refusals"] += 1
+            if first.stream in pages:
+                phase(first.done).counts[AT_BROADCASTERS] += 1
             phase(attempts[0].sent).took("wait", first.done - attempts[0].sent)
             if first.code == "closed" and (end := json.loads(first.body).get("ends_at")):
                 phase(first.sent).took("shut out", millis(end) / 1000 - first.sent)

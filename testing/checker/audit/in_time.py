@@ -39,7 +39,8 @@ class Frozen(NamedTuple):
 
 
 def met_working_gateway(attempt: Attempt, frozen: list[Frozen]) -> bool:
-    return not attempt.found_no_lease and not any(time.holds(attempt) for time in frozen)
+    is_leased = attempt.invited and not attempt.found_no_lease
+    return is_leased and not any(time.holds(attempt) for time in frozen)
 
 
 class Refused(NamedTuple):

@@ -6,7 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from . import conditions, ends, fencing, promises, replay, restore, sickness
+from . import broadcasters, conditions, ends, fencing, promises, replay, restore, sickness
 from .figures import Phase, measure
 from .groups import groups_extend_together
 from .in_time import (
@@ -42,6 +42,7 @@ BLIND_TO_PAUSES = (
     "6 histories follow the rules",
     "6 screens match the history",
     "6 notices are true",
+    "6 standings are true",
     "6 limits hold",
 )
 
@@ -74,6 +75,9 @@ def violations(
         "6 groups extend together": groups_extend_together(record),
         "6 screens match the history": replay.screens_match_the_history(record),
         "6 notices are true": replay.notices_are_true(record),
+        "6 standings are true": broadcasters.standings_are_true(record),
+        "6 old prices are marked": broadcasters.old_prices_are_marked(record),
+        "7 invitations hold": broadcasters.invitations_hold(record),
         "6 notices come": notices_come(record),
         "6 limits hold": limits_hold(record),
         "7 bids in time are heard": bids_in_time_are_heard(record, frozen),

@@ -22,7 +22,7 @@ BROKEN = (OSError, EOFError)
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 Written = Callable[[], None]
 
-TEXT, CLOSE, PING, PONG = 1, 8, 9, 10
+TEXT, BINARY, CLOSE, PING, PONG = 1, 2, 8, 9, 10
 
 
 async def _connect(url: str) -> Connection:
@@ -186,7 +186,7 @@ class WebSocket:
             frame = bytes([0x80 | opcode]) + length + mask + masked.to_bytes(size, "big")
             _write(self._writer, frame, written)
 
-    async def messages(self) -> AsyncIterator[str]:
+    async def messages(self) -> AsyncIterator[str | bytes]:
         text = b""
         while True:
             flags, size = await self._reader.readexactly(2)
@@ -200,6 +200,8 @@ class WebSocket:
                 return
             if opcode == PING:
                 self._frame(PONG, payload)
+            elif opcode == BINARY:
+                yield payload
             elif opcode != PONG:
                 text += payload
                 if flags & 0x80:

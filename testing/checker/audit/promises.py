@@ -8,11 +8,11 @@ from itertools import accumulate
 
 from .clerk import CLERK
 from .lost_time import LONG_MS, SLACK_MS, silences
-from .record import CLOSED, EPOCH, NO_ANSWER, Attempt, Json, SaleRecord, Window, millis
+from .record import CLOSED, EPOCH, NO_ANSWER, USE_GATEWAY, Attempt, Json, SaleRecord, Window, millis
 from .rules import charges
 
 CLOCK_TOLERANCE_MS = 250
-NOT_RECORDED = ("no_quorum", "overloaded")
+NOT_RECORDED = ((503, "no_quorum"), (503, "overloaded"), (USE_GATEWAY, "use_gateway"))
 
 
 def _keyed_events(record: SaleRecord) -> dict[str, list[tuple[str, Json]]]:
@@ -83,7 +83,7 @@ def retries_repeat(record: SaleRecord) -> Iterator[str]:
                 yield f"a retry got other bytes: {bodies}"
         for attempt in attempts:
             expected = (200, 201, 409) if _request(attempt) == _request(first) else (422,)
-            if attempt.status not in (NO_ANSWER, 429, 503, *expected):
+            if attempt.status not in (NO_ANSWER, USE_GATEWAY, 429, 503, *expected):
                 yield f"expected status {expected}: {attempt}"
 
 
@@ -233,7 +233,7 @@ def refusals_are_honest(record: SaleRecord, without_quorum: list[Window]) -> Ite
     events = _keyed_events(record)
     abandoned = {note.who for note in record.notes if note.what == "abandoned"}
     for (_, key), attempts in record.attempts_by_key().items():
-        if key in events and all(a.status == 503 and a.code in NOT_RECORDED for a in attempts):
+        if key in events and all((a.status, a.code) in NOT_RECORDED for a in attempts):
             yield f"{attempts[-1]} was said not to be recorded, but is: {events[key]}"
         for _, event in events.get(key, []):
             if not any(a.abandon == (event.get("code") == "abandoned") for a in attempts):

@@ -16,6 +16,7 @@ CLOSED = ("sold", "passed", "withdrawn", "void")
 EPOCH = 2**32
 ABSENTEE = "absentee"  # Leaves a maximum, and is declined before anyone bids against it.
 NO_ANSWER = 0
+USE_GATEWAY = 421
 REFUSED = "connection_refused"
 DELIVERIES = "deliveries.jsonl"
 
@@ -51,10 +52,11 @@ class Attempt(NamedTuple):
     done: float
     status: int
     body: str  # The answer as it came, or why there was none.
-    gateway: int = -1  # By its place in the list.
+    gateway: int = -1  # By its place in the list, in which broadcasters come last.
     written: float | None = None  # When the kernel had all of a bid; None if it had to wait.
     abandon: bool = False
     pong: float | None = None  # When a ping that followed a bid on its stream was answered.
+    invited: bool = True  # False if a broadcaster had not asked for it.
 
     @property
     def read_by(self) -> float:
@@ -96,7 +98,7 @@ class Sighting(NamedTuple):
 
 class Note(NamedTuple):
     """Anything rarer: a notice, `stale`, `abandoned`, `still_waiting`, `current_again`, `owner`,
-    `pause`, `pause_written` or `reconnect`.
+    `pause`, `pause_written` or `reconnect`; or what a page was told and showed.
 
     `unsent` and `stall` are the checker's own: a bid that it had no room for, and lateness.
     """

@@ -47,7 +47,7 @@ def _missed(record: SaleRecord) -> Iterator[Missed]:
                 hammer = keys.get((CLERK, last.get("key", "")))
                 in_time = (hammer[0].sent if hammer else ended) - MARGIN_MS / 1000
                 for copy in keys.get((event["bidder"], event["key"]), []):
-                    if copy.read_by <= in_time and copy.amount == event["amount"]:
+                    if copy.invited and copy.read_by <= in_time and copy.amount == event["amount"]:
                         yield Missed(copy, ended)
 
 
@@ -64,7 +64,7 @@ def _was_serving(record: SaleRecord, time: Frozen) -> bool:
         attempt
         for attempt in record.attempts
         if attempt.gateway == time.gateway and attempt.sender != CLERK and attempt.status != 422
-        if time.began - LEASED_S < attempt.done < time.began
+        if attempt.invited and time.began - LEASED_S < attempt.done < time.began
     ]
     return bool(before) and all(attempt.settles for attempt in before)
 

@@ -4,7 +4,7 @@ import asyncio
 import json
 import random
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -61,6 +61,11 @@ class Options:
     pauses: bool = False
     pieces: bool = False
     spared: int = 0  # In so many of the sales, nobody uses the last gateway.
+    broadcasters: list[str] = field(default_factory=list)
+
+    @property
+    def entrances(self) -> list[str]:
+        return self.gateways + self.broadcasters
 
     @property
     def token(self) -> str:

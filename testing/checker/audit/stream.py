@@ -21,6 +21,7 @@ class View:
         self.recorder = recorder
         self.plan = plan
         self.newest: dict[tuple[str, str], Sighting] = {}
+        self.states: dict[tuple[str, str], Json] = {}  # The last on any stream, whole.
         self.unclosed = {sale.name: list(sale.lots) for sale in plan.sales}
 
     def saw(self, sale: str, sighting: Sighting) -> None:
@@ -64,8 +65,7 @@ class Stream:
                 await asyncio.sleep(0.2)
                 continue
             self.socket, self.name, self._heard = socket, uuid.uuid4().hex[:12], self._view.now()
-            if token:
-                socket.send({"type": "auth", "token": token})
+            self._greet(socket, token, chance)
             leave_at = self._view.now() + lifetime * chance.uniform(0.5, 1.5)
             tending = asyncio.create_task(self._tend(socket, chance, leave_at))
             try:
@@ -76,6 +76,10 @@ class Stream:
             finally:
                 tending.cancel()
                 self._hang_up(socket, on_purpose=self._view.now() >= leave_at)
+
+    def _greet(self, socket: WebSocket, token: str, chance: random.Random) -> None:
+        if token:
+            socket.send({"type": "auth", "token": token})
 
     def _hang_up(self, socket: WebSocket, on_purpose: bool) -> None:
         socket.close()
@@ -89,15 +93,20 @@ class Stream:
             self._answer(key, NO_ANSWER, "connection_lost")
 
     async def _tend(self, socket: WebSocket, chance: random.Random, leave_at: float) -> None:
-        while self._view.now() < min(leave_at, self._heard + PATIENCE_S):
+        while self._view.now() < self._heard + PATIENCE_S:
+            if self._view.now() >= leave_at and not self._waiting:
+                break
             if self._view.now() > self._heard + 1:
                 socket.send({"type": "ping"})
-            for sale, lot in self._view.in_play() if self._watches else []:
-                is_used = self._urls[0] in self._view.plan.gateways_of(sale)
-                if is_used and (sale, lot) not in self.watching:
-                    self._watch(socket, sale, lot, with_since=chance.random() < 0.5)
+            self._ask(socket, chance)
             await asyncio.sleep(0.1)
         socket.close()
+
+    def _ask(self, socket: WebSocket, chance: random.Random) -> None:
+        for sale, lot in self._view.in_play() if self._watches else []:
+            is_used = self._urls[0] in self._view.plan.gateways_of(sale)
+            if is_used and (sale, lot) not in self.watching:
+                self._watch(socket, sale, lot, with_since=chance.random() < 0.5)
 
     def _watch(self, socket: WebSocket, sale: str, lot: str, with_since: bool) -> None:
         message: Json = {"type": "watch", "sale": sale, "lot": lot}
@@ -107,7 +116,8 @@ class Stream:
         self._asked[sale, lot] = (self._view.now(), message.get("since", 0))
         socket.send(message)
 
-    def _receive(self, text: str) -> None:
+    def _receive(self, text: str | bytes) -> None:
+        assert isinstance(text, str), "only a joined stream gets binary messages"
         self._heard = now = self._view.now()
         message = json.loads(text)
         kind, sale, lot = message["type"], message.get("sale"), message.get("lot")
@@ -124,7 +134,7 @@ class Stream:
             ponged()
         elif kind == "reconnect":
             plan = self._view.plan
-            gateway = plan.options.gateways.index(self._urls[0])
+            gateway = plan.options.entrances.index(self._urls[0])
             self._view.recorder.add(plan.sales[0].name, Note(kind, now, value=gateway))
         elif kind == "error":
             print(f"an error that answers no bid: {text}", flush=True)
@@ -132,12 +142,17 @@ class Stream:
     def _receive_state(self, sale: str, lot: str, state: Json) -> None:
         asked, since = self._asked.pop((sale, lot), (None, 0))
         self._view.saw(sale, Sighting.of(state, self.name, asked, since, self._heard))
+        self._view.states[sale, lot] = state
         if self._lost_at and not self._asked:
             wait = self._heard - self._lost_at
             self._view.recorder.add(sale, Note("current_again", self._lost_at, value=wait))
             self._lost_at = None
-        if state["status"] in CLOSED and self.socket:
+        if state["status"] in CLOSED:
             self.watching.discard((sale, lot))
+            self._unwatch(sale, lot)
+
+    def _unwatch(self, sale: str, lot: str) -> None:
+        if self.socket:
             self.socket.send({"type": "unwatch", "sale": sale, "lot": lot})
 
     def _answer(self, key: str, status: int, text: str) -> None:

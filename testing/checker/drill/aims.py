@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from audit.figures import SPARED
+from audit.figures import AT_BROADCASTERS, SPARED
 from audit.owners import Takeover
 from audit.record import Json, Window
 
@@ -68,12 +68,14 @@ def of_the_checker(aim: Aim, phase: Json) -> Iterator[str]:
         if limit is not None and worst.get(what, 0) > limit:
             yield f"{what} {worst[what]} ms, over {limit}"
     for code, count in counts.items():
-        if code not in NOT_ERRORS + aim.errors:
+        if code not in (*NOT_ERRORS, AT_BROADCASTERS, *aim.errors):
             yield f"{count} {code}"
     if aim.none_shut_out and (late := counts.get("late refusals")):
         yield f"{late} bids that were written in time were refused as closed"
     if aim.resumes and not counts.get("receipts"):
         yield "no receipt"
+    if aim.invites and not counts.get(AT_BROADCASTERS):
+        yield "no bid was decided through a broadcaster"
     if aim.stale and not counts.get("stale"):
         yield "no watcher was told that its lot was stale"
 

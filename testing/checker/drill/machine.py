@@ -1,13 +1,14 @@
 """One machine's part in a run. It follows the client's clock, and takes no orders."""
 
 import json
+import os
 import shutil
 import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from subprocess import CalledProcessError
+from subprocess import CalledProcessError, check_output
 
 from audit.record import Clock
 from audit.staff import LEAD_IN_S
@@ -20,6 +21,7 @@ from .site import AUDIT, Site
 from .timetable import CLIENT, STRAY_S, Timetable
 
 STEPS, PHASES, FIGURES = "steps.jsonl", "phases.txt", "figures.json"
+AUTHORITY = "ca.pem"
 RECOVERIES = ".recoveries"
 AFTERMATH_S = 120
 
@@ -31,6 +33,8 @@ def found(site: Site) -> None:
             Actions(site, node).start()
     if CLIENT in site.here:
         Actions(site, CLIENT).found()
+        authority = check_output([site.gavel, "ca", "--secrets", site.secrets])
+        (site.work / AUTHORITY).write_bytes(authority)
 
 
 class Machine:
@@ -70,6 +74,7 @@ class Machine:
     def _play(self, since: float, node: str) -> None:
         actions = Actions(self._site, node, self._start, self._rehearsal)
         if node == CLIENT:
+            os.environ["SSL_CERT_FILE"] = str(self._site.work / AUTHORITY)
             self._wait_until(-LEAD_IN_S)
             checker = self._processes.spawn("record", self._record_command())
         for number in range(self._timetable.busy_loops if node in self._site.ledgers else 0):
@@ -89,6 +94,8 @@ class Machine:
         load += ["--seconds", self._timetable.seconds_of_lots, "--patience", 300]
         if self._timetable.one_end:
             load += ["--one-end", "--start", self._start]
+        if self._timetable.broadcasters:
+            load += ["--broadcasters", ",".join(self._site.broadcaster_urls)]
         if self._timetable.corrections:
             load += ["--slips", "--pieces"]
         if self._timetable.for_sickness:

@@ -94,7 +94,9 @@ class Report:
             yield from (f"{title}: {miss}" for miss in missed)
         last = self._phases[-1]
         print(f"the end\n  {_listed(last['counts'])}\n  ms: {_listed(last['worst_ms'])}")
-        ending = self._timetable.periods[-1].aim._replace(resumes=False, first_answer_ms=None)
+        ending = self._timetable.periods[-1].aim._replace(
+            resumes=False, first_answer_ms=None, invites=False
+        )
         yield from (f"the end: {miss}" for miss in aims.of_the_checker(ending, last))
 
     def _storm_in(self, aim: Aim, span: Window) -> Iterator[str]:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from audit.figures import COPYING, STAFF_HELD
 
+from .broadcasts import BROADCASTS
 from .closes import CLOSES
 from .sick import SICK
 from .timetable import (
@@ -340,4 +341,5 @@ RUNS: dict[str, Callable[[], Timetable]] = {
     "restarts": restarts,
     **CLOSES,
     **SICK,
+    **BROADCASTS,
 }

@@ -121,9 +121,9 @@ def _begin(replicas: int, spared: int = 0) -> Timetable:
     return t
 
 
-def _sicken(t: Timetable, gateway: str, sickness: str, seconds: float) -> None:
+def sicken(t: Timetable, gateway: str, sickness: str, seconds: float) -> None:
     SICKNESSES[sickness](t, gateway, seconds)
-    t.sicknesses.append((t.gateways.index(gateway), t.now, t.now + seconds + RETURN_S))
+    t.sicknesses.append((t.entrances.index(gateway), t.now, t.now + seconds + RETURN_S))
 
 
 def _troubled(gateways: Names) -> Aim:
@@ -131,7 +131,7 @@ def _troubled(gateways: Names) -> Aim:
     return Aim(gap_ms=None, errors=(KEPT, *ERRORS, *without_lease(gateways)))
 
 
-def _fail_over(t: Timetable, nodes: Names, killed: bool, after: float = 0) -> None:
+def fail_over(t: Timetable, nodes: Names, killed: bool, after: float = 0) -> None:
     t.do(nodes, "kill" if killed else "pause", after=after)
     t.do(nodes, "start" if killed else "wake", after=after + 3)
 
@@ -139,7 +139,7 @@ def _fail_over(t: Timetable, nodes: Names, killed: bool, after: float = 0) -> No
 def one_sick(sickness: str) -> Timetable:
     t = _begin(3, spared=len(STYLES))
     aim = _troubled(t.gateways[-1:])
-    _sicken(t, t.gateways[-1], sickness, ONSET_S + SETTLED_S + STATUS_S)
+    sicken(t, t.gateways[-1], sickness, ONSET_S + SETTLED_S + STATUS_S)
     t.hold(ONSET_S, f"a gateway is {sickness}", aim)
     errors = ERRORS + without_lease(t.gateways[-1:])
     late_ms = ON_TIME_MS + WAIT_MS.get(sickness, 0)
@@ -154,9 +154,9 @@ def one_sick(sickness: str) -> Timetable:
 def with_failovers(sickness: str, replicas: int) -> Timetable:
     """The first owners fall before they can have given the gateway up."""
     t = _begin(replicas)
-    _sicken(t, t.gateways[-1], sickness, 30)
+    sicken(t, t.gateways[-1], sickness, 30)
     for turn, nodes in enumerate(t.minorities):
-        _fail_over(t, nodes, killed=turn != 1, after=1)
+        fail_over(t, nodes, killed=turn != 1, after=1)
         t.hold(10, f"a gateway is {sickness}, and owners fall", _troubled(t.gateways[-1:]))
     return t
 
@@ -166,7 +166,7 @@ def all_sick() -> Timetable:
     aim = _troubled(t.gateways)
     for sickness in ("slow", "flapping", "lagging", "crashing"):
         for gateway in t.gateways:
-            _sicken(t, gateway, sickness, 9)
+            sicken(t, gateway, sickness, 9)
             t.hold(0.7, f"{gateway} is {sickness}", aim._replace(resumes=False))
         t.hold(9 + RETURN_S, f"every gateway is {sickness}", aim._replace(resumes=False))
         t.hold(3, "all are well", aim)
@@ -178,7 +178,7 @@ def last_way_in() -> Timetable:
     t = _begin(3)
     aim = _troubled(t.gateways)
     for _ in range(2):
-        _sicken(t, t.gateways[-1], "flapping", 3)
+        sicken(t, t.gateways[-1], "flapping", 3)
         t.hold(8, "a gateway freezes", aim)
     others = t.gateways[:-1]
     t.do(others, "kill")
@@ -200,9 +200,9 @@ def shard_outages(replicas: int) -> Timetable:
         t.hold(seconds, name, down)
         t.hold(10, "the quorum is back", down._replace(resumes=True))
 
-    _fail_over(t, t.ledgers, killed=False)
+    fail_over(t, t.ledgers, killed=False)
     outage(3, "every ledger frozen")
-    _fail_over(t, first + second, killed=False)
+    fail_over(t, first + second, killed=False)
     outage(3, "most ledgers frozen")
     _cut(t, t.ledgers, t.gateways, 4)
     outage(4, "the ledgers cut from the gateways")
@@ -223,7 +223,7 @@ def power_cuts(replicas: int) -> Timetable:
     t = _begin(replicas)
     aim = _troubled(t.gateways)
     for gateway, sickness in zip(t.gateways[2:], ("lagging", "flapping")):
-        _sicken(t, gateway, sickness, 15)
+        sicken(t, gateway, sickness, 15)
         t.hold(1, f"{gateway} is {sickness}", aim)
         _cut_power(t, t.ledgers)
         t.hold(19, "and every ledger loses power", aim)
@@ -232,14 +232,14 @@ def power_cuts(replicas: int) -> Timetable:
     return t
 
 
-def _mix(t: Timetable, chance: random.Random, gateways: Names, seconds: float) -> None:
+def mix(t: Timetable, chance: random.Random, gateways: Names, seconds: float) -> None:
     """Gives each gateway short sicknesses from now on, at its own times."""
     began = t.now
     for gateway in gateways:
         t.now = began + chance.uniform(0, 20)
         while t.now < began + seconds - RETURN_S:
             length = chance.uniform(2, 9)
-            _sicken(t, gateway, chance.choice(list(SICKNESSES)), length)
+            sicken(t, gateway, chance.choice(list(SICKNESSES)), length)
             t.now += length + RETURN_S + chance.uniform(1, 15)
     t.now = began
 
@@ -247,10 +247,10 @@ def _mix(t: Timetable, chance: random.Random, gateways: Names, seconds: float) -
 def mixed(seed: int) -> Timetable:
     chance = random.Random(seed)
     t = _begin(3 if seed % 2 else 5)
-    _mix(t, chance, t.gateways[1:], 60)
+    mix(t, chance, t.gateways[1:], 60)
     for at in _turns(60, 12):
         nodes = chance.choice(t.minorities)
-        _fail_over(t, nodes, killed=chance.random() < 0.5, after=at + chance.uniform(0, 6))
+        fail_over(t, nodes, killed=chance.random() < 0.5, after=at + chance.uniform(0, 6))
     t.hold(65, "sicknesses and failovers", _troubled(t.gateways[1:]))
     return t
 
@@ -263,7 +263,7 @@ def upgrade(seed: int) -> Timetable:
     aim = aim._replace(errors=(*aim.errors, "bunched"))  # As the old rules have it.
     t.upgrades = True
     t.do((ACCOUNTS,), "upgrade")
-    _mix(t, chance, t.gateways[2:], 10 * (t.replicas - 1))
+    mix(t, chance, t.gateways[2:], 10 * (t.replicas - 1))
     for ledger in t.ledgers:
         t.do((ledger,), "upgrade")
         t.hold(10, f"{ledger} upgraded", aim)
@@ -271,8 +271,8 @@ def upgrade(seed: int) -> Timetable:
     for gateway, other in zip(t.gateways, t.gateways[2:] + t.gateways[:2]):
         t.do((gateway,), "upgrade")
         t.hold(chance.uniform(7, 12), f"{gateway} upgraded", aim)
-        _sicken(t, other, chance.choice(list(SICKNESSES)), 6)
-        _fail_over(t, chance.choice(t.minorities), killed=False, after=chance.uniform(0, 4))
+        sicken(t, other, chance.choice(list(SICKNESSES)), 6)
+        fail_over(t, chance.choice(t.minorities), killed=False, after=chance.uniform(0, 4))
         t.hold(8, f"{other} is sick, and owners fall", aim)
     t.hold(10, "the new rules begin", aim)
     t.do((CLIENT,), "require_upgraded")

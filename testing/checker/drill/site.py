@@ -6,7 +6,14 @@ from pathlib import Path
 
 from .timetable import ACCOUNTS
 
-PORTS = {"gateway": 8079, "probe": 8170, "tap": 8178, ACCOUNTS: 8179, "ledger": 8179}
+PORTS = {
+    "gateway": 8079,
+    "broadcaster": 8099,
+    "probe": 8170,
+    "tap": 8178,
+    ACCOUNTS: 8179,
+    "ledger": 8179,
+}
 AUDIT = [sys.executable, "-m", "audit"]
 
 
@@ -38,6 +45,11 @@ class Site:
     @property
     def gateway_urls(self) -> list[str]:
         return [self.url(gateway) for gateway in self.gateways]
+
+    @property
+    def broadcaster_urls(self) -> list[str]:
+        nodes = sorted(node for node in self.hosts if node.startswith("broadcaster"))
+        return [f"https://{self.address(node)}" for node in nodes]
 
     @property
     def record(self) -> Path:
@@ -73,6 +85,8 @@ class Site:
             return [*line, "--data", self.disk / node, "--plain-http"]
         if kind == "gateway":
             return [*line, "--name", node, "--ledger", self._seeds, "--plain-http"]
+        if kind == "broadcaster":
+            return [self.gavel, *line[1:], "--name", node, "--ledger", self._seeds, "--no-balancer"]
         line += ["--name", node, "--data", self.disk / node, "--witness", self.witness / node]
         line += ["--seed", self._seeds, "--accounts", f"{self.url('tap')}/v1/settlements"]
         return [*line, "--replicas", len(self.ledgers)]

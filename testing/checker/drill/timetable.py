@@ -111,6 +111,7 @@ class Aim(NamedTuple):
     hammer_ms: int | None = None
     spared_ms: int | None = None  # For closes and hammers in sales that avoid the sick gateway.
     ends_stay: bool = False
+    invites: bool = False  # Some bid must be decided through a broadcaster.
     overloads: bool = False  # Its storm proves nothing unless some bids get `overloaded`.
 
 
@@ -128,6 +129,7 @@ class Timetable:
     busy_loops: int = 0
     one_end: float = 0  # If given, each sale has one lot, and all are due then.
     gateway_count: int = len(GATEWAYS)
+    broadcaster_count: int = 0
     corrections: bool = False  # Its clerks also correct slips, and price lots by the piece.
     for_sickness: bool = False  # The checker also pings behind its bids, and pauses some sales.
     spared_sales: int = 0  # So many of the sales avoid the last gateway.
@@ -147,8 +149,16 @@ class Timetable:
         return tuple(f"gateway-{number + 1}" for number in range(self.gateway_count))
 
     @property
+    def broadcasters(self) -> Names:
+        return tuple(f"broadcaster-{number + 1}" for number in range(self.broadcaster_count))
+
+    @property
+    def entrances(self) -> Names:
+        return self.gateways + self.broadcasters
+
+    @property
     def nodes(self) -> Names:
-        return (*self.ledgers, *self.gateways, ACCOUNTS, CLIENT)
+        return (*self.ledgers, *self.entrances, ACCOUNTS, CLIENT)
 
     @property
     def minorities(self) -> list[Names]:
@@ -175,11 +185,11 @@ class Timetable:
     @property
     def frozen_gateways(self) -> list[tuple[int, float, float]]:
         """Each one's place in the list, and when it is paused and woken."""
-        steps = sorted(step for step in self.steps if step.node in self.gateways)
+        steps = sorted(step for step in self.steps if step.node in self.entrances)
         wakes = [step for step in steps if step.action == "wake"]
         return [
             (
-                self.gateways.index(node),
+                self.entrances.index(node),
                 at,
                 next(w.at for w in wakes if w.node == node and w.at > at),
             )
