@@ -5,6 +5,7 @@ import gavel.ports.Loop;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,11 @@ public final class Intake {
 
     default Share share() {
       return Share.UNKNOWN;
+    }
+
+    /** If its input has waited in the lane's {@link #queuesWith queues}, since when. */
+    default long queuedFrom() {
+      return Long.MAX_VALUE;
     }
   }
 
@@ -192,6 +198,7 @@ public final class Intake {
   private final SequencedSet<Hold> holds = new LinkedHashSet<>();
   private final Unread unreadInput;
   private final Unread unaccepted;
+  private Consumer<ObjLongConsumer<Share>> queues = _ -> {};
   private @Nullable Reading resumed;
   private @Nullable Deferral deferred;
   private long cameAt = Long.MAX_VALUE;
@@ -264,6 +271,24 @@ public final class Intake {
     unaccepted.readsWith(whenAcceptedAndRead);
   }
 
+  /**
+   * For a lane whose markers pass a socket once it is in a queue, so that one house's sockets hold
+   * no other's closes. Sets what tells of each share's oldest, by its {@link #seenThrough}.
+   */
+  public void queuesWith(Consumer<ObjLongConsumer<Share>> eachOldest) {
+    queues = eachOldest;
+  }
+
+  /** The earliest that input which the lane first sees now can have come. */
+  public long seenThrough() {
+    return unreadInput.through();
+  }
+
+  /** Returns the time only if the wait since then is long enough to count, as a marker's is. */
+  private long ifLagging(long from) {
+    return from < loop.millis() - Unread.LAG_MILLIS ? from : Long.MAX_VALUE;
+  }
+
   /** Says whose input is in hand. Returns the value to put back afterwards. */
   public @Nullable Connection swapConnection(@Nullable Connection next) {
     Connection outer = connection;
@@ -284,8 +309,10 @@ public final class Intake {
       return new Reading(Math.min(from, queuedFrom), now, now);
     }
     from = connection.acceptedAt() < queuedFrom ? from : Math.min(from, queuedFrom);
+    long inLine = connection.queuedFrom();
+    from = inLine <= now - Unread.STALL_MILLIS ? Math.min(from, inLine) : from;
     // Input that is older than the lane's lag has waited for its own sender.
-    long oldest = oldestUnread();
+    long oldest = Math.min(oldestUnread(), ifLagging(inLine));
     long by = oldest < now ? Math.max(oldest, lastCameBy(connection, now)) : now;
     return new Reading(Math.min(by, Math.max(from, connection.openedAt())), by, now);
   }
@@ -310,11 +337,19 @@ public final class Intake {
     }
     unrouted.addUnread(oldestUnread());
     backlogs.report(unrouted);
+    queues.accept(
+        (share, from) -> {
+          if (ifLagging(from) == from) {
+            unrouted.addUnread(share.house(), from);
+          }
+        });
   }
 
   /** When the oldest input that has yet to be decoded may have come, or {@code Long.MAX_VALUE}. */
   public long oldest() {
-    return Math.min(oldestUnread(), backlogs.oldest());
+    long[] oldest = {Math.min(oldestUnread(), backlogs.oldest())};
+    queues.accept((_, from) -> oldest[0] = Math.min(oldest[0], ifLagging(from)));
+    return oldest[0];
   }
 
   /** Whether input or connections may have been waiting long. */

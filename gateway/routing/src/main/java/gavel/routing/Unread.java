@@ -14,10 +14,10 @@ import java.util.function.Consumer;
  */
 final class Unread {
   /** A longer wait moves ends, which a busy lane's ordinary turns must not do. */
-  private static final long STALL_MILLIS = 500;
+  static final long STALL_MILLIS = 500;
 
   /** A longer wait delays closes. A marker that is quick always comes round sooner. */
-  private static final long LAG_MILLIS = 100;
+  static final long LAG_MILLIS = 100;
 
   /** A marker passes a socket at its first read, and after a stall that may not empty it. */
   private static final int CATCH_UP_TICKS = 3;
@@ -99,6 +99,11 @@ final class Unread {
   long oldest() {
     return Math.min(
         stalledFrom(), loop.millis() - readThrough > LAG_MILLIS ? readThrough : Long.MAX_VALUE);
+  }
+
+  /** As {@link #oldest}, however recent that is. */
+  long through() {
+    return Math.min(stalledFrom(), readThrough);
   }
 
   boolean isPrompt() {

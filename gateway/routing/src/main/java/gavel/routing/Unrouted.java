@@ -48,7 +48,7 @@ final class Unrouted {
     if (house.isEmpty()) {
       addUnread(from);
     } else {
-      byHouse.put(house, from);
+      byHouse.merge(house, from, Math::min);
     }
   }
 

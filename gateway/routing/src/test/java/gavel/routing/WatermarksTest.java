@@ -194,6 +194,37 @@ class WatermarksTest extends RouterFixture {
   private record Socket(long openedAt, long acceptedAt, long quietFor)
       implements Intake.Connection {}
 
+  private record InLine(long openedAt, long acceptedAt, long quietFor, long queuedFrom)
+      implements Intake.Connection {}
+
+  @Test
+  void socketsThatWaitInLineHoldOnlyTheirOwnHouse() {
+    long first = router.intake().seenThrough();
+    router
+        .intake()
+        .queuesWith(
+            to -> {
+              to.accept(new Share("north", false), first);
+              to.accept(new Share("north", true), first + 50);
+              to.accept(new Share("south", false), router.intake().seenThrough());
+            });
+    assertThat(watermark().hasLocating()).isFalse();
+    cluster.pass(400);
+    assertThat(watermark().getByHouse().getUnreadMap()).isEqualTo(Map.of("north", 6000L));
+    assertThat(watermark().getByHouse().hasAnyHouse()).isFalse();
+    assertThat(router.intake().oldest()).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 300, 6100, 0", "600, 0, 6600, 6000"})
+  void aBidThatWaitedInLineIsDatedAsAfterAStall(int wait, long quietFor, long date, long from) {
+    router.intake().swapConnection(new InLine(0, 0, quietFor, router.intake().seenThrough()));
+    cluster.pass(wait);
+    Request request = bid();
+    assertThat(request.getReadAt()).isEqualTo(date);
+    assertThat(request.getPerhapsFrom()).isEqualTo(from);
+  }
+
   /** Input that is older than the stall has waited for its own sender. */
   @ParameterizedTest
   @CsvSource({"300, 6100", "5000, 6000"})

@@ -72,7 +72,7 @@ public final class InputScheduler implements Pressure {
   final Intake intake;
   final Function<Channel, SocketTimes> socketTimes;
 
-  private final Map<Rank, Line> lines = new EnumMap<>(Rank.class);
+  private final Map<Rank, Line<Inlet>> lines = new EnumMap<>(Rank.class);
   private final Queue<Reminder> reminders = new ArrayDeque<>();
   private final Queue<Inlet> chatter = new ArrayDeque<>();
   private final SequencedMap<Channel, Runnable> newcomers = new LinkedHashMap<>();
@@ -123,7 +123,7 @@ public final class InputScheduler implements Pressure {
 
   /** Whether input of this rank may be handled as it is read. */
   boolean isOpen(Rank rank) {
-    Line line = line(rank);
+    Line<Inlet> line = line(rank);
     return line.spentNanos < rank.nanosATurn && line.isEmpty() && !shut.getAsBoolean();
   }
 
@@ -150,7 +150,7 @@ public final class InputScheduler implements Pressure {
 
   /** Puts an inlet in its rank's line, as if it had joined at that time. */
   void await(Inlet inlet, long since) {
-    line(inlet.rank()).add(inlet, since);
+    line(inlet.rank()).add(inlet, inlet.share(), since);
     plan();
   }
 
@@ -160,8 +160,8 @@ public final class InputScheduler implements Pressure {
     plan();
   }
 
-  private Line line(Rank rank) {
-    return lines.computeIfAbsent(rank, _ -> new Line());
+  private Line<Inlet> line(Rank rank) {
+    return lines.computeIfAbsent(rank, _ -> new Line<>(Inlet::visit));
   }
 
   private void plan() {
@@ -183,7 +183,7 @@ public final class InputScheduler implements Pressure {
       admitNewcomers();
     }
     planned = !reminders.isEmpty() || !chatter.isEmpty() || !newcomers.isEmpty();
-    for (Line line : lines.values()) {
+    for (Line<Inlet> line : lines.values()) {
       planned |= !line.isEmpty();
     }
     if (planned) {
@@ -191,7 +191,7 @@ public final class InputScheduler implements Pressure {
     }
   }
 
-  private void serve(Rank rank, Line line) {
+  private void serve(Rank rank, Line<Inlet> line) {
     count(rank, line.serve(loop, rank.nanosATurn));
   }
 

@@ -14,6 +14,7 @@ import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.NotYetConnectedException;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
 
   /** Whether {@link Input} has it in a queue. */
   boolean awaitsTurn;
+
+  /** While it waits among the bidders, the earliest that its input can have come. */
+  long queuedFrom = Long.MAX_VALUE;
 
   private final Lane lane;
   private final Buffers buffers;
@@ -86,8 +90,9 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
     return isNew;
   }
 
-  boolean mayBid() {
-    return protocol instanceof Stream stream && stream.session.hasSeat();
+  /** Its stream, if that may bid. */
+  @Nullable Stream bidder() {
+    return protocol instanceof Stream stream && stream.session.hasSeat() ? stream : null;
   }
 
   void speak(Protocol next) {
@@ -208,7 +213,7 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
       if (!blocked) {
         socket.shutdown(false, true);
       }
-    } catch (IOException gone) {
+    } catch (IOException | NotYetConnectedException gone) {
       fail();
     }
   }

@@ -1,15 +1,17 @@
 package gavel.gateway.broadcaster;
 
+import gavel.gateway.admission.Line;
 import gavel.gateway.admission.Pressure;
 import gavel.ports.Loop;
+import gavel.routing.Intake;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 
 /**
  * Reads the sockets in short slices, so that no input holds up the sweep or the links. Streams that
- * may bid have their own time in each turn. Of the rest, clients who have had a handshake go first,
- * since that work is then not wasted.
+ * may bid have their own time in each turn, which the houses share. Of the rest, clients who have
+ * had a handshake go first, since that work is then not wasted.
  */
 final class Input implements Pressure {
   private static final long BIDDERS_SLICE_NANOS = 8_000_000;
@@ -24,32 +26,37 @@ final class Input implements Pressure {
   /** One poll reports at least 4,096 sockets, and each that is full doubles the next. */
   private static final int POLLS_TO_SEE_ALL = 3;
 
-  /** A task that runs once bidders have had so many turns. */
-  private record Marker(long turns, Runnable task) {}
-
   private final Loop loop;
+  private final Intake intake;
   private final BooleanSupplier shut;
-  private final Queue<ClientSocket> bidders = new ArrayDeque<>();
+  private final Line<ClientSocket> bidders = new Line<>(Input::read);
   private final Queue<ClientSocket> known = new ArrayDeque<>();
   private final Queue<ClientSocket> newcomers = new ArrayDeque<>();
-  private final Queue<Marker> markers = new ArrayDeque<>();
   private final Runnable turn = this::readTurn;
   private boolean planned;
-  private long biddersTurns;
   private long spentNanos;
   private long crowdUntil;
 
   /** All input waits while {@code shut} holds, which it must not do for long. */
-  Input(Loop loop, BooleanSupplier shut) {
+  Input(Loop loop, Intake intake, BooleanSupplier shut) {
     this.loop = loop;
+    this.intake = intake;
     this.shut = shut;
     crowdUntil = loop.nanos();
+    intake.readsWith(task -> afterPolls(POLLS_TO_SEE_ALL, task));
+    intake.queuesWith(bidders::eachOldest);
   }
 
   void add(ClientSocket socket) {
     if (!socket.awaitsTurn) {
       socket.awaitsTurn = true;
-      (socket.isNew() ? newcomers : socket.mayBid() ? bidders : known).add(socket);
+      Stream bidder = socket.bidder();
+      if (bidder == null) {
+        (socket.isNew() ? newcomers : known).add(socket);
+      } else {
+        socket.queuedFrom = intake.seenThrough();
+        bidders.add(socket, bidder.share(), socket.queuedFrom);
+      }
       if (!planned) {
         planned = true;
         loop.execute(turn);
@@ -57,23 +64,12 @@ final class Input implements Pressure {
     }
   }
 
-  /** Runs a task once every stream that may bid, and now has input, has been read or is paused. */
-  void afterReading(Runnable task) {
-    afterPolls(POLLS_TO_SEE_ALL, task);
-  }
-
+  /** Runs a task once every stream that may bid, and now has input, is in line, read or paused. */
   private void afterPolls(int polls, Runnable task) {
     if (polls > 0) {
       loop.schedule(0, () -> afterPolls(polls - 1, task));
     } else {
-      markers.add(new Marker(biddersTurns + bidders.size(), task));
-      passMarkers();
-    }
-  }
-
-  private void passMarkers() {
-    while (!markers.isEmpty() && markers.element().turns() <= biddersTurns) {
-      markers.remove().task().run();
+      task.run();
     }
   }
 
@@ -82,22 +78,13 @@ final class Input implements Pressure {
       loop.schedule(SHUT_TURN_NANOS, turn);
       return;
     }
-    readBidders();
+    // The sweep is owed nothing for this time, or a busy turn would lengthen the next.
+    bidders.serve(loop, BIDDERS_SLICE_NANOS);
     readOthers();
     planned = !bidders.isEmpty() || !known.isEmpty() || !newcomers.isEmpty();
     if (planned) {
       loop.schedule(0, turn);
     }
-  }
-
-  /** The sweep is owed nothing for this time, or a busy turn would lengthen the next. */
-  private void readBidders() {
-    long start = loop.nanos();
-    while (!bidders.isEmpty() && loop.nanos() - start < BIDDERS_SLICE_NANOS) {
-      read(bidders.remove());
-      biddersTurns++;
-    }
-    passMarkers();
   }
 
   private void readOthers() {
@@ -118,6 +105,9 @@ final class Input implements Pressure {
   private static void read(ClientSocket socket) {
     socket.awaitsTurn = false;
     socket.read();
+    if (!socket.awaitsTurn) {
+      socket.queuedFrom = Long.MAX_VALUE;
+    }
   }
 
   @Override

@@ -44,7 +44,7 @@ final class Lane {
     this.api = api;
     router = api.router();
     limits = shared.limits;
-    input = new Input(loop, shared.tokens.revocations()::isInDoubt);
+    input = new Input(loop, router.intake(), shared.tokens.revocations()::isInDoubt);
     fanout =
         new Fanout(
             loop,
@@ -56,7 +56,6 @@ final class Lane {
             limits.watches(),
             shared.metrics.fanout);
     reads = new StreamReads(api, shared);
-    router.intake().readsWith(input::afterReading);
     sessions =
         new Sessions(
             loop, router, shared.tokens, api.bids(), fanout, limits, shared.metrics.stream);

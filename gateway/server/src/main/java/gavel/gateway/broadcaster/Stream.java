@@ -110,6 +110,11 @@ final class Stream
   }
 
   @Override
+  public long queuedFrom() {
+    return socket.queuedFrom;
+  }
+
+  @Override
   public void frameRead(int bytes) {
     session.charge(1 + bytes / BYTES_A_UNIT);
   }
