@@ -14,24 +14,24 @@ def notices_come(record: SaleRecord) -> Iterator[str]:
     heard: dict[tuple[str, str], list[tuple[float, str]]] = defaultdict(list)
     bidders: dict[str, str] = {}
     last_answer: dict[str, float] = defaultdict(float)
-    first_receipt: dict[tuple[str, str], float] = {}
+    first_lead: dict[tuple[str, str], float] = {}
     for attempt in record.attempts:
         if attempt.stream and attempt.status not in (NO_ANSWER, 503):
             bidders[attempt.stream] = attempt.sender
             last_answer[attempt.stream] = max(last_answer[attempt.stream], attempt.done)
             if attempt.status == 201:
-                first_receipt.setdefault((attempt.stream, attempt.lot), attempt.done)
                 receipt = json.loads(attempt.body)
+                if receipt["standing"] == "leading":
+                    first_lead.setdefault((attempt.stream, attempt.lot), attempt.done)
                 heard[attempt.stream, attempt.lot].append((receipt["version"], receipt["standing"]))
-    led = [where for where, words in heard.items() if any(word == "leading" for _, word in words)]
     for note in record.notes:
         if note.stream:
             heard[note.stream, note.lot].append((note.value, note.what))
-    for stream, lot in led:
+    for stream, lot in first_lead:
         close = record.close_of(lot)
         if not close or last_answer[stream] < millis(close["at"]) / 1000 + CURRENT_S:
             continue
-        if last_answer[stream] < first_receipt[stream, lot] + FETCH_S:
+        if last_answer[stream] < first_lead[stream, lot] + FETCH_S:
             continue
         words = heard[stream, lot]
         if close["status"] == "sold" and close["bidder"] == bidders[stream]:

@@ -85,8 +85,7 @@ class Page(Stream):
                 chance.choice(others),
                 now + chance.uniform(0, 2) * MOVE_EVERY_S,
             )
-            for held in (self.watching, self._shown, self._stale, self._offered):
-                held.clear()
+            self.watching, self._shown, self._stale, self._offered = set(), {}, set(), {}
             self._send_join(socket, chance, is_new=True)
         elif self._signs_in() or len(self._wanted()) > len(self.watching):
             self._send_join(socket, chance, is_new=False)
@@ -146,7 +145,7 @@ class Page(Stream):
     def _update(self, ref: int, version: int, bids: int, price: int, ask: int, end: int) -> None:
         changed = {"version": version, "bids": bids, "price": price or None, "ask": ask}
         ends_at = rfc3339((end + 0.5) / 1000).replace("+00:00", "Z") if end else None
-        state = self._refs[ref] | changed | {"ends_at": ends_at}
+        state: Json = self._refs[ref] | changed | {"ends_at": ends_at}
         self._receive_state(state["sale"], state["lot"], state)
 
     def _receive_state(self, sale: str, lot: str, state: Json) -> None:

@@ -100,6 +100,7 @@ class Stream:
                 socket.send({"type": "ping"})
             self._ask(socket, chance)
             await asyncio.sleep(0.1)
+        self.socket = None
         socket.close()
 
     def _ask(self, socket: WebSocket, chance: random.Random) -> None:

@@ -4,11 +4,11 @@ import unittest
 
 from audit.judge import violations
 from audit.page import varints
-from audit.record import USE_GATEWAY, Note
+from audit.record import USE_GATEWAY, Json, Note
 
 from .sample import T, faultless
 
-SENT_AWAY = {"status": USE_GATEWAY, "body": '{"code": "use_gateway"}', "stream": "page"}
+SENT_AWAY: Json = {"status": USE_GATEWAY, "body": '{"code": "use_gateway"}', "stream": "page"}
 
 
 class BroadcastersTest(unittest.TestCase):
