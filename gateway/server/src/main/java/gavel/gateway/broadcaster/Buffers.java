@@ -5,8 +5,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The buffers that all sockets share, so that one which keeps up has none. Several writes are
- * sealed and then all sent, which is quicker than alternating.
+ * The buffers that all sockets share, so that one which keeps up has none. Several writes are made,
+ * then all sealed and then all sent, which is quicker than alternating.
  */
 final class Buffers implements WriteBuffer {
   private static final int MOST_WRITES = 64;
@@ -17,14 +17,23 @@ final class Buffers implements WriteBuffer {
 
   final Bytes opened = new Bytes();
 
-  /** The frames of the write in hand, and the records of those that have ended. */
-  final Bytes frames = new Bytes();
-
+  /** Records on their way to a socket. Whoever adds some sends them and clears it. */
   final Bytes sealed = new Bytes();
 
+  /** The frames of the writes that have ended, and then of the one in hand. */
+  private final Bytes frames = new Bytes();
+
   private final @Nullable ClientSocket[] sockets = new ClientSocket[MOST_WRITES];
-  private final int[] ends = new int[MOST_WRITES];
+
+  /** Where each write's frames begin, and its records. */
+  private final int[] framesAt = new int[MOST_WRITES + 1];
+
+  private final int[] recordsAt = new int[MOST_WRITES + 1];
   private int writes;
+
+  void begin() {
+    frames.truncate(framesAt[writes]);
+  }
 
   @Override
   public void add(byte[] frame) {
@@ -33,14 +42,14 @@ final class Buffers implements WriteBuffer {
 
   @Override
   public int size() {
-    return frames.size();
+    return frames.size() - framesAt[writes];
   }
 
-  /** Notes that what has been sealed since the last call is for this socket. */
-  void sealedFor(ClientSocket socket) {
+  /** Ends the write in hand, which is for this socket. */
+  void end(ClientSocket socket) {
     sockets[writes] = socket;
-    ends[writes++] = sealed.size();
-    if (writes == MOST_WRITES || sealed.size() > MOST_BYTES) {
+    framesAt[++writes] = frames.size();
+    if (writes == MOST_WRITES || frames.size() > MOST_BYTES) {
       flush();
     }
   }
@@ -48,9 +57,21 @@ final class Buffers implements WriteBuffer {
   @Override
   public void flush() {
     for (int i = 0; i < writes; i++) {
-      Objects.requireNonNull(sockets[i]).transmit(sealed, i == 0 ? 0 : ends[i - 1], ends[i]);
+      socket(i).prefetch();
+    }
+    for (int i = 0; i < writes; i++) {
+      socket(i).seal(frames, framesAt[i], framesAt[i + 1]);
+      recordsAt[i + 1] = sealed.size();
+    }
+    for (int i = 0; i < writes; i++) {
+      socket(i).transmit(sealed, recordsAt[i], recordsAt[i + 1]);
     }
     writes = 0;
+    frames.clear();
     sealed.clear();
+  }
+
+  private ClientSocket socket(int write) {
+    return Objects.requireNonNull(sockets[write]);
   }
 }

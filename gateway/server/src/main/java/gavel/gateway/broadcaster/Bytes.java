@@ -52,14 +52,18 @@ final class Bytes {
     return both;
   }
 
-  void add(Bytes other) {
-    reserve(other.size);
-    buffer.put(size, other.buffer, 0, other.size);
-    size += other.size;
+  void add(Bytes other, int from, int to) {
+    reserve(to - from);
+    buffer.put(size, other.buffer, from, to - from);
+    size += to - from;
   }
 
   byte[] copy() {
     return copyAfter(new byte[0], 0, size);
+  }
+
+  void truncate(int bytes) {
+    size = bytes;
   }
 
   void clear() {

@@ -177,8 +177,7 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
       opened = buffers.opened;
       opened.clear();
       goesOn = tls.open(received, opened, buffers.sealed);
-      buffers.sealedFor(this);
-      buffers.flush();
+      transmitSealed();
     }
     if (opened.size() > 0) {
       byte[] input = opened.copyAfter(unread, 0, opened.size());
@@ -236,7 +235,7 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
     if (blocked) {
       return false;
     }
-    buffers.frames.clear();
+    buffers.begin();
     moveQueuedTo(buffers);
     return true;
   }
@@ -248,13 +247,28 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
     }
     countWrite();
     inBatch = true;
+    buffers.end(this);
+    return true;
+  }
+
+  void prefetch() {
+    if (tls != null) {
+      tls.prefetch();
+    }
+  }
+
+  /** Adds these frames to {@link Buffers#sealed}. */
+  void seal(Bytes frames, int from, int to) {
     if (tls == null) {
-      buffers.sealed.add(buffers.frames);
-    } else if (!tls.seal(buffers.frames, buffers.sealed)) {
+      buffers.sealed.add(frames, from, to);
+    } else if (!tls.seal(frames, from, to, buffers.sealed)) {
       fail();
     }
-    buffers.sealedFor(this);
-    return true;
+  }
+
+  private void transmitSealed() {
+    transmit(buffers.sealed, 0, buffers.sealed.size());
+    buffers.sealed.clear();
   }
 
   /** Sends these records after any that are waiting, and keeps what the socket leaves. */
@@ -283,8 +297,7 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
     buffers.sealed.add(unsent);
     unsent = NONE;
     blocked = false;
-    buffers.sealedFor(this);
-    buffers.flush();
+    transmitSealed();
     if (!blocked) {
       protocol.drained();
     }

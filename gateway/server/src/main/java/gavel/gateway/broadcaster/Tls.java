@@ -59,13 +59,22 @@ final class Tls {
     }
   }
 
-  /** Adds {@code plain} to {@code sealed} as records. Returns false if its TLS has ended. */
-  boolean seal(Bytes plain, Bytes sealed) {
-    for (int left = plain.size(); left > 0; ) {
+  /**
+   * Brings what sealing reads into the processor's cache, by two questions that change nothing. In
+   * a short loop over many connections the misses overlap, which those of sealing itself cannot.
+   */
+  void prefetch() {
+    SSL.getMaxWrapOverhead(ssl);
+    SSL.bioLengthByteBuffer(bio);
+  }
+
+  /** Adds a range of {@code plain} to {@code sealed} as records, unless its TLS has ended. */
+  boolean seal(Bytes plain, int from, int to, Bytes sealed) {
+    for (int left = to - from; left > 0; ) {
       sealed.reserve(RECORD_BYTES + OVERHEAD_BYTES);
       int room = sealed.room();
       SSL.bioSetByteBuffer(bio, sealed.end(), room, true);
-      int taken = SSL.writeToSSL(ssl, plain.end() - left, Math.min(left, RECORD_BYTES));
+      int taken = SSL.writeToSSL(ssl, plain.start() + to - left, Math.min(left, RECORD_BYTES));
       if (taken <= 0) {
         SSL.clearError();
         return false;
