@@ -47,6 +47,8 @@ final class Sweeper {
 
   // A lambda that was first made in a storm would have the sweep compiled again just then.
   private final Runnable afterPause = this::planNextSlice;
+  private final Runnable slice = this::writeSlice;
+  private final Runnable afterInput = this::queueSlice;
   private final Runnable afterHold = this::recheck;
 
   /** Set during a lap of a {@link Drill}. */
@@ -162,8 +164,13 @@ final class Sweeper {
       if (caughtUp) {
         lowerRanksMatched = input.lowerRanksNanos();
       }
-      loop.schedule(0, this::writeSlice);
+      loop.schedule(0, afterInput);
     }
+  }
+
+  /** The input that has just been read leaves bids and receipts to be sent, and those go first. */
+  private void queueSlice() {
+    loop.execute(slice);
   }
 
   private void planNextSlice() {

@@ -8,6 +8,7 @@ import gavel.gateway.metrics.FanoutMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +53,21 @@ class FanoutTest {
     lane.run(2_100, () -> {});
     assertThat(crowd.memory.used()).isZero();
     assertThat(lane.watchers).isEmpty();
+  }
+
+  @Test
+  void whatInputLeavesToBeSentGoesAheadOfTheNextSlice() {
+    var crowd = new Crowd(1);
+    crowd.lane.run(100, crowd::read);
+    List<String> order = new ArrayList<>();
+    Screen screen =
+        crowd.fanout.open(crowd.sockets.new Socket(_ -> order.add("slice")), Watch::new);
+
+    crowd.lane.execute(() -> crowd.lane.execute(() -> order.add("bid")));
+    screen.send(Frames.ping(), Priority.IN_ORDER);
+    crowd.lane.run(1, () -> {});
+
+    assertThat(order).containsExactly("bid", "slice");
   }
 
   private static final class Crowd {

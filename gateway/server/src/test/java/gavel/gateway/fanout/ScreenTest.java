@@ -39,7 +39,9 @@ class ScreenTest implements Pressure {
     }
 
     @Override
-    public void execute(Runnable task) {}
+    public void execute(Runnable task) {
+      executed.add(task);
+    }
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
@@ -64,6 +66,7 @@ class ScreenTest implements Pressure {
 
   private final List<Runnable> ticks = new ArrayList<>();
   private final List<Runnable> soon = new ArrayList<>();
+  private final List<Runnable> executed = new ArrayList<>();
   private final Loop loop = new StoppedLoop();
   private final FakeSockets sockets = new FakeSockets();
   private final Fanout lane =
@@ -152,7 +155,7 @@ class ScreenTest implements Pressure {
         screen(() -> written.add(priority)).send(Frames.ping(), priority);
       }
     }
-    List.copyOf(soon).forEach(Runnable::run);
+    sliceAfter(0);
     assertThat(written)
         .containsExactly(
             Priority.IN_ORDER, Priority.BESIDE_CROWDS, Priority.IN_ORDER, Priority.BESIDE_CROWDS);
@@ -249,6 +252,7 @@ class ScreenTest implements Pressure {
     nanos += wait;
     long start = nanos;
     soon.removeLast().run();
+    executed.removeLast().run();
     return nanos - start;
   }
 
