@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.security.cert.CertificateEncodingException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,8 +25,9 @@ import picocli.CommandLine.Option;
 
 /**
  * Puts a short evening through a private cluster of real processes, while the JVM records one
- * ledger and the gateway. The launcher keeps the two recordings, from which later nodes compile
- * their hot code as they start. The cluster has its own secrets, and listens only on loopback.
+ * ledger, the gateway and a broadcaster. The launcher keeps the recordings, from which later nodes
+ * compile their hot code as they start. The cluster has its own secrets, and listens only on
+ * loopback.
  */
 @Command(
     name = "prepare",
@@ -48,12 +51,13 @@ final class PrepareCommand implements Callable<Integer> {
     Secrets secrets = Secrets.read(folder.resolve("secrets"));
     Path authority = Files.writeString(folder.resolve("ca.pem"), CaCommand.pem(secrets));
 
-    List<String> free = freeAddresses(6);
+    List<String> free = freeAddresses(7);
     String accounts = free.get(3);
     String gateway = free.get(4);
+    String broadcaster = free.get(6);
     String ledgers = String.join(",", free.subList(0, 3));
     start(false, "accounts --secrets=secrets --data=books --listen=" + accounts);
-    var recorded = new ArrayList<Process>();
+    var recorded = new HashMap<String, Process>();
     for (String name : List.of("a", "b", "c")) {
       String options =
           "ledger --secrets=secrets --name=%s --data=%s --listen=%s --seed=%s --accounts=%s"
@@ -64,16 +68,17 @@ final class PrepareCommand implements Callable<Integer> {
                   ledgers,
                   "http://" + accounts + "/v1/settlements");
       if (recorded.isEmpty()) {
-        recorded.add(start(true, options + " --monitor=" + free.get(5)));
+        recorded.put("ledger", start(true, options + " --monitor=" + free.get(5)));
       } else {
         start(false, options);
       }
     }
-    recorded.add(
-        start(
-            true,
-            "gateway --secrets=secrets --tls-name=localhost --no-balancer --lanes=1 --max-bid-rate=100000 --max-request-rate=100000 --listen=%s --ledger=%s"
-                .formatted(gateway, ledgers)));
+    String front =
+        " --secrets=secrets --tls-name=localhost --no-balancer --lanes=1 --ledger=%s --listen="
+            .formatted(ledgers);
+    String rates = " --max-bid-rate=100000 --max-request-rate=100000";
+    recorded.put("gateway", start(true, "gateway" + front + gateway + rates));
+    recorded.put("broadcaster", start(true, "broadcaster" + front + broadcaster));
     var founders =
         Stream.of("a", "b", "c")
             .map(name -> FoundingOrder.founder(name, free.get(name.charAt(0) - 'a')))
@@ -89,17 +94,23 @@ final class PrepareCommand implements Callable<Integer> {
     var storm = new TrainingStorm(gateway, tls, new Tokens(secrets.token()));
     for (int round = 0; round < ROUNDS; round++) {
       storm.round();
-      awaitCompilers(recorded);
+      awaitCompilers(recorded.values());
     }
+    await(
+        "the broadcaster to serve",
+        new ApiClient("https://" + broadcaster, "").trusting(authority));
+    storm.crowd(broadcaster);
+    awaitCompilers(recorded.values());
     // A JVM writes its cache as it exits. Unlike the process, its handle leaves the tether open.
-    recorded.forEach(server -> server.toHandle().destroy());
-    finish(recorded.getFirst(), "ledger");
-    finish(recorded.getLast(), "gateway");
+    recorded.values().forEach(server -> server.toHandle().destroy());
+    for (var server : recorded.entrySet()) {
+      finish(server.getValue(), server.getKey());
+    }
     return 0;
   }
 
   /** A method is recorded as hot only once it has been compiled, and then the servers fall idle. */
-  private static void awaitCompilers(List<Process> servers) throws InterruptedException {
+  private static void awaitCompilers(Collection<Process> servers) throws InterruptedException {
     Poll.until(
         Duration.ofSeconds(10),
         () -> {
@@ -109,7 +120,7 @@ final class PrepareCommand implements Callable<Integer> {
         });
   }
 
-  private static long cpuMillis(List<Process> servers) {
+  private static long cpuMillis(Collection<Process> servers) {
     return servers.stream()
         .flatMap(server -> server.info().totalCpuDuration().stream())
         .mapToLong(Duration::toMillis)

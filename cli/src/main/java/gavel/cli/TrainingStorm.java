@@ -11,6 +11,7 @@ import java.net.http.WebSocket;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -38,6 +39,9 @@ final class TrainingStorm {
   private static final int AT_ONCE = 32;
   private static final int VISITS = 6;
   private static final int TURNS = 24;
+  private static final String CROWDED_SALE = "crowded";
+  private static final int PAGES = 12;
+  private static final int TURNS_A_PAGE = 6;
   private static final int BIDS_A_BURST = 16;
   private static final Duration LONGEST_ANSWER = Duration.ofSeconds(30);
   private static final String PAGE_LOTS =
@@ -74,11 +78,24 @@ final class TrainingStorm {
       }
       crowd.add(() -> visit(sale));
     }
+    runAll(sales);
+    runAll(crowd);
+  }
+
+  /** Pages come to one sale through a broadcaster, bid a little, and stay to be swept. */
+  void crowd(String broadcaster) throws InterruptedException, ExecutionException {
+    open(CROWDED_SALE);
+    var answers = new Answers();
+    WebSocket first = connect(broadcaster, greetings(CROWDED_SALE, newBidder(), false), answers);
+    Poll.until(LONGEST_ANSWER, () -> bid(first, answers) && answers.wasInvited);
+    runAll(Collections.nCopies(AT_ONCE, () -> watch(broadcaster)));
+  }
+
+  private static void runAll(List<Callable<@Nullable Void>> tasks)
+      throws InterruptedException, ExecutionException {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (var step : List.of(sales, crowd)) {
-        for (Future<?> each : threads.invokeAll(step)) {
-          each.get();
-        }
+      for (Future<?> each : threads.invokeAll(tasks)) {
+        each.get();
       }
     }
   }
@@ -107,16 +124,9 @@ final class TrainingStorm {
   private @Nullable Void visit(String sale) throws InterruptedException {
     for (int visit = 0; visit < VISITS; visit++) {
       // Only a bidder with many keys has them on pages.
-      String bidder = visit == VISITS - 1 ? "dealer" : "bidder-" + bidders.incrementAndGet();
-      String token = tokens.issue(Demo.HOUSE, bidder, Role.BIDDER, Duration.ofHours(1));
+      String token = visit == VISITS - 1 ? tokenFor("dealer") : newBidder();
       var answers = new Answers();
-      WebSocket stream =
-          http.newWebSocketBuilder()
-              .buildAsync(URI.create("wss://" + gateway + "/v1/stream"), answers)
-              .join();
-      for (String greeting : greetings(sale, token, visit % 3 == 0)) {
-        stream.sendText(greeting, true).join();
-      }
+      WebSocket stream = connect(gateway, greetings(sale, token, visit % 3 == 0), answers);
       for (int turn = 0; turn < TURNS; turn++) {
         int count = turn % 4 == 0 ? BIDS_A_BURST : 1;
         bidOnStream(stream, sale, count);
@@ -131,6 +141,44 @@ final class TrainingStorm {
       stream.abort();
     }
     return null;
+  }
+
+  private @Nullable Void watch(String broadcaster) throws InterruptedException {
+    var streams = new ArrayList<WebSocket>();
+    for (int page = 0; page < PAGES; page++) {
+      var answers = new Answers();
+      WebSocket stream = connect(broadcaster, greetings(CROWDED_SALE, newBidder(), false), answers);
+      streams.add(stream);
+      for (int turn = 0; turn < TURNS_A_PAGE; turn++) {
+        if (!bid(stream, answers)) {
+          return null;
+        }
+      }
+      stream.sendText(read(CROWDED_SALE + "/my/bids"), true).join();
+    }
+    streams.forEach(WebSocket::abort);
+    return null;
+  }
+
+  private String newBidder() {
+    return tokenFor("bidder-" + bidders.incrementAndGet());
+  }
+
+  private String tokenFor(String bidder) {
+    return tokens.issue(Demo.HOUSE, bidder, Role.BIDDER, Duration.ofHours(1));
+  }
+
+  /** Returns whether it was answered. */
+  private boolean bid(WebSocket stream, Answers answers) throws InterruptedException {
+    bidOnStream(stream, CROWDED_SALE, 1);
+    return answers.bids.tryAcquire(LONGEST_ANSWER.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private WebSocket connect(String server, List<String> greetings, Answers answers) {
+    URI address = URI.create("wss://" + server + "/v1/stream");
+    WebSocket stream = http.newWebSocketBuilder().buildAsync(address, answers).join();
+    greetings.forEach(greeting -> stream.sendText(greeting, true).join());
+    return stream;
   }
 
   private static List<String> greetings(String sale, String token, boolean olderPage) {
@@ -195,13 +243,20 @@ final class TrainingStorm {
   /** Counts the answers to bids, which alone name a key. */
   private static final class Answers implements WebSocket.Listener {
     final Semaphore bids = new Semaphore(0);
+
+    /** Whether the last was taken. A broadcaster takes none until the sale's owner knows of it. */
+    volatile boolean wasInvited;
+
     private final StringBuilder message = new StringBuilder();
 
     @Override
     public @Nullable CompletionStage<?> onText(WebSocket stream, CharSequence part, boolean last) {
       message.append(part);
       if (last) {
-        bids.release(message.indexOf("\"key\"") < 0 ? 0 : 1);
+        if (message.indexOf("\"key\"") >= 0) {
+          wasInvited = message.indexOf("use_gateway") < 0;
+          bids.release();
+        }
         message.setLength(0);
       }
       stream.request(1);

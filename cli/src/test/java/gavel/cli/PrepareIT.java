@@ -26,9 +26,9 @@ class PrepareIT {
   }
 
   @Test
-  void aCopyOfAnInstallationStartsBothServersFromTheirCaches() throws Exception {
+  void aCopyOfAnInstallationStartsEachServerFromItsCache() throws Exception {
     Path copy = copy();
-    for (String role : List.of("ledger", "gateway")) {
+    for (String role : List.of("ledger", "gateway", "broadcaster")) {
       Run run = run(copy, "-XX:AOTMode=on -Xlog:class+load,aot+codecache+init", role, "--help");
       assertThat(run.succeeded())
           .contains("gavel.cli.Gavel source: shared objects file")
@@ -44,6 +44,8 @@ class PrepareIT {
         .contains("gavel.auction.bidding.Bidding", "gavel.auction.settlement.Settlements");
     assertThat(Files.readAllLines(cache.resolve("gateway.classes")))
         .contains("gavel.gateway.fanout.Screen", "gavel.catalogue.Amounts");
+    assertThat(Files.readAllLines(cache.resolve("broadcaster.classes")))
+        .contains("gavel.gateway.broadcaster.Tls", "gavel.protocol.bids.SentBidsEncoder");
   }
 
   @Test
