@@ -1,6 +1,7 @@
 package gavel.gateway.api;
 
 import gavel.gateway.json.Problem;
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 
@@ -16,6 +17,12 @@ public final class ProblemResponse extends DefaultFullHttpResponse {
         rendered.headers(),
         rendered.trailingHeaders());
     this.problem = problem;
+  }
+
+  /** Every copy and duplicate is made by this. */
+  @Override
+  public FullHttpResponse replace(ByteBuf content) {
+    return new ProblemResponse(problem, super.replace(content));
   }
 
   public Problem problem() {
