@@ -23,6 +23,12 @@ So it takes those that are owned there already, which are about a third, and cla
 
 A home is refused if any of the house's sales is outside it. Accepting it for new sales only would have made "no sale lies outside its home" false without saying so.
 
+## Steering
+
+A client's region is taken to be that of the gateway that it asked, which DNS has chosen. Looking its address up would need a database of addresses.
+The directory makes each list from one region's offers, and keeps a pool of broadcasters for each. A far gateway of the sale's own cell would save a guest's lease, but would date the bid half a round trip later.
+A full region borrows from no other.
+
 ## Three replicas or five
 
 In the simulator, with round trips of 80 (London to New York), 200 and 280 ms (London to Hong Kong), up to 10 ms of jitter, 30 bids a second and the owner in London. Faults were run on three seeds, and the worst is shown.

@@ -41,6 +41,11 @@ final class ClusterPlan {
           "Shares the ledgers and gateways among N cells, and multiplies their first numbers by N.")
   @Nullable Integer cells;
 
+  @Option(
+      names = "--regions",
+      description = "Three regions, 80 to 280 ms apart, with a cell in each and one across them.")
+  boolean regions;
+
   @Option(names = "--port", description = "The first of 200 ports; 8080 at first.")
   @Nullable Integer port;
 
@@ -69,10 +74,18 @@ final class ClusterPlan {
     var nodes = new ArrayList<Node>();
     int had =
         (int) before.nodes().stream().map(Node::cell).filter(Objects::nonNull).distinct().count();
+    boolean hadRegions = new LocalRegions(before).areInUse();
+    if (regions && existing != null && !hadRegions) {
+      throw new CommandFailure("--regions needs a new cluster; give it another --dir");
+    }
+    regions |= hadRegions;
+    if (regions && cells != null) {
+      throw new CommandFailure("--regions makes its own cells, so leave --cells out");
+    }
     if (cells != null) {
       requireWithin("--cells", cells, Math.max(1, had), Ports.MAX_LEDGERS);
     }
-    int cellCount = Objects.requireNonNullElse(cells, had);
+    int cellCount = regions ? LocalRegions.CELLS.size() : Objects.requireNonNullElse(cells, had);
     int times = Math.max(1, cellCount);
     List<Node> ledgerNodes =
         grown(folder, before, Role.LEDGER, ledgers, times * DEFAULT_LEDGERS, Ports.MAX_LEDGERS);
@@ -155,12 +168,14 @@ final class ClusterPlan {
   }
 
   /** Gives a cell to each node that has none, filling the smallest, and to neighbours the same. */
-  private static List<Node> inCells(List<Node> nodes, int cells, int least) {
+  private List<Node> inCells(List<Node> nodes, int cells, int least) {
     if (cells == 0) {
       return nodes;
     }
     List<String> names =
-        IntStream.rangeClosed(1, cells).mapToObj(number -> "cell-" + number).toList();
+        regions
+            ? LocalRegions.CELLS
+            : IntStream.rangeClosed(1, cells).mapToObj(number -> "cell-" + number).toList();
     List<String> taken =
         new ArrayList<>(nodes.stream().map(Node::cell).filter(Objects::nonNull).toList());
     Comparator<String> bySize = Comparator.comparingInt(cell -> Collections.frequency(taken, cell));

@@ -52,6 +52,7 @@ final class FrontOptions {
   @Mixin NodeOptions node;
 
   @Mixin CellOption cell;
+  @Mixin RegionOption region;
 
   @Option(
       names = "--lanes",
@@ -167,6 +168,7 @@ final class FrontOptions {
         new GatewayConfig(
             name,
             cell.name(),
+            region.name(),
             url(),
             listen,
             ledgers,

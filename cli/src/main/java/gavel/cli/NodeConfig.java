@@ -25,6 +25,11 @@ final class NodeConfig {
     config.add("--secrets", folder.secretsFile());
     if (node.cell() != null) {
       config.add("--cell", node.cell());
+      var regions = new LocalRegions(cluster);
+      if (regions.areInUse()) {
+        config.add("--region", regions.of(node));
+        config.add("--delay", regions.delaysFrom(node));
+      }
     }
     switch (node.role()) {
       case LEDGER -> config.ledger(folder, cluster, node);

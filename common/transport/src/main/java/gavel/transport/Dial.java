@@ -95,6 +95,7 @@ final class Dial {
     if (tls == null && network.self().role() == Link.Role.TOOL) {
       channel.pipeline().addLast(new ForwardedPort(target));
     }
+    DelayedLinks.addTo(channel, target.getPort());
     link.attach(channel, tls);
   }
 

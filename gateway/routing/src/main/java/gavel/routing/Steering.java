@@ -40,13 +40,15 @@ public final class Steering {
   private final Loop loop;
   private final Router router;
   private final String cell;
+  private final String region;
   private final SequencedMap<String, Entry> bySale = new LinkedHashMap<>();
   private final Entry pool = new Entry();
   private final Seating seating;
   private int asking;
 
   /** For one of a process's {@code lanes}. */
-  public Steering(Loop loop, Router router, String cell, int lanes) {
+  public Steering(Loop loop, Router router, String cell, String region, int lanes) {
+    this.region = region;
     seating = new Seating(lanes, loop.nanos());
     this.loop = loop;
     this.router = router;
@@ -117,7 +119,7 @@ public final class Steering {
     asking++;
     entry.asking = true;
     router.ask(
-        Ask.newBuilder().setSteer(question).build(),
+        Ask.newBuilder().setSteer(question.setRegion(region)).build(),
         outcome -> {
           asking--;
           entry.asking = false;

@@ -38,6 +38,7 @@ public final class Offers {
     return GatewayOffer.newBuilder()
         .setName(config.name())
         .setCell(config.cell())
+        .setRegion(config.region())
         .setCapacity(isReady ? capacity : 0)
         .setClients(clients)
         .setPlaces(config.limits().connections());

@@ -82,6 +82,7 @@ abstract class GatewayFixture {
         "g",
         "",
         "",
+        "",
         ANY_PORT,
         List.of(ownerAddress),
         secrets,
@@ -103,6 +104,7 @@ abstract class GatewayFixture {
     List<String> secrets = List.of(SECRET);
     return new GatewayConfig(
         "g",
+        "",
         "",
         "",
         listen,

@@ -97,6 +97,7 @@ class StreamKeyTest extends GatewayFixture {
             usual.name(),
             "",
             "",
+            "",
             usual.listen(),
             usual.ledgers(),
             usual.clusterSecrets(),

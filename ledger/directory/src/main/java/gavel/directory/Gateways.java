@@ -31,8 +31,10 @@ final class Gateways {
   /** The last offers of those that have fallen silent. */
   private final Map<String, Heard> silent = new TreeMap<>();
 
-  private final Broadcasters broadcasters = new Broadcasters();
-  private final Map<String, Answer> answers = new HashMap<>();
+  /** Each region has a pool of its own. */
+  private final Map<String, Broadcasters> pools = new TreeMap<>();
+
+  private final Map<Steer, Answer> answers = new HashMap<>();
   private long reviewedAt;
 
   Gateways(DirectoryRecords records, NodeReports reports, LongSupplier clock) {
@@ -46,6 +48,7 @@ final class Gateways {
   Answer heard(GatewayOffer offer) {
     long now = clock.getAsLong();
     if (offer.hasBroadcasterUrl()) {
+      Broadcasters broadcasters = poolIn(offer.getRegion());
       broadcasters.heard(offer, now);
       review();
       return again().setSurplus(isInformed() ? broadcasters.surplus(offer) : 0).build();
@@ -80,25 +83,38 @@ final class Gateways {
     }
     review();
     return steer.getPool()
-        ? again().setTargets(pool()).build()
-        : answers.computeIfAbsent(steer.getCell(), it -> again().setTargets(targets(it)).build());
+        ? again().setTargets(pool(steer.getRegion())).build()
+        : answers.computeIfAbsent(steer, it -> again().setTargets(targets(it)).build());
   }
 
   private boolean isInformed() {
     return clock.getAsLong() - since >= periodMillis() + Deadlines.PEER_CALL;
   }
 
-  private Targets.Builder targets(String cell) {
-    Targets.Builder targets = Lending.targets(cell, open(cell)).toBuilder();
-    return broadcasters.running() > 0 ? targets.setHasBroadcasters(true) : targets;
+  private Broadcasters poolIn(String region) {
+    return pools.computeIfAbsent(region, _ -> new Broadcasters());
+  }
+
+  /** A guest that is near serves a bidder better than a far gateway of the sale's own cell. */
+  private Targets.Builder targets(Steer steer) {
+    List<Lending.Gateway> open = open(steer.getCell());
+    List<Lending.Gateway> near =
+        open.stream().filter(it -> it.offer().getRegion().equals(steer.getRegion())).toList();
+    Targets.Builder targets =
+        Lending.targets(
+            steer.getCell(), near.isEmpty() || steer.getRegion().isEmpty() ? open : near)
+            .toBuilder();
+    return poolIn(steer.getRegion()).running() > 0 ? targets.setHasBroadcasters(true) : targets;
   }
 
   /** It has aged since the last review, and is said to have had so much more life. */
-  private Targets.Builder pool() {
+  private Targets.Builder pool(String region) {
+    long askers =
+        byName.values().stream().filter(it -> it.offer.getRegion().equals(region)).count();
     return Targets.newBuilder()
         .setPool(
-            broadcasters.pool().toBuilder()
-                .setGateways(byName.size())
+            poolIn(region).pool().toBuilder()
+                .setGateways((int) askers)
                 .setLifeMs(Math.toIntExact(periodMillis() + clock.getAsLong() - reviewedAt)));
   }
 
@@ -129,7 +145,7 @@ final class Gateways {
     if (now - reviewedAt >= period / 4) {
       reviewedAt = now;
       long silence = 2 * period + Deadlines.PEER_CALL;
-      broadcasters.review(now, silence);
+      pools.values().forEach(pool -> pool.review(now, silence));
       byName.values().stream()
           .filter(heard -> now - heard.at > silence)
           .forEach(heard -> silent.put(heard.offer.getName(), heard));
@@ -145,7 +161,7 @@ final class Gateways {
 
   /** As with reports, the owner hears about 200 offers a second at most. */
   private long periodMillis() {
-    int offering = byName.size() + broadcasters.running();
+    int offering = byName.size() + pools.values().stream().mapToInt(Broadcasters::running).sum();
     return Math.max(Deadlines.OFFER, 5L * Math.max(offering, records.nodes().size()));
   }
 }

@@ -56,8 +56,8 @@ final class TargetCache {
     String cell = shard == null ? steer.getCell() : shard.getCell();
     Steer question =
         steer.getPool()
-            ? Steer.newBuilder().setPool(true).build()
-            : Steer.newBuilder().setCell(cell).build();
+            ? Steer.newBuilder().setPool(true).setRegion(steer.getRegion()).build()
+            : Steer.newBuilder().setCell(cell).setRegion(steer.getRegion()).build();
     Entry entry = byQuestion.computeIfAbsent(question, _ -> new Entry());
     if (loop.millis() < entry.staleAt) {
       reply.accept(entry.at(loop.millis()));

@@ -9,7 +9,11 @@ import gavel.ports.Region;
 import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.BroadcasterPool;
+import gavel.protocol.directory.GatewayOffer;
 import gavel.protocol.directory.HouseHome;
+import gavel.protocol.directory.Steer;
+import gavel.protocol.directory.Targets;
 import gavel.protocol.wire.Located;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -129,6 +133,39 @@ class HomesTest {
     cluster.node(1).kill();
     cluster.run(300_000);
     assertThat(groups).allMatch(group -> regionsOf(group).equals(List.of("hkg", "hkg", "lon")));
+  }
+
+  @Test
+  void clientsAreSteeredToTheirOwnRegionWhileItHasAGateway() {
+    start(3, 6, TWO_CELLS);
+    place("vey", "evening", "lon");
+    for (String region : List.of("lon", "hkg")) {
+      var offer =
+          GatewayOffer.newBuilder()
+              .setCell(region.substring(0, 1))
+              .setRegion(region)
+              .setCapacity(9000)
+              .setPlaces(9000);
+      cluster.ask(
+          0, Link.Role.GATEWAY, Ask.newBuilder().setOffer(offer.setName(region).setUrl(region)));
+      offer.clearUrl().setName("b-" + region).setBroadcasterUrl("b-" + region);
+      cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setOffer(offer));
+    }
+    cluster.run(300);
+    Steer.Builder steer = Steer.newBuilder().setSale("evening");
+    assertThat(targets(steer.setRegion("hkg")).getTargetsList())
+        .extracting(Targets.Target::getUrl)
+        .containsExactly("hkg");
+    assertThat(targets(steer.setRegion("nyc")).getTargetsList())
+        .extracting(Targets.Target::getUrl)
+        .containsExactly("lon");
+    assertThat(targets(steer.setRegion("hkg").setPool(true)).getPool().getMembersList())
+        .extracting(BroadcasterPool.Member::getUrl)
+        .containsExactly("b-hkg");
+  }
+
+  private Targets targets(Steer.Builder steer) {
+    return cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setSteer(steer)).getTargets();
   }
 
   @Test

@@ -113,7 +113,7 @@ final class Gateway {
       stalledAt = world.time();
       lane.router.onLeaseLost(() -> lane.leaseLostAt = Math.min(lane.leaseLostAt, world.time()));
       if (index == 0) {
-        steering = new Steering(process, lane.router, cell.name(), 1);
+        steering = new Steering(process, lane.router, cell.name(), "", 1);
         steering.offer(this::offer, _ -> {});
       }
       lane.untilStarted.forEach(lane::call);

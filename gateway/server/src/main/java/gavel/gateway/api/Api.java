@@ -150,7 +150,7 @@ public final class Api implements AutoCloseable {
         signIns,
         new KeyWait(loop, router, tokens, keyWaitRoom),
         router,
-        new Steering(loop, router, config.cell(), config.lanes()),
+        new Steering(loop, router, config.cell(), config.region(), config.lanes()),
         loop);
   }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that a gateway or a broadcaster needs to start.
  *
  * @param cell that of the ledger nodes at which it is at home, or "" for all
+ * @param region that in which it runs, or ""
  * @param url where steered clients reach it, or "" if none are to be sent
  * @param listen where clients connect; port 0 picks a free one
  * @param ledgers host:port of some ledger nodes, from which the rest are learnt
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public record GatewayConfig(
     String name,
     String cell,
+    String region,
     String url,
     InetSocketAddress listen,
     List<String> ledgers,

@@ -96,6 +96,7 @@ class ApiFixture {
             "gateway-1",
             "",
             "",
+            "",
             InetSocketAddress.createUnresolved("memory", 0),
             seeds,
             SECRETS,
@@ -126,7 +127,7 @@ class ApiFixture {
         new SignIns(signIns, _ -> ledger::execute, ledger::nanos),
         new KeyWait(ledger, router, tokens, new KeyWaitRoom(Api.KEY_WAIT_BYTES)),
         router,
-        new Steering(ledger, router, "", 1),
+        new Steering(ledger, router, "", "", 1),
         ledger);
   }
 
