@@ -4,6 +4,7 @@ import gavel.ports.Deadlines;
 import gavel.ports.Distance;
 import gavel.ports.Loop;
 import gavel.ports.Region;
+import gavel.ports.UsualRoundTrip;
 import gavel.protocol.wire.PeerHeartbeat;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,6 @@ package gavel.ledger.lanes;
 
 import static gavel.ledger.leases.LaneReport.NEVER;
 
-import gavel.ledger.health.UsualRoundTrip;
 import gavel.ledger.leases.Gap;
 import gavel.ledger.leases.LaneReport;
 import gavel.ledger.leases.LaneReport.Stage;
@@ -10,6 +9,7 @@ import gavel.ports.Deadlines;
 import gavel.ports.Distance;
 import gavel.ports.Link;
 import gavel.ports.Region;
+import gavel.ports.UsualRoundTrip;
 import gavel.protocol.wire.Echo;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;

@@ -1,7 +1,4 @@
-package gavel.ledger.health;
-
-import gavel.ports.Distance;
-import gavel.ports.Region;
+package gavel.ports;
 
 /** A link's quickest round trip of the last minute or so. A queue or a stall does not raise it. */
 public final class UsualRoundTrip {
