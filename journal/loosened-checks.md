@@ -161,3 +161,8 @@ The list then names only the first, though the third has 13,000 free places. The
 |---|---|
 | The gate plays `LoadIT` and takeovers [at any speed](bugs/stall-test-expected-a-fixed-end.md) | Looser. The strict form runs outside the gate |
 | A simulated gateway that has never had a link has passed no bid on (`2a690c67`) | Narrowly looser, and tested both ways. It was changed after seed 1000001628 lost a timely bid at a gateway that no ledger had heard since its restart |
+
+## A gateway that had yet to open its port
+
+Seed 89 at `635f504b` broke `IN_TIME`. A gateway that lagged by 3 s had been restarted, and was given a bid 0.8 s after its lanes began. The owner first heard it after the end.
+A real gateway opens its port only once it holds its leases, or after 3 s, and the simulated one took bids at once. The check now excuses a bid that came before then. The bid is still sent, so every other check sees it.

@@ -62,10 +62,16 @@ final class Gateway {
   private final SimNetwork network;
   private final Evidence evidence;
 
+  private static final long LONGEST_LINKING_MILLIS = 3000;
+
   private final long id;
   private final List<Lane> lanes;
   private boolean listens = true;
   private long stalledAt;
+
+  /** A real gateway reads no bid until it first holds its leases, or this time has come. */
+  private long opensBy;
+
   private @Nullable Steering steering;
 
   /** When it last failed a request with a lease lost, after its bidders had had time to move. */
@@ -111,6 +117,7 @@ final class Gateway {
                   .filter(other -> !other.equals(lane))
                   .forEach(other -> other.tell(router -> router.visitedOnAnotherLane(sale))));
       stalledAt = world.time();
+      opensBy = world.time() + LONGEST_LINKING_MILLIS;
       lane.router.onLeaseLost(() -> lane.leaseLostAt = Math.min(lane.leaseLostAt, world.time()));
       if (index == 0) {
         steering = new Steering(process, lane.router, cell.name(), "", 1);
@@ -169,6 +176,11 @@ final class Gateway {
     if (!isListening()) {
       world.after(1, () -> done.accept(new Outcome.Failed<>(Failure.NO_QUORUM)));
       return;
+    }
+    if (lanes.stream().allMatch(Lane::holdsLeases)) {
+      opensBy = 0;
+    } else if (world.time() < opensBy) {
+      stalledAt = world.time();
     }
     var exchange =
         new Object() {
@@ -352,6 +364,10 @@ final class Gateway {
 
     /** Since when it has been without some lease. */
     long leaseLostAt = Long.MAX_VALUE;
+
+    boolean holdsLeases() {
+      return router != null && !router.isLinking() && router.leases().areAllHeld();
+    }
 
     void tell(Consumer<Router> notice) {
       process.execute(() -> call(notice));
