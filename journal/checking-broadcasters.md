@@ -20,3 +20,37 @@ A gateway's `Deferral` for each socket was the other way, and was not built. It 
 The ordinary storm was not timed against this change.
 
 A client that reset its connection before an HTTP answer also made a broadcaster log an error with a stack trace, since Netty reports that as an unchecked exception.
+
+In the flooded house itself, two newcomers' bids waited 1.5 s in line, past their lots' ends, and counted. That house's closes were 1.0 to 1.8 s late. Its bidders who had had a receipt waited 60 to 120 ms.
+
+## The record under faults
+
+Each run had 400 new bids a second in eight sales, and 96 pages over TLS. While broadcasters were well, about three fifths of the bids were decided through them.
+
+| Run | Build | Requests | Violations |
+|---|---|---|---|
+| `broadcast-faults` | Before the fix | 77,790 | None |
+| `broadcast-upgrade`, from 0.6.0 | Before the fix | 54,257 | None |
+| `broadcast-faults` | After | 81,204 | None |
+| `broadcast-mix-1` | After, with steering | 57,147 | None |
+| `broadcast-faults` | Planted: a broadcaster invites bids without naming their sale | | 76 of `sickness leaves time`, and one of `notices come` |
+
+Two mistakes were the checker's own. Its pages hung up with bids unanswered, which each `broadcast-faults` run reported as a missed aim. And the missing notice followed a retry's receipt that was its stream's last message:
+the check allowed its second from the lot's first receipt, and now allows it from the first that said `leading`. The three new checks have been seen to fail only on planted records.
+
+## By hand
+
+The same input went to a gateway, a plain broadcaster and one with TLS, in a cluster of two cells.
+
+| Tried | Found |
+|---|---|
+| 29 kinds of broken, split or large frames, and 22 of request | The same close codes, but that a close frame of one byte gets 1000. A broadcaster adds an `error` before 1002 and 1007, and refuses a frame that comes with the handshake |
+| Drafts; revoked, expired, staff's, one sale's and another house's tokens; two houses on one connection | The gateway's answer, or 421. Nothing was shown or taken that a gateway refuses |
+| 6,000 bids from a client that read nothing for 6 s, beside an idle reader of 40 lots | One answer each, and the newest states in order |
+| Both broadcasters killed 0.7 s before a hard close's storm, with 400 pages | No violation or error. The end moved, and the last page was current after 4.7 s |
+| 0.6.0's load tool after the upgrade, beside listed broadcasters | No violation or error |
+| The same through `gavel restart` | No violation, but half a minute of 503s. A second cluster shared the cores, and ledgers waited up to 3 s for one, so its times prove nothing |
+| Chromium, whose bidder was outbid just as its broadcaster was frozen or killed | "When last heard" after 1.8 s and 0.1 s, and the truth through a gateway after 3.6 s and 0.4 s |
+
+A stream that joins another cell's sale and watches nothing was not invited in 15 s, probably since its lane has no link to that owner to be fit on. It is told to use gateways.
+Not tried: 0.6.0's own pages in a browser, an identity provider's tokens, faults across two cells, and pages that are being moved between broadcasters.
