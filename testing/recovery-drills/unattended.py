@@ -191,6 +191,7 @@ def drill(cluster: Cluster) -> None:
     expect(f"changed receipts, of {sum(len(each.receipts) for each in bidders)}", changed, 0)
 
 
-if len(sys.argv) != 2 or sys.argv[1] not in EVENTS:
-    sys.exit("name one of: " + " ".join(EVENTS))
-main(drill)
+if __name__ == "__main__":
+    if len(sys.argv) != 2 or sys.argv[1] not in EVENTS:
+        sys.exit("name one of: " + " ".join(EVENTS))
+    main(drill)

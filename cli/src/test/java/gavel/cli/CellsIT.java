@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.ClusterFile.Node;
 import gavel.cli.ClusterFile.Role;
+import gavel.cli.operator.Ledgers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +34,7 @@ class CellsIT {
     Run.discardCluster(dir);
   }
 
-  @Test
-  void clientsAreSteeredHomeAndABidderWhoStraysMakesAGuest() throws Exception {
+  private PatientApi upWithALot() throws Exception {
     gavel(
             "up",
             "--dir",
@@ -54,6 +58,14 @@ class CellsIT {
         "PUT",
         "/v1/sales/s/lots/1",
         Map.of("title", "Vase", "opening", 100, "ends_at", endsAt.replaceFirst("\\..*", "Z")));
+    return staff;
+  }
+
+  @Test
+  void clientsAreSteeredHomeAndABidderWhoStraysMakesAGuest() throws Exception {
+    var staff = upWithALot();
+    ClusterFile cluster =
+        CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString()).read();
     String cell = staff.get("/v1/sales/s/owner").body().path("cell").asString();
     Node home = in(cluster.nodes(Role.GATEWAY), cell, true);
     Node other = in(cluster.nodes(Role.GATEWAY), cell, false);
@@ -80,6 +92,47 @@ class CellsIT {
         .contains(cell)
         .doesNotContain(away.name());
     assertThat(gavel("status", "--check", "--dir", dir).status()).isEqualTo(1);
+  }
+
+  @Test
+  void aLostCellComesBackFromTheArchive() throws Exception {
+    var staff = upWithALot();
+    var folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
+    // A settlement shows that the archive has the sale.
+    String endsAt = staff.get("/v1/sales/s/lots/1").body().path("ends_at").asString();
+    staff.sendJson(
+        "PUT", "/v1/sales/s/lots/2", Map.of("title", "Jug", "opening", 1, "ends_at", endsAt));
+    staff.sendJson("POST", "/v1/sales/s/lots/2/withdraw", Map.of("reason", "broken"));
+    Poll.Condition settled =
+        () ->
+            staff
+                .get("/v1/sales/s/lots/2/settlement")
+                .body()
+                .path("status")
+                .asString()
+                .equals("settled");
+    assertThat(Poll.until(Duration.ofMinutes(1), settled)).isTrue();
+    String cell = staff.get("/v1/sales/s/owner").body().path("cell").asString();
+    String lost = in(folder.read().nodes(Role.LEDGER), cell, true).name();
+    LocalCluster.stop(folder, lost);
+    Files.move(folder.dataDir(lost), dir.resolve("lost"));
+    assertThat(gavel("vouch", "--lost-cell", cell, "--dir", dir).status()).isEqualTo(1);
+
+    gavel("start", lost, "--dir", dir).succeeded();
+    Poll.Condition answers =
+        () -> {
+          try (Ledgers ledgers = Ledgers.of(folder)) {
+            return ledgers.survey().statuses().containsKey(lost);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    assertThat(Poll.until(Duration.ofMinutes(1), answers)).isTrue();
+    assertThat(gavel("vouch", "--lost-cell", cell, "--dir", dir).succeeded())
+        .contains("is archived up to", ": s (", "no bookings are needed");
+    assertThat(staff.get("/v1/sales/s/lots/2").body().path("status").asString())
+        .isEqualTo("withdrawn");
+    assertThat(staff.sendJson("POST", "/v1/sales/s/resume", Map.of()).ok()).isTrue();
   }
 
   private static Node in(List<Node> nodes, String cell, boolean same) {

@@ -393,6 +393,10 @@ public final class StatusCommand implements Callable<Integer> {
       out.printf(
           "Shards wait for their replicas on %s. Start those nodes, or if their disks are gone for good, run:%n  %s%n",
           String.join(", ", members), status.vouch);
+    } else if (status.vouch != null) {
+      out.printf(
+          "No ledger of a cell answers with its data. If its disks are gone for good, start replacements under the old names on empty folders, and run:%n  %s%n",
+          status.vouch);
     }
   }
 

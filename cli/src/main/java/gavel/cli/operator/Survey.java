@@ -6,13 +6,17 @@ import gavel.directory.Vouching;
 import gavel.ports.CellNames;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.ClusterStatus;
+import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the ledger nodes that answered said, with the newest copy of the directory among them. */
@@ -200,6 +204,32 @@ public final class Survey {
         .toList();
   }
 
+  /** The ledger nodes of a cell. */
+  List<String> nodesIn(String cell) {
+    return cluster.getNodesList().stream()
+        .map(ClusterStatus.NodeView::getNode)
+        .filter(node -> node.getCell().equals(cell))
+        .map(NodeRecord::getName)
+        .toList();
+  }
+
+  /** The cells that have shards, none of which any node that answers remembers. */
+  private List<String> lostCells() {
+    Set<Integer> remembered =
+        statuses.values().stream()
+            .flatMap(status -> status.getReplicasList().stream())
+            .filter(replica -> replica.getVotersCount() > 0)
+            .map(ReplicaStatus::getShard)
+            .collect(Collectors.toSet());
+    Set<String> cells = new TreeSet<>();
+    shards.forEach(shard -> cells.add(shard.getCell()));
+    shards.stream()
+        .filter(shard -> remembered.contains(shard.getShard()))
+        .forEach(shard -> cells.remove(shard.getCell()));
+    cells.remove("");
+    return List.copyOf(cells);
+  }
+
   /** The words of the vouch that would do without all the members that shards wait for. */
   Optional<String> vouchForAwaited(boolean needsBookings) {
     List<String> lost =
@@ -211,7 +241,12 @@ public final class Survey {
     boolean hasArchive = Vouching.hasArchive(statuses);
     return Optional.of("vouch --lost " + String.join(",", lost))
         .filter(_ -> !lost.isEmpty())
-        .map(words -> needsBookings && !hasArchive ? words + " --bookings PATH" : words);
+        .map(words -> needsBookings && !hasArchive ? words + " --bookings PATH" : words)
+        .or(
+            () ->
+                Optional.of(lostCells())
+                    .filter(cells -> hasArchive && !cells.isEmpty())
+                    .map(cells -> "vouch --lost-cell " + String.join(",", cells)));
   }
 
   private Optional<ClusterStatus.ShardView> view(int shard) {

@@ -49,6 +49,9 @@ public final class VouchCommand implements Callable<Integer> {
    */
   private static final int SURVEYS = 10;
 
+  /** Of {@link Ledgers#OWNER_WAIT} each, for shards that are loaded whole from the archive. */
+  private static final int LOADING_ROUNDS = 40;
+
   @Spec CommandSpec spec;
   @Mixin TargetCluster target;
   @Mixin Shortfall shortfall;
@@ -61,6 +64,15 @@ public final class VouchCommand implements Callable<Integer> {
       description =
           "The ledger nodes whose data will never come back, if any. Empty their folders before they run again.")
   List<String> lost = new ArrayList<>();
+
+  @Option(
+      names = "--lost-cell",
+      paramLabel = "CELL",
+      split = ",",
+      description =
+          "Names all of a cell's ledger nodes as lost, and restores its shards from the archive while the other cells go on."
+              + " First start replacements under their old names and --cell, on empty folders.")
+  List<String> lostCells = new ArrayList<>();
 
   @Option(
       names = "--bookings",
@@ -100,9 +112,14 @@ public final class VouchCommand implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     try (Ledgers ledgers = target.connect()) {
+      nameLostCells(ledgers);
       Survey survey = patientSurvey(ledgers);
       Map<String, NodeStatus> statuses = survey.statuses();
       boolean fromArchive = !withoutArchive && Vouching.hasArchive(statuses);
+      if (!lostCells.isEmpty() && !fromArchive) {
+        throw new CommandFailure(
+            "a lost cell comes back only from the archive; without one, restore a backup");
+      }
       boolean needsBooks = !fromArchive || bookings != null || receiverDrained;
       long lastEpoch = needsBooks ? houses.readWith(source()).lastEpoch() : 0;
       var vouching =
@@ -143,6 +160,18 @@ public final class VouchCommand implements Callable<Integer> {
         reconcile(source(), recovering, ledgers, out);
       }
       return 0;
+    }
+  }
+
+  private void nameLostCells(Ledgers ledgers) {
+    for (String cell : lostCells) {
+      List<String> nodes = ledgers.survey().nodesIn(cell);
+      if (nodes.isEmpty()) {
+        throw new CommandFailure(
+            "no node that answers knows of a cell named '%s'; name a ledger of another cell with --ledger"
+                .formatted(cell));
+      }
+      nodes.stream().filter(node -> !lost.contains(node)).forEach(lost::add);
     }
   }
 
@@ -235,7 +264,7 @@ public final class VouchCommand implements Callable<Integer> {
   }
 
   private int vouchForDisks() throws IOException {
-    if (!lost.isEmpty() || bookings != null) {
+    if (!lost.isEmpty() || !lostCells.isEmpty() || bookings != null) {
       throw new CommandFailure(
           "--no-old-disks is no recovery, and takes neither --lost nor --bookings");
     }
@@ -264,18 +293,32 @@ public final class VouchCommand implements Callable<Integer> {
   private void vouch(Vouching vouching, Ledgers ledgers, PrintWriter out)
       throws InterruptedException {
     EpochLimit.check(vouching.epoch());
-    if (!vouching.outvoted().isEmpty()) {
+    if (!vouching.restored().isEmpty()) {
+      watchArchive(vouching, ledgers, out);
+    }
+    // That watch has outlasted this wait.
+    if (!vouching.outvoted().isEmpty() && vouching.archiveEnds().isEmpty()) {
       out.println(
           "Waiting until the lost nodes could not go on by themselves if they were started.");
       Thread.sleep(Absences.LONG_MILLIS);
     }
     out.printf("Vouching for shards %s as epoch %d.%n", vouching.shards(), vouching.epoch());
-    if (!Poll.until(Ledgers.OWNER_WAIT, () -> repeat(vouching, ledgers))) {
-      throw new CommandFailure(
-          "a shard still has no owner: %s. Then vouch again"
-              .formatted(vouching.obstacle(ledgers.survey().statuses())));
+    out.flush();
+    int rounds = vouching.restored().isEmpty() ? 1 : LOADING_ROUNDS;
+    while (!Poll.until(Ledgers.OWNER_WAIT, () -> repeat(vouching, ledgers))) {
+      String obstacle = vouching.obstacle(ledgers.survey().statuses());
+      if (--rounds == 0 || !obstacle.equals(Vouching.CATCHING_UP)) {
+        throw new CommandFailure(
+            "a shard still has no owner: %s. Then vouch again".formatted(obstacle));
+      }
+      out.println("The shards are still loading.");
+      out.flush();
     }
     out.println("They have owners again.");
+    if (!vouching.restored().isEmpty()) {
+      LossReport.printSales(
+          vouching.restored(), new Owners(ledgers, ledgers.survey()).sales(), out);
+    }
     if (!vouching.outvoted().isEmpty()) {
       out.printf(
           "Shards %s lost their quorum of disks, and perhaps receipts and closes.%n",
@@ -286,6 +329,29 @@ public final class VouchCommand implements Callable<Integer> {
           "Empty the data folder of %s before it runs again: its old disk may contradict what these shards decide from now on.%n",
           String.join(" and of ", lost));
     }
+  }
+
+  private static void watchArchive(Vouching vouching, Ledgers ledgers, PrintWriter out)
+      throws InterruptedException {
+    out.printf(
+        "Shards %s have no disk left. Making sure that nothing still archives them.%n",
+        vouching.restored());
+    out.flush();
+    Poll.Condition still =
+        () -> {
+          Map<String, NodeStatus> statuses = ledgers.survey().statuses();
+          boolean watching = vouching.isWatching(statuses);
+          if (watching) {
+            tell(vouching, ledgers, statuses);
+          }
+          return !watching;
+        };
+    if (!Poll.until(Ledgers.OWNER_WAIT, still)) {
+      throw new CommandFailure(
+          "nothing was given up: %s. Then vouch again"
+              .formatted(vouching.obstacle(ledgers.survey().statuses())));
+    }
+    LossReport.printEnds(vouching.archiveEnds(), out);
   }
 
   private void reconcile(Path source, Set<Integer> recovering, Ledgers ledgers, PrintWriter out)
@@ -316,6 +382,11 @@ public final class VouchCommand implements Callable<Integer> {
   /** Tells the nodes again, unless it is done. One that fails to answer may yet come back. */
   private static boolean repeat(Vouching vouching, Ledgers ledgers) {
     Map<String, NodeStatus> statuses = ledgers.survey().statuses();
+    tell(vouching, ledgers, statuses);
+    return vouching.isDone(statuses);
+  }
+
+  private static void tell(Vouching vouching, Ledgers ledgers, Map<String, NodeStatus> statuses) {
     Optional<Ask> request =
         vouching.request(statuses).map(vouch -> Ask.newBuilder().setVouch(vouch).build());
     if (request.isPresent()) {
@@ -324,6 +395,5 @@ public final class VouchCommand implements Callable<Integer> {
           .toList()
           .forEach(CompletableFuture::join);
     }
-    return vouching.isDone(statuses);
   }
 }

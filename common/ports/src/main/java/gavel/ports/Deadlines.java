@@ -243,6 +243,9 @@ public final class Deadlines {
   /** A node that trusts its disk waits this long to learn of a seal, or of a shard's tail. */
   public static final long ARCHIVE_WAIT = SEAL_POLL + 2 * STEP;
 
+  /** An owner that has open lots and reaches the store writes to it within this time. */
+  public static final long ARCHIVE_STILL = ARCHIVE_IDLE + 2 * IDLE_ENTRY;
+
   /** How often a replica with no leader reads its shard's tail. */
   public static final long TAIL_POLL = ARCHIVE_WAIT / 3;
 

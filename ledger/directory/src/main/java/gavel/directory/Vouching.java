@@ -23,9 +23,16 @@ import java.util.stream.LongStream;
  * statuses} holds the nodes that answer the operator at that moment, by name.
  */
 public final class Vouching {
+  /** The obstacle that needs only time. */
+  public static final String CATCHING_UP = "the replicas are still catching up";
+
+  private static final String START_EMPTY =
+      "a shard needs most of its replicas: start %s on empty folders";
+
   private final Set<String> lost;
   private final Map<Integer, Waiver> waivers = new TreeMap<>();
   private final Set<Integer> outvoted = new TreeSet<>();
+  private final LostShards lostShards = new LostShards();
   private final Set<Integer> paused = new TreeSet<>();
 
   /** Every node whose copy of the directory may hold sales that the directory itself has lost. */
@@ -57,15 +64,16 @@ public final class Vouching {
     epoch = Recoveries.next(Math.max(afterEpoch, lastEpoch(statuses)), now);
     Map<Integer, ShardRecord> recorded = new TreeMap<>();
     records.forEach(record -> recorded.put(record.getShard(), record));
-    byShard(statuses)
-        .forEach(
-            (shard, replicas) -> {
-              ShardRecord record = recorded.getOrDefault(shard, ShardRecord.getDefaultInstance());
-              if (isStuck(replicas, statuses.keySet())
-                  && record.getState() != ShardRecord.State.ABANDONED) {
-                waivers.put(shard, plan(shard, record, replicas, now));
-              }
-            });
+    var held = byShard(statuses);
+    recorded.keySet().forEach(shard -> held.putIfAbsent(shard, Map.of()));
+    held.forEach(
+        (shard, replicas) -> {
+          ShardRecord record = recorded.getOrDefault(shard, ShardRecord.getDefaultInstance());
+          if ((isStuck(replicas, statuses.keySet()) || isWhollyLost(record, replicas))
+              && record.getState() != ShardRecord.State.ABANDONED) {
+            waivers.put(shard, plan(shard, record, replicas, now));
+          }
+        });
     if (outvoted.contains(Shards.DIRECTORY)) {
       records.forEach(record -> copies.addAll(record.getVotersList()));
       copies.removeAll(lost);
@@ -76,7 +84,7 @@ public final class Vouching {
                 .anyMatch(replica -> replica.getVotersCount() > 0);
   }
 
-  /** The shards that have a history, an unproven or bound replica, and no owner. */
+  /** The shards that have a history, an unproven or bound replica or none, and no owner. */
   public Set<Integer> shards() {
     return waivers.keySet();
   }
@@ -84,6 +92,21 @@ public final class Vouching {
   /** Those of them with no quorum left, which are likely to have lost commits. */
   public Set<Integer> outvoted() {
     return outvoted;
+  }
+
+  /** Those of them that no other node holds, and that come from the archive alone. */
+  public Set<Integer> restored() {
+    return lostShards.shards();
+  }
+
+  /** Where their archives end, once {@link #request} has seen all of those stand still. */
+  public Map<Integer, Instant> archiveEnds() {
+    return lostShards.ends();
+  }
+
+  /** Whether a request would still change nothing, since some lost shard may yet be running. */
+  public boolean isWatching(Map<String, NodeStatus> statuses) {
+    return !lostShards.unsettled(ownerless(statuses), statuses).isEmpty();
   }
 
   /** Those of them whose sales are paused, since their survivors are not shown to be current. */
@@ -136,14 +159,22 @@ public final class Vouching {
     waivers.values().forEach(waiver -> silent.addAll(waiver.getHoldersList()));
     silent.removeAll(statuses.keySet());
     return naming(
-        silent, "no answer from %s; bring back what you can, and name the rest with --lost");
+            silent, "no answer from %s; bring back what you can, and name the rest with --lost")
+        .or(() -> naming(lostShards.unreplaced(statuses.keySet()), START_EMPTY));
   }
 
   /** What to tell every node now, if anything. Repeat it, since a node that restarts forgets it. */
   public Optional<Vouch> request(Map<String, NodeStatus> statuses) {
     Vouch.Builder vouch = Vouch.newBuilder();
+    boolean watching = isWatching(statuses);
     for (int shard : ownerless(statuses)) {
-      if (shard != Shards.DIRECTORY || !outvoted.contains(shard) || copiesAreLevel(statuses)) {
+      if (watching) {
+        if (restored().contains(shard)) {
+          vouch.putShards(shard, lostShards.look(shard));
+        }
+      } else if (shard != Shards.DIRECTORY
+          || !outvoted.contains(shard)
+          || copiesAreLevel(statuses)) {
         vouch.putShards(shard, waiver(shard));
       }
     }
@@ -175,11 +206,16 @@ public final class Vouching {
     }
     needed.removeAll(statuses.keySet());
     return absentees(statuses)
+        .or(
+            () ->
+                lostShards.unsettled(ownerless(statuses), statuses).stream()
+                    .findFirst()
+                    .map(shard -> LostShards.obstacle(shard, statuses)))
         .or(() -> archiveTrouble(statuses))
         .or(() -> naming(blank, "no data on %s; if that is lost too, name it with --lost"))
-        .or(() -> naming(needed, "a shard needs most of its replicas: start %s on empty folders"))
+        .or(() -> naming(needed, START_EMPTY))
         .or(() -> naming(unreached, "the other ledger nodes cannot reach %s, and wait for it"))
-        .orElse("the replicas are still catching up");
+        .orElse(CATCHING_UP);
   }
 
   private Optional<String> archiveTrouble(Map<String, NodeStatus> statuses) {
@@ -224,12 +260,22 @@ public final class Vouching {
     if (!current && shard != Shards.DIRECTORY) {
       paused.add(shard);
     }
-    return Waiver.newBuilder()
+    if (holders.isEmpty() && isWhollyLost(record, replicas)) {
+      lostShards.add(shard, record.getVotersList());
+    }
+    return lostShards.look(shard).toBuilder()
         .addAllLost(lost)
         .addAllHolders(holders)
         .setFromArchive(fromArchive)
         .setTerm(Recoveries.vouchedToken(epoch, now) - (current ? Epoch.VOUCHED : 0))
         .build();
+  }
+
+  private boolean isWhollyLost(ShardRecord record, Map<String, ReplicaStatus> replicas) {
+    return fromArchive
+        && record.getState() == ShardRecord.State.FORMED
+        && lost.containsAll(record.getVotersList())
+        && replicas.values().stream().noneMatch(ReplicaStatus::getOwner);
   }
 
   private boolean hasLostQuorum(List<String> voters) {

@@ -270,7 +270,10 @@ final class DirectoryHost implements Host {
 
   @Override
   public void vouch(int shard, Waiver waiver) {
-    Replica replica = replicas.get(shard);
+    Replica replica =
+        waiver.getRestorersList().contains(name)
+            ? replicas.getOrCreate(shard)
+            : replicas.get(shard);
     if (replica != null) {
       archiver.get().recovery().vouch(replica, waiver);
     }

@@ -9,6 +9,7 @@ import gavel.ports.Loop;
 import gavel.ports.ObjectStore;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.ArchivePolicy;
+import gavel.protocol.directory.ArchiveStatus;
 import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.raft.Waiver;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the archive tells replicas that have no leader. Disks that lack what it holds are old, so
  * they wait. Disks that have it all need hear from nobody but their fellow members. And in a vouch,
- * the survivors take from it what they lack.
+ * the survivors take from it what they lack, or if there are none, their replacements take all.
  */
 public final class ArchiveRecovery {
 
@@ -44,6 +45,12 @@ public final class ArchiveRecovery {
     long nextLook;
     boolean looking;
     @Nullable Found found;
+
+    /** The archive's end did not move between these times. */
+    long stillFrom;
+
+    long stillUntil;
+    long watchedUntil = Long.MIN_VALUE;
     @Nullable CatchUp catchUp;
     boolean unbinding;
     long unboundAt;
@@ -140,6 +147,10 @@ public final class ArchiveRecovery {
    * lost nodes cannot prove each other by an absence. Call it again and again.
    */
   public void vouch(Replica replica, Waiver waiver) {
+    if (waiver.getTerm() == 0 && waiver.getRestorersCount() > 0) {
+      watch(replica);
+      return;
+    }
     if (archive == null
         || !waiver.getFromArchive()
         || archiver.clusterId().isEmpty()
@@ -154,14 +165,39 @@ public final class ArchiveRecovery {
     }
     replica.drive(raft -> raft.vouch(waiver));
     ShardHistory.Tail tail = wait.found == null ? null : wait.found.tail().orElse(null);
-    // A replica that knows no members copies a survivor instead.
+    // A replica that knows no members copies a survivor instead, if there is one.
     if (tail != null
         && (wait.catchUp == null || wait.catchUp.isOver())
-        && replica.raft().membership().getVotersCount() > 0
+        && (replica.raft().membership().getVotersCount() > 0 || waiver.getRestorersCount() > 0)
         && lacks(replica, tail)) {
       wait.trouble = wait.catchUp == null ? "" : wait.catchUp.trouble();
       wait.catchUp = new CatchUp(replica, history(archive, replica), tail, archive, services);
     }
+  }
+
+  /** Goes on reading the tail for a while, since a silent node makes the operator's word rare. */
+  private void watch(Replica replica) {
+    if (archive == null || archiver.clusterId().isEmpty() || replica.raft().leader() != null) {
+      return;
+    }
+    Wait wait = look(archive, replica);
+    boolean watching = isWatched(wait);
+    wait.watchedUntil = loop.millis() + Deadlines.ARCHIVE_STILL;
+    if (!watching) {
+      keepLooking(archive, replica, wait);
+    }
+  }
+
+  private void keepLooking(Archive in, Replica replica, Wait wait) {
+    if (isWatched(wait) && replica.raft().leader() == null && wait.equals(look(in, replica))) {
+      loop.schedule(Deadlines.TAIL_POLL * 250_000, () -> keepLooking(in, replica, wait));
+    } else {
+      wait.watchedUntil = Long.MIN_VALUE;
+    }
+  }
+
+  private boolean isWatched(Wait wait) {
+    return loop.millis() < wait.watchedUntil;
   }
 
   private void unbind(Archive in, Replica replica, Wait wait, Waiver waiver) {
@@ -186,8 +222,19 @@ public final class ArchiveRecovery {
             });
   }
 
+  /** Says what the archive has told a replica with no owner. */
+  void describe(Replica replica, ArchiveStatus.Builder status) {
+    status.setTrouble(trouble(replica));
+    Wait wait = waits.get(replica.shard());
+    if (wait != null && isWatched(wait) && wait.found != null && wait.found.tail().isPresent()) {
+      status
+          .setLastStamp(wait.found.stamp())
+          .setStillMs(Math.max(0, wait.stillUntil - wait.stillFrom));
+    }
+  }
+
   /** Why the archive keeps a replica waiting, or "". */
-  public String trouble(Replica replica) {
+  private String trouble(Replica replica) {
     Wait wait = waits.get(replica.shard());
     if (wait == null || isOver(wait) || loop.millis() - wait.began < Deadlines.ARCHIVE_WAIT) {
       return "";
@@ -197,7 +244,8 @@ public final class ArchiveRecovery {
     }
     boolean behind =
         wait.found != null && wait.found.tail().filter(it -> lacks(replica, it)).isPresent();
-    return behind && wait.trouble.isEmpty()
+    boolean mending = isWatched(wait) || (wait.catchUp != null && !wait.catchUp.isOver());
+    return behind && !mending && wait.trouble.isEmpty()
         ? "this disk lacks entries that the archive has; start the nodes that held the shard last,"
             + " or if their disks are gone, run gavel vouch"
         : wait.trouble;
@@ -232,7 +280,7 @@ public final class ArchiveRecovery {
       wait.looking = true;
       var names = new ObjectNames(archiver.clusterId());
       ShardHistory history = history(in, replica);
-
+      long began = loop.millis();
       in.background()
           .run(
               () -> find(Controls.read(in.store(), names), history),
@@ -242,6 +290,10 @@ public final class ArchiveRecovery {
                     found.controls().newest().getGeneration() > 0
                         ? found.damage()
                         : "this node's --archive has nothing of this cluster");
+                if (wait.found == null || !wait.found.reached().equals(found.reached())) {
+                  wait.stillFrom = loop.millis();
+                }
+                wait.stillUntil = began;
                 wait.found = found;
               },
               failure -> looked(wait, LogStream.describe(failure)));

@@ -173,7 +173,7 @@ public final class Archiver {
     ArchiveStatus.Builder status = ArchiveStatus.newBuilder();
     ShardArchiver shard = shards.get(replica.shard());
     if (replica.owner() == null) {
-      status.setTrouble(recovery.trouble(replica));
+      recovery.describe(replica, status);
     } else if (shard != null) {
       status.setLagMs(shard.lagMillis()).setRestorable(shard.hasRun()).setTrouble(shard.trouble());
     } else if (archive == null) {

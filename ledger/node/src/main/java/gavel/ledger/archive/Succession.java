@@ -193,7 +193,7 @@ final class Succession {
                       confirming = false;
                       if (status == Status.OK && isOwning()) {
                         LOG.atError().addKeyValue("shard", replica.shard()).log(trouble());
-                        replica.drive(Raft::distrust);
+                        replica.shutOutBelow(stream.fenceOf(replica.shard()));
                       }
                     }));
   }

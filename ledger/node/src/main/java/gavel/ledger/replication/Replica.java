@@ -78,6 +78,7 @@ public final class Replica {
   private long commandTerm;
   private long commands;
   private long leaderlessTicks;
+  private long fence;
 
   /** How far into a sync this leader takes the voters that it cannot hear to be faster. */
   private long guessAfterTicks;
@@ -143,7 +144,7 @@ public final class Replica {
 
   /** A replica that applies more slowly than the log grows lets appends go, to be sent again. */
   public void receive(String from, RaftMessage message) {
-    if (isFromAnotherHistory(from, message)) {
+    if (Math.max(raft.term(), message.getTerm()) < fence || isFromAnotherHistory(from, message)) {
       return;
     }
     if (!(crammed && raft.hasUnapplied() && message.hasAppend())) {
@@ -156,6 +157,15 @@ public final class Replica {
       }
     }
     receiver.heard(from, message.getIncarnation(), !raft.isSurveying(), this::install);
+  }
+
+  /**
+   * Makes the replica unproven, and deaf until it hears of this token. Otherwise its fellows, which
+   * a vouch gave up too, would readmit it and take turns to serve.
+   */
+  public void shutOutBelow(long token) {
+    fence = token;
+    drive(Raft::distrust);
   }
 
   /**
