@@ -13,7 +13,7 @@ Each lane runs the gateway's `Router`, `Fanout` and `Session` on bare sockets in
 | Netty parses requests and PROXY headers | A decoder for each connection cost about 20 µs in a profile, so a lane has one, and replaces it after any request that does not end cleanly |
 | Frames have a reader of their own | Netty's needs a pipeline for each connection. A test feeds both 5,000 split and damaged conversations |
 | No optimising compiler | With it a first storm took 1,176, 1,016 and 1,202 ms, against 265 to 288 |
-| No prepared cache | Not tried. It needs a third recorded JVM in `gavel prepare` |
+| A prepared cache | It came after the runs below. See [the first storm](broadcasters-first-storm.md) |
 | G1, not Serial | Serial saved 40 MB and little time, but a full collection stops a lane that holds leases. One by G1 on a single thread took 258 ms with 18,900 pages |
 
 ## The storm
