@@ -1,5 +1,6 @@
 package gavel.gateway.broadcaster;
 
+import gavel.gateway.fanout.Bursts;
 import gavel.gateway.fanout.WriteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * then all sealed and then all sent, which is quicker than alternating.
  */
 final class Buffers implements WriteBuffer {
-  private static final int MOST_WRITES = 64;
-  private static final int MOST_BYTES = 32 << 10;
+  private static final int MOST_WRITES = 256;
+  private static final int MOST_BYTES = 128 << 10;
 
   /** What a socket has just received, and the same decrypted. */
   final Bytes received = new Bytes();
@@ -69,6 +70,11 @@ final class Buffers implements WriteBuffer {
     writes = 0;
     frames.clear();
     sealed.clear();
+  }
+
+  @Override
+  public Bursts bursts() {
+    return Bursts.LONG;
   }
 
   private ClientSocket socket(int write) {

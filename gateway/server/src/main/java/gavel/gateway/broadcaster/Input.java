@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
  */
 final class Input implements Pressure {
   private static final long BIDDERS_SLICE_NANOS = 8_000_000;
-  private static final long SLICE_NANOS = 2_000_000;
+  private static final long SLICE_NANOS = 4_000_000;
   private static final long SHUT_TURN_NANOS = 5_000_000;
 
   /** So many waiting handshakes are a crowd, which lasts until there have long been fewer. */
@@ -29,6 +29,7 @@ final class Input implements Pressure {
   private final Loop loop;
   private final Intake intake;
   private final BooleanSupplier shut;
+  private final Batches batches;
   private final Line<ClientSocket> bidders = new Line<>(Input::read);
   private final Queue<ClientSocket> known = new ArrayDeque<>();
   private final Queue<ClientSocket> newcomers = new ArrayDeque<>();
@@ -38,10 +39,11 @@ final class Input implements Pressure {
   private long crowdUntil;
 
   /** All input waits while {@code shut} holds, which it must not do for long. */
-  Input(Loop loop, Intake intake, BooleanSupplier shut) {
+  Input(Loop loop, Intake intake, BooleanSupplier shut, BooleanSupplier sweepIsBehind) {
     this.loop = loop;
     this.intake = intake;
     this.shut = shut;
+    batches = new Batches(loop, sweepIsBehind, this::plan);
     crowdUntil = loop.nanos();
     intake.readsWith(task -> afterPolls(POLLS_TO_SEE_ALL, task));
     intake.queuesWith(bidders::eachOldest);
@@ -57,11 +59,19 @@ final class Input implements Pressure {
         socket.queuedFrom = intake.seenThrough();
         bidders.add(socket, bidder.share(), socket.queuedFrom);
       }
-      if (!planned) {
-        planned = true;
-        loop.execute(turn);
-      }
+      plan();
     }
+  }
+
+  private void plan() {
+    if (!planned && (!bidders.isEmpty() || areOthersDue())) {
+      planned = true;
+      loop.execute(turn);
+    }
+  }
+
+  private boolean areOthersDue() {
+    return batches.isDue(known.size() + newcomers.size());
   }
 
   /** Runs a task once every stream that may bid, and now has input, is in line, read or paused. */
@@ -80,8 +90,10 @@ final class Input implements Pressure {
     }
     // The sweep is owed nothing for this time, or a busy turn would lengthen the next.
     bidders.serve(loop, BIDDERS_SLICE_NANOS);
-    readOthers();
-    planned = !bidders.isEmpty() || !known.isEmpty() || !newcomers.isEmpty();
+    if (areOthersDue()) {
+      readOthers();
+    }
+    planned = !bidders.isEmpty() || areOthersDue();
     if (planned) {
       loop.schedule(0, turn);
     }
@@ -100,6 +112,9 @@ final class Input implements Pressure {
       next = !hasTime ? null : known.isEmpty() ? newcomers.poll() : known.poll();
     }
     spentNanos += loop.nanos() - start;
+    if (known.isEmpty() && newcomers.isEmpty()) {
+      batches.allRead();
+    }
   }
 
   private static void read(ClientSocket socket) {

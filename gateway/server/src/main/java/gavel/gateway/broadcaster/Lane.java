@@ -44,7 +44,9 @@ final class Lane {
     this.api = api;
     router = api.router();
     limits = shared.limits;
-    input = new Input(loop, router.intake(), shared.tokens.revocations()::isInDoubt);
+    input =
+        new Input(
+            loop, router.intake(), shared.tokens.revocations()::isInDoubt, this::isSweepBehind);
     fanout =
         new Fanout(
             loop,
@@ -73,6 +75,10 @@ final class Lane {
   void count(int more) {
     sockets.addAndGet(more);
     shared.sockets.addAndGet(more);
+  }
+
+  private boolean isSweepBehind() {
+    return fanout.isBehind();
   }
 
   boolean isStopping() {

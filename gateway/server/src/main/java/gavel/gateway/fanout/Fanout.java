@@ -95,6 +95,11 @@ public final class Fanout {
     return sweeper.laps.watchersInGoodTime();
   }
 
+  /** Whether a crowd is waiting for its prices. */
+  public boolean isBehind() {
+    return sweeper.isBehind();
+  }
+
   /** How many it could if it had nothing else to do. For any thread. */
   public int offer() {
     int measured = speed().median();

@@ -15,9 +15,6 @@ import java.util.List;
 final class Pacer {
   static final int SOCKETS_A_PROBE = 64;
 
-  /** A gateway's queue, in pings: enough to keep a link busy, and a few milliseconds long. */
-  private static final int QUEUED_A_GATEWAY = 4;
-
   /** With fewer, each slow client would hold up the sweep. */
   private static final int LEAST_QUEUED = 2;
 
@@ -70,6 +67,11 @@ final class Pacer {
   /** The part of the window that is meant to be waiting in the queue. */
   private final int queued;
 
+  /** What a full queue must drain to. A sweep that went on at each pong would only trickle. */
+  private final int resuming;
+
+  private boolean full;
+
   /** The part of the window that the path holds without queueing. */
   private double path;
 
@@ -81,8 +83,9 @@ final class Pacer {
 
   private int passes = PASSES;
 
-  Pacer(int lanes) {
-    queued = Math.max(LEAST_QUEUED, QUEUED_A_GATEWAY / lanes);
+  Pacer(int lanes, Bursts bursts) {
+    queued = Math.max(LEAST_QUEUED, bursts.queuedPings() / lanes);
+    resuming = Math.min(queued, bursts.resumingPings());
   }
 
   /** Whether the probe that the sweep has reached should be pinged. */
@@ -127,15 +130,20 @@ final class Pacer {
 
   /** Whether more writes now would only queue behind those in flight. */
   boolean isFull(long now) {
-    if (inFlight.size() > path + queued) {
+    full = queuesMoreThan(full ? resuming : queued, now);
+    return full;
+  }
+
+  private boolean queuesMoreThan(int pings, long now) {
+    if (inFlight.size() > path + pings) {
       for (int i = inFlight.size() - 1; i >= 0; i--) {
         if (inFlight.get(i).overdueBy(now) >= TIMEOUT_NANOS) {
           inFlight.remove(i);
         }
       }
     }
-    return (inFlight.size() > path + queued && inFlight.size() > leastPath(nearestTrip()) + queued)
-        || (inFlight.size() > queued && spreadUntil - now > queued * spacing());
+    return (inFlight.size() > path + pings && inFlight.size() > leastPath(nearestTrip()) + pings)
+        || (inFlight.size() > pings && spreadUntil - now > pings * spacing());
   }
 
   /** Whether earlier writes are still in the queue. */

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * queue is a cursor that rolls round the watchers, and no one is more than a lap behind.
  */
 final class Sweeper {
-  /** How long a slice of the sweep may keep input waiting. */
-  private static final long SLICE_NANOS = 1_000_000;
-
   /** After a long wait, a slice lasts for an eighth of that wait, up to this. */
   private static final long LONGEST_SLICE_NANOS = 50_000_000;
 
@@ -75,7 +72,7 @@ final class Sweeper {
     this.balance = balance;
     this.buffer = buffer;
     this.input = input;
-    pacer = new Pacer(balance.lanes());
+    pacer = new Pacer(balance.lanes(), buffer.bursts());
     this.loop = loop;
     this.metrics = metrics;
   }
@@ -168,6 +165,11 @@ final class Sweeper {
     }
   }
 
+  /** Whether a crowd is waiting for it. */
+  boolean isBehind() {
+    return queue.inCrowds() >= LapRate.CROWD;
+  }
+
   /** The input that has just been read leaves bids and receipts to be sent, and those go first. */
   private void queueSlice() {
     loop.execute(slice);
@@ -201,7 +203,8 @@ final class Sweeper {
   private long sliceNanos(long waited) {
     long lowerRanks = input.lowerRanksNanos() - lowerRanksMatched;
     long share = input.isCrowdArriving() ? lowerRanks / 2 : lowerRanks;
-    return Math.clamp(Math.max(waited / 8, share), SLICE_NANOS, LONGEST_SLICE_NANOS);
+    return Math.clamp(
+        Math.max(waited / 8, share), buffer.bursts().sliceNanos(), LONGEST_SLICE_NANOS);
   }
 
   private void writeSlice() {
@@ -209,7 +212,7 @@ final class Sweeper {
     long paced = held ? start - heldSince : 0;
     metrics.pacedSeconds.inc(paced / 1e9);
     queue.setCrowdArriving(input.isCrowdArriving());
-    boolean isCrowd = queue.inCrowds() >= LapRate.CROWD;
+    boolean isCrowd = isBehind();
     long length = sliceNanos(start - slicePlannedAt);
     held = pacer.isFull(start);
     int writes = 0;

@@ -9,4 +9,8 @@ public interface WriteBuffer {
 
   /** Offers the writes that have ended to their sockets, if that has been put off. */
   void flush();
+
+  default Bursts bursts() {
+    return Bursts.SHORT;
+  }
 }

@@ -2,6 +2,7 @@ package gavel.gateway.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -9,10 +10,14 @@ import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lane that can write 150,000 times a second sweeps through a link, in virtual time. */
+@ParameterizedClass
+@MethodSource("bursts")
 class PacerTest {
   private static final long MS = 1_000_000;
   private static final long WRITE_NANOS = 1_000 * MS / 150_000;
@@ -25,6 +30,32 @@ class PacerTest {
   private record Result(int writesASecond, int dropped, int writesAPing) {}
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final Bursts bursts;
+
+  PacerTest(Bursts bursts) {
+    this.bursts = bursts;
+  }
+
+  static List<Bursts> bursts() {
+    return List.of(Bursts.SHORT, Bursts.LONG);
+  }
+
+  @Test
+  void aFullQueueDrainsBeforeTheSweepGoesOn() {
+    var pacer = new Pacer(1, bursts);
+    var awaited = new ArrayDeque<Pacer.Probe>();
+    while (!pacer.isFull(0)) {
+      awaited.add(timed(pacer, 0));
+      awaited.getLast().ping(0);
+      pacer.sent(awaited.getLast());
+    }
+    assertThat(awaited).hasSize(bursts.queuedPings() + 1);
+    while (pacer.isFull(MS)) {
+      pacer.answered(awaited.remove(), MS);
+    }
+    // The pongs have also widened the window a little.
+    assertThat(awaited).hasSizeBetween(bursts.resumingPings(), bursts.resumingPings() + 1);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 10, 40, 100})
@@ -46,7 +77,7 @@ class PacerTest {
 
   @Test
   void isBehindWhileAPingIsOverdueAndNoLaterOneIsAnswered() {
-    var pacer = new Pacer(1);
+    var pacer = new Pacer(1, bursts);
     List<Pacer.Probe> probes = List.of(timed(pacer, MS), timed(pacer, MS));
     for (Pacer.Probe probe : probes) {
       probe.ping(0);
@@ -74,7 +105,7 @@ class PacerTest {
 
   @Test
   void givesUpOnPingsThatAreNeverAnswered() {
-    var pacer = new Pacer(1);
+    var pacer = new Pacer(1, bursts);
     for (int i = 0; i < 20; i++) {
       Pacer.Probe probe = timed(pacer, MS);
       probe.ping(MS);
@@ -86,7 +117,7 @@ class PacerTest {
 
   @Test
   void aRunOfClientsThatAreSlowToAnswerDoesNotStopTheSweep() {
-    var pacer = new Pacer(1);
+    var pacer = new Pacer(1, bursts);
     Pacer.Probe near = timed(pacer, MS);
     near.ping(0);
     pacer.sent(near);
@@ -101,7 +132,7 @@ class PacerTest {
 
   @Test
   void neverWaitsForClientsThatHaveNotAnsweredBefore() {
-    var pacer = new Pacer(1);
+    var pacer = new Pacer(1, bursts);
     for (int i = 0; i < 1_000; i++) {
       var probe = new Pacer.Probe();
       probe.ping(0);
@@ -117,8 +148,8 @@ class PacerTest {
     return probe;
   }
 
-  private static Result sweep(int linkRate, long trip, LongSupplier clientDelay) {
-    var pacer = new Pacer(1);
+  private Result sweep(int linkRate, long trip, LongSupplier clientDelay) {
+    var pacer = new Pacer(1, bursts);
     var probes = Stream.generate(() -> timed(pacer, trip)).limit(2_000).toList();
     var pongs = new PriorityQueue<>(Comparator.comparingLong(Pong::at));
     long packetNanos = 1_000 * MS / linkRate;
