@@ -49,6 +49,7 @@ The state keeps each unit's list of packs. The packs have a keyspace of their ow
 | Moves leave only replicas that have yet to copy | A voter leaves only if most of the rest hold every pack |
 | An owner that lacks packs takes the archive's snapshot | It takes none while another voter has them, and hands over if one is needed |
 | No member has them, as after a restore | That snapshot is marked, and another follows. Packs are sought in every snapshot of every cluster in the store |
+| Disks are replaced in turn, each when the last node is ready | `/readyz` fails until the packs are copied. [A separately run test](testing-packs-and-absences.md) lost a sale this way |
 
 One remains. If a replica is still copying and both others lose their disks, a vouch brings back the running sales, and the rest only from the archive. Before, that replica would have had nothing.
 

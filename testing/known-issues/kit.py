@@ -68,6 +68,7 @@ class Site:
         self.ledgers = [f"l{n}" for n in range(1, ledgers + 1)]
         self.ports = {name: base + n for n, name in enumerate(["books", "g1", *self.ledgers], 1)}
         self.ports["g2"] = base + PORTS - 1  # Started only by a script that needs it.
+        self.replicas = min(3, ledgers)
         self.advertised = {name: self.address(name) for name in self.ledgers}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.tokens: dict[str, str] = {}
@@ -81,7 +82,7 @@ class Site:
     def found(self) -> None:
         self.run("secrets", self.secrets)
         founders = ",".join(f"{name}={self.advertised[name]}" for name in self.ledgers)
-        policy = ("--shards-per-node", "1", "--replicas", str(min(3, len(self.ledgers))))
+        policy = ("--shards-per-node", "1", "--replicas", str(self.replicas))
         self.start(*self.ledgers, more=("--found", founders, *policy))
         self.start("books", "g1")
         self.sign_in()

@@ -232,7 +232,7 @@ final class LedgerCommand implements Callable<Integer> {
                 timeout));
     notes.follow(
         cluster,
-        () -> ledger.ask(it -> it.agent().ready() ? it.agent().nodes() : List.<Node>of()).join(),
+        () -> ledger.ask(it -> it.agent().isVoting() ? it.agent().nodes() : List.<Node>of()).join(),
         trouble ->
             ledger
                 .ask(

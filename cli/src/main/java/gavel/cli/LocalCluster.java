@@ -55,7 +55,7 @@ public final class LocalCluster {
     return new NodeProcesses(folder).isRunning(node);
   }
 
-  /** Whether a ledger node is proven and has a leader in every shard where it votes. */
+  /** Whether a ledger node is proven and led wherever it votes, and has its past sales. */
   public static boolean isReady(Node ledger) {
     return new ApiClient("http://" + ledger.monitorAddress(), "").get("/readyz").ok();
   }

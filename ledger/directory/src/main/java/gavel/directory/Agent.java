@@ -476,8 +476,13 @@ public final class Agent {
         Stream.concat(overInShards.stream(), shares.overShare().stream()).distinct().toList();
   }
 
-  /** Whether it has joined, is not leaving, and is proven and led wherever it votes. */
+  /** Whether another node's disk may be replaced now, which is what a readiness probe decides. */
   public boolean ready() {
+    return isVoting() && host.replicas().stream().noneMatch(ReplicaStatus::getLacksPacks);
+  }
+
+  /** Whether it has joined, is not leaving, and is proven and led wherever it votes. */
+  public boolean isVoting() {
     List<Integer> following =
         host.replicas().stream()
             .filter(replica -> replica.getProven() && !replica.getLeader().isEmpty())

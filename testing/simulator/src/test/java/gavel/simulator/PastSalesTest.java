@@ -12,10 +12,12 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
+import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.ArchiveStatus;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.Pairs;
+import gavel.protocol.directory.Reconcile;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.routing.Outcome;
 import java.io.IOException;
@@ -122,6 +124,14 @@ class PastSalesTest {
       world.run(3000);
     }
 
+    Answer giveBookings() {
+      var books =
+          Reconcile.newBuilder().setShard(shard()).addAllBookings(cluster.receiver.export());
+      String owner = owner().name;
+      return sale.answer(
+          done -> sale.operator.ask(owner, Ask.newBuilder().setReconcile(books), done));
+    }
+
     void adjustAndAwaitBooking() {
       var buyer = BidderSpec.newBuilder().setBidder("collector");
       var adjust =
@@ -155,9 +165,12 @@ class PastSalesTest {
     site.sale.await(
         () -> site.replicaOn(lost).filter(it -> it.getProven() && it.getLacksPacks()).isPresent());
     assertThat(site.packsOn(lost)).isZero();
+    var agent = Objects.requireNonNull(lost.running()).node().agent();
+    site.sale.await(agent::isVoting);
+    assertThat(agent.ready()).as("ready with no packs").isFalse();
 
     site.cluster.network.losesPacks = false;
-    site.sale.await(() -> site.cluster.unrest() == null);
+    site.sale.await(() -> site.cluster.unrest() == null && agent.ready());
     site.cluster.requireEqualReplicas();
     assertThat(site.read()).isEqualTo(site.before);
   }
@@ -237,6 +250,27 @@ class PastSalesTest {
     site.sale.await(() -> site.cluster.unrest() == null);
     site.requireSameHistory();
     site.adjustAndAwaitBooking();
+  }
+
+  /** It may be news, such as an adjustment, and the vouch would end the hold without it. */
+  @Test
+  void aBookingIsNotTakenWhileItsSalesPacksAreMissing() throws IOException {
+    Site site = new Site(3, 3).retired();
+    site.renew();
+    site.sale.awaitArchived();
+    site.sale.store.damaged.addAll(packParts(site.sale.store));
+    site.sale.loseEverythingAndRestore();
+    site.world.run(5000);
+    Answer early = site.giveBookings();
+    assertThat(early.getStatus()).as("%s", early).isEqualTo(Answer.Status.UNAVAILABLE);
+    assertThat(early.getDetail()).contains("has yet to copy the past sale past");
+
+    site.sale.store.damaged.clear();
+    site.world.run(30_000);
+    site.sale.await(() -> site.cluster.unrest() == null);
+    Answer late = site.giveBookings();
+    assertThat(late.getStatus()).isEqualTo(Answer.Status.OK);
+    assertThat(late.getRemarksList()).isEmpty();
   }
 
   private static Set<String> packParts(SimStore store) throws IOException {

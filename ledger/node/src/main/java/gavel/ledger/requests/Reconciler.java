@@ -20,10 +20,12 @@ import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Reconcile;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply.Status;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -96,7 +98,7 @@ public final class Reconciler {
   /** Its remarks are the lots that were left out. */
   private static Answer resent(Reconcile request, Result result) {
     if (result.hasRefusal()) {
-      return unavailable(request, "has yet to copy the past sale " + request.getResend());
+      return lacksPacks(request, request.getResend());
     }
     LotPage step = result.getLots();
     return Answer.newBuilder()
@@ -113,15 +115,26 @@ public final class Reconciler {
             .map(Settlement::getSale)
             .distinct()
             .toList();
-    int[] left = {retired.size() + 1};
-    Consumer<Boolean> oneDone =
-        _ -> {
-          if (--left[0] == 0) {
-            finishStepsAndLog(owner);
-          }
-        };
-    retired.forEach(sale -> owner.revivals().revive(sale, oneDone));
-    oneDone.accept(true);
+    reviveInTurn(owner, new ArrayDeque<>(retired));
+  }
+
+  private void reviveInTurn(AuctionOwner owner, Queue<String> sales) {
+    String sale = sales.poll();
+    if (sale == null) {
+      finishStepsAndLog(owner);
+      return;
+    }
+    owner
+        .revivals()
+        .revive(
+            sale,
+            revived -> {
+              if (revived) {
+                reviveInTurn(owner, sales);
+              } else {
+                reply.accept(lacksPacks(request, sale));
+              }
+            });
   }
 
   private void finishStepsAndLog(AuctionOwner owner) {
@@ -223,6 +236,11 @@ public final class Reconciler {
       owner.settler().reconciled();
       reply.accept(answer.setSettledLots(auction.settledLots(request.getSale())).build());
     }
+  }
+
+  private static Answer lacksPacks(Reconcile request, String sale) {
+    return unavailable(
+        request, "has yet to copy the past sale %s; try again once it has".formatted(sale));
   }
 
   private static Answer unavailable(Reconcile request, String why) {
