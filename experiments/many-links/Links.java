@@ -2,7 +2,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.cli.Secrets;
 import gavel.client.Backoff;
+import gavel.gateway.ClusterFinder;
 import gavel.ports.Link;
+import gavel.ports.OwnCluster;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Bid;
 import gavel.protocol.auction.BidKind;
@@ -72,7 +74,9 @@ public final class Links {
     var threads = Sockets.loops("lanes", THREADS);
     List<NettyLoop> loops = new ArrayList<>();
     threads.forEach(_ -> loops.add(new NettyLoop(threads.next())));
-    var self = new Identity("links", Link.Role.GATEWAY, "", Secrets.read(Path.of(args[0])).cluster());
+    List<String> secrets = Secrets.read(Path.of(args[0])).cluster();
+    var self = new Identity("links", Link.Role.GATEWAY, "", secrets, new OwnCluster(""));
+    ClusterFinder.start(loops.getFirst(), self, List.of(args[1]));
     for (String storm : List.of(args).subList(3, args.length)) {
       String[] given = storm.split(":");
       var run = new Links();
