@@ -194,6 +194,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Checking 0.7.0's recoveries and tokens](checking-recoveries-and-tokens.md)
 - [Checking 0.7.0's fixes to the saleroom](checking-the-saleroom.md)
 - [Checking sign-up and sign-in](checking-sign-in.md)
+- [Checking broadcasters from outside](checking-broadcasters.md)
+- [Packs and logged absences, tested apart from their author](testing-packs-and-absences.md)
 - [Rolling from 0.6.0 to format 6](rolling-to-format-6.md)
 - [Faults that are common in auction software](common-faults.md)
 - [Sick gateways, checked from outside](sick-gateway-drills.md)

@@ -39,7 +39,7 @@ of 12,500 TLS pages at a quota of one core. The bare loop's p99 was 195 to 220 m
 
 ## Bun in the rig
 
-The first comparison with Bun used a C client and a protocol of its own, so it could not run beside `gavel load`. [The relay](../bench/throttled.d/relay.ts) now speaks as much of the stream as guests need, and the load tool checks it like any server.
+The first comparison with Bun used a C client and a protocol of its own, so it could not run beside `gavel load`. The relay now speaks as much of the stream as guests need, and the load tool checks it like any server.
 It has no limits, leases or pacing, and its rate is chosen with hindsight. It passes each of the 84 bidders' streams on to a gateway. These are first storms of 12,500 guests at a quota of one core, side by side on a busy host, at `5d46a7f7`.
 
 | | Bid-to-screen p99, ms | Receipt p99, ms | Thousands of states a second |
