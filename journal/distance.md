@@ -60,6 +60,12 @@ Real processes on three cores, behind the same relay, with 10 ms of jitter. The 
 | 280 ms, with 1% of writes held as lost packets are | 0 | 0 | 312 and 792 ms |
 
 The last figure is a watermark that was sent again. No close may go ahead without it, so only a second path could shorten it.
+
+Under `gavel up --regions`, with a sale at home in London and its bids shared among the three regions, `gavel load` found no error, extension or violation in `hot-lot` (1,000 bids) or `hard-close` (1,500).
+Closes were at most 224 and 257 ms late, and receipts' p99 was 432 and 323 ms. Each is one run, of 21 processes on three cores of a busy machine.
+
+With one replica in each region and London frozen, New York's bids were decided again in 1.9 s and Hong Kong's in up to 2.8 s, and none of 1,005 receipts was lost. That too is one starved run.
+
 The relay has no congestion window, and nothing was run on real long links.
 
 The simulator has the same three regions (`Geography`), and the faults `DISTANCE`, `REGION_CUT`, `REGION_FLAPS` and `REGION_LOST`.
