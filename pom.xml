@@ -28,6 +28,7 @@
     <module>gateway/server</module>
     <module>clients/java</module>
     <module>clients/notify</module>
+    <module>clients/photos</module>
     <module>testing/load</module>
     <module>testing/simulator</module>
     <module>cli</module>

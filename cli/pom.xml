@@ -46,6 +46,11 @@
     </dependency>
     <dependency>
       <groupId>gavel</groupId>
+      <artifactId>photos</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>gavel</groupId>
       <artifactId>notify</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -5,6 +5,7 @@ import { timeCorrecting } from "./correcting.js";
 import { timeHouse } from "./house.js";
 import { timeNotices } from "./notices.js";
 import { timePages } from "./pages.js";
+import { timePhotographs } from "./photographs.js";
 import { Plan } from "./plan.js";
 import { timePreparing } from "./preparing.js";
 import { timeReading } from "./reading.js";
@@ -31,6 +32,7 @@ const PARTS = [
   timePages,
   timeCorrecting,
   timeSealedBook,
+  timePhotographs,
   timeCommands,
   timeNotices,
 ];

@@ -32,6 +32,7 @@ import { IDENTITIES } from "./identities.js";
 import { NOTICES } from "./notices.js";
 import { OFFICE } from "./office.js";
 import { test } from "./part.js";
+import { PHOTOGRAPHS } from "./photographs.js";
 import {
   askWhatTheFileHolds,
   editOnlyWhatWasAsked,
@@ -242,6 +243,7 @@ for (const group of [
   SEALED,
   CHARGES,
   OFFICE,
+  PHOTOGRAPHS,
   PIECES,
   PHONES,
   WATCH_LISTS,

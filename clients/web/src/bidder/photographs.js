@@ -25,7 +25,7 @@ export function cover(entry) {
  * @param {LotEntry} entry
  */
 export function thumbnails(entry) {
-  const sources = photographsOf(entry);
+  const sources = photographsOf(entry, "small");
   if (sources.length < 2) return [];
   return sources.map((src, i) =>
     h(

@@ -8,6 +8,8 @@ import { lotNumber } from "./words.js";
 /** @import { Http } from "../client/http.js" */
 /** @import { LotEntry } from "../client/types.js" */
 
+/** @typedef {"small" | "medium" | "large"} Size */
+
 /** Lots read beyond those that are wanted, to take the place of some that close. */
 const SPARE = 50;
 const PAGE = 1000;
@@ -264,22 +266,28 @@ export class Catalogue {
 
 /**
  * The addresses of a lot's photographs. A catalogue may also give bare names of files.
- * @param {LotEntry} entry
+ * @param {Pick<LotEntry, "images">} entry
+ * @param {Size} size of those that were uploaded
  */
-export function photographsOf({ images = [] }) {
-  return images.filter((image) => image.startsWith("https://"));
+export function photographsOf({ images = [] }, size = "large") {
+  return images.flatMap((image) => {
+    const [uploaded] = /^\/photographs\/\w+\//.exec(image) ?? [];
+    if (uploaded) return `${uploaded}${size}.jpg`;
+    return image.startsWith("https://") ? image : [];
+  });
 }
 
 /**
  * A lot's first photograph, or its number on a tinted ground.
  * @param {LotEntry} entry
+ * @param {Size} size
  */
-export function picture(entry) {
+export function picture(entry, size = "small") {
   const number = lotNumber(entry);
   const frame = h("div", { class: "picture", "aria-hidden": "true" }, h("span", {}, number));
   const hue = [...number].reduce((sum, letter) => sum * 31 + letter.charCodeAt(0) * 67, 0) % 360;
   frame.style.setProperty("--hue", `${hue}`);
-  const [src] = photographsOf(entry);
+  const [src] = photographsOf(entry, size);
   if (src) {
     frame.append(h("img", { loading: "lazy", alt: "", src, onerror: (e) => e.target.remove() }));
   }

@@ -59,7 +59,7 @@ boot(async (http) => {
     status.dataset.tone = tone;
     if (!state) return;
     const entry = catalogue.entry(state.lot);
-    if (entry !== pictured) fill(frame, entry && picture(entry));
+    if (entry !== pictured) fill(frame, entry && picture(entry, "large"));
     pictured = entry;
     const shown = headline(state, money, entry);
     setText(number, `Lot ${lotNumber(state)}`);

@@ -14,6 +14,7 @@ import { invite } from "./invite.js";
 import { invoicesView, invoiceView } from "./invoices.js";
 import { lotsView, resultsView } from "./lots.js";
 import { smallButton } from "./parts.js";
+import { photographsView } from "./photographs.js";
 import { revoke } from "./revoke.js";
 import { conditionsView } from "./conditions.js";
 import { endSale, publish, salesView, termsView } from "./sales.js";
@@ -39,6 +40,7 @@ import { endSale, publish, salesView, termsView } from "./sales.js";
 const TABS = {
   lots: ["Lots", lotsView],
   import: ["Import", importView],
+  photographs: ["Photographs", photographsView],
   bidders: ["Bidders", biddersView],
   book: ["Book", bookView],
   results: ["Results", resultsView],
@@ -76,6 +78,7 @@ function saleHeading(desk, tab, { eyebrow, title }) {
   const state = draft ? badge("draft", "pending") : sale.paused && badge("paused");
   const tabs = Object.entries(TABS)
     .filter(([name]) => may("clerk") || !["import", "book"].includes(name))
+    .filter(([name]) => may("admin") || name !== "photographs")
     .map(([name, [label]]) =>
       h("a", { href: `${home}/${name}`, "aria-current": name === tab && "page" }, label),
     );

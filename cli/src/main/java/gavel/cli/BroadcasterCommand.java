@@ -21,7 +21,7 @@ final class BroadcasterCommand implements Callable<Integer> {
     Limits usual = Limits.DEFAULT;
     Limits limits =
         usual.withCapacity(front.connections(), usual.requestsPerSecond(), usual.bidsPerSecond());
-    GatewayConfig config = front.prepare(limits, new SignInOptions(), false, List.of());
+    GatewayConfig config = front.prepare(limits, new SignInOptions(), false, List.of(), null);
     return NodeOptions.serve(config.name(), config.listen(), Broadcaster.start(config));
   }
 }

@@ -141,6 +141,10 @@ public final class ClusterFolder {
     return path().resolve("mail");
   }
 
+  Path photographsDir() {
+    return path().resolve("photographs");
+  }
+
   Path logsDir() {
     return path().resolve("logs");
   }

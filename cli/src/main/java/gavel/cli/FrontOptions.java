@@ -8,6 +8,7 @@ import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.config.Balancer;
 import gavel.gateway.config.GatewayConfig;
 import gavel.ports.Deadlines;
+import gavel.ports.ObjectStore;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -153,7 +154,12 @@ final class FrontOptions {
   }
 
   /** Checks the options and warms up. The other arguments are as in {@link GatewayConfig}. */
-  GatewayConfig prepare(Limits limits, SignInOptions signIn, boolean demo, List<String> peers)
+  GatewayConfig prepare(
+      Limits limits,
+      SignInOptions signIn,
+      boolean demo,
+      List<String> peers,
+      @Nullable ObjectStore photographs)
       throws IOException, InterruptedException {
     if (drainSeconds < 0 || drainSeconds > MAX_DRAIN_SECONDS) {
       throw new CommandFailure("--drain-seconds must be from 0 to " + MAX_DRAIN_SECONDS);
@@ -183,7 +189,8 @@ final class FrontOptions {
             demo,
             peers,
             limits,
-            balancer());
+            balancer(),
+            photographs);
     Ports.requireFree(listen);
     return config;
   }

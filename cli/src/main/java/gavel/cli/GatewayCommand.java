@@ -3,11 +3,13 @@ package gavel.cli;
 import gavel.gateway.Gateway;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.config.GatewayConfig;
+import gavel.storage.archive.Stores;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,6 +42,12 @@ final class GatewayCommand implements Callable<Integer> {
 
   @Mixin SignInOptions signIn;
 
+  @Option(
+      names = "--photographs",
+      paramLabel = "URL",
+      description = "Where all gateways keep photographs: a shared folder, or s3://BUCKET/PREFIX.")
+  @Nullable String photographs;
+
   @Option(names = "--demo", description = "Let anyone sign in to the demo sales.")
   boolean demo;
 
@@ -64,7 +72,13 @@ final class GatewayCommand implements Callable<Integer> {
     Limits limits =
         Limits.DEFAULT.with(
             front.connections(), requestRate, bidRate, Duration.ofSeconds(idleSeconds));
-    GatewayConfig config = front.prepare(limits, signIn, demo, peers);
+    GatewayConfig config =
+        front.prepare(
+            limits,
+            signIn,
+            demo,
+            peers,
+            photographs == null ? null : Stores.openPlain(photographs));
     return NodeOptions.serve(config.name(), config.listen(), Gateway.start(config));
   }
 }

@@ -57,6 +57,7 @@ public final class Gavel {
           ArchiveCommand.class,
           ResendCommand.class,
           ImportCommand.class,
+          PhotosCommand.class,
           TokenCommand.class,
           ReleasePrefixCommand.class,
           LoadCommand.class,

@@ -1,11 +1,8 @@
 package gavel.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import gavel.cli.ApiClient.Answer;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,19 +96,7 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--hidden", paramLabel = "skip|import", description = "A workbook's hidden rows.")
   @Nullable String hidden;
 
-  @Mixin ClusterFolder folder;
-
-  @Option(
-      names = "--gateway",
-      paramLabel = "URL",
-      description = "In place of --dir: any gateway, with a staff token in GAVEL_TOKEN.")
-  @Nullable String gateway;
-
-  @Option(
-      names = "--ca-file",
-      paramLabel = "FILE",
-      description = "PEM certificates to trust for it.")
-  @Nullable Path caFile;
+  @Mixin StaffConnection connection;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -119,10 +104,10 @@ final class ImportCommand implements Callable<Integer> {
       throw new CommandFailure(file + " must be a file of at most 32 MiB");
     }
     byte[] content = Files.readAllBytes(file);
-    String salePath = "/v1/sales/" + encode(sale);
+    String salePath = "/v1/sales/" + ApiClient.encode(sale);
     // Two threads that initialise the same classes can deadlock.
     PRELOAD.join();
-    ApiClient api = connect();
+    ApiClient api = connection.connect();
     String path =
         salePath + (bidders ? "/bidders/import" : "/catalogue") + query(revision(api, salePath));
     // A virtual thread would start the JDK's poller, for which the JVM waits 0.3 s as it exits.
@@ -187,25 +172,6 @@ final class ImportCommand implements Callable<Integer> {
     JsonMapper.shared().readTree("{}");
   }
 
-  private ApiClient connect() throws IOException {
-    String token = System.getenv("GAVEL_TOKEN");
-    if (gateway != null) {
-      if (token == null) {
-        throw new CommandFailure("--gateway needs a staff token in the variable GAVEL_TOKEN");
-      }
-      var api = new ApiClient(gateway, token);
-      return caFile == null ? api : api.trusting(caFile);
-    }
-    ClusterFile cluster = folder.read();
-    for (String url : cluster.gateways()) {
-      var api = new ApiClient(url, token == null ? cluster.staffToken() : token);
-      if (api.get("/healthz").ok()) {
-        return api;
-      }
-    }
-    throw new CommandFailure("no gateway answers; start the cluster with: " + folder.command("up"));
-  }
-
   private String query(@Nullable String revision) {
     var query = new StringJoiner("&", "?", "").add("dry_run=" + dryRun);
     add(query, "based_on", revision);
@@ -227,12 +193,8 @@ final class ImportCommand implements Callable<Integer> {
 
   private static void add(StringJoiner query, String name, @Nullable String value) {
     if (value != null) {
-      query.add(name + "=" + encode(value));
+      query.add(name + "=" + ApiClient.encode(value));
     }
-  }
-
-  private static String encode(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
   private void showProgress(ApiClient api, String salePath) {

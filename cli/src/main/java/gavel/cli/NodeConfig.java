@@ -75,13 +75,15 @@ final class NodeConfig {
     add("--advertise", node.url());
   }
 
-  private void gateway(ClusterFolder folder, ClusterFile cluster, Node node) {
+  private void gateway(ClusterFolder folder, ClusterFile cluster, Node node) throws IOException {
     front(cluster, node);
     if (cluster.demo()) {
       text.append("--demo\n");
     }
     add("--peer", String.join(",", cluster.gateways()));
     add("--mail", folder.mailDir().toUri());
+    Folders.create(folder.photographsDir());
+    add("--photographs", folder.photographsDir());
   }
 
   private void accounts(ClusterFile cluster, Node node) {

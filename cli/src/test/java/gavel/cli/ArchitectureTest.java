@@ -73,6 +73,7 @@ class ArchitectureTest {
     "gateway,   protocol ports auction directory routing transport catalogue mail",
     "client,    client",
     "notify,    files mail sqlite",
+    "photos,    photos",
     "load,      client",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {

@@ -124,12 +124,16 @@ public final class Preview<T> {
     }
   }
 
-  /** A house's own pages may know what to do with a file's name, so it is kept. */
+  /** A file's name is kept, so that an upload can take its place. */
   private static void showUnusableImage(Preview<LotSpec> lots) {
     Function<Integer, Stream<String>> unusable =
-        i -> lots.items.get(i).getImagesList().stream().filter(it -> !it.startsWith("https://"));
+        i ->
+            lots.items.get(i).getImagesList().stream()
+                .filter(it -> !it.startsWith("https://") && !it.startsWith("/photographs/"));
     long all = lots.indexes().flatMap(unusable).count();
-    String rest = (all > 1 ? " and " + (all - 1) + " more" : "") + "; give an https:// address";
+    String rest =
+        (all > 1 ? " and " + (all - 1) + " more" : "")
+            + "; upload the photograph, or give an https:// address";
     String about = "image that bidders will not see";
     lots.indexes()
         .flatMap(

@@ -89,6 +89,6 @@ class PreviewTest {
     assertThat(lots(file, LIVE)).hasSize(1);
     assertThat(lots(file + "2,b,5,1a.png\n3,c,5,http://example.com/3.png\n", LIVE))
         .contains(
-            "3 image that bidders will not see: \"1a.png\" and 1 more; give an https:// address");
+            "3 image that bidders will not see: \"1a.png\" and 1 more; upload the photograph, or give an https:// address");
   }
 }

@@ -787,6 +787,97 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Invoice"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/photographs/match:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: matchPhotographs
+      tags: [Lots]
+      summary: Find the lots that files are for, by their names
+      description: It saves nothing. A gateway without a store answers 409 no_photograph_store.
+      security: [bearer: [admin]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FileNames"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/PhotographMatches"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/photographs/{sha256}:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/sha256"
+    get:
+      operationId: findPhotograph
+      tags: [Lots]
+      summary: Whether the house has sent every size of this file
+      security: [bearer: [admin]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Stored"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/photographs/{sha256}/{size}:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/sha256"
+      - $ref: "#/components/parameters/size"
+    post:
+      operationId: storePhotograph
+      tags: [Lots]
+      summary: Keep one size of a photograph
+      description: Send it upright, since its metadata is removed. A size that is stored already stays as it is.
+      security: [bearer: [admin]]
+      requestBody:
+        required: true
+        content: {image/jpeg: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Stored"}}}
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Stored"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/photographs:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: addPhotographs
+      tags: [Lots]
+      summary: Add stored photographs to a lot's images
+      description: Each replaces the image of its name, or else goes in the order of the names' numbers.
+      security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/same_goods"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Photographs"}}}
+      responses:
+        "200":
+          description: The lot had them already
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
+        "201":
+          description: Added
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /photographs/{photograph}/{size}:
+    parameters:
+      - {name: photograph, in: path, required: true, description: As in a lot's images., schema: {type: string}}
+      - $ref: "#/components/parameters/size"
+    get:
+      operationId: getPhotograph
+      tags: [Lots]
+      summary: One size of a photograph, which never changes
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {image/jpeg: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/conditions:
     parameters:
       - $ref: "#/components/parameters/sale"
@@ -1598,6 +1689,8 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   parameters:
+    sha256: {name: sha256, in: path, required: true, description: Of the original file., schema: {type: string, pattern: "^[0-9a-f]{64}$"}}
+    size: {name: size, in: path, required: true, schema: {type: string, enum: [large.jpg, medium.jpg, small.jpg]}}
     sale: {name: sale, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     lot: {name: lot, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     bidder: {name: bidder, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
@@ -2444,6 +2537,38 @@ components:
         version: {type: integer, format: int64}
         text: {type: string}
         at: {$ref: "#/components/schemas/Time"}
+    FileNames:
+      type: object
+      required: [names]
+      properties:
+        names: {type: array, maxItems: 100000, items: {type: string, maxLength: 255}, examples: [[27_1.jpg, 27_2.jpg]]}
+    PhotographMatches:
+      type: object
+      required: [lots, unmatched, sizes]
+      properties:
+        lots:
+          type: array
+          items: {type: object, required: [lot, names], properties: {lot: {type: string}, names: {type: array, items: {type: string}}}}
+        unmatched:
+          type: array
+          items: {type: object, required: [name, reason], properties: {name: {type: string}, reason: {type: string}}}
+        sizes:
+          type: array
+          description: The copies to send of each file, largest first, with the most pixels that a side may have.
+          items: {type: object, required: [size, pixels], properties: {size: {type: string}, pixels: {type: integer}}}
+    Stored:
+      type: object
+      required: [stored]
+      properties:
+        stored: {type: boolean}
+    Photographs:
+      type: object
+      required: [photographs]
+      properties:
+        photographs:
+          type: array
+          maxItems: 50
+          items: {type: object, required: [name, sha256], properties: {name: {type: string}, sha256: {type: string}}}
     ConditionsChange:
       type: object
       required: [text]

@@ -96,7 +96,8 @@ abstract class GatewayFixture {
         false,
         List.of(),
         limits,
-        balancer);
+        balancer,
+        null);
   }
 
   GatewayConfig config(
@@ -120,7 +121,8 @@ abstract class GatewayFixture {
         false,
         List.of(),
         Limits.DEFAULT,
-        balancer);
+        balancer,
+        null);
   }
 
   private void launch(GatewayConfig config) throws IOException {

@@ -111,6 +111,7 @@ class StreamKeyTest extends GatewayFixture {
             false,
             List.of(),
             usual.limits(),
-            Balancer.NONE));
+            Balancer.NONE,
+            null));
   }
 }

@@ -11,6 +11,7 @@ import gavel.gateway.bids.BidEntry;
 import gavel.gateway.config.GatewayConfig;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.RenderedAnswer;
+import gavel.gateway.photographs.PhotographStore;
 import gavel.gateway.signin.SignIns;
 import gavel.ports.Loop;
 import gavel.routing.Intake;
@@ -45,6 +46,9 @@ public final class Api implements AutoCloseable {
   /** A house's. They mostly wait for its provider or its mail server. */
   private static final int SIGN_IN_THREADS = 32;
 
+  /** They mostly wait for the store of photographs. */
+  private static final int STORE_THREADS = 16;
+
   private static final int WAITING_JOBS = 256;
   private static final long GATHERED_BYTES = 256L << 20;
 
@@ -69,12 +73,17 @@ public final class Api implements AutoCloseable {
   private final List<ExecutorService> signInPools = new CopyOnWriteArrayList<>();
   private final SignIns signIns;
 
+  private final ExecutorService photographReaders = pool("photograph-reader-", STORE_THREADS);
+  private final ExecutorService photographUploaders = pool("photograph-upload-", STORE_THREADS);
+  private final PhotographStore photographs;
+
   public Api(GatewayConfig config, Tokens tokens, BidRates bidRates, ClientMemory memory) {
     uploads = new Uploads(config.limits().clientBytes(), memory);
     this.bidRates = bidRates;
     this.config = config;
     this.tokens = tokens;
     signIns = new SignIns(config.signIns(), this::signInPool, System::nanoTime);
+    photographs = new PhotographStore(config.photographs(), photographReaders, photographUploaders);
   }
 
   private Executor signInPool(String house) {
@@ -148,6 +157,7 @@ public final class Api implements AutoCloseable {
         gatherings,
         new CommonReads(loop),
         signIns,
+        photographs,
         new KeyWait(loop, router, tokens, keyWaitRoom),
         router,
         new Steering(loop, router, config.cell(), config.region(), config.lanes()),
@@ -158,6 +168,8 @@ public final class Api implements AutoCloseable {
   public void close() {
     workers.shutdownNow();
     fileReaders.shutdownNow();
+    photographReaders.shutdownNow();
+    photographUploaders.shutdownNow();
     signInPools.forEach(ExecutorService::shutdownNow);
   }
 
@@ -174,6 +186,7 @@ public final class Api implements AutoCloseable {
       Gatherings gatherings,
       CommonReads commonReads,
       SignIns signIns,
+      PhotographStore photographs,
       KeyWait keyWait,
       Router router,
       Steering steering,

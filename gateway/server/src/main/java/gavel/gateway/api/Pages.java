@@ -192,7 +192,7 @@ final class Pages {
     return name.endsWith(".svg") ? "max-age=86400" : "no-cache";
   }
 
-  /** Only our own scripts run, and they can reach only the gateways. Houses host their images. */
+  /** Only our own scripts run, and they can reach only the gateways. Images may be anywhere. */
   private static String policy(String name, File file, List<String> peers, Targets steered) {
     String gateways = ("'self' " + String.join(" ", peers)).strip();
     String others =
@@ -201,7 +201,7 @@ final class Pages {
             .map(peer -> " " + peer + " " + peer.replaceFirst("^http", "ws"))
             .collect(Collectors.joining());
     return ("default-src 'self' " + file.hashes).strip()
-        + "; img-src 'self' https:; connect-src 'self'"
+        + "; img-src 'self' https: blob:; connect-src 'self'"
         + others
         + BroadcasterSources.of(steered.getPool())
         + "; frame-src "

@@ -46,7 +46,11 @@ record Route(
   }
 
   Route withLargeBody() {
-    return new Route(method, segments, role, handler, query, LARGE_BODY, isDated);
+    return withBodyOf(LARGE_BODY);
+  }
+
+  Route withBodyOf(int mostBytes) {
+    return new Route(method, segments, role, handler, query, mostBytes, isDated);
   }
 
   Route dated() {

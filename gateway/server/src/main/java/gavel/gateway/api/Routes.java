@@ -22,6 +22,7 @@ final class Routes {
   private static final String LOT = SALE + "/lots/{lot}";
   private static final String BIDDERS = SALE + "/bidders";
   private static final String WATCHLIST = SALE + "/my/watchlist";
+  private static final String PHOTOGRAPH = SALE + "/photographs/{sha256}";
   private static final String WEBHOOK = "/v1/webhooks/{webhook}";
 
   private static final Route BID = Route.of(POST, LOT + "/bids", BIDDER, LotRoutes::bid);
@@ -48,6 +49,14 @@ final class Routes {
               .withLargeBody()
               .withQuery(ImportRoutes.QUERY)
               .withQuery("same_goods"),
+          Route.of(POST, SALE + "/photographs/match", ADMIN, PhotographRoutes::match)
+              .withBodyOf(PhotographRoutes.MAX_BODY),
+          Route.of(GET, PHOTOGRAPH, ADMIN, PhotographRoutes::isStored),
+          Route.of(POST, PHOTOGRAPH + "/{size}", ADMIN, PhotographRoutes::keep)
+              .withBodyOf(PhotographRoutes.MAX_BODY),
+          Route.of(POST, LOT + "/photographs", ADMIN, PhotographRoutes::attach)
+              .withQuery("same_goods"),
+          Route.of(GET, "/photographs/{photograph}/{size}", ANYONE, PhotographRoutes::serve),
           Route.of(GET, LOT + "/history", VIEWER, LotRoutes::history).paged("names"),
           Route.of(GET, LOT + "/bids", VIEWER, LotRoutes::bids).paged(),
           Route.of(POST, SALE + "/bids/import", CLERK, ClientBidRoutes::file)

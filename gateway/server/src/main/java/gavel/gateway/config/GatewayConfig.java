@@ -3,6 +3,7 @@ package gavel.gateway.config;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.auth.IdentityProvider;
 import gavel.ports.Link;
+import gavel.ports.ObjectStore;
 import gavel.ports.OwnCluster;
 import gavel.transport.Identity;
 import io.netty.handler.ssl.SslContext;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param openMetrics whether metrics can be read without their token
  * @param demo whether anyone may sign in to the demo sale
  * @param peers the URLs of all gateways, for the demo page
+ * @param photographs the store that all gateways share, if they keep any
  */
 public record GatewayConfig(
     String name,
@@ -48,7 +50,8 @@ public record GatewayConfig(
     boolean demo,
     List<String> peers,
     Limits limits,
-    Balancer balancer) {
+    Balancer balancer,
+    @Nullable ObjectStore photographs) {
 
   public GatewayConfig {
     if (lanes < 1) {

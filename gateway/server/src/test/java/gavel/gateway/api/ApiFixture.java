@@ -15,7 +15,9 @@ import gavel.gateway.bids.BidEntry;
 import gavel.gateway.config.Balancer;
 import gavel.gateway.config.GatewayConfig;
 import gavel.gateway.config.HouseSignIn;
+import gavel.gateway.photographs.PhotographStore;
 import gavel.gateway.signin.SignIns;
+import gavel.ports.ObjectStore;
 import gavel.routing.Router;
 import gavel.routing.Steering;
 import io.netty.buffer.Unpooled;
@@ -30,6 +32,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -56,6 +59,7 @@ class ApiFixture {
       new Tokens(SECRETS, List.of(), () -> Instant.ofEpochMilli(ledger.wallMillis()));
   final String admin = token("h", "ann", Role.ADMIN);
   List<HouseSignIn> signIns = List.of();
+  @Nullable ObjectStore photographs;
   Object countedAgainst = new Client.Network(1);
   Api.Lane gateway = gateway(false);
 
@@ -110,7 +114,8 @@ class ApiFixture {
             demo,
             List.of("https://other.example"),
             Limits.DEFAULT,
-            Balancer.NONE);
+            Balancer.NONE,
+            photographs);
     var router = new Router(ledger, ledger, seeds);
     var bidRates = new BidRates(config.limits().bidsPerSecond(), ledger::nanos);
     return new Api.Lane(
@@ -125,6 +130,7 @@ class ApiFixture {
         gatherings,
         new CommonReads(ledger),
         new SignIns(signIns, _ -> ledger::execute, ledger::nanos),
+        new PhotographStore(photographs, ledger::execute, ledger::execute),
         new KeyWait(ledger, router, tokens, new KeyWaitRoom(Api.KEY_WAIT_BYTES)),
         router,
         new Steering(ledger, router, "", "", 1),
@@ -169,12 +175,13 @@ class ApiFixture {
   }
 
   Reply send(String method, String uri, String token, String body, String... headers) {
+    return send(method, uri, token, body.getBytes(UTF_8), headers);
+  }
+
+  Reply send(String method, String uri, String token, byte[] body, String... headers) {
     var request =
         new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1,
-            HttpMethod.valueOf(method),
-            uri,
-            Unpooled.copiedBuffer(body, UTF_8));
+            HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), uri, Unpooled.copiedBuffer(body));
     if (!token.isEmpty()) {
       request.headers().set("Authorization", "Bearer " + token);
     }
@@ -189,7 +196,7 @@ class ApiFixture {
     FullHttpResponse response = responses.getFirst();
     var reply =
         new Reply(response.status().code(), response.headers(), response.content().toString(UTF_8));
-    check(request.method(), uri, body, reply);
+    check(request.method(), uri, new String(body, UTF_8), reply);
     return reply;
   }
 

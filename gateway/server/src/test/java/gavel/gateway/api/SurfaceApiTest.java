@@ -13,7 +13,9 @@ import tools.jackson.databind.JsonNode;
 
 class SurfaceApiTest extends ApiFixture {
   private static final List<Route> API =
-      Routes.ALL.stream().filter(route -> route.path().matches("/v1/.*|/\\w+z")).toList();
+      Routes.ALL.stream()
+          .filter(route -> route.path().matches("/(v1|photographs)/.*|/\\w+z"))
+          .toList();
 
   @Test
   void theDocumentDescribesExactlyTheRoutesThatAreServed() {

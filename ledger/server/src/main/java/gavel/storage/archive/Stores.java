@@ -36,11 +36,14 @@ public final class Stores {
 
   /** It makes no request. The first secret encrypts, and all decrypt. */
   public static ObjectStore open(String url, List<String> secrets) throws IOException {
-    ObjectStore store =
-        url.startsWith(S3)
-            ? s3(url)
-            : new FolderStore(Path.of(canonical(url)), Duration.ofMillis(Deadlines.FOLDER_CALL));
-    return new EncryptedStore(store, secrets);
+    return new EncryptedStore(openPlain(url), secrets);
+  }
+
+  /** For objects that are public. It makes no request. */
+  public static ObjectStore openPlain(String url) throws IOException {
+    return url.startsWith(S3)
+        ? s3(url)
+        : new FolderStore(Path.of(canonical(url)), Duration.ofMillis(Deadlines.FOLDER_CALL));
   }
 
   /**

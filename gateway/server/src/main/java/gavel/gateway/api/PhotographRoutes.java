@@ -1,0 +1,165 @@
+package gavel.gateway.api;
+
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.JsonWriter;
+import gavel.gateway.json.LotJson;
+import gavel.gateway.json.Problem;
+import gavel.gateway.photographs.Images;
+import gavel.gateway.photographs.Matching;
+import gavel.gateway.photographs.PhotographStore;
+import gavel.gateway.photographs.Size;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotPage;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.SaleView;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
+
+/** Matches files to lots, keeps the copies that their sender has resized, and serves them. */
+final class PhotographRoutes {
+  static final int MAX_BODY = 8 << 20;
+  private static final int MAX_NAMES = 100_000;
+  private static final int MAX_NAME_CHARS = 255;
+  private static final int MAX_OF_A_LOT = 50;
+  private static final int PAGE = 1_000;
+
+  private PhotographRoutes() {}
+
+  static void match(ApiCall call) {
+    call.lane().photographs().requireStore();
+    Request request = call.request();
+    call.withSale(
+        _ ->
+            call.offLane(
+                call.lane().fileReaders(),
+                () ->
+                    new Matching(
+                        request.fields().only("names").texts("names", MAX_NAMES, MAX_NAME_CHARS)),
+                matching -> readLots(call, matching, "")));
+  }
+
+  private static void readLots(ApiCall call, Matching matching, String after) {
+    call.renewDeadline();
+    call.read(
+        call.request().query(Query.Kind.LOTS).setAfter(after).setLimit(PAGE),
+        result -> {
+          LotPage page = ApiCall.unrefused(result).getLots();
+          page.getLotsList().forEach(matching::consider);
+          return page.getNext();
+        },
+        next -> {
+          if (next.isEmpty()) {
+            call.offLane(
+                call.lane().fileReaders(),
+                () -> Responses.ok(out -> matches(out, matching.finish())),
+                call::reply);
+          } else {
+            readLots(call, matching, next);
+          }
+        });
+  }
+
+  private static void matches(JsonWriter out, Matching.Matches matches) {
+    out.objects(
+            "lots",
+            matches.lots().entrySet(),
+            (inner, lot) -> inner.text("lot", lot.getKey()).texts("names", lot.getValue()))
+        .objects(
+            "unmatched",
+            matches.unmatched(),
+            (inner, file) -> inner.text("name", file.name()).text("reason", file.reason()))
+        .objects(
+            "sizes",
+            List.of(Size.values()),
+            (inner, size) -> inner.text("size", size.file()).number("pixels", size.pixels()));
+  }
+
+  static void isStored(ApiCall call) {
+    PhotographStore store = call.lane().photographs();
+    String id = idOf(call, call.request().id("sha256"));
+    call.offLane(
+        store.uploaders(),
+        () -> store.hasEverySize(id),
+        stored -> call.reply(Responses.ok(out -> out.flag("stored", stored))));
+  }
+
+  static void keep(ApiCall call) {
+    PhotographStore store = call.lane().photographs();
+    String id = idOf(call, call.request().id("sha256"));
+    Size size = Size.of(call.request().id("size"));
+    call.offLane(
+        store.uploaders(),
+        () -> store.keep(id, size, call.request().body()),
+        created -> call.reply(Responses.saved(created, out -> out.flag("stored", true))));
+  }
+
+  /** Saves the lot with its new images, unless a colleague has changed it since it was read. */
+  static void attach(ApiCall call) {
+    PhotographStore store = call.lane().photographs();
+    List<Images.Upload> uploads =
+        call.request().fields().only("photographs").objects("photographs", MAX_OF_A_LOT).stream()
+            .map(file -> upload(call, file.only("name", "sha256")))
+            .toList();
+    call.offLane(
+        store.uploaders(),
+        () -> uploads.stream().filter(upload -> !store.hasEverySize(upload.id())).findFirst(),
+        missing -> {
+          if (missing.isPresent()) {
+            throw Problem.invalid("send every size of " + missing.get().name() + " first");
+          }
+          call.withTerms(
+              sale ->
+                  call.read(
+                      call.request().query(Query.Kind.LOT).setLot(call.request().lot()),
+                      result -> ApiCall.unrefused(result).getLot(),
+                      lot -> save(call, sale, lot, uploads)));
+        });
+  }
+
+  private static void save(ApiCall call, SaleView sale, LotEntry lot, List<Images.Upload> uploads) {
+    List<String> images = Images.with(lot.getSpec().getImagesList(), uploads);
+    if (images.equals(lot.getSpec().getImagesList())) {
+      call.reply(Responses.ok(out -> LotJson.entry(out, lot)));
+      return;
+    }
+    var command =
+        call.request()
+            .command()
+            .setBasedOn(sale.getRevision())
+            .setPutLot(lot.getSpec().toBuilder().clearImages().addAllImages(images));
+    call.command(
+        call.request().readBy(sale, command),
+        result -> Responses.saved(true, out -> LotJson.entry(out, result.getLot())));
+  }
+
+  private static Images.Upload upload(ApiCall call, Fields file) {
+    return new Images.Upload(
+        file.text("name", MAX_NAME_CHARS), idOf(call, file.text("sha256", MAX_NAME_CHARS)));
+  }
+
+  private static String idOf(ApiCall call, String sha256) {
+    return PhotographStore.id(call.request().caller().house(), sha256);
+  }
+
+  static void serve(ApiCall call) {
+    PhotographStore store = call.lane().photographs();
+    String id = call.request().id("photograph");
+    Size size = Size.of(call.request().id("size"));
+    byte[] cached = store.cached(id, size);
+    if (cached != null) {
+      call.reply(jpeg(cached));
+    } else {
+      call.offLane(store.readers(), () -> store.read(id, size), file -> call.reply(jpeg(file)));
+    }
+  }
+
+  private static FullHttpResponse jpeg(byte[] file) {
+    FullHttpResponse response = Responses.bytes(200, "image/jpeg", file);
+    response
+        .headers()
+        .set(HttpHeaderNames.CACHE_CONTROL, "public, max-age=31536000, immutable")
+        .set("x-content-type-options", "nosniff");
+    return response;
+  }
+}

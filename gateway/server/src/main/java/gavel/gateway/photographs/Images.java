@@ -1,0 +1,82 @@
+package gavel.gateway.photographs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lot's images. The address of an uploaded one remembers its file, so that a later upload can
+ * replace it or go beside it: as {@code listed} if the catalogue named it, or else as {@code name}.
+ */
+public final class Images {
+  private static final Pattern UPLOADED =
+      Pattern.compile(
+          "/photographs/[0-9a-f]{64}/[a-z.]+\\?(name|listed)=((?:[^%]++|%\\p{XDigit}{2})++)");
+
+  /** A file, and the id under which the store has it. */
+  public record Upload(String name, String id) {
+    String address(boolean listed) {
+      return "/photographs/%s/%s?%s=%s"
+          .formatted(
+              id, Size.LARGE.file(), listed ? "listed" : "name", URLEncoder.encode(name, UTF_8));
+    }
+  }
+
+  record Source(FileName file, boolean listed) {}
+
+  private Images() {}
+
+  /** Each upload takes the place of its name, or else goes in the order of their numbers. */
+  public static List<String> with(List<String> before, List<Upload> uploads) {
+    List<String> images = new ArrayList<>(before);
+    for (Upload upload : uploads) {
+      FileName file = FileName.of(upload.name());
+      int place = images.size();
+      boolean replaced = false;
+      for (int i = images.size() - 1; i >= 0; i--) {
+        Source other = sourceOf(images.get(i));
+        if (other != null && other.file().key().equals(file.key())) {
+          images.set(i, upload.address(other.listed()));
+          replaced = true;
+        } else if (other != null
+            && !other.listed()
+            && FileName.ORDER.compare(file, other.file()) < 0) {
+          place = i;
+        }
+      }
+      if (!replaced) {
+        images.add(place, upload.address(false));
+      }
+    }
+    return images;
+  }
+
+  /** The files that the catalogue names for a lot, whether or not they have come. */
+  static List<FileName> listed(List<String> images) {
+    return images.stream()
+        .map(Images::sourceOf)
+        .filter(Objects::nonNull)
+        .filter(Source::listed)
+        .map(Source::file)
+        .toList();
+  }
+
+  /** Null for an address elsewhere. */
+  private static @Nullable Source sourceOf(String image) {
+    Matcher uploaded = UPLOADED.matcher(image);
+    if (uploaded.matches()) {
+      FileName file = FileName.of(URLDecoder.decode(uploaded.group(2), UTF_8));
+      return new Source(file, uploaded.group(1).equals("listed"));
+    }
+    return image.contains("://") || image.startsWith("/photographs/")
+        ? null
+        : new Source(FileName.of(image), true);
+  }
+}

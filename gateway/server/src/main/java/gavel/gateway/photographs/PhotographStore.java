@@ -1,0 +1,115 @@
+package gavel.gateway.photographs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.UnsafeByteOperations;
+import gavel.auction.state.Records;
+import gavel.gateway.json.Problem;
+import gavel.ports.Background;
+import gavel.ports.ObjectStore;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Photographs in the store that all gateways share. Only {@link #cached} may run on a lane. */
+public final class PhotographStore {
+  private static final Logger log = LoggerFactory.getLogger(PhotographStore.class);
+  private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
+  private static final long CACHED_BYTES = 64 << 20;
+
+  /** A small file costs more than its bytes. */
+  private static final int ENTRY_BYTES = 512;
+
+  private final @Nullable ObjectStore objects;
+  private final Executor readers;
+  private final Executor uploaders;
+  private final Cache<String, byte[]> cache =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHED_BYTES)
+          .<String, byte[]>weigher((_, file) -> file.length + ENTRY_BYTES)
+          .executor(Runnable::run)
+          .build();
+
+  public PhotographStore(@Nullable ObjectStore objects, Executor readers, Executor uploaders) {
+    this.objects = objects;
+    this.readers = readers;
+    this.uploaders = uploaders;
+  }
+
+  /** Where the public's reads wait for the store. */
+  public Executor readers() {
+    return readers;
+  }
+
+  /** Where staff's calls do, so that neither keeps the other waiting. */
+  public Executor uploaders() {
+    return uploaders;
+  }
+
+  /** What an original is kept under. No house can fill or probe the place of another's. */
+  public static String id(String house, String sha256) {
+    if (!DIGEST.matcher(sha256).matches()) {
+      throw Problem.invalid("sha256 must be 64 lower-case hexadecimal digits");
+    }
+    return HexFormat.of().formatHex(Records.sha256((sha256 + house).getBytes(UTF_8)));
+  }
+
+  /** Throws if this gateway has nowhere to keep photographs. */
+  public ObjectStore requireStore() {
+    if (objects == null) {
+      throw new Problem(
+          409, "no_photograph_store", "start every gateway with --photographs to keep photographs");
+    }
+    return objects;
+  }
+
+  /** Returns whether that copy is new. One that is there already stays as it is. */
+  public boolean keep(String id, Size size, byte[] jpeg) {
+    var clean = UnsafeByteOperations.unsafeWrap(Jpeg.withoutMetadata(jpeg, size));
+    return call(() -> requireStore().create(name(id, size), clean));
+  }
+
+  public boolean hasEverySize(String id) {
+    return Arrays.stream(Size.values())
+        .allMatch(size -> call(() -> requireStore().has(name(id, size))));
+  }
+
+  public byte @Nullable [] cached(String id, Size size) {
+    return cache.getIfPresent(name(id, size));
+  }
+
+  /** A crowd that asks at once shares one read. */
+  public byte[] read(String id, Size size) {
+    return cache.get(name(id, size), name -> call(() -> requireStore().get(name).toByteArray()));
+  }
+
+  private static String name(String id, Size size) {
+    if (!DIGEST.matcher(id).matches()) {
+      throw missing();
+    }
+    return id.substring(0, 2) + "/" + id + "-" + size.file();
+  }
+
+  private static Problem missing() {
+    return Problem.notFound("there is no such photograph");
+  }
+
+  private static <T> T call(Background.Job<T> job) {
+    try {
+      return job.run();
+    } catch (ObjectStore.DamagedException _) {
+      throw missing();
+    } catch (IOException e) {
+      log.atWarn().addKeyValue("cause", e.toString()).log("the store of photographs failed");
+      throw new Problem(
+          503, "store_unavailable", "the store of photographs failed; the gateway's log says how");
+    }
+  }
+}
