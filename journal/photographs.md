@@ -24,6 +24,3 @@ The store's key is a hash of the house and the original's hash. So the page and 
 - That a decoder refuses a JPEG that is cut short. Java's only warns, so the command reads its warnings. The page does not rely on its browser either, and looks for the end marker.
 - That a heap of 640 MiB would keep the command within 1 GB. It peaked at 1,015 MiB. It now has 512 MiB, and two arenas for native memory.
 
-## Figures
-
-FIGURES

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { startCluster } from "../e2e/cluster.js";
+import { timeCatalogue } from "./catalogue.js";
 import { timeCommands } from "./commands.js";
 import { timeCorrecting } from "./correcting.js";
 import { timeHouse } from "./house.js";
@@ -32,6 +33,7 @@ const PARTS = [
   timePages,
   timeCorrecting,
   timeSealedBook,
+  timeCatalogue,
   timePhotographs,
   timeCommands,
   timeNotices,

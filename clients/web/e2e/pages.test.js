@@ -32,6 +32,7 @@ import { IDENTITIES } from "./identities.js";
 import { NOTICES } from "./notices.js";
 import { OFFICE } from "./office.js";
 import { test } from "./part.js";
+import { CATALOGUES } from "./catalogues.js";
 import { PHOTOGRAPHS } from "./photographs.js";
 import {
   askWhatTheFileHolds,
@@ -244,6 +245,7 @@ for (const group of [
   CHARGES,
   OFFICE,
   PHOTOGRAPHS,
+  CATALOGUES,
   PIECES,
   PHONES,
   WATCH_LISTS,

@@ -29,8 +29,19 @@ export function lotCard(room, lot) {
         link,
         picture(entry),
         h("span", { class: "name" }, number, entry.title),
-        h("span", { class: "quiet" }, estimate(entry, money)),
-        h("span", { class: "state" }, price, standing, clock),
+        h(
+          "span",
+          { class: "quiet" },
+          [entry.attributes?.[0].value, estimate(entry, money)].filter(Boolean).join(" · "),
+        ),
+        h(
+          "span",
+          { class: "state" },
+          price,
+          standing,
+          clock,
+          entry.notice && badge("notice", "pending"),
+        ),
       );
     }
     drawn = entry;

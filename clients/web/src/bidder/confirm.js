@@ -24,7 +24,16 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
   const isMax = kind === "max";
   const sum = h("dl", { class: "sum" });
   /** @param {LotEntry} entry */
-  const drawSum = ({ tax_code, charges, title, description, condition, quantity }) => {
+  const drawSum = ({
+    tax_code,
+    charges,
+    title,
+    description,
+    condition,
+    quantity,
+    attributes,
+    notice,
+  }) => {
     const owed = money.owed(whole(amount, { quantity }), tax_code, charges);
     const yours = isMax ? "Your maximum" : "Your bid";
     /** @type {[string, number][]} */
@@ -43,7 +52,10 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
       sum,
       lines.flatMap(([label, figure]) => [h("dt", {}, label), h("dd", {}, money.exact(figure))]),
     );
-    return { total: owed.total, words: JSON.stringify([title, description, condition, quantity]) };
+    return {
+      total: owed.total,
+      words: JSON.stringify([title, description, condition, quantity, attributes, notice]),
+    };
   };
   let shown = drawSum(entry);
   const offer = new Offer();
@@ -78,6 +90,8 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
   ask(
     heading(entry),
     [
+      entry.notice &&
+        h("p", { class: "note", "data-tone": "pending" }, `Saleroom notice: ${entry.notice}`),
       sum,
       isMax &&
         h(

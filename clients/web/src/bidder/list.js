@@ -6,6 +6,7 @@ import { invoiceSheet, readCaveat } from "../common/invoice.js";
 import { coalesced } from "../common/page.js";
 import { STAGGER_MS } from "./aftermath.js";
 import { lotCard } from "./card.js";
+import { Filters } from "./filters.js";
 import { Search } from "./search.js";
 
 /** @import { Room } from "./main.js" */
@@ -43,6 +44,7 @@ export class LotList {
   #lingeringSince;
   #retry = coalesced(() => this.#read(this.#tab, this.#most));
   #search;
+  #filters;
   #tabs = Object.entries(TABS).map(([tab, label]) =>
     h("button", { value: tab, onclick: () => this.#ask(tab) }, label),
   );
@@ -58,11 +60,22 @@ export class LotList {
   /** @param {Room} room */
   constructor(room) {
     this.#room = room;
-    this.#search = new Search(room, () => this.#ask(this.#tab === "closed" ? "closed" : "open"));
+    const narrow = () => this.#ask(this.#tab === "closed" ? "closed" : "open");
+    this.#search = new Search(room, narrow);
+    this.#filters = new Filters(room, narrow);
     const { box, hint } = this.#search;
     hint.onclick = () => this.#ask(this.#tab === "open" ? "closed" : "open");
     fill(this.bar, box, h("div", { class: "tabs" }, this.#tabs));
-    fill(this.element, hint, this.#offered, this.#items, this.#empty, this.#more, this.#invoice);
+    fill(
+      this.element,
+      this.#filters.element,
+      hint,
+      this.#offered,
+      this.#items,
+      this.#empty,
+      this.#more,
+      this.#invoice,
+    );
     const touch = () => (this.#lingeringSince = undefined);
     for (const type of ["pointerdown", "pointermove", "keydown"])
       this.element.addEventListener(type, touch);
@@ -127,6 +140,7 @@ export class LotList {
    */
   #ask(tab, most = SCREENFUL) {
     this.#offered.hidden = tab !== "watched";
+    this.#filters.element.hidden = !SEARCHED.includes(tab);
     if (SEARCHED.includes(tab)) this.#room.catalogue.forgetOrder();
     else {
       this.#room.mine.refresh();
@@ -213,6 +227,8 @@ export class LotList {
   #whyEmpty() {
     if (this.#tab === "mine" && !this.#room.mine.known) return "Sign in to see your bids.";
     if (this.#tab === "watched") return "Press the star on a lot to keep it here. That is no bid.";
+    if (this.#tab !== "mine" && this.#filters.chosen.length)
+      return "No lots here match the filters.";
     return this.#search.words ? "No lots here match the search." : "No lots here.";
   }
 
@@ -236,7 +252,7 @@ export class LotList {
     return catalogue.find(
       ({ lot, status }) => isClosed(board.state(lot)?.status ?? status) === closed && isLatest(lot),
       most,
-      { closed: `${closed}`, search: this.#search.words },
+      [["closed", `${closed}`], ["search", this.#search.words], ...this.#filters.chosen],
     );
   }
 

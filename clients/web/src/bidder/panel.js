@@ -10,11 +10,13 @@ import {
   readersTime,
   whole,
 } from "../common/words.js";
+import { noticeLine } from "../common/notice.js";
+import { bidList } from "./bid-list.js";
 import { askToCancel } from "./cancel.js";
 import { confirmBid } from "./confirm.js";
 import { checkMaximum, MaximumForm } from "./maximum.js";
 import { Offer } from "./offer.js";
-import { cover, thumbnails } from "./photographs.js";
+import { cover, plate, thumbnails } from "./photographs.js";
 import { star } from "./star.js";
 import { waitingWords } from "./waiting.js";
 
@@ -57,6 +59,8 @@ export class Panel {
     { class: "small", onclick: () => this.#askToCancel() },
     "Cancel my maximum",
   );
+  #notice = noticeLine();
+  #bids;
   #maximum;
   #star;
   #controls = h("div", { class: "controls" });
@@ -81,6 +85,7 @@ export class Panel {
     this.#account = account;
     this.#news = news;
     this.#star = star(room);
+    this.#bids = bidList(room);
     this.#maximum = new MaximumForm(room, (amount) => this.#confirm(amount, "max"));
     fill(this.#controls, this.#tap, this.#total, this.#maximum.element);
     const figures = h(
@@ -96,6 +101,7 @@ export class Panel {
       this.#head,
       figures,
       this.#controls,
+      this.#notice.element,
       this.#opening,
       account.obstacle,
       this.#standing,
@@ -106,6 +112,7 @@ export class Panel {
       this.#end,
       this.#thumbnails,
       this.#prose,
+      this.#bids.element,
       this.#details,
       this.#spoken,
     );
@@ -183,6 +190,7 @@ export class Panel {
     setText(this.#end, end ? `Due to close on ${readersTime(end)}` : "");
     this.#drawControls(state, owed);
     this.#drawLink(state);
+    this.#bids.draw(state);
     this.#drawNext(state);
     this.#star.draw(state.lot);
     this.#noteOffer();
@@ -197,7 +205,15 @@ export class Panel {
       .map((note) => note.top);
     const { entry, total } = this.#shown ?? {};
     const isModal = Boolean(document.querySelector("dialog"));
-    this.#offer.show([entry?.lot, entry?.title, total, this.#tap.offsetTop, covers, isModal]);
+    this.#offer.show([
+      entry?.lot,
+      entry?.title,
+      entry?.notice,
+      total,
+      this.#tap.offsetTop,
+      covers,
+      isModal,
+    ]);
   }
 
   /**
@@ -228,9 +244,17 @@ export class Panel {
     fill(this.#head, cover(entry), h("div", {}, caption), this.#star.element);
     fill(this.#thumbnails, thumbnails(entry));
     this.#details.href = `#${new URLSearchParams({ lot: entry.lot })}`;
-    this.#details.hidden = !entry.description && !entry.condition;
+    this.#details.hidden = !entry.description && !entry.condition && !entry.attributes;
+    this.#notice.draw(entry);
     fill(
       this.#prose,
+      plate(entry),
+      entry.attributes &&
+        h(
+          "dl",
+          { class: "facts" },
+          entry.attributes.flatMap(({ name, value }) => [h("dt", {}, name), h("dd", {}, value)]),
+        ),
       entry.closing_group &&
         h(
           "p",

@@ -17,7 +17,32 @@ export function cover(entry) {
   const label = `Enlarge ${count(length, "photo")}`;
   const onclick = () => examine(entry, 0);
   const tally = h("span", { class: "tally", "aria-hidden": "true" }, count(length, "photo"));
-  return h("button", { class: "cover", "aria-label": label, onclick }, picture(entry), tally);
+  return h(
+    "button",
+    { class: "cover", "aria-label": label, onclick },
+    picture(entry, "medium"),
+    tally,
+  );
+}
+
+/**
+ * The first photograph across a phone's width. The cover is small there, to keep Bid in sight.
+ * @param {LotEntry} entry
+ */
+export function plate(entry) {
+  const [src] = photographsOf(entry, "medium");
+  const onclick = () => examine(entry, 0);
+  return (
+    src &&
+    h("img", {
+      class: "plate",
+      loading: "lazy",
+      alt: "",
+      src,
+      onclick,
+      onerror: (e) => e.target.remove(),
+    })
+  );
 }
 
 /**

@@ -5,6 +5,7 @@ import { badge, explain, fill, h, ignoreDoubleClicks, setText } from "../common/
 import { Editions } from "../common/editions.js";
 import { debt } from "../common/invoice.js";
 import { Money } from "../common/money.js";
+import { noticeLine } from "../common/notice.js";
 import {
   boot,
   coalesced,
@@ -67,6 +68,7 @@ boot(async (http) => {
 
   const number = h("p", { class: "eyebrow" });
   const title = h("h2", {}, "The sale has no lots");
+  const notice = noticeLine();
   const range = h("p", { class: "quiet" }, "Import a catalogue from the staff pages.");
   const status = badge("");
   const label = h("p", { class: "eyebrow" }, "Current bid");
@@ -141,6 +143,7 @@ boot(async (http) => {
     const { text, tone } = progress(state, stream.clock, entry);
     setText(number, `Lot ${lotNumber(state)} · ${count(state.bids, "bid")}`);
     setText(title, state.title);
+    notice.draw(entry);
     setText(range, entry ? estimate(entry, money) : "");
     setText(status, text);
     status.dataset.tone = tone;
@@ -212,7 +215,7 @@ boot(async (http) => {
   const block = h(
     "section",
     { class: "card block", "aria-label": "On the block" },
-    h("header", {}, h("div", {}, number, title, range), status),
+    h("header", {}, h("div", {}, number, title, range, notice.element), status),
     h(
       "div",
       { class: "figures", "aria-live": "polite" },

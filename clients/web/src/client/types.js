@@ -30,6 +30,9 @@
  * @property {number} [low_estimate]
  * @property {number} [high_estimate]
  * @property {string[]} [images]
+ * @property {{name: string, value: string}[]} [attributes]
+ * @property {string} [notice]
+ * @property {string} [notice_at]
  * @property {string} [tax_code]
  * @property {string[]} [charges] The codes of the sale's charges that it names.
  * @property {string} [closing_group] The name of the lots with which it extends.

@@ -142,6 +142,8 @@ export class Catalogue {
    */
   mayLack(lots) {
     const { order, next } = this.#listing;
+    // An edit may move any lot in or out of a filtered list.
+    if (/(^|&)(sort|attribute|m.._estimate)=/.test(this.#listing.filter)) return true;
     const last = next ? order.at(-1) : undefined;
     const belongs = (/** @type {string} */ lot) => !last || LOT_ORDER.compare(lot, last) <= 0;
     return !lots || lots.some((lot) => belongs(lot) && !order.includes(lot));
@@ -169,7 +171,7 @@ export class Catalogue {
    * The first lots that pass a test, up to a number.
    * @param {(entry: LotEntry) => boolean} test
    * @param {number} most
-   * @param {Record<string, string>} filter has the gateway leave out lots that would not pass
+   * @param {Record<string, string> | string[][]} filter has the gateway leave out lots that would not pass
    */
   async find(test, most, filter = {}) {
     const wanted = `${new URLSearchParams(filter)}`;

@@ -4,6 +4,7 @@ import { Catalogue, picture } from "../common/catalogue.js";
 import { fill, h, setText } from "../common/dom.js";
 import { Editions } from "../common/editions.js";
 import { Money } from "../common/money.js";
+import { noticeLine } from "../common/notice.js";
 import { boot, coalesced, keepDrawn, saleOfPage } from "../common/page.js";
 import { estimate, headline, lotNumber, progress } from "../common/words.js";
 
@@ -26,6 +27,7 @@ boot(async (http) => {
   const frame = h("div", { class: "frame" });
   const number = h("p", { class: "eyebrow" });
   const title = h("h2", {}, "The sale will begin shortly");
+  const notice = noticeLine();
   const range = h("p", { class: "range" });
   const label = h("p", { class: "eyebrow" });
   const price = h("p", { class: "figure price" });
@@ -64,6 +66,7 @@ boot(async (http) => {
     const shown = headline(state, money, entry);
     setText(number, `Lot ${lotNumber(state)}`);
     setText(title, state.title);
+    notice.draw(entry);
     setText(range, entry ? estimate(entry, money) : "");
     setText(label, shown.label);
     setText(price, shown.figure);
@@ -77,7 +80,7 @@ boot(async (http) => {
   const about = h(
     "div",
     { class: "about" },
-    h("div", {}, number, title, range),
+    h("div", {}, number, title, range, notice.element),
     h("div", {}, label, price, asking),
     status,
   );

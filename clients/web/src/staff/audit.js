@@ -7,6 +7,7 @@ import { Resender } from "../common/resender.js";
 import { isOvertaken } from "../common/revisions.js";
 import { outcome } from "../common/words.js";
 import { priceChart } from "./chart.js";
+import { editLot } from "./lot-form.js";
 import { listing, smallButton } from "./parts.js";
 import { offeringLink, trail } from "./trail.js";
 
@@ -35,6 +36,9 @@ export async function auditView(desk, id) {
         { class: "buttons" },
         offeringLink(desk, "Offered before", lot.reoffer_of),
         offeringLink(desk, "Offered again", lot.reoffered_as),
+        desk.may("admin") &&
+          !isClosed(lot.status) &&
+          smallButton("Edit entry", () => editLot(desk, lot)),
         buttons,
       ),
     ),

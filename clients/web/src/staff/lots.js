@@ -2,6 +2,7 @@ import { path } from "../client/http.js";
 import { badge, form, h, table } from "../common/dom.js";
 import { amountCells, amountHeadings, debt } from "../common/invoice.js";
 import { headline, outcome, when } from "../common/words.js";
+import { addLot } from "./lot-form.js";
 import { aliases, searchable, tiles } from "./parts.js";
 
 /** @import { LotEntry } from "../client/types.js" */
@@ -49,7 +50,15 @@ export async function lotsView(desk) {
   ];
   const none = "No lots yet. Import a catalogue to add them.";
   const draw = (/** @type {LotEntry[]} */ lots) => table("Lots", headings, lots.map(row));
-  return searchable({ http, target: `${api}/lots`, name: "lots", none, draw }, "closed", CLOSED);
+  const add = desk.may("admin")
+    ? h("button", { onclick: () => addLot(desk) }, "Add lot")
+    : undefined;
+  return searchable(
+    { http, target: `${api}/lots`, name: "lots", none, draw },
+    "closed",
+    CLOSED,
+    add,
+  );
 }
 
 /** @param {Desk} desk */

@@ -2,6 +2,7 @@ package gavel.accounts;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import gavel.protocol.NamedValue;
 import gavel.protocol.Outcomes;
 import gavel.protocol.auction.ChargeLine;
 import gavel.protocol.auction.LotStatus;
@@ -44,7 +45,8 @@ import tools.jackson.databind.node.ObjectNode;
   "at",
   "consignor",
   "quantity",
-  "lines"
+  "lines",
+  "metadata"
 })
 record Charge(
     String id,
@@ -64,7 +66,8 @@ record Charge(
     String at,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String consignor,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer quantity,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Line> lines) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Line> lines,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<NamedValue> metadata) {
   /** The premium is the sum of all of these but the tax. */
   @JsonPropertyOrder({"code", "title", "amount"})
   record Line(String code, String title, long amount) {
@@ -103,7 +106,8 @@ record Charge(
         settlement.getQuantity() == 0 ? null : settlement.getQuantity(),
         settlement.getLinesCount() == 0
             ? null
-            : settlement.getLinesList().stream().map(Line::of).toList());
+            : settlement.getLinesList().stream().map(Line::of).toList(),
+        settlement.getMetadataCount() == 0 ? null : NamedValue.of(settlement.getMetadataList()));
   }
 
   /**
@@ -135,11 +139,11 @@ record Charge(
     }
   }
 
-  /** Every member must be there but the consignor, the quantity and the lines. */
+  /** Every member must be there but the consignor, the quantity, the lines and the metadata. */
   static Charge read(String body) {
     JsonNode members = AccountsJson.MAPPER.readTree(body);
     if (members instanceof ObjectNode object) {
-      Stream.of("consignor", "quantity", "lines")
+      Stream.of("consignor", "quantity", "lines", "metadata")
           .filter(it -> !object.has(it))
           .forEach(object::putNull);
     }
@@ -168,6 +172,8 @@ record Charge(
         .setTax(tax)
         .setTotal(total)
         .addAllLines(lines == null ? List.of() : lines.stream().map(Line::toChargeLine).toList())
+        .addAllMetadata(
+            metadata == null ? List.of() : metadata.stream().map(NamedValue::line).toList())
         .setClosedAt(Instant.parse(at).toEpochMilli())
         .build();
   }

@@ -46,7 +46,8 @@ final class PhotoGateway {
   }
 
   void requireWorking() {
-    if (failure instanceof String why) {
+    String why = failure;
+    if (why != null) {
       throw new CommandFailure(why);
     }
   }

@@ -1,11 +1,13 @@
 package gavel.cli;
 
+import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -102,7 +104,7 @@ final class PhotosCommand implements Callable<Integer> {
     }
     senders.shutdown();
     int files = lots.valueStream().mapToInt(lot -> lot.path("names").size()).sum();
-    boolean terminal = System.console() != null;
+    boolean terminal = Optional.ofNullable(System.console()).map(Console::isTerminal).orElse(false);
     Duration pause = terminal ? Duration.ofMillis(200) : Duration.ofSeconds(5);
     boolean finished;
     do {

@@ -83,6 +83,15 @@ public final class Catalogue {
   private static final Field IMAGES =
       Field.of("images", REPEATED, "Image, Images, ImageFile, Image URL, Photo, Picture");
 
+  private static final Field ATTRIBUTES =
+      Field.of(
+          "attributes",
+          Field.Use.NAMED,
+          "Attribute, Artist, Creator, Category, Subcategory, Medium, Materials & Techniques, Style & Period, Origin, Circa, Dimensions");
+  private static final Field METADATA =
+      Field.of("metadata", Field.Use.NAMED, "Metadata, Stock Number, Stock No, SKU");
+  private static final Field NOTICE = Field.of("notice", OPTIONAL, "Saleroom Notice");
+
   private static final List<Field> FIELDS =
       List.of(
           LOT,
@@ -103,6 +112,9 @@ public final class Catalogue {
           QUANTITY,
           GROUP,
           IMAGES,
+          ATTRIBUTES,
+          METADATA,
+          NOTICE,
           ZONE,
           Amounts.CURRENCY);
 
@@ -146,8 +158,13 @@ public final class Catalogue {
 
   /** The file's lots: in its order, or for a timed sale in theirs. */
   public static Listing<LotSpec> read(byte[] file, SaleView sale, Hints hints) throws BadFile {
+    List<Field> fields =
+        FIELDS.stream()
+            .filter(
+                it -> sale.getKeepsDetails() || !List.of(ATTRIBUTES, METADATA, NOTICE).contains(it))
+            .toList();
     Table table =
-        Table.read(file, hints, new Headings(FIELDS, Platform.OF_CATALOGUES, hints.columns()));
+        Table.read(file, hints, new Headings(fields, Platform.OF_CATALOGUES, hints.columns()));
     table.refuseDataAbove(LOT, row -> mayBeLot(table, row));
     var catalogue = new Catalogue(table, sale, hints);
     var entries = new ArrayList<Entry>();
@@ -242,6 +259,10 @@ public final class Catalogue {
   private CatalogueFile.Builder columns() {
     var about = CatalogueFile.newBuilder().setImageColumns(table.count(IMAGES));
     about.setHasQuantities(table.has(QUANTITY)).setHasCharges(table.has(CHARGES));
+    about
+        .addAllAttributeNames(table.names(ATTRIBUTES))
+        .addAllMetadataNames(table.names(METADATA))
+        .setHasNotices(table.has(NOTICE));
     boolean range = table.has(ESTIMATE) && !table.has(LOW) && !table.has(HIGH);
     for (Field field : List.of(RESERVE, LOW, HIGH, DESCRIPTION, CONDITION, CONSIGNOR, TAX_CODE)) {
       if (!table.has(field.equals(CONSIGNOR) ? seller : field)
@@ -279,6 +300,9 @@ public final class Catalogue {
             .addAllCharges(charges(row))
             .setQuantity(
                 Objects.requireNonNullElse(table.value(row, QUANTITY, Catalogue::quantity), 0))
+            .addAllAttributes(table.namedValues(row, ATTRIBUTES))
+            .addAllMetadata(table.namedValues(row, METADATA))
+            .setNotice(table.text(row, NOTICE))
             .addAllImages(table.texts(row, IMAGES));
     if (table.has(LOW) || table.has(HIGH)) {
       lot.setLowEstimate(amount(row, LOW, amounts::optional));

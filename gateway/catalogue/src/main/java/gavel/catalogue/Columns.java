@@ -186,7 +186,8 @@ final class Columns {
 
   private void assign(int column, Field field) {
     List<Integer> found = byField.computeIfAbsent(field.name(), _ -> new ArrayList<>());
-    if (!found.isEmpty() && field.use() != Field.Use.REPEATED && field.use() != Field.Use.MAPPED) {
+    if (!found.isEmpty()
+        && !Set.of(Field.Use.REPEATED, Field.Use.MAPPED, Field.Use.NAMED).contains(field.use())) {
       refuseSecond(found.getFirst(), column, field);
     }
     found.add(column);
@@ -255,7 +256,7 @@ final class Columns {
     return name.isEmpty() || name.length() > ColumnChoices.MAX_NAME_CHARS ? letter(column) : name;
   }
 
-  private String heading(int column) {
+  String heading(int column) {
     return header.cell(column).text();
   }
 

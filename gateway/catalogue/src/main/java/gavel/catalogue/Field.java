@@ -16,6 +16,8 @@ record Field(String name, Use use, List<String> headings) {
     MAPPED,
     /** Any number of columns, numbered or not. */
     REPEATED,
+    /** Any number of columns, each of which is saved under its own heading. */
+    NAMED,
     /** Never saved, but it says what other columns mean, so it must agree with the sale. */
     CHECKED
   }

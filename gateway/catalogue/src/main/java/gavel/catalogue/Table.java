@@ -1,5 +1,6 @@
 package gavel.catalogue;
 
+import gavel.protocol.NamedValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -207,6 +208,27 @@ final class Table {
   String text(Row row, Field field) {
     String text = value(row, field, SheetCell::text);
     return text == null ? "" : text;
+  }
+
+  /** The names under which a field's columns are saved, from their headings. */
+  List<String> names(Field field) {
+    return columns.of(field.name()).stream().map(this::name).toList();
+  }
+
+  private String name(int column) {
+    return columns.heading(column).replaceAll("[\\s:]+", " ").strip();
+  }
+
+  /** The cells of such a field that are not empty, each as a line with its name. */
+  List<String> namedValues(Row row, Field field) {
+    var lines = new ArrayList<String>();
+    for (int column : columns.of(field.name())) {
+      String text = value(row, column, field, SheetCell::text);
+      if (text != null && !text.isBlank()) {
+        lines.add(new NamedValue(name(column), text.replaceAll("\\s+", " ")).line());
+      }
+    }
+    return lines;
   }
 
   /** The texts of a repeated field. */

@@ -167,6 +167,10 @@ paths:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/lot_search"
         - $ref: "#/components/parameters/closed"
+        - {name: attribute, in: query, description: "NAME:VALUE, exactly as the lot has it. A lot must have all that are given.", schema: {type: array, items: {type: string}}}
+        - {name: min_estimate, in: query, description: "Of the low estimate, or else the high one, or else the opening.", schema: {$ref: "#/components/schemas/Money"}}
+        - {name: max_estimate, in: query, schema: {$ref: "#/components/schemas/Money"}}
+        - {name: sort, in: query, schema: {type: string, enum: [lot, estimate, -estimate]}}
       responses:
         "200":
           description: OK
@@ -786,6 +790,57 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Invoice"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/attributes:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: listAttributes
+      tags: [Lots]
+      summary: The values by which a sale's lots can be filtered
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/AttributePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/public-bids:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    get:
+      operationId: listPublicBids
+      tags: [Lots]
+      summary: The latest 50 prices, newest first, with no bidder or maximum
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/PublicBids"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/edit:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: editLot
+      tags: [Lots]
+      summary: Change some of a lot's entry
+      security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/based_on"
+        - $ref: "#/components/parameters/same_goods"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LotChanges"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/photographs/match:
     parameters:
@@ -1996,7 +2051,7 @@ components:
       unevaluatedProperties: false
     LotEntry:
       type: object
-      description: Only the house's staff get reserve, consignor, leader and settlement.
+      description: Only the house's staff get reserve, consignor, metadata, leader and settlement.
       allOf: [{$ref: "#/components/schemas/PublicState"}]
       required: [opening]
       unevaluatedProperties: false
@@ -2007,6 +2062,10 @@ components:
         low_estimate: {$ref: "#/components/schemas/Money"}
         high_estimate: {$ref: "#/components/schemas/Money"}
         images: {type: array, items: {type: string}}
+        attributes: {$ref: "#/components/schemas/NamedValues"}
+        metadata: {$ref: "#/components/schemas/NamedValues"}
+        notice: {type: string, maxLength: 1000}
+        notice_at: {type: string, format: date-time}
         closing_group: {type: string, description: An extension of any lot with this name extends all that are open.}
         tax_code: {type: string}
         charges: {type: array, items: {type: string}, description: "The codes of the sale's charges that this lot bears, beside those for every lot."}
@@ -2033,6 +2092,9 @@ components:
         low_estimate: {$ref: "#/components/schemas/Money"}
         high_estimate: {$ref: "#/components/schemas/Money"}
         images: {type: array, items: {type: string}}
+        attributes: {$ref: "#/components/schemas/NamedValues"}
+        metadata: {$ref: "#/components/schemas/NamedValues"}
+        notice: {type: string, maxLength: 1000}
         tax_code: {type: string}
         charges: {type: array, items: {type: string}, description: "The codes of the sale's charges that this lot bears, beside those for every lot."}
         reserve: {type: [integer, "null"], format: int64, minimum: 1, maximum: 9007199254740991}
@@ -2076,7 +2138,7 @@ components:
         row: {type: integer, format: int64}
         id: {$ref: "#/components/schemas/Id"}
         field:
-          enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, charges, buyer_class, consignor, closing_group, ends_at, description, condition, images, status, limit, paddle, name, email]
+          enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, charges, buyer_class, consignor, closing_group, ends_at, description, condition, images, attributes, metadata, notice, status, limit, paddle, name, email]
         from: {type: [integer, string, "null"], description: An integer is an amount in minor units.}
         to: {type: [integer, string, "null"]}
     EventType: {enum: [bid_accepted, bid_refused, bid_held, bid_cancelled, closed, lot_created, lot_changed, lot_deleted, opened, put_back, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, conditions_accepted, charges_released]}
@@ -2466,6 +2528,7 @@ components:
         closed_at: {$ref: "#/components/schemas/Time"}
         adjustments: {type: array, items: {$ref: "#/components/schemas/Adjustment"}}
         consignor: {type: string}
+        metadata: {$ref: "#/components/schemas/NamedValues"}
         quantity: {type: integer, format: int32, description: "If the lot is priced by the piece. The amounts are for all of them."}
     Adjustment:
       type: object
@@ -2537,6 +2600,40 @@ components:
         version: {type: integer, format: int64}
         text: {type: string}
         at: {$ref: "#/components/schemas/Time"}
+    NamedValues:
+      type: array
+      description: A lot may have 30 attributes, and 10 of metadata. A name has no colon.
+      items: {type: object, required: [name, value], properties: {name: {type: string, maxLength: 60}, value: {type: string, maxLength: 500}}}
+    LotChanges:
+      type: object
+      description: Any of a LotSpec's members. The rest stay as they are, and null clears one.
+      additionalProperties: true
+    AttributePage:
+      type: object
+      required: [attributes, next]
+      properties:
+        attributes:
+          type: array
+          items:
+            type: object
+            required: [name, values]
+            properties:
+              name: {type: string}
+              values: {type: array, items: {type: object, required: [value, lots], properties: {value: {type: string}, lots: {type: integer}}}}
+        next: {type: [string, "null"]}
+    PublicBids:
+      type: object
+      required: [bids]
+      properties:
+        bids:
+          type: array
+          items:
+            type: object
+            required: [at, price, earlier_bids]
+            properties:
+              at: {type: string, format: date-time}
+              price: {$ref: "#/components/schemas/Money"}
+              earlier_bids: {type: boolean, description: "It stands for a whole sealed book, or for all the bids that were carried from an earlier offering."}
     FileNames:
       type: object
       required: [names]

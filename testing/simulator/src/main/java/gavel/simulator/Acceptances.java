@@ -32,6 +32,7 @@ final class Acceptances {
     this.world = world;
     this.clients = clients;
     var lot = LotSpec.newBuilder().setLot(LOT.id()).setTitle("Jug").setOpening(Staff.INCREMENT);
+    lot.addAttributes("Maker: Leach").addMetadata("Stock: S-1").setNotice("Chipped");
     clients.staff(
         LOT.sale(),
         Command.newBuilder().setPutSale(PlainSale.terms(LOT.sale(), true)),

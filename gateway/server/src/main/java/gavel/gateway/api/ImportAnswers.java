@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Words the answers to an uploaded file. */
 final class ImportAnswers {
   private static final List<String> NAME_THE_GOODS =
-      List.of("title", "description", "condition", "images");
+      List.of("title", "description", "condition", "images", "attributes");
 
   private ImportAnswers() {}
 

@@ -125,10 +125,6 @@ final class LotRoutes {
     return Responses.ok(out -> LotJson.fullEntry(out, result.getLot()));
   }
 
-  static void list(ApiCall call) {
-    call.publicQuery(call.request().query(Query.Kind.LOTS), LotRoutes::page);
-  }
-
   static FullHttpResponse page(Result result) {
     String next = MomentCursor.of(result.getMoment(), result.getLots().getNext());
     return Responses.page("lots", result.getLots().getLotsList(), LotJson::fullEntry, next);

@@ -8,13 +8,12 @@ import gavel.gateway.photographs.Images;
 import gavel.gateway.photographs.Matching;
 import gavel.gateway.photographs.PhotographStore;
 import gavel.gateway.photographs.Size;
-import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.Query;
-import gavel.protocol.auction.SaleView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Matches files to lots, keeps the copies that their sender has resized, and serves them. */
 final class PhotographRoutes {
@@ -26,17 +25,19 @@ final class PhotographRoutes {
 
   private PhotographRoutes() {}
 
+  /** Runs a route only for the sale's own house. */
+  static Consumer<ApiCall> inOwnSale(Consumer<ApiCall> route) {
+    return call -> call.withSale(_ -> route.accept(call));
+  }
+
   static void match(ApiCall call) {
     call.lane().photographs().requireStore();
     Request request = call.request();
-    call.withSale(
-        _ ->
-            call.offLane(
-                call.lane().fileReaders(),
-                () ->
-                    new Matching(
-                        request.fields().only("names").texts("names", MAX_NAMES, MAX_NAME_CHARS)),
-                matching -> readLots(call, matching, "")));
+    call.offLane(
+        call.lane().fileReaders(),
+        () ->
+            new Matching(request.fields().only("names").texts("names", MAX_NAMES, MAX_NAME_CHARS)),
+        matching -> readLots(call, matching, ""));
   }
 
   private static void readLots(ApiCall call, Matching matching, String after) {
@@ -94,7 +95,6 @@ final class PhotographRoutes {
         created -> call.reply(Responses.saved(created, out -> out.flag("stored", true))));
   }
 
-  /** Saves the lot with its new images, unless a colleague has changed it since it was read. */
   static void attach(ApiCall call) {
     PhotographStore store = call.lane().photographs();
     List<Images.Upload> uploads =
@@ -108,29 +108,15 @@ final class PhotographRoutes {
           if (missing.isPresent()) {
             throw Problem.invalid("send every size of " + missing.get().name() + " first");
           }
-          call.withTerms(
-              sale ->
-                  call.read(
-                      call.request().query(Query.Kind.LOT).setLot(call.request().lot()),
-                      result -> ApiCall.unrefused(result).getLot(),
-                      lot -> save(call, sale, lot, uploads)));
+          CatalogueRoutes.amend(
+              call,
+              (_, spec) ->
+                  spec.toBuilder()
+                      .clearImages()
+                      .addAllImages(Images.with(spec.getImagesList(), uploads))
+                      .build(),
+              (changed, lot) -> Responses.saved(changed, out -> LotJson.entry(out, lot)));
         });
-  }
-
-  private static void save(ApiCall call, SaleView sale, LotEntry lot, List<Images.Upload> uploads) {
-    List<String> images = Images.with(lot.getSpec().getImagesList(), uploads);
-    if (images.equals(lot.getSpec().getImagesList())) {
-      call.reply(Responses.ok(out -> LotJson.entry(out, lot)));
-      return;
-    }
-    var command =
-        call.request()
-            .command()
-            .setBasedOn(sale.getRevision())
-            .setPutLot(lot.getSpec().toBuilder().clearImages().addAllImages(images));
-    call.command(
-        call.request().readBy(sale, command),
-        result -> Responses.saved(true, out -> LotJson.entry(out, result.getLot())));
   }
 
   private static Images.Upload upload(ApiCall call, Fields file) {

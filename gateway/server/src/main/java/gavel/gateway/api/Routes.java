@@ -38,7 +38,15 @@ final class Routes {
           Route.of(PUT, LOT, ADMIN, LotRoutes::put).dated().conditional().withQuery("same_goods"),
           Route.of(DELETE, LOT, ADMIN, LotRoutes::delete).conditional(),
           Route.of(POST, LOT + "/renumber", ADMIN, LotRoutes::renumber).conditional(),
-          Route.of(GET, SALE + "/lots", ANYONE, LotRoutes::list).paged("search", "closed"),
+          Route.of(GET, SALE + "/lots", ANYONE, CatalogueRoutes::list)
+              .paged("search", "closed")
+              .withQuery(CatalogueRoutes.FILTERS),
+          Route.of(GET, SALE + "/attributes", ANYONE, CatalogueRoutes::attributes).paged(),
+          Route.of(GET, LOT + "/public-bids", ANYONE, CatalogueRoutes::publicBids),
+          Route.of(POST, LOT + "/edit", ADMIN, CatalogueRoutes::edit)
+              .dated()
+              .conditional()
+              .withQuery("same_goods"),
           Route.of(POST, SALE + "/lots", ADMIN, LotRoutes::putMany)
               .conditional()
               .withLargeBody()
@@ -49,12 +57,24 @@ final class Routes {
               .withLargeBody()
               .withQuery(ImportRoutes.QUERY)
               .withQuery("same_goods"),
-          Route.of(POST, SALE + "/photographs/match", ADMIN, PhotographRoutes::match)
+          Route.of(
+                  POST,
+                  SALE + "/photographs/match",
+                  ADMIN,
+                  PhotographRoutes.inOwnSale(PhotographRoutes::match))
               .withBodyOf(PhotographRoutes.MAX_BODY),
-          Route.of(GET, PHOTOGRAPH, ADMIN, PhotographRoutes::isStored),
-          Route.of(POST, PHOTOGRAPH + "/{size}", ADMIN, PhotographRoutes::keep)
+          Route.of(GET, PHOTOGRAPH, ADMIN, PhotographRoutes.inOwnSale(PhotographRoutes::isStored)),
+          Route.of(
+                  POST,
+                  PHOTOGRAPH + "/{size}",
+                  ADMIN,
+                  PhotographRoutes.inOwnSale(PhotographRoutes::keep))
               .withBodyOf(PhotographRoutes.MAX_BODY),
-          Route.of(POST, LOT + "/photographs", ADMIN, PhotographRoutes::attach)
+          Route.of(
+                  POST,
+                  LOT + "/photographs",
+                  ADMIN,
+                  PhotographRoutes.inOwnSale(PhotographRoutes::attach))
               .withQuery("same_goods"),
           Route.of(GET, "/photographs/{photograph}/{size}", ANYONE, PhotographRoutes::serve),
           Route.of(GET, LOT + "/history", VIEWER, LotRoutes::history).paged("names"),

@@ -64,6 +64,8 @@ public final class LotJson {
         .numberIfAny("high_estimate", spec.getHighEstimate())
         .textIfAny("closing_group", spec.getClosingGroup())
         .textIfAny("tax_code", spec.getTaxCode());
+    out.textIfAny("notice", spec.getNotice()).timeIfAny("notice_at", entry.getNoticeAt());
+    NamedValueJson.write(out, "attributes", spec.getAttributesList());
     if (spec.getChargesCount() > 0) {
       out.texts("charges", spec.getChargesList());
     }
@@ -83,6 +85,7 @@ public final class LotJson {
         .textIfAny("leader", entry.getView().getLeader())
         .textIfAny("buyer_name", entry.getBuyerName())
         .numberIfAny("buyer_paddle", entry.getBuyerPaddle());
+    NamedValueJson.write(out, "metadata", entry.getSpec().getMetadataList());
     if (entry.hasSettlement()) {
       out.nested("settlement", inner -> MoneyJson.settlement(inner, entry.getSettlement()));
     }
@@ -111,6 +114,25 @@ public final class LotJson {
 
   /** Reads a catalogue entry. A {@code lot} among the fields must agree with the one given. */
   public static LotSpec spec(String lot, Fields fields, @Nullable ZoneId zone) {
+    return read(lot, fields, zone)
+        .setTitle(fields.text("title", Fields.MAX_LINE_CHARS))
+        .setOpening(fields.money("opening"))
+        .build();
+  }
+
+  /** The entry with those members replaced that the fields have. A null clears one. */
+  public static LotSpec edited(LotSpec before, Fields fields, @Nullable ZoneId zone) {
+    LotSpec.Builder given = read(before.getLot(), fields, zone);
+    LotSpec.Builder after = before.toBuilder();
+    for (var field : LotSpec.getDescriptor().getFields()) {
+      if (fields.has(field.getName()) || fields.isNull(field.getName())) {
+        after.setField(field, given.getField(field));
+      }
+    }
+    return after.build();
+  }
+
+  private static LotSpec.Builder read(String lot, Fields fields, @Nullable ZoneId zone) {
     fields.only(
         "lot",
         "title",
@@ -126,15 +148,18 @@ public final class LotJson {
         "charges",
         "quantity",
         "closing_group",
-        "consignor");
+        "consignor",
+        "attributes",
+        "metadata",
+        "notice");
     if (fields.has("lot") && !fields.id("lot").equals(lot)) {
       throw Problem.invalid("lot differs from the lot in the path");
     }
     int quantity = (int) fields.optionalNumber("quantity", 1, SizeLimits.MAX_QUANTITY, 1);
     return LotSpec.newBuilder()
         .setLot(lot)
-        .setTitle(fields.text("title", Fields.MAX_LINE_CHARS))
-        .setOpening(fields.money("opening"))
+        .setTitle(fields.optionalText("title", Fields.MAX_LINE_CHARS))
+        .setOpening(fields.optionalMoney("opening"))
         .setReserve(fields.optionalMoney("reserve"))
         .setEndsAt(fields.has("ends_at") ? fields.time("ends_at", zone) : 0)
         .setDescription(fields.optionalText("description", Fields.MAX_PROSE_CHARS))
@@ -147,7 +172,9 @@ public final class LotJson {
         .setTaxCode(fields.optionalId("tax_code"))
         .addAllCharges(ChargeJson.codes(fields, "charges").stream().sorted().toList())
         .setConsignor(fields.optionalText("consignor", Fields.MAX_LINE_CHARS))
-        .build();
+        .addAllAttributes(NamedValueJson.read(fields, "attributes"))
+        .addAllMetadata(NamedValueJson.read(fields, "metadata"))
+        .setNotice(fields.optionalText("notice", Fields.MAX_PROSE_CHARS));
   }
 
   public static void event(JsonWriter out, Event event) {

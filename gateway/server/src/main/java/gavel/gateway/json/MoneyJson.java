@@ -29,6 +29,7 @@ public final class MoneyJson {
         .numberIfAny("quantity", settlement.getQuantity())
         .objects("adjustments", view.getAdjustmentsList(), MoneyJson::adjustment);
     ChargeJson.lines(out, settlement.getLinesList());
+    NamedValueJson.write(out, "metadata", settlement.getMetadataList());
   }
 
   private static void adjustment(JsonWriter out, Adjustment adjustment) {

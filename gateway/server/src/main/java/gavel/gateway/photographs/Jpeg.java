@@ -24,18 +24,19 @@ final class Jpeg {
   /** The picture alone, without EXIF, XMP, comments or a trailer, which may tell where it was. */
   static byte[] withoutMetadata(byte[] file, Size size) {
     try {
-      return copy(ByteBuffer.wrap(file), size);
+      return copy(file, size);
     } catch (IndexOutOfBoundsException _) {
       throw broken();
     }
   }
 
-  private static byte[] copy(ByteBuffer in, Size size) {
+  private static byte[] copy(byte[] file, Size size) {
+    var in = ByteBuffer.wrap(file);
     if (in.getChar(0) != START) {
       throw broken();
     }
     var out = new ByteArrayOutputStream(in.limit());
-    out.write(in.array(), 0, 2);
+    out.write(file, 0, 2);
     boolean framed = false;
     boolean scanned = false;
     int at = 2;
@@ -52,14 +53,14 @@ final class Jpeg {
         end = endOfScan(in, end);
       }
       if (marker == SCAN || FRAMES.contains(marker) || NEEDED.contains(marker)) {
-        out.write(in.array(), at, end - at);
+        out.write(file, at, end - at);
       }
       at = end;
     }
     if (!scanned) {
       throw broken();
     }
-    out.write(in.array(), at, 2);
+    out.write(file, at, 2);
     return out.toByteArray();
   }
 

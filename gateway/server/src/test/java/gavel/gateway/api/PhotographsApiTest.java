@@ -225,7 +225,8 @@ class PhotographsApiTest extends ApiFixture {
     lots("1");
     upload("1", "1.jpg", "vase").is(201);
     String rival = token("other", "eve", Role.ADMIN);
-    get(PHOTOGRAPHS + hash("vase"), rival).is(200, "stored=false");
+    put("/v1/sales/theirs", rival, "{'title':'T','currency':'GBP'}").is(201);
+    get("/v1/sales/theirs/photographs/" + hash("vase"), rival).is(200, "stored=false");
     post(PHOTOGRAPHS + "match", rival, "{'names':['1.jpg']}").is(404);
     send("POST", PHOTOGRAPHS + hash("x") + "/small.jpg", bidder("ada"), jpeg(8)).is(403);
   }

@@ -236,7 +236,7 @@ public final class CatalogueEdits {
 
   private void file(Sale sale, Lot lot, LotSpec spec, Command command) {
     workingSet.succeedDeletedLot(sale, lot);
-    store(sale, lot, spec);
+    store(sale, lot, "", spec);
     if (workingSet.shard.features().barsSellers()) {
       lot.state.setConsignor(spec.getConsignor());
     }
@@ -287,7 +287,7 @@ public final class CatalogueEdits {
       lot.state.clearSlippedIn();
       noteEndGiven(sale, lot);
     }
-    store(sale, lot, spec);
+    store(sale, lot, given.getNotice(), spec);
     var changed = History.byStaff(Event.Type.LOT_CHANGED, command);
     if (workingSet.shard.features().recordsDifferences()) {
       changed.setDifference(Differences.of(shown, spec));
@@ -295,7 +295,13 @@ public final class CatalogueEdits {
     workingSet.history.add(sale, lot, changed);
   }
 
-  private void store(Sale sale, Lot lot, LotSpec spec) {
+  private void store(Sale sale, Lot lot, String oldNotice, LotSpec spec) {
+    if (LotDetails.areIn(spec)) {
+      sale.state.setHasDetails(true);
+    }
+    if (!spec.getNotice().equals(oldNotice)) {
+      lot.state.setNoticeAt(spec.getNotice().isEmpty() ? 0 : workingSet.shard.now());
+    }
     workingSet.records.put(Keys.spec(sale.id, lot.id()), spec);
     workingSet.storedBytes.add(sale.record().getHouse(), spec.getSerializedSize());
   }
@@ -355,6 +361,7 @@ public final class CatalogueEdits {
         "tax_code",
         "is not one of the sale's tax codes");
     ChargeChecks.check(sale, spec, problems);
+    LotDetails.check(spec, problems);
     if (sale.isTimed()) {
       problems.require(spec.getEndsAt() != 0, "ends_at", "is required in a timed sale");
       problems.require(

@@ -44,6 +44,9 @@ final class CatalogueFiles {
       Sale sale, PutLots part, String id, LotSpec given, ImportRow.Builder row, Problems problems) {
     CatalogueFile file = part.getFile();
     LotSpec.Builder spec = given.toBuilder().setLot(id).clearDistinct();
+    if (LotDetails.areIn(file)) {
+      sale.state.setHasDetails(true);
+    }
     LotSpec entry = CatalogueEdits.lastGiven(workingSet, sale, id);
     LotSpec before = entry == null ? null : turns.withTurn(sale, entry);
     LotCells cells =
@@ -55,6 +58,7 @@ final class CatalogueFiles {
     }
     if (before != null) {
       keepUnsaid(file, before, spec);
+      LotDetails.keepUnsaid(file, before, spec);
       keepMoreImages(file, before, spec, cells);
       if (cells != null && Respellings.hasGuard(before.getConsignor(), spec.getConsignor())) {
         spec.setConsignor(before.getConsignor());

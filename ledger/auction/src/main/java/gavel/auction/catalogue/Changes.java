@@ -85,6 +85,15 @@ final class Changes {
     add("closing_group", text(before.getClosingGroup()), text(spec.getClosingGroup()));
     add("ends_at", time(from.getEndsAt()), time(to.state.getEndsAt()));
     addText("description", before.getDescription(), spec.getDescription());
+    addText("notice", before.getNotice(), spec.getNotice());
+    addText(
+        "attributes",
+        String.join("; ", before.getAttributesList()),
+        String.join("; ", spec.getAttributesList()));
+    addText(
+        "metadata",
+        String.join("; ", before.getMetadataList()),
+        String.join("; ", spec.getMetadataList()));
     addText("condition", before.getCondition(), spec.getCondition());
     addText(
         "images", String.join(" ", before.getImagesList()), String.join(" ", spec.getImagesList()));

@@ -11,7 +11,8 @@ import java.util.Set;
 /** What a save changed, for the history. */
 final class Differences {
   /** These are only named, or each corrected word would store a long text twice more. */
-  private static final Set<String> LONG = Set.of("description", "condition", "images");
+  private static final Set<String> LONG =
+      Set.of("description", "condition", "images", "attributes", "metadata");
 
   private Differences() {}
 

@@ -16,6 +16,9 @@ final class Goods {
     if (!spec.getCondition().contains(before.getCondition())) {
       return "condition";
     }
+    if (!spec.getAttributesList().containsAll(before.getAttributesList())) {
+      return "attributes";
+    }
     return before.getImagesCount() > 0
             && Collections.disjoint(before.getImagesList(), spec.getImagesList())
         ? "images"

@@ -41,10 +41,8 @@ final class LotCells {
           .filter(field -> field.getNumber() != LotSpec.DISTINCT_FIELD_NUMBER)
           .toList();
 
-  private static final List<FieldDescriptor> WITHOUT_CHARGES =
-      ALL_FIELDS.stream()
-          .filter(field -> field.getNumber() != LotSpec.CHARGES_FIELD_NUMBER)
-          .toList();
+  private static final List<List<FieldDescriptor>> KEPT =
+      List.of(kept(false, false), kept(true, false), kept(false, true), kept(true, true));
 
   private final WorkingSet workingSet;
   private final Sale sale;
@@ -74,9 +72,17 @@ final class LotCells {
     cells = new Cells(workingSet.records, Keys.lotCells(sale.id, id), file.getOnEdits());
   }
 
-  /** Those whose cells are kept. A sale without charges keeps what the formats before them did. */
+  /** Those whose cells are kept. A sale without charges or details keeps what older formats did. */
   static List<FieldDescriptor> fields(Sale sale) {
-    return sale.terms().getChargesCount() > 0 ? ALL_FIELDS : WITHOUT_CHARGES;
+    return KEPT.get(
+        (sale.terms().getChargesCount() > 0 ? 1 : 0) + (sale.state.getHasDetails() ? 2 : 0));
+  }
+
+  private static List<FieldDescriptor> kept(boolean charges, boolean details) {
+    return ALL_FIELDS.stream()
+        .filter(field -> charges || field.getNumber() != LotSpec.CHARGES_FIELD_NUMBER)
+        .filter(field -> details || !LotDetails.FIELDS.contains(field.getNumber()))
+        .toList();
   }
 
   /** Puts the sale's own value back in each field of the row whose cell is not to apply. */
@@ -443,6 +449,9 @@ final class LotCells {
       case LotSpec.QUANTITY_FIELD_NUMBER -> file.getHasQuantities();
       case LotSpec.CLOSING_GROUP_FIELD_NUMBER -> file.getHasClosingGroups();
       case LotSpec.CHARGES_FIELD_NUMBER -> file.getHasCharges();
+      case LotSpec.ATTRIBUTES_FIELD_NUMBER -> file.getAttributeNamesCount() > 0;
+      case LotSpec.METADATA_FIELD_NUMBER -> file.getMetadataNamesCount() > 0;
+      case LotSpec.NOTICE_FIELD_NUMBER -> file.getHasNotices();
       case LotSpec.IMAGES_FIELD_NUMBER -> file.getImageColumns() > 0;
       default -> !file.getAbsentList().contains(field);
     };

@@ -3,6 +3,7 @@ package gavel.auction.query;
 import com.google.protobuf.ByteString;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.LotIndex;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SearchTerms;
@@ -14,6 +15,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,16 @@ final class LotList {
     return result();
   }
 
+  /** These lots, in the map's order, by their cursors. */
+  Result chosen(Map<String, String> lots) {
+    for (var each : lots.entrySet()) {
+      if (!add(each.getKey(), stored(each.getValue()))) {
+        break;
+      }
+    }
+    return result();
+  }
+
   private Result result() {
     return Result.newBuilder()
         .setLots(LotPage.newBuilder().addAllLots(page.items).setNext(page.next()))
@@ -72,8 +84,9 @@ final class LotList {
     if (named != null && query.getAfter().isEmpty() && wants(named)) {
       add(AFTER_NAMED, named);
     }
+    LotIndex index = sale.index(records);
     String stoppedAfter =
-        sale.index(records)
+        (sale.state.getHasDetails() ? index.withFacts() : index)
             .search(
                 terms,
                 query.hasClosed() ? query.getClosed() : null,

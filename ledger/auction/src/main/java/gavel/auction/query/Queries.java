@@ -114,7 +114,9 @@ public final class Queries {
         && query.getKind() != Query.Kind.BID_ANSWER) {
       return Wait.IMPORT.result();
     }
-    if (!query.getAfter().isEmpty() && !SizeLimits.isId(query.getAfter())) {
+    if (query.getKind() != Query.Kind.FILTERED_LOTS
+        && !query.getAfter().isEmpty()
+        && !SizeLimits.isId(query.getAfter())) {
       return badCursor();
     }
     return maximums.withhold(sale, query, answer(sale, query));
@@ -123,7 +125,8 @@ public final class Queries {
   private static boolean showsRowsOnTheirWay(Sale sale, Query query) {
     return sale.isInstalling()
         && switch (query.getKind()) {
-          case SALE, LOT, LOTS, WATCHLIST -> sale.state.getImport().getOfLots();
+          case SALE, LOT, LOTS, WATCHLIST, FILTERED_LOTS, FACETS, PUBLIC_BIDS ->
+              sale.state.getImport().getOfLots();
           case REGISTRATION, REGISTRATIONS -> !sale.state.getImport().getOfLots();
           default -> true;
         };
@@ -132,11 +135,19 @@ public final class Queries {
   private Result answer(Sale sale, Query query) {
     Actor actor = query.getActor();
     boolean staff = Access.hasRole(actor, Role.VIEWER) && Access.isOfHouse(actor, sale);
+    Function<Lot, LotEntry.Builder> entry =
+        lot -> Views.adjusted(views.entry(sale, lot, staff), lot);
     return switch (query.getKind()) {
       case SALE -> Result.newBuilder().setSale(SaleViews.of(workingSet.shard, sale)).build();
       case CONDITIONS -> new SaleConditions(workingSet).read(sale, query.getConditionsVersion());
       case LOT -> lot(sale, query.getLot(), staff);
-      case LOTS -> lots(sale, query, lot -> Views.adjusted(views.entry(sale, lot, staff), lot));
+      case LOTS -> lots(sale, query, entry);
+      case FILTERED_LOTS -> new FilteredLots(workingSet, sale, query).page(entry);
+      case FACETS -> new FilteredLots(workingSet, sale, query).facets();
+      case PUBLIC_BIDS -> {
+        Lot lot = workingSet.findLot(sale, query.getLot());
+        yield lot == null ? Code.noSuchLot(query.getLot()) : PublicBids.of(workingSet, sale, lot);
+      }
       case RESULTS -> asStaff(sale, query, () -> atMoment(query, dated -> results(sale, dated)));
       case HISTORY -> asStaff(sale, query, () -> byNumber(query, n -> history(sale, query, n)));
       case BIDS -> asStaff(sale, query, () -> byNumber(query, n -> bids(sale, query, n)));

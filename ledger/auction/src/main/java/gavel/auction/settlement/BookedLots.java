@@ -171,6 +171,7 @@ final class BookedLots {
         || PendingSettlements.told(known) != PendingSettlements.told(booking)
         || known.getPaddle() != booking.getPaddle()
         || known.getQuantity() != booking.getQuantity()
+        || !known.getMetadataList().equals(booking.getMetadataList())
         || !known.getConsignor().equals(booking.getConsignor());
   }
 

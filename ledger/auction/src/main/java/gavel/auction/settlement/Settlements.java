@@ -16,6 +16,7 @@ import gavel.protocol.Outcomes;
 import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
@@ -65,6 +66,10 @@ public final class Settlements {
             .setCurrency(sale.terms().getCurrency());
     if (workingSet.shard.features().namesConsignors()) {
       settlement.setConsignor(eligibility.consignor(sale, lot));
+    }
+    if (sale.state.getHasDetails()) {
+      LotSpec spec = workingSet.records.get(Keys.spec(sale.id, lot.id()), LotSpec.parser());
+      settlement.addAllMetadata(spec.getMetadataList());
     }
     if (outcome == LotStatus.SOLD) {
       Bidder buyer = workingSet.bidder(sale, lot.state.getLeader());

@@ -489,6 +489,11 @@ public record FormatFeatures(
     return format >= 6;
   }
 
+  /** Lots may have attributes, metadata and notices. */
+  public boolean keepsDetails() {
+    return format >= 6;
+  }
+
   /** A bid keeps what staff lowered it from, and a sale counts its second offers. */
   public boolean recordsCorrections() {
     return format >= 6;

@@ -1,11 +1,13 @@
 package gavel.auction.state;
 
+import gavel.protocol.auction.LotSpec;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Some neighbouring lots in a {@link LotIndex}. */
 final class LotBlock {
@@ -19,11 +21,11 @@ final class LotBlock {
     /** Hashes of its runs of three letters, which show most words to be absent at a glance. */
     final BitSet trigrams = new BitSet(1 << TRIGRAM_BITS);
 
-    Column(List<Lot> lots, Function<Lot, String> folded) {
+    Column(int rows, IntFunction<String> folded) {
       var all = new StringBuilder();
-      ends = new int[lots.size()];
+      ends = new int[rows];
       for (int i = 0; i < ends.length; i++) {
-        ends[i] = all.append(folded.apply(lots.get(i))).append('\n').length();
+        ends[i] = all.append(folded.apply(i)).append('\n').length();
       }
       text = all.toString();
       for (int at = 0; at + 3 <= text.length(); at++) {
@@ -65,15 +67,26 @@ final class LotBlock {
 
   final List<String> ids;
   final BitSet closed = new BitSet();
+  final @Nullable LotFacts facts;
   private final Column titles;
   private final Column numbers;
 
-  LotBlock(List<Lot> lots, byte[] end) {
+  /** With its lots' entries, it has their facts, and finds the words of their attributes too. */
+  LotBlock(List<Lot> lots, @Nullable List<LotSpec> specs, byte[] end) {
     this.end = end;
     ids = lots.stream().map(Lot::id).toList();
-    titles = new Column(lots, lot -> SearchTerms.foldTitle(lot.state.getTitle()));
+    facts = specs == null ? null : new LotFacts(specs);
+    titles =
+        new Column(
+            ids.size(),
+            i ->
+                SearchTerms.foldTitle(
+                    lots.get(i).state.getTitle()
+                        + (specs == null ? "" : LotFacts.words(specs.get(i)))));
     numbers =
-        new Column(lots, lot -> SearchTerms.fold(whole(lot.id()) + whole(lot.state.getNumber())));
+        new Column(
+            ids.size(),
+            i -> SearchTerms.fold(whole(ids.get(i)) + whole(lots.get(i).state.getNumber())));
     for (int i = 0; i < lots.size(); i++) {
       closed.set(i, lots.get(i).isClosed());
     }
@@ -115,6 +128,10 @@ final class LotBlock {
 
   /** Errs high. */
   int heapBytes() {
-    return 2_800 + 2 * chars() + 2 * numbers.text.length() + 80 * ids.size();
+    return 2_800
+        + 2 * chars()
+        + 2 * numbers.text.length()
+        + 80 * ids.size()
+        + (facts == null ? 0 : facts.heapBytes());
   }
 }

@@ -1,12 +1,15 @@
 package gavel.auction.state;
 
+import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +22,11 @@ public final class LotIndex extends Cached {
   private static final int BLOCK_LOTS = 250;
   private static final int BLOCK_CHARS = 25_000;
 
-  /** Room for about 150,000 lots. Any more are read afresh by each search. */
-  private static final int MOST_BYTES = 32 << 20;
+  /**
+   * Room for about 300,000 lots, or 100,000 with a few attributes. Any more are read afresh by each
+   * search.
+   */
+  private static final int MOST_BYTES = 64 << 20;
 
   /** What one search may do, in characters passed over. It takes a few milliseconds. */
   private static final long MOST_WORK = 4_000_000;
@@ -34,6 +40,8 @@ public final class LotIndex extends Cached {
   private final String sale;
   private final Records records;
   private final Cache cache;
+  private final List<LotBlock> whole = new ArrayList<>();
+  private boolean hasFacts;
   private long work;
 
   LotIndex(String sale, Records records, Cache cache) {
@@ -50,8 +58,7 @@ public final class LotIndex extends Cached {
    */
   public @Nullable String search(
       SearchTerms terms, @Nullable Boolean closed, String after, Predicate<String> goOn) {
-    List<String> numbers =
-        Stream.of(terms.number(), terms.bareNumber()).map(SearchTerms::fold).distinct().toList();
+    List<String> numbers = numbersIn(terms);
     List<SearchTerms.Word> words = terms.wordsOfTitles();
     byte[] end = Keys.lots(sale).end();
     work = 0;
@@ -70,6 +77,59 @@ public final class LotIndex extends Cached {
       }
       block = blockAt(block.end);
     }
+  }
+
+  private static List<String> numbersIn(SearchTerms terms) {
+    return Stream.of(terms.number(), terms.bareNumber()).map(SearchTerms::fold).distinct().toList();
+  }
+
+  /** Has every block read its lots' entries from now on. */
+  public LotIndex withFacts() {
+    if (!hasFacts) {
+      hasFacts = true;
+      blocks.clear();
+      cache.reweigh(this, Weights.INDEX);
+    }
+    return this;
+  }
+
+  /** Does one share of the work of building all of it, with facts. Returns whether that is done. */
+  public boolean complete() {
+    withFacts();
+    work = 0;
+    whole.clear();
+    byte[] end = Keys.lots(sale).end();
+    for (byte[] key = Keys.lots(sale).bytes();
+        !Arrays.equals(key, end);
+        key = whole.getLast().end) {
+      if (work >= MOST_WORK) {
+        whole.clear();
+        return false;
+      }
+      whole.add(blockAt(key));
+    }
+    return true;
+  }
+
+  /**
+   * Some neighbouring lots, by row.
+   *
+   * @param after gives the rows that follow a lot's id
+   */
+  public record Rows(
+      List<String> ids, LotFacts facts, BitSet found, Function<String, BitSet> after) {}
+
+  /** Searches the whole sale, in order. Call only when {@link #complete} has just said so. */
+  public List<Rows> all(SearchTerms terms, @Nullable Boolean closed) {
+    List<String> numbers = numbersIn(terms);
+    List<SearchTerms.Word> words = terms.wordsOfTitles();
+    List<Rows> all = new ArrayList<>();
+    for (LotBlock block : whole) {
+      BitSet found = matches(block, words, numbers, closed);
+      all.add(new Rows(block.ids, Objects.requireNonNull(block.facts), found, block::after));
+    }
+    whole.clear();
+    return all;
   }
 
   private BitSet matches(
@@ -119,7 +179,11 @@ public final class LotIndex extends Cached {
     byte[] next = blocks.higherKey(key);
     LotBlock block = read(key, next == null ? Keys.lots(sale).end() : next);
     long share = Math.max(block.ids.size() * (BLOCK_CHARS / BLOCK_LOTS), block.chars());
-    work += WORK_TO_BUILD * Math.clamp(share, BLOCK_CHARS / 50, BLOCK_CHARS) / BLOCK_CHARS;
+    work +=
+        (hasFacts ? 2 : 1)
+            * WORK_TO_BUILD
+            * Math.clamp(share, BLOCK_CHARS / 50, BLOCK_CHARS)
+            / BLOCK_CHARS;
     if (!block.ids.isEmpty() && bytes < MOST_BYTES) {
       blocks.put(key, block);
       cache.reweigh(this, bytes + block.heapBytes());
@@ -145,6 +209,10 @@ public final class LotIndex extends Cached {
               chars[0] += lots.getLast().state.getTitle().length();
               return true;
             });
-    return new LotBlock(lots, end[0]);
+    return new LotBlock(lots, hasFacts ? lots.stream().map(this::spec).toList() : null, end[0]);
+  }
+
+  private LotSpec spec(Lot lot) {
+    return records.get(Keys.spec(sale, lot.id()), LotSpec.parser());
   }
 }

@@ -43,6 +43,7 @@ public final class SaleViews {
         SaleSummary.newBuilder()
             .setSale(
                 of(shard, sale).toBuilder()
+                    .setKeepsDetails(shard.features().keepsDetails())
                     .setKeepsReadings(shard.features().keepsReadings())
                     .setWeighsCells(shard.features().weighsCells()))
             .setSold(state.getSold())

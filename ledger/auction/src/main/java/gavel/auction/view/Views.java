@@ -112,11 +112,13 @@ public final class Views {
   }
 
   public LotEntry.Builder entry(Sale sale, Lot lot, boolean staff) {
-    return staff
-        ? outcome(sale, lot).setSpec(spec(sale, lot))
-        : LotEntry.newBuilder()
-            .setView(lot(sale, lot))
-            .setSpec(spec(sale, lot).clearReserve().clearConsignor());
+    LotEntry.Builder entry =
+        staff
+            ? outcome(sale, lot).setSpec(spec(sale, lot))
+            : LotEntry.newBuilder()
+                .setView(lot(sale, lot))
+                .setSpec(spec(sale, lot).clearReserve().clearConsignor().clearMetadata());
+    return entry.setNoticeAt(lot.state.getNoticeAt());
   }
 
   /** A row of results, without any close or adjustment since the moment. */

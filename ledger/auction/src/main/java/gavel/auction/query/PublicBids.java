@@ -1,0 +1,60 @@
+package gavel.auction.query;
+
+import gavel.auction.state.Lot;
+import gavel.auction.state.Moves;
+import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.EventPage;
+import gavel.protocol.auction.Result;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A lot's latest prices, as a watcher would have seen them. A bid's own amount may be a maximum, a
+ * leader's raise shows nowhere, and the prices on the way through a sealed book or a replay were
+ * never shown, so none of those is told.
+ */
+final class PublicBids {
+  private static final int MOST = 50;
+
+  private PublicBids() {}
+
+  static Result of(WorkingSet workingSet, Sale sale, Lot lot) {
+    List<Event> bids = new ArrayList<>();
+    long rest =
+        Moves.walk(
+            workingSet.history.of(sale, lot),
+            Moves.newest(lot),
+            Moves.A_STEP,
+            move -> {
+              if (move.getType() == Event.Type.BID_ACCEPTED && move.getVersion() != 0) {
+                add(bids, move);
+              }
+              return bids.size() <= MOST;
+            });
+    // The oldest that was read may be a raise.
+    if (bids.size() > MOST || (rest != 0 && !bids.isEmpty())) {
+      bids.removeLast();
+    }
+    var page = EventPage.newBuilder();
+    for (Event bid : bids) {
+      page.addEventsBuilder().setAt(bid.getAt()).setPrice(bid.getPrice()).setWasHeld(isPlayed(bid));
+    }
+    return Result.newBuilder().setHistory(page).build();
+  }
+
+  private static void add(List<Event> newer, Event bid) {
+    if (newer.isEmpty()) {
+      newer.add(bid);
+    } else if (newer.getLast().getVersion() == bid.getVersion() && !isPlayed(newer.getLast())) {
+      newer.set(newer.size() - 1, bid);
+    } else if (!isPlayed(bid) || !isPlayed(newer.getLast())) {
+      newer.add(bid);
+    }
+  }
+
+  private static boolean isPlayed(Event bid) {
+    return bid.getWasHeld() || bid.getCarriedFrom() != 0;
+  }
+}
