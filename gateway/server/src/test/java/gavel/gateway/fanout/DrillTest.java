@@ -7,24 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.json.Fields;
-import gavel.gateway.metrics.FanoutMetrics;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import org.junit.jupiter.api.Test;
 
 /** A lane with 2,000 pages on one lot measures itself, and knows when it has no time for that. */
 class DrillTest {
   private final SeededLane lane = new SeededLane(1);
   private final FakeSockets sockets = new FakeSockets();
-  private final Fanout fanout =
-      new Fanout(
-          lane,
-          lane,
-          sockets,
-          lane,
-          new LaneBalance(1).of(0),
-          new ClientMemory(1 << 30),
-          LOTS,
-          new FanoutMetrics(new PrometheusRegistry()));
+  private final Fanout fanout = lane.fanout(sockets, new ClientMemory(1 << 30));
   private long nanosAWrite = 20_000;
 
   DrillTest() {

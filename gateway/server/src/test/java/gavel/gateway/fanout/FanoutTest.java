@@ -4,8 +4,6 @@ import static gavel.gateway.fanout.SeededLane.LOTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.admission.ClientMemory;
-import gavel.gateway.metrics.FanoutMetrics;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -80,9 +78,7 @@ class FanoutTest {
 
     Crowd(long seed) {
       lane = new SeededLane(seed);
-      var metrics = new FanoutMetrics(new PrometheusRegistry());
-      fanout =
-          new Fanout(lane, lane, sockets, lane, new LaneBalance(1).of(0), memory, LOTS, metrics);
+      fanout = lane.fanout(sockets, memory);
       while (readers.size() < READERS) {
         readers.add(arrive());
       }

@@ -1,7 +1,9 @@
 package gavel.gateway.fanout;
 
 import com.google.protobuf.ByteString;
+import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Pressure;
+import gavel.gateway.metrics.FanoutMetrics;
 import gavel.ports.Loop;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
@@ -9,6 +11,7 @@ import gavel.protocol.wire.Topic;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import gavel.routing.Watcher;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -41,6 +44,11 @@ final class SeededLane implements Loop, Upstream, Pressure {
   SeededLane(long seed) {
     random = new Random(seed);
     Arrays.fill(versions, 1);
+  }
+
+  Fanout fanout(FakeSockets sockets, ClientMemory memory) {
+    var metrics = new FanoutMetrics(new PrometheusRegistry());
+    return new Fanout(this, this, sockets, this, new LaneBalance(1).of(0), memory, LOTS, metrics);
   }
 
   static Topic topic(int lot) {
