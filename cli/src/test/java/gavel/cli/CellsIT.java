@@ -54,10 +54,14 @@ class CellsIT {
     staff.sendJson(
         "PUT", "/v1/sales/s", Map.of("title", "S", "currency", "GBP", "registration", "open"));
     String endsAt = Instant.now().plusSeconds(3600).toString();
-    staff.sendJson(
-        "PUT",
-        "/v1/sales/s/lots/1",
-        Map.of("title", "Vase", "opening", 100, "ends_at", endsAt.replaceFirst("\\..*", "Z")));
+    // Saving a lot is dated as a bid is, so it would make another cell's gateway a guest.
+    String cell = staff.get("/v1/sales/s/owner").body().path("cell").asString();
+    String home = in(cluster.nodes(Role.GATEWAY), cell, true).url();
+    new PatientApi(home, cluster.staffToken())
+        .sendJson(
+            "PUT",
+            "/v1/sales/s/lots/1",
+            Map.of("title", "Vase", "opening", 100, "ends_at", endsAt.replaceFirst("\\..*", "Z")));
     return staff;
   }
 
