@@ -47,6 +47,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Evidence for an end: no count or timeout closes a lot](evidence-for-an-end.md)
 - [Leases: which gateways an end waits for](leases.md)
 - [Distance is not sickness](distance.md)
+- [A house's home](homes.md)
 - [A lease that expires where no word can reach its lane](lapsed-leases.md)
 - [A brief wait for a gateway that has no lease](stragglers.md)
 - [Ends become final sale by sale](finality-by-sale.md)
@@ -141,6 +142,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Starting nodes](starting-nodes.md)
 - [A restore makes one node, and reads the books first](restore.md)
 - [A continuous archive](archive.md)
+- [Losing a cell](lost-cell.md)
 - [Cells: no node's work grows with the cluster](cells.md)
 - [Scaling out](scale.md)
 - [Large clusters](large-clusters.md)
@@ -179,6 +181,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A page's watches with no object, confirmed at once](plain-watches.md)
 - [How a broadcaster's watcher bids](bidding-at-a-broadcaster.md)
 - [Broadcasters on separate machines](broadcasters-on-separate-machines.md)
+- [A broadcaster's first storm](broadcasters-first-storm.md)
+- [Steering pages to broadcasters](steering-to-broadcasters.md)
 
 ## Checking it
 
