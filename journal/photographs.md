@@ -24,3 +24,16 @@ The store's key is a hash of the house and the original's hash. So the page and 
 - That a decoder refuses a JPEG that is cut short. Java's only warns, so the command reads its warnings. The page does not rely on its browser either, and looks for the end marker.
 - That a heap of 640 MiB would keep the command within 1 GB. It peaked at 1,015 MiB. It now has 512 MiB, and two arenas for native memory.
 
+## Figures
+
+`ONLY=Photographs PHOTOGRAPHS=600 bench/features 100` sent generated files of 12 megapixels and 3.9 MB that all needed turning. The command shared three cores with the whole cluster, on a machine whose load was 25 to 80.
+
+| | Measured, 600 files | Scaled to 1,000 on four cores |
+|---|---|---|
+| Wall time, with 2.2 cores to itself | 189 s | 236 s from three cores, which misses |
+| Processor time | 422 core-seconds | 176 s, which barely meets it |
+| Peak memory | 896 MiB | |
+| The same folder again | 2.6 s | |
+
+So **the 3 minutes are not shown,** and need a run on four idle cores. One thread alone took 0.4 s a photograph: 185 ms to decode, 70 to scale, 56 to turn, and 105 to encode the largest copy. That would be 100 s for 1,000.
+Files with a colour profile, S3, and a storm whose pages load photographs were not measured.
