@@ -85,6 +85,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Conditions of sale](conditions-of-sale.md)
 - [A sealed book](sealed-book.md)
 - [Charges by lot, buyer and channel](charge-lines.md)
+- [A real catalogue](catalogue.md)
+- [Photographs](photographs.md)
 
 ## Gateways and pages
 
