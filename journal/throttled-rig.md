@@ -50,3 +50,8 @@ It has no limits, leases or pacing, and its rate is chosen with hindsight. It pa
 | The broadcaster | 413, 412, 368 | 64, 53, 62 | 35, 35, 37 |
 
 So the broadcaster took 1.10, 1.22 and 1.14 times Bun's best, and 1.8 to 2.1 times the floor.
+
+## The load tool's limit
+
+The table above charges the tool 27 µs a state, but about half of that is its workers' polling while they wait. One worker with 6,250 TLS pages read 56,000 states a second on 0.73 of a core, which is 13 µs each: 46% the kernel, 37% Java and 14% BoringSSL.
+The two workers of 12,500 pages should so take about 150,000 a second, and nothing was changed. **That is arithmetic.** The most that one server has given them is 64,000 to 72,000, with no quota and a free tunnel, on 1.3 cores with the bidders included.
