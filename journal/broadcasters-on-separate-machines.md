@@ -29,7 +29,7 @@ Every serving machine had 12,500 pages and a 24th of the storm's bids, beside ei
 The load tool's pages are today's, so they read less from 0.6.0 than its own pages would. The last row and the later runs of gateways were not steered.
 
 - **Order of address** gains the bare loop a fifth: 73,000 to 92,000 writes a second, against 61,000 to 64,000. The broadcaster's runs of 32 were not timed by themselves, and show no gain in these rows.
-- **The first broadcaster left bids unread** for up to 700 ms, in one queue with every other stream's input, though it answered within 64 ms of reading. Closes wait for those bids. The rig had not shown it.
+- **The first broadcaster left bids unread** for up to 700 ms, in one queue with every other stream's input, though it answered within 64 ms of reading. Closes wait for those bids.
 - **The broadcaster is about a tenth better than today's gateway here, and 2.3 to 3.2 times the floor.** The prototype's 0.9 to 1.2 had no ledger, reads or bids, and wrote to one machine.
 
 ### Where the time goes
