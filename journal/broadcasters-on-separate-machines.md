@@ -90,7 +90,7 @@ Receipts and watermarks wait in the same queue as prices. The longest bursts wou
 
 Each row is one machine, and the machines differ by as much, so I was wrong to conclude from it that the optimising compiler is free. At a fifth of its thresholds it ran through three first storms, took 0.6 of a core, and left 64, 70 and 61 thousand writes.
 Steering gave the broadcaster with two lanes 16,200 pages and the others 11,500, so the first of these storms took 825 ms. The guests waited 442 ms. With 2,727 first bids, prices took 449 ms, receipts 73 and closes 14.
-Not tried: a prepared cache for broadcasters, from which the optimising compiler could finish before the first storm.
+A prepared cache [came later](broadcasters-first-storm.md).
 
 ## 300,000 pages
 
