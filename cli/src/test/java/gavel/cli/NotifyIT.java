@@ -99,6 +99,23 @@ class NotifyIT {
   }
 
   @Test
+  void aWinnerHearsOfACancellationThoughTheLotIsOfferedAgainAtOnce() throws Exception {
+    open("live", 1, "Jug");
+    startNotifier();
+    max("ada", "1", 600);
+    max("ben", "1", 800);
+    rostrum("1", "open", "hammer", "confirm");
+    List<String> before = news();
+    assertThat(before).contains("ben Won: lot 1, Jug");
+
+    stopNotifier();
+    staff("POST", "/lots/1/adjustments", "{'outcome':'cancelled'}");
+    staff("POST", "/lots/1/reoffer", "{'carry_bids':true}");
+    startNotifier();
+    assertThat(news()).contains("ben Not won: lot 1, Jug").hasSize(before.size() + 1);
+  }
+
+  @Test
   void aStormSendsOneNoticeAndNoneThatIsUntrue() throws Exception {
     open("timed", 1, "Jug");
     startNotifier();

@@ -110,7 +110,9 @@ final class Judge {
   private Verdict result(Notice.Key key, Wording.Draft draft, Notice.@Nullable Told told)
       throws IOException {
     JsonNode lot = entry(key.sale(), key.lot());
-    if (!lot.has("settlement") || lot.path("bids_carried").asBoolean(false)) {
+    // Bids that were carried have no result yet, but a win that was cancelled must be taken back.
+    boolean toldOfWin = told != null && told.gist().startsWith("won");
+    if (!lot.has("settlement") || (lot.path("bids_carried").asBoolean(false) && !toldOfWin)) {
       return DROP;
     }
     JsonNode owed = lot.get("settlement");
