@@ -22,7 +22,8 @@ def notices_come(record: SaleRecord) -> Iterator[str]:
             if attempt.status == 201:
                 receipt = json.loads(attempt.body)
                 if receipt["standing"] == "leading":
-                    first_lead.setdefault((attempt.stream, attempt.lot), attempt.done)
+                    where = attempt.stream, attempt.lot
+                    first_lead[where] = min(attempt.done, first_lead.get(where, attempt.done))
                 heard[attempt.stream, attempt.lot].append((receipt["version"], receipt["standing"]))
     for note in record.notes:
         if note.stream:

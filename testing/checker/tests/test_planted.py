@@ -270,6 +270,13 @@ class Planted(unittest.TestCase):
         self.record.notes.append(Note("outbid", T + 0.25, "1", "A", 3, "s"))
         self.assertEqual([], violations(self.record, [], [])["6 notices come"])
 
+    def test_a_notice_has_a_second_from_the_first_leading_receipt_to_arrive(self) -> None:
+        slow = attempt(self.history[1], 0.1, stream="s")._replace(done=T + 7)
+        self.attempts[0] = slow
+        self.assertEqual([], violations(self.record, [], [])["6 notices come"])
+        self.attempts.append(attempt(self.history[1], 3, stream="s"))
+        self.assert_found("6 notices come", "never told that A won")
+
     def test_a_bid_that_was_only_abandoned_is_placed(self) -> None:
         self.attempts[1] = self.attempts[1]._replace(abandon=True)
         self.assert_found("5 refusals are honest", "no copy")
