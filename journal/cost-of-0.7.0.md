@@ -1,0 +1,40 @@
+# What the later changes of 0.7.0 cost the storm
+
+**Problem.** Backlogs by house, plain watches, the sealed book, conditions and packs all touch the path of a bid, a price or a close. They had not been timed together on an idle machine.
+
+**Method.** `bc16ae8e` and `139a4a13`, alternated three times on a 32-vCPU machine that ran nothing else. Each drove itself with its own load tool, on gateways alone. These two ran side by side:
+
+    GAVEL_CORES=4 PIN=apart GATEWAYS=2 taskset -c 0-15 bench/storm hot-lot --watchers 25000 --bids 1667
+    bench/bids --brief --first-core 18 gavel
+
+Bold rows were worse in every pair.
+
+| | `bc16ae8e` | `139a4a13` |
+|---|---|---|
+| Bid-to-screen p50, ms | 70, 76, 69 | 72, 69, 60 |
+| Bid-to-screen p99 | 160, 169, 159 | 155, 160, 140 |
+| Receipt p50 | 5.4, 5.5, 5.4 | 5.6, 5.5, 5.3 |
+| Receipt p99 | 17.0, 19.6, 17.8 | 18.3, 19.7, 15.1 |
+| The same, of accepted bids alone | 14.4, 19.9, 13.2 | **18.8, 22.1, 22.9** |
+| Close lateness | 10.3, 10.3, 10.0 | **13.3, 14.0, 18.0** |
+| `bench/bids`: ready, s | 3.4, 3.2, 3.3 | 2.9, 3.6, 3.9 |
+| The first storm's p99, ms | 18, 37, 34 | 15, 61, 34 |
+| The ledgers' µs for a bid in it | 504, 562, 538 | **564, 614, 590** |
+| The gateway's | 155, 161, 162 | 176, 167, 159 |
+| In the second storm, the ledgers' | 478, 458, 480 | **492, 490, 568** |
+| The gateway's | 88, 92, 90 | **97, 97, 103** |
+| Pipelined, the ledgers' | 49.5, 49.1, 50.6 | **52.3, 50.8, 53.3** |
+| The gateway's | 14.6, 16.1, 14.4 | **16.8, 16.6, 16.2** |
+| Warm and pipelined, the ledgers' | 53, 48, 57 | 49, 53, 51 |
+| The gateway's | 11.3, 11.6, 13.2 | 12.2, 12.2, 11.9 |
+| A warm storm's p99, ms | 22, 18, 31 | 13, 9, 11 |
+| The ledgers' µs for a bid in it | 160, 199, 172 | 173, 161, 167 |
+| The gateway's | 86, 88, 91 | 85, 89, 85 |
+| A ledger's CPU in the 3 s after, % of a core | 7.4, 5.4, 11.2 | 6.8, 7.4, 11.0 |
+| Its memory then, MB | 294, 297, 295 | 305, 296, 299 |
+
+No run had a violation or a failed bid, or waited more than 2 s for its processors.
+
+**Verdict.** Screens and receipts are no slower, and a warm bid costs what it did. In a new cluster's first three loads, a bid takes 3 to 14% more CPU by the medians.
+That would fit compilers with more code to get through, which is a guess. The close came 3 to 8 ms later, and the slowest accepted bid's receipt 2 to 10 ms later.
+Each of those two is one sample a storm, and [earlier closes](cost-of-making-room.md) ranged from 7 to 17 ms. No change was timed by itself here.
