@@ -148,7 +148,8 @@ public final class VouchCommand implements Callable<Integer> {
           return 0;
         }
       }
-      if ((!vouching.shards().isEmpty() || wholeArchive)
+      // An interrupted run may have left a lost cell's shards with owners, and still comparing.
+      if ((!vouching.shards().isEmpty() || wholeArchive || !lostCells.isEmpty())
           && !needsBooks
           && releaseOnTheArchive(recovering, ledgers, out)) {
         out.println(
