@@ -145,6 +145,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A restore makes one node, and reads the books first](restore.md)
 - [A continuous archive](archive.md)
 - [Losing a cell](lost-cell.md)
+- [Checking lost cells and homes](checking-lost-cells-and-homes.md)
 - [Cells: no node's work grows with the cluster](cells.md)
 - [Scaling out](scale.md)
 - [Large clusters](large-clusters.md)
