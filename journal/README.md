@@ -179,6 +179,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Earlier runs](earlier-runs.md)
 - [What the fixes of 0.6.0 cost the storm and a failover](cost-of-0.6.0.md)
 - [What the restructuring cost](cost-of-making-room.md)
+- [What the later changes of 0.7.0 cost the storm](cost-of-0.7.0.md)
 - [A rig for throttled machines](throttled-rig.md)
 - [A process that only shows prices](broadcaster.md)
 - [A page's watches with no object, confirmed at once](plain-watches.md)
