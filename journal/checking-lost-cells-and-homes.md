@@ -4,17 +4,18 @@ A separately run test tried to make `gavel vouch --lost-cell` and [homes](homes.
 
 ## A lost cell
 
-`testing/recovery-drills/lost_cell_mishaps.py` has these. No receipt from before a printed time was lost, and no lot was booked twice.
+`testing/recovery-drills/lost_cell_mishaps.py` has these. In the runs that finished, no receipt from before a printed time was lost, and no lot was booked twice.
 
 | Event | Seen |
 |---|---|
 | The cell has three packed sales, and the command is killed in its watch and after its fence | 120 pages and 60 old keys were unchanged, and a resend booked nothing. At most one receipt a sale was lost, 0.2 s after the printed time |
 | The frozen cell wakes during the watch | Its gateway gave receipts for 5 s, until its ledgers stopped. The watch began again, and none was lost |
-| It wakes at the fence, or just after | It gave no receipt, and its ledgers stopped |
+| It wakes just after the fence | It gave no receipt, and its ledgers stopped |
+| It wakes at the fence, in three runs | Once the command finished. Once it held the sales until it had `--bookings`, and then all 20 lots settled once. Once the old cell gave 8 receipts in 2 s, **a replacement stopped too**, with status 70, and the sales stayed held for `--bookings`. That run ended there, with its receipts and books unchecked |
 
 **Fixed.** Run again after the fence, the command said "give --bookings". The shards had owners, so it skipped the wait for their own comparison with the books. The drill freezes the receiver to hold that moment, and failed without the fix.
 
-One waking run proved nothing of the old cell: its frozen ledgers died of SIGHUP, probably as the shell that had started the drill ended.
+One waking run proved nothing of the old cell: its frozen ledgers died of SIGHUP, probably as the shell that had started the drill ended. Its gateway took no more bids, and 15 lots were still unsettled after 200 s, perhaps because the cell had no gateway.
 
 ## Homes
 

@@ -143,7 +143,7 @@ def woken(site: Site, step: str) -> None:
     print(site.operate("status", check=False), flush=True)
     if command.returncode:
         site.kill(*EAST)
-        site.read(site.vouch_until(""))
+        print(site.operate("vouch", "--lost-cell", "east", "--bookings", site.dir / "books"))
     for sale in east:
         print("Resumed:", site.decided("POST", f"/v1/sales/{sale}/resume", {}, key=sale).status)
     began = time.monotonic()
