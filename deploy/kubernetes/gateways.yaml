@@ -74,6 +74,8 @@ spec:
             - --secrets=/etc/gavel/secrets
             - --tls-cert=/etc/gavel-tls/tls.crt
             - --tls-key=/etc/gavel-tls/tls.key
+            # Uploads are refused without one.
+            # - --photographs=s3://BUCKET/PREFIX
           env:
             - name: GAVEL_CORES
               valueFrom:
