@@ -126,8 +126,24 @@ final class Gateway {
       lane.untilStarted.forEach(lane::call);
       if (index + 1 < lanes.size()) {
         process.schedule(0, () -> start(index + 1, seeds));
+      } else {
+        awaitOpening();
       }
     }
+  }
+
+  /** Notices the last lease even if no request comes before one is lost again. */
+  private void awaitOpening() {
+    if (!hasOpened()) {
+      world.after(1, this::awaitOpening);
+    }
+  }
+
+  private boolean hasOpened() {
+    if (lanes.stream().allMatch(Lane::holdsLeases)) {
+      opensBy = 0;
+    }
+    return world.time() >= opensBy;
   }
 
   private GatewayOffer offer() {
@@ -177,9 +193,7 @@ final class Gateway {
       world.after(1, () -> done.accept(new Outcome.Failed<>(Failure.NO_QUORUM)));
       return;
     }
-    if (lanes.stream().allMatch(Lane::holdsLeases)) {
-      opensBy = 0;
-    } else if (world.time() < opensBy) {
+    if (!hasOpened()) {
       stalledAt = world.time();
     }
     var exchange =
