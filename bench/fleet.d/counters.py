@@ -11,14 +11,23 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from machine import FRONTS, Machine
+from machine import SERVERS, Machine
 
 Figures = dict[str, float]
 
 TICKS = os.sysconf("SC_CLK_TCK")
-TOTALS = ("socket_writes_total", "sweep_seconds_total", "paced_seconds_total", "moves_total")
-GAUGES = ("streams", "capacity", "speed", "fit", "surplus")
+TOTALS: tuple[str, ...] = (
+    "socket_writes_total",
+    "sweep_seconds_total",
+    "paced_seconds_total",
+    "moves_total",
+)
+TOTALS += ("ledger_sync_seconds_sum", "ledger_sync_seconds_count", "gc_pause_seconds_sum")
+TOTALS += ("stream_bid_seconds_sum", "stream_bid_seconds_count")
+GAUGES = ("streams", "speed", "fit", "surplus")
 STEERING_SECONDS = 5
+PULSE_SECONDS = 0.25
+CLOSE_SECONDS = 3
 
 
 def cpu_seconds(stat: str) -> float:
@@ -26,14 +35,39 @@ def cpu_seconds(stat: str) -> float:
     return (int(fields[11]) + int(fields[12])) / TICKS
 
 
+def cores() -> list[float]:
+    """Seconds as user, nice, system, idle, iowait, irq, softirq and steal."""
+    with open("/proc/stat") as stat:
+        return [int(word) / TICKS for word in stat.readline().split()[1:9]]
+
+
+def threads(pid: int) -> Figures:
+    """The node's time by kind. Its busiest thread is the lane, or a ledger's one thread."""
+    stat = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    figures = {"node_user_cores": int(stat[11]) / TICKS, "node_kernel_cores": int(stat[12]) / TICKS}
+    tasks = list(Path(f"/proc/{pid}/task").iterdir())
+    times = [[int(ns) / 1e9 for ns in (task / "schedstat").read_text().split()] for task in tasks]
+    figures["thread_running_cores"], figures["thread_queued_cores"], _ = max(
+        time for task, time in zip(tasks, times) if not is_compiler(task)
+    )
+    figures["compiler_cores"] = sum(t[0] for task, t in zip(tasks, times) if is_compiler(task))
+    return figures
+
+
+def is_compiler(task: Path) -> bool:
+    return "CompilerThre" in (task / "comm").read_text()
+
+
 def kernel(pid: int | None) -> Figures:
     stat = Path("/proc/stat").read_text().split()
-    cpu = [int(word) / TICKS for word in stat[1:9]]
+    cpu = cores()
     tcp = [row.split() for row in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in row]
     devices = [row.split() for row in Path("/proc/net/dev").read_text().splitlines()[2:]]
     figures = {
         "busy_cores": sum(cpu[:3] + cpu[5:7]),
         "stolen_cores": cpu[7],
+        "idle_cores": cpu[3],
+        "disk_cores": cpu[4],
         "switches_per_s": int(stat[stat.index("ctxt") + 1]),
         "received_per_s": int(tcp[1][tcp[0].index("InSegs")]),
         "sent_per_s": int(tcp[1][tcp[0].index("OutSegs")]),
@@ -42,9 +76,7 @@ def kernel(pid: int | None) -> Figures:
     }
     with suppress(OSError):
         figures["node_cores"] = cpu_seconds(Path(f"/proc/{pid}/stat").read_text())
-        threads = [file.read_text() for file in Path(f"/proc/{pid}/task").glob("*/stat")]
-        if compilers := [thread for thread in threads if "CompilerThre" in thread]:
-            figures["compiler_cores"] = sum(map(cpu_seconds, compilers))
+        figures |= threads(pid) if pid else {}
     return figures
 
 
@@ -63,16 +95,17 @@ def processor_speed() -> float:
     return 10 / (time.monotonic() - began)
 
 
-def gateway_metrics(machine: Machine, name_of_copy: str) -> Figures:
+def metrics_of(machine: Machine, name_of_copy: str = "") -> Figures:
     figures: Figures = {}
-    if machine.role in FRONTS:
+    if machine.role in SERVERS:
         with suppress(OSError):
             metrics = machine.get("/metrics")
-            (machine.out / name_of_copy).write_text(metrics)
+            if name_of_copy:
+                (machine.out / name_of_copy).write_text(metrics)
             for line in metrics.splitlines():
-                name, _, value = line.removeprefix("gavel_gateway_").partition(" ")
+                name = re.sub("^gavel_(gateway_)?|[{ ].*", "", line)
                 if name in TOTALS + GAUGES:
-                    figures[name] = float(value)
+                    figures[name] = figures.get(name, 0) + float(line.rsplit(" ", 1)[1])
     return figures
 
 
@@ -91,13 +124,35 @@ def rates(pid: int | None, start: float, seconds: float) -> Figures:
 def measure(machine: Machine, start: float, seconds: float) -> Figures:
     """Metrics are read outside the storm, so their totals also cover its close."""
     sleep_until(start - 2.5)
-    before = gateway_metrics(machine, f"metrics-{start:.0f}-before")
+    before = metrics_of(machine, f"metrics-{start:.0f}-before")
     figures = rates(machine.pid(), start, seconds)
-    time.sleep(0.2)
-    after = gateway_metrics(machine, f"metrics-{start:.0f}-after")
+    time.sleep(CLOSE_SECONDS)
+    after = metrics_of(machine, f"metrics-{start:.0f}-after")
     figures |= resident(machine.pid())
-    figures |= {name: value for name, value in (before | after).items() if name in GAUGES}
+    figures |= {name: value for name, value in (after | before).items() if name in GAUGES}
     return figures | {n: after[n] - before[n] for n in TOTALS if n in before and n in after}
+
+
+def pulse(start: float, seconds: float) -> list[list[float]]:
+    """Rows of the seconds since the start, and the cores that were then busy and stolen."""
+    rows = []
+    then, before = time.time(), cores()
+    while then < start + seconds + CLOSE_SECONDS:
+        time.sleep(PULSE_SECONDS)
+        now, after = time.time(), cores()
+        used = [(a - b) / (now - then) for a, b in zip(after, before)]
+        rows.append([round(n, 2) for n in (now - start, sum(used[:3] + used[5:7]), used[7])])
+        then, before = now, after
+    return rows
+
+
+def gauges(machine: Machine, start: float) -> dict[int, Figures]:
+    """A server's figures while pages connected, by the seconds left until the start."""
+    figures = {}
+    while machine.role in SERVERS and (left := start - time.time()) > STEERING_SECONDS:
+        figures[round(left)] = metrics_of(machine)
+        time.sleep(STEERING_SECONDS)
+    return figures
 
 
 def steering(machine: Machine, sale: str, start: float) -> dict[int, Any]:

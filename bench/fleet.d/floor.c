@@ -6,8 +6,8 @@
 // Each reader has SOCKETS to each writer, which sweeps all of its own in the order that is named.
 // Once connected, a reader prints a line. For each number on its input it asks for a storm of 3 s,
 // and prints a line of JSON with an item for each writer. A writer begins when all its readers have asked.
-// One write in 64 is echoed, and the sweep waits while the oldest echo that it awaits is older than
-// that number, in ms. With 0 it never waits.
+// One write in 64 is echoed, and the sweep waits while echoes that it awaits from two readers are older than
+// that number, in ms. One late reader says nothing of the writer's own queue. With 0 it never waits.
 // The lot changes all the time, so a change made between two writes to a socket arrives with the second.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -31,11 +31,13 @@ enum { CONTROL, WATCHER };
 typedef struct { int64_t made, began; int32_t last, echo; } Head;
 typedef struct { int control; struct sockaddr_in address; int64_t offset, waits[THREADS][LONGEST_MS]; } Writer;
 typedef struct { int fd, have; uint64_t address; Writer *writer; int64_t held; char buffer[LARGEST]; } Socket;
-typedef struct { int poll; unsigned oldest, next; int64_t sent[PROBES]; } Echoes;
+typedef struct { int poll; unsigned oldest, next; int64_t sent[PROBES]; uint32_t reader[PROBES]; } Echoes;
 
 static Socket sockets[MOST];
 static Writer *writers;
 static int count, threads, bytes, peers;
+// Where a writer's laps begin. If all began with one reader, they would flood each in turn.
+static int first;
 static int64_t window_ms, began, writes[THREADS];
 
 static int64_t now(void) {
@@ -66,8 +68,10 @@ static int64_t hear(int fd) {
 
 static int poll_share(long thread) {
   int poll = epoll_create1(0);
-  for (int i = thread; i < count; i += threads)
-    epoll_ctl(poll, EPOLL_CTL_ADD, sockets[i].fd, &(struct epoll_event){EPOLLIN, {.ptr = &sockets[i]}});
+  for (int i = thread; i < count; i += threads) {
+    Socket *socket = &sockets[(first + i) % count];
+    epoll_ctl(poll, EPOLL_CTL_ADD, socket->fd, &(struct epoll_event){EPOLLIN, {.ptr = socket}});
+  }
   return poll;
 }
 
@@ -77,6 +81,13 @@ static void on_each_thread(void *(*work)(void *)) {
   for (int t = 0; t < threads; t++) pthread_join(ids[t], 0);
 }
 
+static int is_queueing(Echoes *echoes) {
+  int64_t overdue = now() - window_ms * 1000;
+  for (unsigned i = echoes->oldest; i < echoes->next && echoes->sent[i % PROBES] <= overdue; i++)
+    if (peers == 1 || echoes->reader[i % PROBES] != echoes->reader[echoes->oldest % PROBES]) return 1;
+  return 0;
+}
+
 static void await_room(Echoes *echoes) {
   struct epoll_event ready[64];
   for (int64_t since = now(), wait = 0; now() - since < LONGEST_HOLD_US; wait = 1) {
@@ -84,24 +95,26 @@ static void await_room(Echoes *echoes) {
       int64_t made = hear(((Socket *)ready[i].data.ptr)->fd);
       while (echoes->oldest < echoes->next && echoes->sent[echoes->oldest % PROBES] <= made) echoes->oldest++;
     }
-    if (echoes->oldest == echoes->next || now() - echoes->sent[echoes->oldest % PROBES] < window_ms * 1000) return;
+    if (!is_queueing(echoes)) return;
   }
 }
 
 static void *sweep(void *argument) {
   long t = (long)argument;
   char frame[LARGEST] = {0};
-  Echoes echoes = {poll_share(t), 0, 0, {0}};
+  Echoes echoes = {poll_share(t), 0, 0, {0}, {0}};
   writes[t] = 0;
   for (int last = 0; !last;) {
     last = now() >= began + STORM_US;
     for (int i = t; i < count; i += threads, writes[t]++) {
+      Socket *socket = &sockets[(first + i) % count];
       int echo = window_ms && writes[t] % WRITES_AN_ECHO == 0;
       if (echo) await_room(&echoes);
       Head head = {now(), began, last, echo};
+      if (echo) echoes.reader[echoes.next % PROBES] = socket->address >> 16;
       if (echo) echoes.sent[echoes.next++ % PROBES] = head.made;
       memcpy(frame, &head, sizeof head);
-      must(write(sockets[i].fd, frame, bytes), "write");
+      must(write(socket->fd, frame, bytes), "write");
     }
   }
   close(echoes.poll);
@@ -180,6 +193,7 @@ static void writer(int port, int sorted) {
   if (sorted) qsort(sockets, count, sizeof(Socket), by_address);
   for (;;) {
     await_readers(controls);
+    first = arc4random_uniform(count);
     began = now();
     on_each_thread(sweep);
     int64_t total = 0, took = now() - began;

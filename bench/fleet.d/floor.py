@@ -40,6 +40,7 @@ def pooled(readers: list[dict[str, Any]]) -> dict[str, Any]:
         "p99_ms": percentile(all, 0.99),
         "gateways_p99_ms": [each[0], statistics.median(each), each[-1]],
         "writes_per_s": statistics.median(rates.values()),
+        "all_writes_per_s": sum(rates.values()),
         "p99_ms_and_writes_per_s": {w: [percentile(waits[w], 0.99), rates[w]] for w in rates},
     }
 
@@ -90,6 +91,9 @@ def floor(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
                 gateways = counters.summary([all[host] for host in layout.gateways])
                 readers = pooled([all[host] for host in layout.watchers])
                 readers["readers_p99_ms"] = {h: pooled([all[h]])["p99_ms"] for h in layout.watchers}
+                (machine.out / f"floor-{time.time():.0f}.json").write_text(
+                    json.dumps({host: all[host] for host in layout.gateways})
+                )
                 storms.append({"window_ms": window} | readers | {"gateways": gateways})
         if program:
             program.communicate()

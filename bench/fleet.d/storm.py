@@ -1,6 +1,7 @@
 """One `gavel load` for each evening, all at the same moment, each checked by itself."""
 
 import argparse
+import gzip
 import io
 import json
 import re
@@ -18,6 +19,7 @@ from barrier import Barrier
 from layout import ACCOUNTS_PORT, Evening, gateway_urls
 from machine import Machine
 from sickness import SICKNESSES
+from table import table
 
 
 class Load:
@@ -88,9 +90,14 @@ class Load:
                 with zipfile.ZipFile(io.BytesIO(packed)) as archive:
                     archive.extractall(self.traces)
         figures = self.run("--merge")
-        for table in self.traces.glob("*.csv"):
-            (keep / f"{self.traces.name}-{table.name}").write_bytes(table.read_bytes())
+        for file in self.traces.glob("*.csv"):
+            kept = keep / f"{self.traces.name}-{file.name}.gz"
+            kept.write_bytes(gzip.compress(file.read_bytes()))
         return json.loads(figures) if figures else None
+
+    def tables(self) -> dict[str, str]:
+        files = [self.traces / f"{name}.csv" for name in ("phases", "turnover")]
+        return {file.stem: file.read_text() for file in files if file.exists()}
 
 
 def base36(number: int) -> str:
@@ -105,8 +112,10 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
     start = round(barrier.meet().at + args.lead)
     loads = [Load(machine, args, e, start) for e in evenings if host in e.bidders + e.watchers]
     cured = threading.Event()
-    with ThreadPoolExecutor() as background:
+    with ThreadPoolExecutor(8) as background:
         counted = background.submit(counters.measure, machine, start - offset, args.seconds)
+        pulse = background.submit(counters.pulse, start - offset, args.seconds)
+        gauges = background.submit(counters.gauges, machine, start - offset)
         hot_sale = f"load-{base36(1000 * start)}-hot"
         steering = background.submit(counters.steering, machine, hot_sale, start - offset)
         if host in args.profile:
@@ -137,6 +146,8 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
         "failures": [failure for load in loads for failure in load.failures],
         "counters": figures,
         "steering": steering.result(),
+        "before": {"pulse": pulse.result(), "gauges": gauges.result()},
+        "tables": [load.tables() for load in loads],
     }
     all = barrier.meet(mine).brought
     if not all:
@@ -145,6 +156,15 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
     (machine.out / f"counters-{start}.json").write_text(json.dumps(by_host))
     lists = {name: each["steering"] for name, each in all.items() if each["steering"]}
     (machine.out / f"steering-{start}.json").write_text(json.dumps(lists))
+    before = {name: each["before"] for name, each in all.items()}
+    (machine.out / f"history-{start}.json.gz").write_bytes(
+        gzip.compress(json.dumps(before).encode())
+    )
+    roles = layout.roles(machine.broadcasters)
+    with open(machine.out / f"table-{start}.md", "w") as out:
+        for evening in evenings:
+            if evening.judge in all and (tables := all[evening.judge]["tables"][0]):
+                print(table(tables, by_host, roles, evening, args.text), file=out)
     return {
         "start": start,
         "evenings": [all[e.judge]["figures"][0] if e.judge in all else None for e in evenings],
@@ -152,6 +172,6 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
         "failures": {name: each["failures"] for name, each in all.items() if each["failures"]},
     } | {
         role: counters.summary([by_host[n] for n in names if n in by_host])
-        for role, names in layout.roles(machine.broadcasters).items()
+        for role, names in roles.items()
         if names
     }

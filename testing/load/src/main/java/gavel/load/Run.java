@@ -11,6 +11,7 @@ import gavel.load.plan.Plan;
 import gavel.load.plan.Target;
 import gavel.load.plan.Workload;
 import gavel.load.report.Figures;
+import gavel.load.report.MachineTables;
 import gavel.load.report.RecoveryTable;
 import gavel.load.report.Report;
 import gavel.load.staff.Audit;
@@ -246,6 +247,7 @@ final class Run implements AutoCloseable {
     figures.put("violations", verdict.findings().count());
     report.timeline().write(folder.resolve("timeline.csv"));
     RecoveryTable.write(recording, folder.resolve("recoveries.csv"));
+    MachineTables.write(recording, verdict.replays(), target, folder);
     verdict.findings().examples().forEach(found -> console.note("VIOLATION of " + found));
     console.result(figures);
     return verdict.findings().count() == 0 && report.unanswered() == 0 ? 0 : 1;

@@ -22,10 +22,11 @@ public final class Replay {
   /**
    * A bid that changed the lot.
    *
+   * @param at the owner's stamp, in milliseconds since 1970
    * @param displaced who lost the lead to it, if anyone
    * @param displacedKey the bid with which they last held it
    */
-  public record Change(long version, String key, String displaced, String displacedKey) {}
+  public record Change(long version, long at, String key, String displaced, String displacedKey) {}
 
   /** A recorded bid, and whether its bidder led just after it. */
   record Decision(Event event, boolean leading) {}
@@ -96,7 +97,7 @@ public final class Replay {
       version++;
       remember("open");
       String displaced = leader.equals(rules.leader()) ? "" : leader;
-      changes.add(new Change(version, event.key(), displaced, leadingKey));
+      changes.add(new Change(version, event.at(), event.key(), displaced, leadingKey));
     }
     if (rules.leader().equals(event.bidder())) {
       leadingKey = event.key();

@@ -255,7 +255,7 @@ public abstract sealed class Page implements Client permits JoiningPage {
     return browser.gatewayAt(browser.turnOf(tried.getLast()) + 1);
   }
 
-  /** That of its stream. */
+  @Override
   public int gateway() {
     return gateway;
   }

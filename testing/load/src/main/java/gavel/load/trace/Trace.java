@@ -35,6 +35,7 @@ public record Trace(
     List<Sighting> sightings,
     List<Moves> moves,
     Links links,
+    List<Turnover> turnover,
     List<Violation> violations) {
 
   public static final String SUFFIX = ".json.gz";
@@ -121,13 +122,14 @@ public record Trace(
   }
 
   /**
-   * How one cohort's watchers moved from version to version of one lot.
+   * How one cohort's watchers moved from version to version of one lot, through one server.
    *
+   * @param watchers counts each watcher once, and not always under the server that it used
    * @param rows groups of four: the time, the version left (-1 for none), the rise in version, and
    *     how many watchers made that move. The first two are differences from the previous group.
    */
   @SuppressWarnings("ArrayRecordComponent") // Millions of numbers, and never compared.
-  public record Moves(int lot, Cohort cohort, int watchers, long[] rows) {}
+  public record Moves(int lot, Cohort cohort, int server, int watchers, long[] rows) {}
 
   /**
    * What befell the watchers' connections.
@@ -157,6 +159,16 @@ public record Trace(
           new Streams(
               streams.dialled + other.streams.dialled, streams.refused + other.streams.refused),
           Stream.concat(recoveries.stream(), other.recoveries.stream()).toList());
+    }
+  }
+
+  /** How many watchers came to a server, or lost it, in the 100 ms before {@code at}. */
+  public record Turnover(int server, Kind kind, long at, int watchers) {
+    /** What happened to them. */
+    public enum Kind {
+      JOINED,
+      DISCONNECTED,
+      HEARD_NOTHING
     }
   }
 
@@ -204,6 +216,7 @@ public record Trace(
         other,
         moves,
         links,
+        turnover,
         violations);
   }
 }

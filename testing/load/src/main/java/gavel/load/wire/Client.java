@@ -28,6 +28,9 @@ public interface Client {
 
   void connect();
 
+  /** The server of its latest stream. The broadcasters are numbered after the gateways. */
+  int gateway();
+
   /** The run's lots now exist. */
   void begin();
 

@@ -18,6 +18,7 @@ final class Census {
 
   private record Move(long time, long from, long rise) {}
 
+  final int server;
   private final int lot;
   private final Cohort cohort;
   private final long tick;
@@ -25,7 +26,8 @@ final class Census {
   private int size;
   private int watchers;
 
-  Census(int lot, Cohort cohort, long tick) {
+  Census(int lot, Cohort cohort, int server, long tick) {
+    this.server = server;
     this.lot = lot;
     this.cohort = cohort;
     this.tick = tick;
@@ -69,6 +71,6 @@ final class Census {
       out.add(move.rise()).add(entry.getValue());
       previous = move;
     }
-    return new Moves(lot, cohort, watchers, out.build().toArray());
+    return new Moves(lot, cohort, server, watchers, out.build().toArray());
   }
 }

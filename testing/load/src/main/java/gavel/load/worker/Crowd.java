@@ -28,6 +28,10 @@ interface Crowd {
     return List.of();
   }
 
+  default List<Trace.Turnover> turnover() {
+    return List.of();
+  }
+
   default Trace.Links links() {
     return Trace.Links.NONE;
   }

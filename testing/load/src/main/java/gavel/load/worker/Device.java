@@ -30,6 +30,10 @@ abstract class Device implements StreamSocket.Listener {
     return true;
   }
 
+  public final int gateway() {
+    return gateway;
+  }
+
   public final void connect() {
     listeningSince = network.reactor().now();
     socket = dial(gateway, this);

@@ -10,6 +10,7 @@ import gavel.load.plan.Workload;
 import gavel.load.trace.State;
 import gavel.load.trace.Trace;
 import gavel.load.trace.Trace.Recovery;
+import gavel.load.trace.Trace.Turnover.Kind;
 import gavel.load.wire.Client;
 import gavel.load.wire.Messages;
 import gavel.load.wire.Messages.Message;
@@ -30,7 +31,7 @@ final class Watchers implements Crowd {
   private static final int SLOW_RECEIVE_BUFFER = 2048;
   private static final long NEVER = Long.MIN_VALUE;
 
-  private record Group(int lot, Cohort cohort) {}
+  private record Group(int lot, Cohort cohort, int server) {}
 
   private final Workload workload;
   private final Reactor reactor;
@@ -39,6 +40,7 @@ final class Watchers implements Crowd {
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<Group, Census> censuses = new LinkedHashMap<>();
   private final Recoveries recoveries = new Recoveries();
+  private final TurnoverCount turnover = new TurnoverCount();
   private final Map<Long, Integer> waits = new TreeMap<>();
   private final List<SilentClient> silent = new ArrayList<>();
   private final GatewayLiveness liveness;
@@ -124,6 +126,16 @@ final class Watchers implements Crowd {
     return new Trace.Links(lost, waits, waiting.size(), staleNotices, pages.streams(), all);
   }
 
+  @Override
+  public List<Trace.Turnover> turnover() {
+    return turnover.since(start);
+  }
+
+  private Census censusOf(Group group) {
+    return censuses.computeIfAbsent(
+        group, _ -> new Census(group.lot(), group.cohort(), group.server(), tick));
+  }
+
   private final class Watcher implements Client.Listener {
     private final Client client;
     private final boolean onPage;
@@ -146,9 +158,7 @@ final class Watchers implements Crowd {
       Arrays.fill(held, -1);
       census = new Census[lots.size()];
       for (int i = 0; i < census.length; i++) {
-        census[i] =
-            censuses.computeIfAbsent(
-                new Group(firstLot + i, cohort), group -> new Census(group.lot(), cohort, tick));
+        census[i] = censusOf(new Group(firstLot + i, cohort, gateway));
         census[i].addWatcher();
       }
       awaitedCloses += lots.size();
@@ -205,6 +215,7 @@ final class Watchers implements Crowd {
     @Override
     public void joined() {
       connected++;
+      turnover.add(client.gateway(), Kind.JOINED, reactor.now());
       if (dialled < watchers.size()) {
         watchers.get(dialled++).client.connect();
       }
@@ -214,6 +225,7 @@ final class Watchers implements Crowd {
     public void lost(long since) {
       if (start != NEVER && !dropping && lostAt == NEVER) {
         lost++;
+        turnover.addLoss(client.gateway(), since, reactor.now());
         lostAt = since;
         recoveringPages += onPage ? 1 : 0;
       }
@@ -228,6 +240,9 @@ final class Watchers implements Crowd {
     public void shown(State state, Message message) {
       int slot = message.lot() - firstLot;
       if (network.messages().isInOrder(held[slot], message) && state.version() > held[slot]) {
+        if (census[slot].server != client.gateway()) {
+          census[slot] = censusOf(new Group(message.lot(), cohort, client.gateway()));
+        }
         census[slot].move(reactor.now() - start, held[slot], state.version());
         held[slot] = state.version();
       }

@@ -100,6 +100,7 @@ public final class Worker {
             messages.sightings(),
             crowd.moves(),
             crowd.links(),
+            crowd.turnover(),
             messages.violations())
         .write(Path.of(assignment.folder()));
   }

@@ -58,6 +58,7 @@ final class SampleRun {
   final List<Placed> bids = new ArrayList<>();
   final List<Event> history = new ArrayList<>();
   final List<Sighting> sightings = new ArrayList<>();
+  final List<Trace.Moves> moves = new ArrayList<>();
   final List<Notice> notices = new ArrayList<>();
   final List<Booking> bookings = new ArrayList<>();
   final Map<Integer, Answer> retries = new HashMap<>();
@@ -167,7 +168,7 @@ final class SampleRun {
     return verdict().findings().examples();
   }
 
-  Checker.Verdict verdict() {
+  Recording recording() {
     Trace trace =
         new Trace(
             PLAN,
@@ -178,11 +179,16 @@ final class SampleRun {
             bids,
             notices,
             sightings,
-            List.of(),
+            moves,
             Trace.Links.NONE,
+            List.of(),
             List.of());
+    return Recording.of(new Workload(PLAN), 0, List.of(trace));
+  }
+
+  Checker.Verdict verdict() {
     FinalState books =
         new FinalState(List.of(new LotBook(history, finalState, settlement)), bookings, retries);
-    return Checker.check(Recording.of(new Workload(PLAN), 0, List.of(trace)), books, anySpeed);
+    return Checker.check(recording(), books, anySpeed);
   }
 }

@@ -53,7 +53,7 @@ class MeasurementTest {
       for (; change < versions.length; change++) {
         expected.merge(new Arrival(change, NEVER), 1L, Long::sum);
       }
-      all.add(new Moves(0, Cohort.STEADY, 1, rows.build().toArray()));
+      all.add(new Moves(0, Cohort.STEADY, 0, 1, rows.build().toArray()));
     }
 
     Map<Arrival, Long> measured = new HashMap<>();

@@ -1,0 +1,40 @@
+package gavel.load.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.load.plan.Cohort;
+import gavel.load.plan.Target;
+import gavel.load.report.MachineTables;
+import gavel.load.trace.Trace.Moves;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MachineTablesTest {
+  @Test
+  void eachServerIsTimedByItsOwnWatchers(@TempDir Path folder) throws IOException {
+    SampleRun run = new SampleRun();
+    // The lot ends at 3,000 ms, and version 5 is its close.
+    long[] prompt = {3_010_000, 1, 4, 10};
+    long[] slow = {3_020_000, 1, 4, 1, 380_000, 0, 4, 9};
+    run.moves.add(new Moves(0, Cohort.STEADY, 0, 20, prompt));
+    run.moves.add(new Moves(0, Cohort.STEADY, 1, 0, slow));
+    URI gateway = URI.create("http://g:1");
+    Target target =
+        new Target(List.of(gateway), List.of(URI.create("http://b:1")), "", gateway, "");
+
+    MachineTables.write(run.recording(), run.verdict().replays(), target, folder);
+
+    assertThat(Files.readAllLines(folder.resolve("phases.csv")))
+        .contains(
+            "g:1,end_to_screen,10,10.0,10.0",
+            "b:1,end_to_first_screen,1,20.0,20.0",
+            "b:1,end_to_screen,10,400.1,400.1",
+            "all,end_to_screen,20,10.0,400.1",
+            "all,end_to_stamp,1,2.0,2.0");
+  }
+}
