@@ -70,9 +70,19 @@ class Layout:
         return next(cell for cell in self.cells if self.host in cell.ledgers + cell.gateways)
 
 
+def machine_of(host: str) -> str:
+    return host.partition(":")[0]
+
+
+def address(host: str, port: int) -> str:
+    """A host such as m1:8280 shares the machine m1, with all its ports 200 higher."""
+    machine, _, first_port = host.partition(":")
+    return f"{machine}:{int(first_port or GATEWAY_PORT) + port - GATEWAY_PORT}"
+
+
 def gateway_urls(hosts: list[str]) -> str:
-    return ",".join(f"https://{host}:{GATEWAY_PORT}" for host in hosts)
+    return ",".join(f"https://{address(host, GATEWAY_PORT)}" for host in hosts)
 
 
 def ledger_addresses(hosts: list[str]) -> str:
-    return ",".join(f"{host}:{LEDGER_PORT}" for host in hosts)
+    return ",".join(address(host, LEDGER_PORT) for host in hosts)

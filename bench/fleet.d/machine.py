@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from layout import ACCOUNTS_PORT, GATEWAY_PORT, LEDGER_PORT, MONITOR_PORT
-from layout import Layout, gateway_urls, ledger_addresses
+from layout import Layout, address, gateway_urls, ledger_addresses, machine_of
 
 FOUNDERS = 3
 READY_SECONDS = 60
@@ -26,8 +26,10 @@ class Machine:
     def __init__(self, layout: Layout, secrets: Path, work: Path, out: Path):
         self.layout = layout
         self.host = layout.host
-        self.secrets = secrets
+        self.given_secrets = secrets
         self.work = work / "fleet"
+        # Ledger nodes keep notes beside it, which must go with their cluster.
+        self.secrets = self.work / "secrets"
         self.witness = Path(f"/dev/shm/fleet-{self.host}")
         self.out = out
         self.founders = layout.ledgers[:FOUNDERS]
@@ -58,6 +60,7 @@ class Machine:
         self.remove()
         self.work.mkdir(parents=True)
         self.witness.mkdir()
+        shutil.copy(self.given_secrets, self.secrets)
         (self.work / "launcher").write_text(str(launcher))
         (self.work / "broadcasters").write_text(" ".join(broadcasters))
         if self.role in SERVERS:
@@ -79,13 +82,13 @@ class Machine:
             listen = f"{self.host}:{ACCOUNTS_PORT}"
             return options | {"--listen": listen, "--data": self.work / "data", "--ledger": seeds}
         cell = self.layout.cell()
-        options["--name"] = self.host
+        options["--name"] = self.host.replace(":", "-")
         if len(self.layout.cells) > 1:
             options["--cell"] = f"c{self.layout.cells.index(cell) + 1}"
         if self.role == "ledger":
             return options | {
-                "--listen": f"{self.host}:{LEDGER_PORT}",
-                "--monitor": f"{self.host}:{MONITOR_PORT}",
+                "--listen": address(self.host, LEDGER_PORT),
+                "--monitor": address(self.host, MONITOR_PORT),
                 "--zone": "abc"[cell.ledgers.index(self.host) % 3],
                 "--data": self.work / "data",
                 "--witness": self.witness,
@@ -97,7 +100,7 @@ class Machine:
                 [g for g in cell.gateways if g not in self.broadcasters]
             )
         return options | {
-            "--listen": f"{self.host}:{GATEWAY_PORT}",
+            "--listen": address(self.host, GATEWAY_PORT),
             "--advertise": gateway_urls([self.host]),
             "--ledger": seeds,
         }
@@ -114,9 +117,20 @@ class Machine:
         command = [self.recall("launcher"), str(self.role), f"@{self.work / 'options'}"]
         with open(self.out / f"{self.role}.log", "a") as log:
             node = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                command,
+                env=self.environment(),
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
             )
         (self.work / "pid").write_text(str(node.pid))
+
+    def environment(self) -> dict[str, str]:
+        """A gateway or broadcaster that shares its machine runs as on one of two cores."""
+        shared = [h for h in self.layout.hosts if machine_of(h) == machine_of(self.host)][1:]
+        two = {"GAVEL_CORES": "2", "GAVEL_JAVA_OPTS": "-XX:ActiveProcessorCount=2"}
+        return (two if shared and self.role in FRONTS else {}) | dict(os.environ)
 
     def pid(self) -> int | None:
         """The node's, unless it has ended."""
@@ -145,9 +159,11 @@ class Machine:
 
     def get(self, path: str) -> str:
         port = GATEWAY_PORT if self.role in FRONTS else MONITOR_PORT
+        return self.fetch(f"https://{address(self.host, port)}{path}", "metrics-token")
+
+    def fetch(self, url: str, token: str) -> str:
         request = urllib.request.Request(
-            f"https://{self.host}:{port}{path}",
-            headers={"Authorization": "Bearer " + self.recall("metrics-token")},
+            url, headers={"Authorization": "Bearer " + self.recall(token)}
         )
         trust = ssl.create_default_context(cafile=self.work / "ca")
         direct = urllib.request.ProxyHandler({})

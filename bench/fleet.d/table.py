@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from counters import Figures
-from layout import Evening
+from layout import GATEWAY_PORT, Evening
 
 # Of each place, each phase's count, p50 and p99.
 Phases = dict[str, dict[str, list[float]]]
@@ -40,7 +40,9 @@ def half_most_all(values: Iterable[float], digits: int = 0) -> list[str]:
 def read_phases(text: str) -> Phases:
     phases: Phases = defaultdict(dict)
     for place, phase, *numbers in list(csv.reader(text.splitlines()))[1:]:
-        phases[place.partition(":")[0]][phase] = [float(number) for number in numbers]
+        phases[place.removesuffix(f":{GATEWAY_PORT}")][phase] = [
+            float(number) for number in numbers
+        ]
     return phases
 
 

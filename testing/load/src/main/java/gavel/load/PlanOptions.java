@@ -6,6 +6,7 @@ import gavel.load.fault.Fault;
 import gavel.load.plan.Arrivals;
 import gavel.load.plan.Clients;
 import gavel.load.plan.Plan;
+import gavel.load.plan.Rush;
 import gavel.load.plan.Scenario;
 import java.time.Instant;
 import java.util.SplittableRandom;
@@ -43,6 +44,18 @@ final class PlanOptions {
       names = "--redials",
       description = "Use enough workers for a gateway's watchers to dial again all at once.")
   private boolean redials;
+
+  @Option(
+      names = "--rush",
+      paramLabel = "S",
+      description = "The watchers come evenly over this time, and are timed until current.")
+  private double rush;
+
+  @Option(
+      names = "--calm",
+      paramLabel = "S",
+      description = "With --rush: the time from the last of them until the bids.")
+  private double calm = 20;
 
   @Option(names = "--bids", paramLabel = "N", description = "Bids to send, retries included.")
   private @Nullable Integer bids;
@@ -120,7 +133,7 @@ final class PlanOptions {
             approval,
             unboundedRetries,
             pieces,
-            new Arrivals(newcomers, vanishing, redials));
+            new Arrivals(newcomers, vanishing, redials, rush()));
     require(plan.watchers() >= 0 && plan.closing() >= 0, "a count cannot be negative");
     require(plan.bids() >= 2 && plan.bidders() >= 2, "--bids and --bidders must be at least 2");
     require(plan.seconds() >= 0.1 && plan.seconds() <= 3_600, "--seconds must be from 0.1 to 3600");
@@ -130,13 +143,18 @@ final class PlanOptions {
     require(vanishing >= 0 && vanishing <= 1, "--vanishing must be from 0 to 1");
     require(
         clients.arePages() || plan.arrivals().equals(Arrivals.NONE),
-        "--newcomers and --vanishing need pages as clients");
+        "--newcomers, --vanishing and --rush need pages as clients");
     require(turn >= 0.1, "--turn must be at least 0.1");
     require(plan.sales() >= 1, "--sales must be at least 1");
     require(
         startAt == null || startAt.equals(Instant.ofEpochMilli(millis)),
         "--start-at is finer than 1 ms");
     return plan;
+  }
+
+  private Rush rush() {
+    require(rush >= 0 && calm >= 0 && rush + calm <= 3_600, "--rush and --calm must be 0 to 3600");
+    return rush == 0 ? Rush.NONE : new Rush((long) (rush * 1e6), (long) (calm * 1e6));
   }
 
   static void require(boolean condition, String otherwise) {

@@ -10,6 +10,7 @@ import gavel.load.fault.Injection;
 import gavel.load.plan.Plan;
 import gavel.load.plan.Target;
 import gavel.load.plan.Workload;
+import gavel.load.report.CloseTable;
 import gavel.load.report.Figures;
 import gavel.load.report.MachineTables;
 import gavel.load.report.RecoveryTable;
@@ -28,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -91,7 +93,7 @@ final class Run implements AutoCloseable {
       // Every worker reads this machine's clock.
       launch(0, 1, _ -> true, Duration.ZERO, Duration.ZERO, anySpeed);
       workers.awaitReady(CONNECT_LIMIT);
-      long lead = lead() * (anySpeed ? SLOW_LEADS : 1);
+      long lead = lead() * (anySpeed ? SLOW_LEADS : 1) + plan.arrivals().rush().lead();
       start = Math.max(clock.now() + lead, RunClock.micros(notBefore)) / 1000 * 1000;
       new Catalogue(staff).createLots(workload, start);
       workers.begin(start);
@@ -156,12 +158,13 @@ final class Run implements AutoCloseable {
     launch(part, parts, played, reference.offset(), reference.uncertainty(), false);
     workers.begin(RunClock.micros(startAt));
     workers.awaitReady(Duration.between(Instant.now(), startAt).plus(patience));
-    Duration spare = Duration.between(Instant.now().plus(reference.offset()), startAt);
+    Instant needed = startAt.minus(plan.arrivals().rush().lead(), ChronoUnit.MICROS);
+    Duration spare = Duration.between(Instant.now().plus(reference.offset()), needed);
     console.note("everyone is connected, with " + spare.toSeconds() + " s to spare");
     workers.awaitDone();
     workers.finish();
     if (spare.isNegative()) {
-      throw new IOException("some clients connected only after --start-at; allow more time");
+      throw new IOException("some clients were ready too late; give a later --start-at");
     }
   }
 
@@ -247,6 +250,7 @@ final class Run implements AutoCloseable {
     figures.put("violations", verdict.findings().count());
     report.timeline().write(folder.resolve("timeline.csv"));
     RecoveryTable.write(recording, folder.resolve("recoveries.csv"));
+    CloseTable.write(recording, verdict.replays(), folder.resolve("closes.csv"));
     MachineTables.write(recording, verdict.replays(), target, folder);
     verdict.findings().examples().forEach(found -> console.note("VIOLATION of " + found));
     console.result(figures);

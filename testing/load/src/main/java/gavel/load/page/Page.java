@@ -166,18 +166,26 @@ public abstract sealed class Page implements Client permits JoiningPage {
     load(this::arrive);
   }
 
-  /** Gets its token, and dials nobody yet. */
+  /** Gets its token and its list, and dials nobody yet. */
   public void load(Runnable then) {
+    getToken(() -> steer(then));
+  }
+
+  public void getToken(Runnable then) {
     if (account.isGuest()) {
-      pages.steer(visit, browser, then);
+      then.run();
       return;
     }
     pages.issueToken(
         visit,
         token -> {
           account.signIn(token);
-          pages.steer(visit, browser, then);
+          then.run();
         });
+  }
+
+  public void steer(Runnable then) {
+    pages.steer(visit, browser, then);
   }
 
   /** Opens its stream, once it is loaded or after it has vanished. */

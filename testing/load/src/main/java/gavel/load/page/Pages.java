@@ -40,6 +40,7 @@ public final class Pages {
   private JsonNode lastSame = MissingNode.getInstance();
   private long lastSameLots;
   private boolean steered;
+  private boolean onlyListed;
   private int dialled;
   private int refused;
   private int reads;
@@ -79,24 +80,41 @@ public final class Pages {
     steered = true;
   }
 
+  /** Has steered pages that are told of no broadcaster use gateways, as real ones do. */
+  public void useOnlyListedBroadcasters() {
+    onlyListed = true;
+  }
+
   /** The order in which a page tries the gateways unless it is steered. */
   List<Integer> lineUp(int home) {
     return lineUps.unsteered(home, true);
   }
 
   void steer(Page.Visit visit, Browser browser, Runnable then) {
-    browser.useBroadcasters(lineUps.broadcasters(MissingNode.getInstance()));
-    if (!steered) {
+    if (steered) {
+      askForList(visit, browser, visit.home(), 1, then);
+    } else {
+      browser.useBroadcasters(lineUps.broadcasters(MissingNode.getInstance()));
       then.run();
-      return;
     }
+  }
+
+  /** A page cannot start without a list, so one that gets none is loaded again elsewhere. */
+  private void askForList(
+      Page.Visit visit, Browser browser, int gateway, int attempt, Runnable then) {
     http.send(
-        visit.home(),
-        browser.get(visit.home(), "/v1/gateways?sale=" + visit.sale().id()),
+        gateway,
+        browser.get(gateway, "/v1/gateways?sale=" + visit.sale().id()),
         (status, body) -> {
-          if (status == 200) {
-            JsonNode listed = Json.MAPPER.readTree(body);
-            browser.steer(lineUps.steered(visit.home(), listed));
+          if (status != 200) {
+            Runnable again =
+                () -> askForList(visit, browser, network.another(gateway), attempt + 1, then);
+            network.reactor().at(network.backoff(attempt), again);
+            return;
+          }
+          JsonNode listed = Json.MAPPER.readTree(body);
+          browser.steer(lineUps.steered(visit.home(), listed));
+          if (listed.has("broadcasters") || !onlyListed) {
             browser.useBroadcasters(lineUps.broadcasters(listed));
           }
           then.run();

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -90,20 +91,28 @@ public final class MachineTables {
         times.millis(99));
   }
 
+  /** Joins name no worker, or a million would make as many rows. */
   private Stream<String> turnover() {
-    record Row(Turnover what, String worker) {}
-    return recording.traces().stream()
-        .flatMap(trace -> trace.turnover().stream().map(it -> new Row(it, trace.share().name())))
-        .sorted(Comparator.comparingLong(row -> row.what().at()))
+    record Row(long at, int server, String worker, Turnover.Kind kind) {}
+    Map<Row, Integer> counts = new HashMap<>();
+    for (Trace trace : recording.traces()) {
+      for (Turnover each : trace.turnover()) {
+        String worker = each.kind() == Turnover.Kind.JOINED ? "" : trace.share().name();
+        var row = new Row(each.at() / 1000, each.server(), worker, each.kind());
+        counts.merge(row, each.watchers(), Integer::sum);
+      }
+    }
+    return counts.keySet().stream()
+        .sorted(Comparator.comparingLong(Row::at))
         .map(
             row ->
                 String.join(
                     ",",
-                    Long.toString(row.what().at() / 1000),
-                    servers.get(row.what().server()),
+                    Long.toString(row.at()),
+                    servers.get(row.server()),
                     row.worker(),
-                    name(row.what().kind()),
-                    Integer.toString(row.what().watchers())));
+                    name(row.kind()),
+                    String.valueOf(counts.get(row))));
   }
 
   private static String name(Enum<?> constant) {

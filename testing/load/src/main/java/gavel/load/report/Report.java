@@ -7,8 +7,6 @@ import gavel.load.plan.Plan;
 import gavel.load.trace.Recording;
 import gavel.load.trace.Trace;
 import gavel.load.trace.Trace.Effort;
-import gavel.load.trace.Trace.Sighting;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -31,6 +29,8 @@ public record Report(Verdict verdict, Figures figures, Timeline timeline, int un
     addCloses(figures, recording, verdict.replays());
     figures.put("late_refusals", verdict.lateRefusals());
     LinkFigures.add(figures, recording, timeline);
+    RushFigures.add(
+        figures, plan.arrivals().rush(), recording.traces().stream().map(Trace::rushed).toList());
     addLags(figures, recording);
     addEffort(figures, recording.traces().stream().map(Trace::effort).toList());
     return new Report(verdict, figures, timeline, bids.unanswered());
@@ -38,12 +38,7 @@ public record Report(Verdict verdict, Figures figures, Timeline timeline, int un
 
   /** Lateness runs from a lot's last end to the owner's stamp, and to the first screen. */
   private static void addCloses(Figures figures, Recording recording, List<Replay> replays) {
-    Map<Integer, Long> firstSeen = new HashMap<>();
-    for (Sighting sighting : recording.all(Trace::sightings)) {
-      if (sighting.state().closed()) {
-        firstSeen.merge(sighting.lot(), sighting.at(), Math::min);
-      }
-    }
+    Map<Integer, Long> firstSeen = CloseTable.firstSeen(recording);
     Times stamped = new Times();
     Times seen = new Times();
     for (Replay replay : replays) {

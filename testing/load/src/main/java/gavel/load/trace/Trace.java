@@ -36,6 +36,7 @@ public record Trace(
     List<Moves> moves,
     Links links,
     List<Turnover> turnover,
+    Rushed rushed,
     List<Violation> violations) {
 
   public static final String SUFFIX = ".json.gz";
@@ -217,6 +218,7 @@ public record Trace(
         moves,
         links,
         turnover,
+        rushed,
         violations);
   }
 }

@@ -1,5 +1,6 @@
 package gavel.load.worker;
 
+import gavel.load.trace.Rushed;
 import gavel.load.trace.Trace;
 import java.util.List;
 
@@ -30,6 +31,10 @@ interface Crowd {
 
   default List<Trace.Turnover> turnover() {
     return List.of();
+  }
+
+  default Rushed rushed() {
+    return Rushed.NONE;
   }
 
   default Trace.Links links() {

@@ -7,6 +7,7 @@ import gavel.load.plan.Clients;
 import gavel.load.plan.Cohort;
 import gavel.load.plan.Lot;
 import gavel.load.plan.Workload;
+import gavel.load.trace.Rushed;
 import gavel.load.trace.State;
 import gavel.load.trace.Trace;
 import gavel.load.trace.Trace.Recovery;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's watchers. Each checks the order of everything that it is sent. */
 final class Watchers implements Crowd {
@@ -38,6 +40,10 @@ final class Watchers implements Crowd {
   private final Network network;
   private final long tick;
   private final List<Watcher> watchers = new ArrayList<>();
+
+  /** Those who are in no rush. Each connects when another has joined. */
+  private final List<Client> queueing = new ArrayList<>();
+
   private final Map<Group, Census> censuses = new LinkedHashMap<>();
   private final Recoveries recoveries = new Recoveries();
   private final TurnoverCount turnover = new TurnoverCount();
@@ -45,6 +51,7 @@ final class Watchers implements Crowd {
   private final List<SilentClient> silent = new ArrayList<>();
   private final GatewayLiveness liveness;
   private final Pages pages;
+  private final Rushing rushing;
   private int dialled;
   private int connected;
   private long start = NEVER;
@@ -69,6 +76,7 @@ final class Watchers implements Crowd {
     if (assignment.steered()) {
       pages.followSteering();
     }
+    this.rushing = new Rushing(workload.plan().arrivals().rush(), reactor, pages);
     // Coarser with more workers, to keep their traces small in all.
     this.tick = share.count() <= 32 ? 250 : share.count() <= 200 ? 1_000 : 2_000;
     // Each worker's watchers sit on few gateways, so they see the same few messages.
@@ -83,14 +91,15 @@ final class Watchers implements Crowd {
       reactor.prepareHellos(network.gateways(), size);
     }
     int atOnce = workload.plan().clients().arePages() ? Pages.JOINING_AT_ONCE : CONNECTING_AT_ONCE;
-    while (dialled < Math.min(atOnce, watchers.size())) {
-      watchers.get(dialled++).client.connect();
+    while (dialled < Math.min(atOnce, queueing.size())) {
+      queueing.get(dialled++).connect();
     }
+    rushing.getTokens();
   }
 
   @Override
   public boolean connected() {
-    return connected == watchers.size();
+    return connected == queueing.size() && rushing.isReady();
   }
 
   @Override
@@ -98,6 +107,7 @@ final class Watchers implements Crowd {
     this.start = start;
     pages.countFrom(start);
     watchers.forEach(Watcher::begin);
+    rushing.begin(start);
     liveness.check();
   }
 
@@ -131,6 +141,11 @@ final class Watchers implements Crowd {
     return turnover.since(start);
   }
 
+  @Override
+  public Rushed rushed() {
+    return rushing.record();
+  }
+
   private Census censusOf(Group group) {
     return censuses.computeIfAbsent(
         group, _ -> new Census(group.lot(), group.cohort(), group.server(), tick));
@@ -138,6 +153,7 @@ final class Watchers implements Crowd {
 
   private final class Watcher implements Client.Listener {
     private final Client client;
+    private final Rushing.@Nullable Arrival arrival;
     private final boolean onPage;
     private final Cohort cohort;
     private final int firstLot;
@@ -169,6 +185,11 @@ final class Watchers implements Crowd {
       } else {
         silent.add(new SilentClient(network, lots, gateway, buffer, liveness, this));
         client = silent.getLast();
+      }
+      boolean rushes = onPage && workload.plan().arrivals().rush().happens();
+      arrival = rushes ? rushing.add(id, gateway, (Page) client) : null;
+      if (!rushes) {
+        queueing.add(client);
       }
     }
 
@@ -214,10 +235,14 @@ final class Watchers implements Crowd {
 
     @Override
     public void joined() {
-      connected++;
       turnover.add(client.gateway(), Kind.JOINED, reactor.now());
-      if (dialled < watchers.size()) {
-        watchers.get(dialled++).client.connect();
+      if (arrival != null) {
+        arrival.joined();
+        return;
+      }
+      connected++;
+      if (dialled < queueing.size()) {
+        queueing.get(dialled++).connect();
       }
     }
 

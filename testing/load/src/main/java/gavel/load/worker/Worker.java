@@ -101,6 +101,7 @@ public final class Worker {
             crowd.moves(),
             crowd.links(),
             crowd.turnover(),
+            crowd.rushed(),
             messages.violations())
         .write(Path.of(assignment.folder()));
   }

@@ -16,6 +16,7 @@ import gavel.load.trace.Recording;
 import gavel.load.trace.Request;
 import gavel.load.trace.Request.Attempt;
 import gavel.load.trace.Request.Purpose;
+import gavel.load.trace.Rushed;
 import gavel.load.trace.State;
 import gavel.load.trace.Trace;
 import gavel.load.trace.Trace.Notice;
@@ -182,6 +183,7 @@ final class SampleRun {
             moves,
             Trace.Links.NONE,
             List.of(),
+            Rushed.NONE,
             List.of());
     return Recording.of(new Workload(PLAN), 0, List.of(trace));
   }
