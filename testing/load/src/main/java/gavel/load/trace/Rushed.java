@@ -8,6 +8,8 @@ public record Rushed(List<Row> rows, long lastCurrentAt) {
   public static final long NEVER = -1;
 
   /**
+   * One watcher's.
+   *
    * @param gateway the one that was first asked for the list
    * @param listMillis from being due until it had that list, or {@link #NEVER}
    * @param currentMillis from being due until it held all its lots, or {@link #NEVER}
