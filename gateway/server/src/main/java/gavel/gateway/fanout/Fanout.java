@@ -47,6 +47,7 @@ public final class Fanout {
   final Feeds feeds = new Feeds(this);
   final Seats seats = new Seats();
   final Beats beats = new Beats();
+  final MovedClocks movedClocks = new MovedClocks(this);
 
   /** The lots that the write in hand has found to be as its client holds them. */
   final UnchangedLots unchanged = new UnchangedLots();
@@ -82,6 +83,7 @@ public final class Fanout {
   public Screen open(Outlet outlet, BiFunction<Screen, Feed, Watch> newWatch) {
     var screen = new Screen(this, outlet, newWatch);
     sweeper.welcome(screen);
+    movedClocks.setPrompt(screen, true);
     return screen;
   }
 

@@ -212,6 +212,12 @@ public final class Feed implements Watcher {
     if (ended || (view != null && !isNewer(next, view))) {
       return;
     }
+    boolean canWait =
+        view != null
+            && followsLot
+            && watches > SMALL_AUDIENCE
+            && next.getBids() == view.getBids()
+            && MovedClocks.canWait(view, next, lane.upstream.serverTime(topic.getSale()));
     view = next;
     leaderHash = next.getLeader().hashCode();
     isPlain =
@@ -231,6 +237,8 @@ public final class Feed implements Watcher {
     if (isClosed(next)) {
       // A small audience need not wait behind another lot's crowd to hear of a close.
       onlookers.wake(watches <= SMALL_AUDIENCE ? Priority.FIRST : Priority.IN_ORDER);
+    } else if (canWait) {
+      lane.movedClocks.postponed();
     } else if (!resting) {
       wakeOnlookers();
     }

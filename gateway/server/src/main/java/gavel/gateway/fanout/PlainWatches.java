@@ -147,6 +147,19 @@ final class PlainWatches {
     due |= 1L << slotOf(feed);
   }
 
+  /** Makes those due that lack their feed's newest state, and returns whether there were any. */
+  boolean unparkOutdated() {
+    long before = due;
+    for (long left = used & ~due & ~unanswered; left != 0; left &= left - 1) {
+      int slot = Long.numberOfTrailingZeros(left);
+      if (told[2 * slot + 1] != (int) feed(slot).states()) {
+        feed(slot).onlookers.remove(screen.seat);
+        due |= 1L << slot;
+      }
+    }
+    return due != before;
+  }
+
   Feed firstDue() {
     return feed(Long.numberOfTrailingZeros(due));
   }

@@ -99,6 +99,7 @@ public final class Screen extends Recipient {
     if (joined == null && !ended) {
       lane.beats.add(this);
       seat = lane.seats.take(this);
+      watches.reviewPromptness();
     }
     beExplicit();
     boolean isNew = !sale.equals(joined);
@@ -141,6 +142,7 @@ public final class Screen extends Recipient {
       lane.seats.leave(seat);
       seat = Seats.NONE;
     }
+    lane.movedClocks.setPrompt(this, false);
     refusals = null;
     probe = null;
     ended = true;
