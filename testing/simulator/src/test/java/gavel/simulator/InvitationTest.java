@@ -110,6 +110,16 @@ class InvitationTest extends ClosingLot {
     assertThat(closed().getView().getEndsAt()).isEqualTo(end);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatHasLongBeenSilentDelaysNoClose(boolean isKilled) {
+    attendAt(-6000, LOT.sale());
+    at(-3900, () -> assertThat(broadcaster().invites(LOT.sale())).isTrue());
+    SimProcess process = broadcaster().process;
+    at(-3800, isKilled ? () -> process.kill(false) : process::pause);
+    assertClosesOnTime();
+  }
+
   @Test
   void itInvitesAgainAfterASpellOfHealth() {
     attendAt(-7000, LOT.sale());

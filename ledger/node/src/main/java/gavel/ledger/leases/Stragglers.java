@@ -95,8 +95,9 @@ final class Stragglers {
 
   private boolean mayHaveBids(TrackedLane lane) {
     Stage stage = lane.report.stage();
+    long bidders = lane.report.onlySales() == null ? Deadlines.LAST_WORD : Deadlines.DESERTED;
     return (stage == Stage.WAY_IN || stage == Stage.ASIDE)
         && !lane.report.hasDied()
-        && lane.isHeardWithin(Deadlines.LAST_WORD, reviewedAt);
+        && lane.isHeardWithin(bidders, reviewedAt);
   }
 }
