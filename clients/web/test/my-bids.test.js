@@ -32,3 +32,27 @@ test("a leader who looks at a lot learns of a maximum that was raised elsewhere"
   assert.equal(board.highest("1"), 900);
   assert.equal(all.mock.callCount(), 2);
 });
+
+test("after a storm has cost it its stream, only a page with no bid puts its read off", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  /** @type {object[]} */
+  const bids = [];
+  const all = t.mock.fn(async () => bids);
+  const mine = new MyBids(/** @type {any} */ ({ token: "token", all }), "s", new Board(), {
+    answered: [],
+    take() {},
+  });
+  /** @param {() => void} event */
+  const readsAfter = async (event) => {
+    all.mock.resetCalls();
+    event();
+    await setImmediate();
+    return all.mock.callCount();
+  };
+  assert.equal(await readsAfter(() => mine.refreshOnConnecting(true)), 1, "its first");
+  assert.equal(await readsAfter(() => mine.refreshOnConnecting(false)), 1);
+  assert.equal(await readsAfter(() => mine.refreshOnConnecting(true)), 0);
+  bids.push({ standing: "leading", amount: 500, lot: { lot: "1", version: 2, status: "open" } });
+  assert.equal(await readsAfter(() => t.mock.timers.tick(10_000)), 1);
+  assert.equal(await readsAfter(() => mine.refreshOnConnecting(true)), 1);
+});

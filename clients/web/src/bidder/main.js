@@ -54,7 +54,7 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
   http.useStream(stream);
   stream.onconnect = () => {
     catalogue.retry();
-    mine.refresh();
+    mine.refreshOnConnecting(stream.stormy);
   };
   // The bid behind a notice may have come from another of the bidder's devices.
   stream.onnotice = mine.refresh;

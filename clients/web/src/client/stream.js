@@ -16,6 +16,7 @@ export { CURRENT };
 
 const CHECK_MS = 100;
 const HOT_MS = 1000;
+const STORMY_MS = 10_000;
 /** After a gateway says that it lacks the identity provider's keys. */
 const SIGN_IN_AGAIN_MS = 1000;
 /** Long enough for a crowd that has lost its gateway to have settled. */
@@ -110,6 +111,11 @@ export class Stream {
   /** Whether a price has just moved, so that its server may be busy with a storm. */
   get hot() {
     return performance.now() - this.#updatedAt < HOT_MS;
+  }
+
+  /** Whether one did lately, so that a stream which has just opened was lost in a storm. */
+  get stormy() {
+    return performance.now() - this.#updatedAt < STORMY_MS;
   }
 
   /** Whether what arrives has waited long on its way. */

@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 final class Input implements Pressure {
   private static final long BIDDERS_SLICE_NANOS = 8_000_000;
   private static final long SLICE_NANOS = 4_000_000;
+  private static final long RUSH_SLICE_NANOS = 12_000_000;
   private static final long SHUT_TURN_NANOS = 5_000_000;
 
   /** So many waiting handshakes are a crowd, which lasts until there have long been fewer. */
@@ -30,6 +31,7 @@ final class Input implements Pressure {
   private final Intake intake;
   private final BooleanSupplier shut;
   private final Batches batches;
+  private final Rush rush;
   private final Line<ClientSocket> bidders = new Line<>(Input::read);
   private final Queue<ClientSocket> known = new ArrayDeque<>();
   private final Queue<ClientSocket> newcomers = new ArrayDeque<>();
@@ -44,6 +46,7 @@ final class Input implements Pressure {
     this.intake = intake;
     this.shut = shut;
     batches = new Batches(loop, sweepIsBehind, this::plan);
+    rush = new Rush(loop.nanos());
     crowdUntil = loop.nanos();
     intake.readsWith(task -> afterPolls(POLLS_TO_SEE_ALL, task));
     intake.queuesWith(bidders::eachOldest);
@@ -104,15 +107,22 @@ final class Input implements Pressure {
     if (newcomers.size() >= CROWD) {
       crowdUntil = start + CROWD_LINGERS_NANOS;
     }
+    boolean isRush = rush.isOn(newcomers.size(), start);
+    long slice = isRush ? RUSH_SLICE_NANOS : SLICE_NANOS;
     // One newcomer is let in however much the others say.
     ClientSocket next = newcomers.isEmpty() ? known.poll() : newcomers.poll();
     while (next != null) {
       read(next);
-      boolean hasTime = loop.nanos() - start < SLICE_NANOS;
+      boolean hasTime = loop.nanos() - start < slice;
       next = !hasTime ? null : known.isEmpty() ? newcomers.poll() : known.poll();
     }
-    spentNanos += loop.nanos() - start;
+    if (isRush) {
+      rush.spend(loop.nanos() - start);
+    } else {
+      spentNanos += loop.nanos() - start;
+    }
     if (known.isEmpty() && newcomers.isEmpty()) {
+      rush.end();
       batches.allRead();
     }
   }

@@ -6,6 +6,7 @@ import static gavel.gateway.fanout.SeededLane.ENDS_AT;
 import static gavel.gateway.fanout.SeededLane.LOTS;
 import static gavel.gateway.fanout.SeededLane.SALE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,9 +47,10 @@ class MovedClocksTest {
     Client join() {
       screen.join(SALE);
       String lots = IntStream.range(0, LOTS).mapToObj(n -> "\"" + n + "\"").collect(joining(","));
-      String join = "{\"sale\":\"%s\",\"lots\":[%s],\"versions\":[%s1]}";
-      byte[] json = join.formatted(SALE, lots, "1,".repeat(LOTS - 1)).getBytes(UTF_8);
-      Join.of(Fields.parse(json), LOTS).applyTo(screen);
+      String join =
+          "{\"sale\":\"%s\",\"lots\":[%s],\"versions\":[%s1]}"
+              .formatted(SALE, lots, "1,".repeat(LOTS - 1));
+      Join.of(Fields.parse(join.getBytes(UTF_8)), LOTS).applyTo(screen);
       return this;
     }
 
@@ -81,9 +83,10 @@ class MovedClocksTest {
   /** Lot 0 is left for a storm. */
   private void moveEndsTo(long endsAt) {
     for (int lot = 1; lot < LOTS; lot++) {
-      LotView held = fanout.feeds.find(SALE, "" + lot).view();
-      LotView next = held.toBuilder().setVersion(2).setEndsAt(endsAt).build();
-      lane.watchers.get(SeededLane.topic(lot)).updated(next.toByteString());
+      Feed feed = requireNonNull(fanout.feeds.find(SALE, "" + lot));
+      LotView next =
+          requireNonNull(feed.view()).toBuilder().setVersion(2).setEndsAt(endsAt).build();
+      feed.updated(next.toByteString());
     }
   }
 

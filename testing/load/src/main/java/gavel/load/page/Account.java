@@ -96,6 +96,15 @@ final class Account {
     bids.refresh();
   }
 
+  void readOnConnecting(boolean inStorm) {
+    if (inStorm && !board.hasBids()) {
+      long wait = network.random().nextLong(READ_AGAIN_MICROS, 2 * READ_AGAIN_MICROS);
+      network.reactor().at(network.reactor().now() + wait, this::readBids);
+    } else {
+      readBids();
+    }
+  }
+
   /** Called often while the bidder leads the lot in the panel, or else another. */
   void followLead(long now, boolean isShown) {
     if (now - bidsReadAt >= (isShown ? LEAD_POLL_MICROS : OTHER_LEAD_POLL_MICROS)) {

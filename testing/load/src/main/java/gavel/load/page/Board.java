@@ -110,6 +110,10 @@ final class Board {
     return hasBidOn(lot) && judgeLead(lot, lot);
   }
 
+  boolean hasBids() {
+    return bidOn != 0;
+  }
+
   void noteBid(int lot) {
     bidOn |= bit(lot);
   }

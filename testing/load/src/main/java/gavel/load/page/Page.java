@@ -33,6 +33,9 @@ public abstract sealed class Page implements Client permits JoiningPage {
 
   static final long SILENCE_MICROS = 3_000_000;
 
+  /** A stream that opens within this long of {@link #hotUntil} was lost in a storm. */
+  private static final long STORMY_MICROS = 9_000_000;
+
   /** The cluster counts as busy for this long after an {@code overloaded}. */
   private static final long BUSY_MICROS = 10_000_000;
 
@@ -530,7 +533,7 @@ public abstract sealed class Page implements Client permits JoiningPage {
       answering = true;
       dialler.resetBackoff();
       account.prefer(gateway);
-      account.readBids();
+      account.readOnConnecting(hotUntil > 0 && heardAt - hotUntil < STORMY_MICROS);
     }
   }
 
