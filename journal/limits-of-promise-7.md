@@ -22,7 +22,6 @@ The promise begins when a gateway reads the bid and can tell whose it is. These 
 - **More input follows a bid on its connection, while the gateway stalls for under 0.5 s.** The bid counts from when the last of it came. Longer stalls are given back. Off Linux, any bid in so short a stall counts from when it is read.
 - **A bid is behind a [deep backlog](bugs/waiting-bids-lost-their-turn.md) of its sender's own.** That is about 16 requests, 8 KiB on a stream that has not signed in, or a request that awaits a provider's keys.
   The bid counts from when its turn comes, since anyone could otherwise hold lots open.
-- **A program sends a bid on a connection that has so far carried only another house's tokens,** and it waits there in [that house's backlog](backlogs-by-house.md). This can happen once on a connection, and not on a browser's or a proxy's.
 - **An identity provider is down, and a token has a key that the gateway has not fetched.** Such a token looks like a forged one, so the bid gets 503 `keys_unavailable` and the lot can close without it.
 - **A balancer sends bidders to no gateway.** Gavel allows for one that is slow to notice a gateway's start or stop. Lots also stay open once a balancer has missed two [checks](../docs/deploying.md#the-load-balancer). No time is given back if it fails but is still checking, never checked,
   takes over 60 s to use a new gateway, or takes longer than the gateway's drain time to take back one that had failed `/readyz`. Without `--balancer`, a client that goes round it can pass for one that came through it.
@@ -47,7 +46,6 @@ Most arguments have one form: two runs give a process the same inputs, and in on
 | The bidder's own network is slow, or they are over a rate limit | A bid that comes late looks like one that was sent late. And anyone can exceed a limit, so time for that would keep a lot open at will | |
 | More input follows a bid in a short stall | [The kernel keeps one time](bugs/short-stall-dated-bids-late.md), so the bid looks like a late one. Off Linux it gives none. Tried | `WatermarksTest` |
 | A bid is behind its sender's backlog | [A stranger's flood looks the same](bugs/waiting-bids-lost-their-turn.md) | `BusyLaneTest`, the gateway's `BidDatesTest` |
-| A connection's first bid in a second house | Until it is decoded it looks like more of the first house's flood | `HouseBindingTest` |
 | A provider is down, and has a new key | A forged token names an unknown key too. Time for one is time for the other, for as long as the provider is down | `KeyWaitApiTest` |
 | A balancer sends nobody | [So does a quiet sale](bugs/lots-closed-behind-a-dead-balancer.md) | The gateway's `WayInTest` |
 | A client goes round a balancer whose address is not given | [It looks like one that came through](bugs/staff-page-round-a-dead-balancer.md) | The gateway's `WayInTest` |

@@ -1,11 +1,12 @@
 // A crowd of bidders at one gateway on loopback, for bench/overload.
 //
-//   [WINNING_ONE_IN=N] crowd stream|http PORT SALE SECONDS:RATE... < tokens
+//   [WINNING_ONE_IN=N] [UNDECLARED=1] crowd stream|http PORT SALE SECONDS:RATE... < tokens
 //
 // There is one bidder for each token. They make bids on lot 1 at the given rates, whatever the
 // answers. Each retries one failed bid at a time, a second after the failure, and gives a bid up after
 // 10 s. Over HTTP they share a pool of connections, as behind a balancer, and a bid that finds none
-// free has failed. The last output is one line of JSON for each second.
+// free has failed. Streams say that they keep to one house, as pages do, unless UNDECLARED is set.
+// The last output is one line of JSON for each second.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
@@ -87,8 +88,9 @@ static void dial(Connection *to, int port, const char *token) {
   setsockopt(to->fd, SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
   if (connect(to->fd, (void *)&address, sizeof address)) fail(strerror(errno));
   to->unsent = sprintf(to->out, http ? "GET /healthz HTTP/1.1\r\nHost: gavel\r\nAuthorization: Bearer %s\r\n\r\n"
-      : "GET /v1/stream HTTP/1.1\r\nHost: gavel\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-        "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n", token);
+      : "GET /v1/stream%s HTTP/1.1\r\nHost: gavel\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+        "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",
+      http ? token : getenv("UNDECLARED") ? "" : "?one_house");
   flush(to);
   if (read(to->fd, to->in, sizeof to->in) < 12 || memcmp(to->in + 9, http ? "200" : "101", 3))
     fail("the gateway refused a connection");

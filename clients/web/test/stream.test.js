@@ -17,7 +17,7 @@ test("silence is a lost connection, and the next gateway is asked for nothing ol
   assert.equal(stream.stale, false);
   pass(3500);
   assert.equal(stream.stale, true);
-  assert.equal(sockets[1].url, "wss://two/v1/stream");
+  assert.equal(sockets[1].url, "wss://two/v1/stream?one_house");
   sockets[1].accept();
   const asked = { lots: ["1"], versions: [7], editions: false, token: "token", id: 3500 };
   assert.deepEqual(sockets[1].sent, [{ type: "join", sale: "s", ...asked }]);

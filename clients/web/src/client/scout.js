@@ -14,7 +14,8 @@ export function patience(tries) {
  */
 export function dial(gateway, token = null) {
   const protocols = token && /^[\w.-]+$/.test(token) ? ["gavel", `bearer.${token}`] : [];
-  const socket = new WebSocket(`${gateway.replace(/^http/, "ws")}/v1/stream`, protocols);
+  const url = `${gateway.replace(/^http/, "ws")}/v1/stream?one_house`;
+  const socket = new WebSocket(url, protocols);
   socket.binaryType = "arraybuffer";
   return socket;
 }

@@ -34,6 +34,11 @@ public final class Intake {
       return Share.UNKNOWN;
     }
 
+    /** If it names a house, no other's closes wait for it, so it must refuse to act in them. */
+    default String onlyHouse() {
+      return "";
+    }
+
     /** If its input has waited in the lane's {@link #queuesWith queues}, since when. */
     default long queuedFrom() {
       return Long.MAX_VALUE;
@@ -144,8 +149,7 @@ public final class Intake {
     private final long began;
 
     private final @Nullable Connection source = connection;
-    private final String house = shareOf(source).house();
-    private boolean holdsEveryHouse = house.isEmpty();
+    private final String house = source == null ? "" : source.onlyHouse();
     private boolean released;
 
     private Deferral(Reading reading, long began) {
@@ -165,20 +169,9 @@ public final class Intake {
       }
     }
 
-    /** Call when its connection turns out not to be one house's after all. */
-    public void holdEveryHouse() {
-      if (!holdsEveryHouse && !released) {
-        holdsEveryHouse = true;
-        backlogs.add("", this);
-      }
-    }
-
     public void release() {
       released = true;
       backlogs.trim(house);
-      if (holdsEveryHouse) {
-        backlogs.trim("");
-      }
     }
 
     boolean isReleased() {

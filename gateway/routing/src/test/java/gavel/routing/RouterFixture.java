@@ -39,9 +39,9 @@ abstract class RouterFixture {
 
   /** Puts off the input of a connection that has this share. */
   Intake.Deferral putOff(Share share) {
-    record Bound(long openedAt, long acceptedAt, long quietFor, Share share)
+    record Bound(long openedAt, long acceptedAt, long quietFor, Share share, String onlyHouse)
         implements Intake.Connection {}
-    router.intake().swapConnection(new Bound(0, 0, 0, share));
+    router.intake().swapConnection(new Bound(0, 0, 0, share, share.house()));
     Intake.Deferral input = router.intake().defer(null);
     router.intake().swapConnection(null);
     return input;

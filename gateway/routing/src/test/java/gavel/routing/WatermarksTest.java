@@ -170,8 +170,6 @@ class WatermarksTest extends RouterFixture {
     assertThat(watermark().getByHouse().getAnyHouse()).isEqualTo(6200);
     unknown.release();
     assertThat(watermark().getByHouse().hasAnyHouse()).isFalse();
-    north.holdEveryHouse();
-    assertThat(watermark().hasByHouse()).isFalse();
     assertThat(watermark().getLocating()).isEqualTo(6000);
     north.release();
     assertThat(watermark().hasLocating()).isFalse();

@@ -16,7 +16,7 @@ final class BlockingStream implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 60_000;
   private static final String HANDSHAKE =
       """
-      GET /v1/stream HTTP/1.1\r
+      GET /v1/stream%s HTTP/1.1\r
       Host: localhost\r
       Upgrade: websocket\r
       Connection: Upgrade\r
@@ -29,10 +29,14 @@ final class BlockingStream implements AutoCloseable {
   private final DataInputStream in;
 
   BlockingStream(Socket connected) throws IOException {
+    this(connected, "");
+  }
+
+  BlockingStream(Socket connected, String query) throws IOException {
     socket = connected;
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(TIMEOUT_MILLIS);
-    socket.getOutputStream().write(HANDSHAKE.getBytes(StandardCharsets.US_ASCII));
+    socket.getOutputStream().write(HANDSHAKE.formatted(query).getBytes(StandardCharsets.US_ASCII));
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     var head = new StringBuilder();
     while (head.indexOf("\r\n\r\n", head.length() - 4) < 0) {

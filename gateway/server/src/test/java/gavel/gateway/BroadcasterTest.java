@@ -59,6 +59,16 @@ class BroadcasterTest extends GatewayFixture {
     return broadcaster().address();
   }
 
+  @Test
+  void aStreamThatKeepsToOneHouseRefusesAnothersToken() throws Exception {
+    start(Limits.DEFAULT);
+    var stream = new BlockingStream(socket(), "?one_house");
+    for (String house : List.of("rival", "h")) {
+      stream.send(auth(TOKENS.issue(house, "ann", Role.BIDDER, Duration.ofHours(1))));
+    }
+    expect(stream, "forbidden");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "GET /healthz HTTP/1.1||, 200",

@@ -19,38 +19,36 @@ class HouseBindingTest extends GatewayFixture {
   private static final String EVERY_HOUSE = "any";
 
   @ParameterizedTest
-  @CsvSource({"h, h", "rival, any"})
-  void aStreamsBacklogIsItsHousesUnlessItHasSignedInToAnother(String first, String held)
+  @CsvSource({"?one_house, h", "?a=%&one_house, h", "'', any", "?one_houses, any"})
+  void aStreamsBacklogIsItsHousesOnlyIfItHasDeclaredThat(String query, String held)
       throws Exception {
-    BlockingStream ann = bidder(first, "ann");
-    ann.send(auth(token("h", "ann")));
-    expectNothing(ann);
+    BlockingStream ann = signedIn(query, "h");
     assertThat(heldBy(() -> ann.send(bid("2", 1)))).isEqualTo(held);
     expect(ann, "too_low 2 v1");
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "User-Agent: curl/8, h, h",
-    "User-Agent: curl/8, rival, any",
-    "User-Agent: Mozilla/5.0, h, any",
-    "X-Forwarded-For: 192.0.2.1, h, any",
-    "Forwarded: for=192.0.2.1, h, any",
-    "Via: 1.1 proxy, h, any"
-  })
-  void soIsAnHttpConnectionsUnlessAProxyOrABrowserSharesIt(String header, String first, String held)
-      throws Exception {
-    String bid =
-        httpBid("ann")
-            .replaceFirst("Bearer \\S+", "Bearer " + token(first, "ann") + "\r\n" + header);
-    // The second is too unusual for the shortcut.
-    for (String request : new String[] {bid, bid.replace("Key: k", "Key: \"k\"")}) {
-      Socket socket = socket();
-      ask(socket, request);
-      ask(socket, httpBid("ann"));
-      assertThat(heldBy(() -> send(socket, httpBid("ann")))).isEqualTo(held);
-      answer(socket);
+  @Test
+  void aProgramsFirstBidInASecondHouseHoldsThatHousesCloses() throws Exception {
+    BlockingStream ann = signedIn("", "rival");
+    assertThat(heldBy(() -> ann.send(auth(token("h", "ann")), bid("2", 1)))).isEqualTo(EVERY_HOUSE);
+    expect(ann, "too_low 2 v1");
+
+    Socket socket = socket();
+    ask(socket, httpBid("ann").replaceFirst("Bearer \\S+", "Bearer " + token("rival", "ann")));
+    assertThat(heldBy(() -> send(socket, httpBid("ann")))).isEqualTo(EVERY_HOUSE);
+    answer(socket);
+  }
+
+  @Test
+  void aDeclaredStreamRefusesASecondHouseEvenOnceItIsSignedOut() throws Exception {
+    BlockingStream ann = signedIn("?one_house", "rival");
+    for (int i = 0; i < 2; i++) {
+      ann.send(auth(token("h", "ann")), bid("2", 1));
+      expect(ann, "forbidden");
+      expect(ann, "unauthorized 2");
     }
+    ann.send(auth(token("rival", "bob")));
+    expectNothing(ann);
   }
 
   @Test
@@ -79,6 +77,13 @@ class HouseBindingTest extends GatewayFixture {
     }
     assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofMillis(100));
     assertThat(ask(flood, httpBid("bob"))).contains(" 409 ");
+  }
+
+  private BlockingStream signedIn(String query, String house) throws Exception {
+    var stream = new BlockingStream(socket(), query);
+    stream.send(auth(token(house, "ann")));
+    expectNothing(stream);
+    return stream;
   }
 
   private interface Input {

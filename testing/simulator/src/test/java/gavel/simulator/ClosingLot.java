@@ -98,11 +98,11 @@ abstract class ClosingLot {
 
   /** Has a gateway leave a connection's input undecoded for a time. Its house may be "". */
   void putOff(Gateway gateway, String house, long from, long until, Consumer<Router> decode) {
-    record Bound(long openedAt, long acceptedAt, long quietFor, Share share)
+    record Bound(long openedAt, long acceptedAt, long quietFor, Share share, String onlyHouse)
         implements Intake.Connection {}
     Consumer<Router> defer =
         router -> {
-          router.intake().swapConnection(new Bound(0, 0, 0, new Share(house, false)));
+          router.intake().swapConnection(new Bound(0, 0, 0, new Share(house, false), house));
           Intake.Deferral input = router.intake().defer(null);
           router.intake().swapConnection(null);
           Consumer<Router> resume =

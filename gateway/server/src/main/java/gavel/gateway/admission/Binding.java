@@ -1,20 +1,29 @@
 package gavel.gateway.admission;
 
+import gavel.gateway.json.Problem;
 import gavel.routing.Share;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
 
 /**
- * The house in which a connection's undecoded input is taken to act, so that no other house's
- * closes wait for it. That is the house of its first token, until it shows that it may bring
- * another's. Used only on its lane.
+ * Whose a connection's undecoded input is. It takes the turns of its first token's house, until it
+ * shows that it may bring another's. That is a guess, so every house's closes wait for it, unless
+ * its client has declared that it keeps to one house. Used only on its lane.
  */
 public final class Binding {
   /** How a browser's User-Agent begins. */
   public static final String BROWSER = "Mozilla/";
 
+  /** The query with which a stream's client declares that. Older gateways ignore it. */
+  public static final String ONE_HOUSE = "one_house";
+
   private Share share = Share.UNKNOWN;
   private boolean isShared;
+  private boolean isDeclared;
+  private String onlyHouse = "";
 
   /**
    * Whether a request is a proxy's or a browser's, whose connections serve clients of any house.
@@ -30,19 +39,37 @@ public final class Binding {
     return share;
   }
 
-  /** From now on its input may be any house's. */
+  /** The house outside which none of its input can act, or "" if there is none. */
+  public String onlyHouse() {
+    return onlyHouse;
+  }
+
+  /** Throws a {@link Problem} if it keeps to another house. */
+  public void require(String house) {
+    if (!onlyHouse.isEmpty() && !onlyHouse.equals(house)) {
+      throw Problem.forbidden(
+          "this stream was opened with " + ONE_HOUSE + ", and has signed in to another house");
+    }
+  }
+
+  /** From now on its turns are no one house's. */
   public void loosen() {
     isShared = true;
     share = Share.UNKNOWN;
   }
 
   /** Call when it becomes a stream, which is one client's by whatever way it came. */
-  public void reset() {
+  public void becomeStream(HttpRequest handshake) {
+    String query = new QueryStringDecoder(handshake.uri()).rawQuery();
+    isDeclared = List.of(query.split("&")).contains(ONE_HOUSE);
     isShared = false;
     share = Share.UNKNOWN;
   }
 
   void bind(String house, boolean isEstablished) {
+    if (isDeclared && onlyHouse.isEmpty()) {
+      onlyHouse = house;
+    }
     if (!share.house().isEmpty() && !share.house().equals(house)) {
       loosen();
     } else if (!isShared && (share.house().isEmpty() || isEstablished != share.isEstablished())) {

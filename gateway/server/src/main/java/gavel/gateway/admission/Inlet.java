@@ -13,15 +13,14 @@ import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The first handler of a client's connection. It holds what has been read, undecoded, while that
  * must wait at the {@link InputScheduler}, and leaves the rest in the socket.
  *
- * <p>Neither wait may cost a bidder a lot. So each has a {@link Deferral}, which holds its house's
- * closes back and dates any bid from when the wait began.
+ * <p>Neither wait may cost a bidder a lot. So each has a {@link Deferral}, which holds closes back
+ * and dates any bid from when the wait began.
  */
 public final class Inlet extends ChannelDuplexHandler implements Intake.Connection {
   /** With this much held, the socket is not read. */
@@ -55,9 +54,13 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
   public interface Reader {
     Rank rank();
 
-    /** If it names a house, no other house's closes wait for this connection. */
     default Share share() {
       return Share.UNKNOWN;
+    }
+
+    /** As {@link Intake.Connection#onlyHouse}. */
+    default String onlyHouse() {
+      return "";
     }
 
     /** Sees the input that is next, before it is ranked. */
@@ -192,6 +195,11 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
   @Override
   public Share share() {
     return reader.share();
+  }
+
+  @Override
+  public String onlyHouse() {
+    return reader.onlyHouse();
   }
 
   @Override
@@ -342,8 +350,6 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
     if (!rank().holdsCloses()) {
       chunks.forEach(Chunk::release);
       releaseUnread();
-    } else if (isBehind() && share().house().isEmpty()) {
-      holdEveryHouse();
     }
     if (!chunks.isEmpty()) {
       joinLine(now, 0);
@@ -354,13 +360,6 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
       resume();
     }
     context().fireChannelReadComplete();
-  }
-
-  /** What waits may have been put off while the connection was still taken for one house's. */
-  private void holdEveryHouse() {
-    Stream.concat(chunks.stream().map(chunk -> chunk.deferral), Stream.ofNullable(unread))
-        .filter(Objects::nonNull)
-        .forEach(Deferral::holdEveryHouse);
   }
 
   private boolean hasRested(long now) {

@@ -176,8 +176,9 @@ public final class Places {
       }
     }
 
-    /** Call when its stream signs in. Throws a {@link Problem} if the bidder has too many. */
+    /** Call when its stream signs in. Throws a {@link Problem} if it may not. */
     public void signedIn(Caller caller) {
+      binding.require(caller.house());
       Client client = Client.of(caller);
       synchronized (Places.this) {
         if (!sender().equals(client)

@@ -4,6 +4,7 @@ import gavel.gateway.admission.Line;
 import gavel.gateway.admission.Pressure;
 import gavel.ports.Loop;
 import gavel.routing.Intake;
+import gavel.routing.Share;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -60,7 +61,9 @@ final class Input implements Pressure {
         (socket.isNew() ? newcomers : known).add(socket);
       } else {
         socket.queuedFrom = intake.seenThrough();
-        bidders.add(socket, bidder.share(), socket.queuedFrom);
+        // Only its house's closes wait for a share's line.
+        Share share = bidder.onlyHouse().isEmpty() ? Share.UNKNOWN : bidder.share();
+        bidders.add(socket, share, socket.queuedFrom);
       }
       plan();
     }

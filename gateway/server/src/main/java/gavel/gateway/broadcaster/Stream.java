@@ -100,6 +100,11 @@ final class Stream
   }
 
   @Override
+  public String onlyHouse() {
+    return place.binding.onlyHouse();
+  }
+
+  @Override
   public Share share() {
     return place.binding.share();
   }

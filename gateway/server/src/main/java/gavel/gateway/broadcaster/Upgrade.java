@@ -93,6 +93,7 @@ final class Upgrade implements Protocol {
       throw Problem.invalid("bad WebSocket handshake: it must be a GET with an upgrade and a key");
     }
     Places.Place place = takePlace(headers);
+    place.binding.becomeStream(request);
     boolean offers =
         headers.containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, Streams.PROTOCOL, false);
     socket.send(

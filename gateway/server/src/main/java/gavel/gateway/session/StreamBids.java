@@ -151,6 +151,7 @@ public final class StreamBids implements BidEntry.Stream {
     try {
       var checked = new CheckedToken(lane, token);
       signIn.checkedLate(checked);
+      connection.place().binding.require(checked.caller.house());
       boolean signedIn = signIn.token != null && signIn.token.caller.equals(checked.caller);
       place(checked, signedIn ? signIn.bidder : null, message);
     } catch (Problem problem) {

@@ -121,7 +121,6 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     decoder = new SkippingDecoder(lane.decoding, this::takeBids);
     quiet = new TokenBucket(QUIET_FRAMES, QUIET_BURST_SECONDS, lane.loop.nanos());
     sendQueue.await(handshake);
-    place.binding.reset();
     inlet.handTo(this);
   }
 
@@ -256,6 +255,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     return longRead && screen.isJoined() && session.bids.lastSale().isEmpty()
         ? Rank.ONLOOKERS
         : Rank.BIDDERS;
+  }
+
+  @Override
+  public String onlyHouse() {
+    return place.binding.onlyHouse();
   }
 
   @Override

@@ -114,6 +114,7 @@ public final class Streams {
     // A vanished client never fills its socket, and the kernel would resend to it for 15 minutes.
     int timeout = Math.toIntExact(limits.idleTimeout().toMillis());
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeout);
+    place.binding.becomeStream(request);
     var socket = new Socket(this, channel, place, handshake, http);
     sockets.add(socket);
     channel.pipeline().remove(WebSocketFrameEncoder.class);
