@@ -3,8 +3,7 @@
  * has the rule. Quorums do not change. An absence withholds steps, and adds one: a short survey.
  *
  * A replica may act on its release as soon as the store has it, and may release at any time. That
- * covers a store that is down or loses replies, a release that a disk forgot, and an absence with
- * no store, from which all but the leaver are released at the outset.
+ * covers a store that is down or loses replies, and a release that a disk forgot.
  *
  * Bounds:  ABSENTEES (the set that may be named),
  *          NAMED (the run starts from a confirmed absence of ABSENTEES),
@@ -13,6 +12,7 @@
  *          SILENT (the set that takes no step and answers nobody),
  *          NO_STALE_QUORUM (also assert that no quorum of proven replicas lacks a commit),
  *          NO_COMMANDS (a leader logs only its first entry and changes, which stand for commands),
+ *          LEAVE (there is no store, and replica 0 is the leaver; see leave.pml),
  *          KEEP (the absence is never changed),
  *          TWIN (replica 0 is started elsewhere, and later its first machine comes back, proven),
  *          TWO_LOSSES (replica 0 goes back, and replica 1 is emptied too).
@@ -49,9 +49,18 @@ inline checkQuorums() {
 #define checkQuorums() skip
 #endif
 
+#define PRESENT(e) (entry[e].members & ~entry[e].absent)
 #define RELEASED(e) entry[entry[e].absence].released
+#ifdef LEAVE
+#include "leave.pml"
+#define BINDS(n) (n == 0)
+#else
+#include "no-leave.pml"
+#define BINDS(n) !HAS(entry[LAST(n)].absent, n)
+#define RELEASE_STEPS STEP(MAY_RELEASE, release())
+#endif
 #define IS_BOUND(n) \
-  (entry[LAST(n)].absent != 0 && !HAS(entry[LAST(n)].absent, n) && \
+  (entry[LAST(n)].absent != 0 && BINDS(n) && \
    (!HAS(RELEASED(LAST(n)), n) || IS_FENCED(n)))
 #define SHUNNED(n) (IS_BOUND(n) -> entry[LAST(n)].absent : 0)
 
@@ -151,7 +160,6 @@ inline comeBack() {
 /* ---- The log: named, confirmed, withdrawn, ended. Each waits for the last to commit. ---- */
 
 #define AWAITS_CONFIRMATION(e) (entry[e].absent != 0 && !entry[e].confirmed)
-#define PRESENT(e) (entry[e].members & ~entry[e].absent)
 
 /* A leader's `heard` is the proven members that have synced the last change. */
 #define WOULD_PLEDGE(t, e) \
@@ -252,7 +260,7 @@ inline release() {
 
 #define MAY_BE_SKIPPED ABSENTEES
 #define IS_EXCUSED r[ME].excused
-#define forgetSurvey(n) r[n].doubted = 0; r[n].excused = 0; forgetDisks(n)
+#define forgetSurvey(n) r[n].doubted = 0; r[n].excused = 0; forgetDisks(n); forgetAsking(n)
 
 #ifdef UNCONFIRMED
 #define IS_IN_FORCE (entry[BEST].absent != 0)
@@ -279,7 +287,9 @@ byte readAtStart[REPLICAS];
 #define noteStart() skip
 #endif
 
-#if defined(NO_STORE)
+#if defined(LEAVE)
+#define NONE_RELEASED IS_UNRELEASED
+#elif defined(NO_STORE)
 #define NONE_RELEASED true
 #elif defined(OWN_RELEASE)
 #define NONE_RELEASED !HAS(RELEASED(BEST), ME)
@@ -353,7 +363,7 @@ inline beginLed() {
   STEP(MAY_CONFIRM, setConfirmed(1)) \
   STEP(MAY_WITHDRAW, setConfirmed(0)) \
   STEP(MAY_END, name(0)) \
-  STEP(MAY_RELEASE, release()) \
+  RELEASE_STEPS \
   STEP(MAY_FORGET, entry[0].released = entry[0].released & ~BIT(ME)) \
   STEP(MAY_EXCUSE, excuse()) \
   TWIN_STEPS \

@@ -1,5 +1,7 @@
 /* What raft.pml takes from absence.pml, for searches in which no absence is logged. */
 
+#include "no-leave.pml"
+
 #define IS_RUNNING(n) true
 #define MAY_BACK(candidate) true
 #define MAY_ACK(leader) true

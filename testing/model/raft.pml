@@ -164,7 +164,7 @@ inline store(e) {
 /* ---- Elections. Pre-votes and leases only withhold these steps, so they are left out. ---- */
 
 /* Voters are alike until one has stood, so that one may as well be replica 0. */
-#if defined(WITNESS) || defined(TWIN) || defined(TWO_LOSSES)
+#if defined(WITNESS) || defined(TWIN) || defined(TWO_LOSSES) || defined(LEAVE)
 #define IN_TURN true
 #elif defined(NAMED)
 #define IN_TURN (highest > 0 || ME == 0 || HAS(ABSENTEES, ME))
@@ -263,7 +263,7 @@ inline accept(t, e) {
   :: r[ME].role != LEADER || t > r[ME].term -> follow(t)
   :: else
   fi;
-  store(e); readEntry(e);
+  store(e); readEntry(e); noteReadmits(e);
   for (owner : 0 .. REPLICAS - 1) {
     if
     :: r[ME].proven && r[owner].role == LEADER && r[owner].term == t &&
@@ -313,7 +313,7 @@ inline retire(e) {
 /* ---- Becoming proven. ---- */
 
 inline prove() {
-  noteProof(); markEmptied(false);
+  settleLeave(); noteProof(); markEmptied(false);
   forget();
   r[ME].proven = 1; r[ME].fresh = 0;
 #ifndef UNSPENT_VOTE
@@ -333,7 +333,7 @@ inline prove() {
   (HAS(r[ME].fresh, e) && READMITS(e) && IS_MEANT_FOR_ME(e) && entry[e].term >= r[ME].term)
 inline readmit(e) {
   follow(entry[e].term);
-  store(e);
+  store(e); releaseIfReadmits(e);
   prove()
 }
 
@@ -362,6 +362,7 @@ inline ask(n) {
   r[ME].least = (r[ME].heard == BIT(ME) || NEWER(r[ME].least, NEWEST(n)) -> NEWEST(n) : r[ME].least);
 #endif
   r[ME].best = (NEWER(NEWEST(n), r[ME].best) -> NEWEST(n) : r[ME].best);
+  askToUse(n);
   r[ME].heard = r[ME].heard | (BIT(n) & ~r[ME].unsteady)
 }
 
@@ -420,7 +421,7 @@ inline ask(n) {
 
 /* A new incarnation. A leader's unsynced entries are gone from it, but not from the network. */
 inline restart() {
-  forget(); noteStart();
+  forget(); noteStart(); newIncarnation();
   r[ME].fresh = 0;
 #ifndef ASK_ONCE
   for (i : 0 .. REPLICAS - 1) {
@@ -453,7 +454,7 @@ inline distrust() {
 /* This covers rollbacks too: late appends can refill the empty disk with any older log. */
 inline wipe() {
   r[ME].term = 0; r[ME].log = 0; r[ME].tombstone = 0; r[ME].voted = 0;
-  damaged = damaged | BIT(ME); markEmptied(true)
+  damaged = damaged | BIT(ME); markEmptied(true); loseNote()
 }
 
 /* ---- Every step that a replica can take, for every replica, entry and term. ---- */

@@ -155,10 +155,9 @@ def idle_leave(site: Site) -> None:
     site.silence("l3")
     site.run("leave", "--listen", site.address("l2"), "--secrets", site.secrets)
     site.goes_on("after the leave")
-    time.sleep(35)
     site.reboot("l1")
     site.send(signal.SIGCONT, "l3")
-    site.goes_on("in the hard case, once the leave has lapsed")
+    site.goes_on("in the hard case, since it has not stopped")
 
 
 def staggered_cut(site: Site, old: bool) -> None:

@@ -4,6 +4,7 @@
 
 killed: the cell has packed sales, and the command is killed twice.
 watch, fence, after: the cell was only frozen, and wakes then with its gateway taking bids.
+stall: as fence, and one replacement stands still for 4 s just then.
 """
 
 import contextlib
@@ -23,6 +24,7 @@ from lost_cell import EAST, NEW, WEST, Persistent
 from past_sales import compare, lasting
 
 STEPS = {"watch": "Making sure", "fence": "Vouching for", "after": "They have owners"}
+STEPS["stall"] = STEPS["fence"]
 
 
 class Site(lost_cell.Site, past_sales.Site):
@@ -130,6 +132,9 @@ def woken(site: Site, step: str) -> None:
     site.freeze_and_replace()
     command = site.vouch_until(STEPS[step])
     time.sleep(6 if step == "watch" else 0)
+    if step == "stall":
+        site.send(signal.SIGSTOP, NEW[0])
+        threading.Timer(4, site.send, [signal.SIGCONT, NEW[0]]).start()
     site.send(signal.SIGCONT, "g2", *EAST)
     woke = time.monotonic()
     for n, lot in enumerate(lots):
@@ -141,8 +146,14 @@ def woken(site: Site, step: str) -> None:
         print(f"Receipts of {sale} since the waking: {len(since)}, the last at {since[-1:]}")
     print("Exits:", command.returncode, {n: site.processes[n].poll() for n in EAST + NEW})
     print(site.operate("status", check=False), flush=True)
-    if command.returncode:
+    stopped = [name for name in NEW if site.processes[name].poll() is not None]
+    expect("replacements that stopped", stopped, [])
+    if command.returncode or stopped:
         site.kill(*EAST)
+        for name in stopped:
+            site.start(name, known_as=EAST[NEW.index(name)])
+        site.says("Healthy" if not command.returncode else "--bookings")
+    if command.returncode:
         print(site.operate("vouch", "--lost-cell", "east", "--bookings", site.dir / "books"))
     for sale in east:
         print("Resumed:", site.decided("POST", f"/v1/sales/{sale}/resume", {}, key=sale).status)

@@ -258,8 +258,11 @@ public final class Deadlines {
   /** A member that has been silent for this long is logged as absent. A restart takes less. */
   public static final long ABSENT = 5 * STALE;
 
-  /** A node that is still running this long after it said that it is shutting down is not. */
+  /** A node that stops within this time of {@code gavel leave} takes its machine to be stopping. */
   public static final long LEAVE = 6 * ABSENT;
+
+  /** It then waits this long at most for its shards to log who is absent. */
+  public static final long LEAVING = 3 * STALE;
 
   /** A call to S3 fails after this much silence. */
   public static final long STORE_CALL = 10_000;

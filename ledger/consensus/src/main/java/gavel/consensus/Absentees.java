@@ -22,9 +22,15 @@ final class Absentees {
     return absence.hasStore() ? !isAbsent(members, name) : absence.getLeaver().equals(name);
   }
 
+  /** The absence, if it is this member's leave, and otherwise the default one. */
+  static Absence leaveOf(Membership members, String name) {
+    Absence absence = members.getAbsence();
+    return absence.getLeaver().equals(name) ? absence : Absence.getDefaultInstance();
+  }
+
   /** Whether the two name the same members, and bind the same. */
   static boolean areAlike(Absence logged, Absence wanted) {
-    return logged.toBuilder().clearId().clearConfirmed().build().equals(wanted);
+    return logged.toBuilder().clearId().clearConfirmed().clearNamed().build().equals(wanted);
   }
 
   static Membership confirmed(Membership members, boolean confirmed) {

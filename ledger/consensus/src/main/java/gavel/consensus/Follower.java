@@ -213,6 +213,7 @@ final class Follower implements RoleState {
     // What is compacted here was committed, so it matches the leader's log.
     if (previous < log.baseIndex() || log.holds(previous, append.getPreviousTerm())) {
       log.merge(append.getEntriesList());
+      append.getEntriesList().forEach(state::noteLeaveUsedBy);
       long matched = previous + append.getEntriesCount();
       log.commitThrough(Math.min(append.getCommit(), matched));
       toAcknowledge = Math.max(toAcknowledge, matched);
@@ -235,7 +236,7 @@ final class Follower implements RoleState {
     if (state.isForThisStart(message)) {
       log.commitThrough(heartbeat.getCommit());
       if (heartbeat.getReadmitted() && !state.proven()) {
-        state.prove();
+        state.prove(heartbeat.getUsedLeave());
       }
     }
     HeartbeatReply.Builder reply =

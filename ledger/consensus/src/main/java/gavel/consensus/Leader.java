@@ -3,6 +3,7 @@ package gavel.consensus;
 import gavel.protocol.raft.Absence;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
+import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Signal;
 import java.util.ArrayDeque;
@@ -291,8 +292,8 @@ final class Leader implements RoleState {
       return ChangeStatus.INVALID;
     }
     Absence logged = members.getAbsence();
-    if (!Absentees.areAlike(logged, wanted) || isAnyoneReleased()) {
-      Membership next = Absentees.with(members, wanted, state.random.nextLong() | 1);
+    if (!Absentees.areAlike(logged, wanted) || isSpent(logged)) {
+      Membership next = Absentees.with(members, toName(logged, wanted), state.random.nextLong() | 1);
       if (!hasLiveQuorum(next, voter -> !Absentees.isAbsent(next, voter))) {
         return ChangeStatus.NOT_READY;
       }
@@ -309,6 +310,25 @@ final class Leader implements RoleState {
     }
     state.append(Entry.newBuilder().setMembership(Absentees.confirmed(members, true)));
     return ChangeStatus.STARTED;
+  }
+
+  /** A leave is confirmed only once, since a new member would lack the note that it was used. */
+  private boolean isSpent(Absence logged) {
+    return isAnyoneReleased()
+        || (logged.hasLeaver()
+            && !logged.getConfirmed()
+            && logged.getNamed().getIndex() != log.membershipIndex());
+  }
+
+  /** A leave that is spent ends, so that a leaver which is back is not bound again. */
+  private Absence toName(Absence logged, Absence wanted) {
+    if (!wanted.hasLeaver()) {
+      return wanted;
+    }
+    var here = Position.newBuilder().setIndex(log.lastIndex() + 1).setTerm(state.term());
+    return Absentees.areAlike(logged, wanted)
+        ? Absence.getDefaultInstance()
+        : wanted.toBuilder().setNamed(here).build();
   }
 
   private boolean isAnyoneReleased() {

@@ -1,6 +1,7 @@
 package gavel.consensus;
 
 import gavel.protocol.raft.Append;
+import gavel.protocol.raft.Absence;
 import gavel.protocol.raft.AppendReply;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Heartbeat;
@@ -42,6 +43,7 @@ final class Peer {
   private long applied;
   private long round;
   private long readmitIndex;
+  private long usedLeave;
   private long coalescedAt = NEVER;
 
   Peer(RaftState state, String name, long next) {
@@ -143,6 +145,11 @@ final class Peer {
   void readmitIfUnproven() {
     if (!proven && readmitIndex == 0) {
       Readmit.Builder readmit = Readmit.newBuilder().setReplica(name).setIncarnation(incarnation);
+      Absence leave = Absentees.leaveOf(log.membership(), name);
+      usedLeave = leave.getId();
+      if (leave.hasLeaver()) {
+        readmit.setLeave(leave.getNamed());
+      }
       readmitIndex = state.append(Entry.newBuilder().setReadmit(readmit));
     }
   }
@@ -239,6 +246,7 @@ final class Peer {
             .setSuccessor(successor)
             .setCommit(commit)
             .setReadmitted(!proven && readmitIndex != 0 && readmitIndex <= commit)
+            .setUsedLeave(proven ? 0 : usedLeave)
             .setMembershipIndex(log.membershipIndex());
     state.send(name, state.message().setEcho(incarnation).setHeartbeat(heartbeat));
   }

@@ -12,7 +12,9 @@ import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.RecoveryHints;
+import gavel.protocol.raft.Survey;
 import gavel.protocol.raft.SurveyReply;
+import gavel.protocol.raft.UsedLeaves;
 import gavel.protocol.raft.VoteReply;
 import gavel.protocol.raft.VoteRequest;
 import java.util.HashMap;
@@ -169,9 +171,32 @@ final class RaftState {
     update(state.toBuilder().setTerm(term() + 1).setVote(self));
   }
 
-  /** A forgotten start of this replica may have voted in this term, so the vote counts as spent. */
-  void prove() {
+  /**
+   * A forgotten start of this replica may have voted in this term, so the vote counts as spent. It
+   * may also have honoured any leave so far.
+   *
+   * @param usedLeave the id of its own leave, if a fellow has noted that as used, or else 0
+   */
+  void prove(long usedLeave) {
+    useLeaves(log.last().toBuilder().clearMembership().build(), 0);
     update(state.toBuilder().setProven(true).setVote(self));
+    release(usedLeave);
+  }
+
+  /** Call for each entry that a leader makes or sends. */
+  void noteLeaveUsedBy(Entry entry) {
+    if (entry.getReadmit().hasLeave()) {
+      useLeaves(entry.getReadmit().getLeave(), entry.getReadmit().getIncarnation());
+    }
+  }
+
+  /** Returns whether the leave that was named there is this incarnation's to use. */
+  private boolean useLeaves(Position through, long incarnation) {
+    UsedLeaves used = UsedLeaves.newBuilder().setThrough(through).setBy(incarnation).build();
+    if (RECENCY.compare(through, state.getUsedLeaves().getThrough()) > 0) {
+      update(state.toBuilder().setUsedLeaves(used));
+    }
+    return used.equals(state.getUsedLeaves());
   }
 
   /** Goes on as a new start would that cannot trust its disk. */
@@ -185,7 +210,9 @@ final class RaftState {
   }
 
   long append(Entry.Builder entry) {
-    log.add(entry.setIndex(log.lastIndex() + 1).setTerm(term()).build());
+    Entry made = entry.setIndex(log.lastIndex() + 1).setTerm(term()).build();
+    log.add(made);
+    noteLeaveUsedBy(made);
     return log.lastIndex();
   }
 
@@ -381,8 +408,11 @@ final class RaftState {
   }
 
   private void answerSurvey(String from, RaftMessage message) {
-    send(
-        from, replyTo(message).setSurveyReply(holdings().setRound(message.getSurvey().getRound())));
+    Survey survey = message.getSurvey();
+    boolean honours =
+        survey.hasLeave() && useLeaves(survey.getLeave(), message.getIncarnation());
+    SurveyReply.Builder reply = holdings().setRound(survey.getRound()).setHonoursLeave(honours);
+    send(from, replyTo(message).setSurveyReply(reply));
   }
 
   private void answerFetch(String from, RaftMessage message) {

@@ -3,6 +3,7 @@ package gavel.consensus;
 import static gavel.consensus.RaftLog.RECENCY;
 
 import gavel.protocol.Epoch;
+import gavel.protocol.raft.Absence;
 import gavel.protocol.raft.Append;
 import gavel.protocol.raft.Fetch;
 import gavel.protocol.raft.FetchReply;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A voter whose removal has yet to commit can still win, so it counts as a member.
  *
  * <p>It can do without those that a confirmed absence names, since the bound have promised them
- * nothing. That holds only if each unproven member that answers is bound, and was never released.
+ * nothing. That holds only if each unproven member that answers is bound, and was never released. A
+ * leaver is released as it is proven, so its last round has each fellow note the leave as used.
  *
  * <p>An old disk may name members that have all gone, or none but itself. So the replica first
  * waits for its host's recovery hints, and never takes its own word that it is alone.
@@ -73,6 +76,8 @@ final class Recovering implements RoleState {
   private @Nullable Answer donor;
   private long fetched;
   private @Nullable ReleaseQuery query;
+  // This replica's own, which this round's questions name.
+  private Absence leave = Absence.getDefaultInstance();
 
   Recovering(RaftState state) {
     this.state = state;
@@ -110,12 +115,24 @@ final class Recovering implements RoleState {
   }
 
   private void startRound() {
+    leave = answers.isEmpty() ? Absence.getDefaultInstance() : leaveIn(newest());
     earlier = answers;
     answers = new TreeMap<>();
     donor = null;
     query = null;
     round = state.nextSurveyRound();
     extendDeadline();
+  }
+
+  private Absence leaveIn(Answer answer) {
+    return Absentees.leaveOf(answer.last().getMembership(), state.self);
+  }
+
+  /** The answers of the other present members. */
+  private Stream<Answer> fellows(Membership members) {
+    return answers.values().stream()
+        .filter(it -> !it.from().equals(state.self))
+        .filter(it -> Absentees.present(members).contains(it.from()));
   }
 
   private void extendDeadline() {
@@ -152,9 +169,13 @@ final class Recovering implements RoleState {
     contacts.addAll(Members.all(own().last().getMembership()));
     contacts.addAll(unsettledVoters(newest()));
     contacts.addAll(Members.all(state.recoveryHints.getListed().getMembership()));
+    Survey.Builder survey = Survey.newBuilder().setRound(round);
+    if (leave.hasLeaver()) {
+      survey.setLeave(leave.getNamed());
+    }
     for (String contact : contacts) {
       if (!contact.equals(state.self) && !answers.containsKey(contact)) {
-        state.send(contact, state.message().setSurvey(Survey.newBuilder().setRound(round)));
+        state.send(contact, state.message().setSurvey(survey));
       }
     }
     if (state.now() >= deadline) {
@@ -293,7 +314,9 @@ final class Recovering implements RoleState {
   /** One unproven disk is not believed alone. */
   private boolean mayRelyOnAbsence(Membership members) {
     List<String> unproven = unproven(members);
-    return unproven.stream().allMatch(name -> Absentees.binds(members, name))
+    return (!members.getAbsence().hasLeaver()
+            || fellows(members).allMatch(it -> it.holdings().getHonoursLeave()))
+        && unproven.stream().allMatch(name -> Absentees.binds(members, name))
         && (unproven.size() < Absentees.present(members).size()
             || Members.isQuorum(members, name -> holdsAbsence(name, members)));
   }
@@ -343,7 +366,10 @@ final class Recovering implements RoleState {
       return;
     }
     boolean skipsAbsent = !silent(newest).stream().allMatch(this::isLost);
-    if (newest.holdings().getIsTombstone()
+    if (leave.getId() != leaveIn(newest).getId()) {
+      startRound();
+      nextAsk = 0;
+    } else if (newest.holdings().getIsTombstone()
         || !Members.includes(members, state.self)
         || !(skipsAbsent
             ? mayRelyOnAbsence(members)
@@ -452,7 +478,7 @@ final class Recovering implements RoleState {
       return;
     }
     state.found(donor.last().getMembership());
-    state.prove();
+    state.prove(fellows(donor.last().getMembership()).findAny().isPresent() ? leave.getId() : 0);
     state.follow().hurry();
   }
 }

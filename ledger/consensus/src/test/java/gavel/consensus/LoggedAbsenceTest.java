@@ -232,6 +232,66 @@ class LoggedAbsenceTest {
     assertGoesOnWith();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"short survey", "whole survey", "leader"})
+  void aLeaverIsFreeAsSoonAsItIsProvenAndItsLeaveServesOnlyOnce(String way) {
+    int old = leaveAndGoOnWithoutTheFellow(way);
+
+    isolate("C");
+    group.machine("B").rollBack(old);
+    group.machine("B").start();
+    assertStaysUnproven("B");
+  }
+
+  @Test
+  void aFellowThatHasLostItsNoteTakesTheLeaveToBeUsed() {
+    int old = leaveAndGoOnWithoutTheFellow("short survey");
+    group.heal();
+    group.machine("A").wipe();
+    group.machine("A").start();
+    group.await(() -> group.raft("A").proven());
+
+    isolate("C");
+    group.machine("B").rollBack(old);
+    group.machine("B").start();
+    assertStaysUnproven("B");
+  }
+
+  @Test
+  void aLeaveThatWasUsedIsEndedThoughItsHostStillWantsIt() {
+    leaveAndGoOnWithoutTheFellow("short survey");
+    Raft leader = group.raft(group.leaders().replace("A", ""));
+    Absence same = Absence.newBuilder().addAbsent("C").setLeaver("B").build();
+    group.heal();
+    group.await(
+        () -> {
+          leader.setAbsence(same);
+          return !leader.membership().hasAbsence();
+        });
+  }
+
+  /** Returns how many saves the leaver had as it left. */
+  private int leaveAndGoOnWithoutTheFellow(String way) {
+    isolate("C");
+    log(Absence.newBuilder().addAbsent("C").setLeaver("B").build());
+    group.run(ELECTION_TICKS);
+    int old = group.machine("B").savesOnDisk();
+    group.machine("B").powerOff();
+    if (!way.equals("short survey")) {
+      group.heal();
+      group.run(ELECTION_TICKS);
+    }
+    if (way.equals("whole survey")) {
+      group.cut("A", "C");
+      group.await(() -> group.leaders().isEmpty());
+    }
+    group.machine("B").start();
+    group.await(() -> group.raft("B").proven());
+    isolate("A");
+    assertGoesOnWith();
+    return old;
+  }
+
   @Test
   void aLeaverIsNotProvenByAFellowThatRebootedToo() {
     isolate("C");

@@ -53,6 +53,7 @@ import gavel.ports.Network;
 import gavel.ports.OwnCluster;
 import gavel.ports.SettlementSink;
 import gavel.protocol.cluster.Affiliation;
+import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.wire.Message;
@@ -271,7 +272,7 @@ public final class LedgerNode implements Link.Listener {
         new Archiver(archive, services, disk.database(), replicas, agent, cluster, joining::hold);
     loggedAbsences =
         new LoggedAbsences(
-            name, replicas, vetting, silences, archive, archiver, peerMessages::outlivedInStore);
+            loop, name, replicas, vetting, silences, archive, archiver, peerMessages::outlivedInStore);
     joining.start();
   }
 
@@ -314,6 +315,11 @@ public final class LedgerNode implements Link.Listener {
 
   private Archiver archiver() {
     return archiver;
+  }
+
+  /** Prepares for a clean stop, and calls back within a few seconds. */
+  public void handOver(Runnable done) {
+    loggedAbsences.leave().take(() -> agent.handOver(done));
   }
 
   private LoggedAbsences loggedAbsences() {
@@ -397,7 +403,8 @@ public final class LedgerNode implements Link.Listener {
       Reconciler.serve(replicas, link, message.getControl());
     } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasLeave()) {
       var reply = Control.newBuilder().setId(message.getControl().getId());
-      link.send(agent.envelope(reply.setAnswer(loggedAbsences.leave()).build()));
+      loggedAbsences.leave().expect();
+      link.send(agent.envelope(reply.setAnswer(Answer.getDefaultInstance()).build()));
     } else if (message.hasControl()) {
       peers.heardFrom(link.peer());
       nameConflicts.heard(link);

@@ -9,7 +9,7 @@ import gavel.ledger.replication.AbsenceLogger;
 import gavel.ledger.replication.Leave;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
-import gavel.protocol.directory.Answer;
+import gavel.ports.Loop;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.PeerHeartbeat;
 import java.util.function.LongConsumer;
@@ -26,6 +26,7 @@ final class LoggedAbsences {
 
   /** {@code outlivedBy} hears of a later generation of this node. */
   LoggedAbsences(
+      Loop loop,
       String name,
       Replicas replicas,
       Vetting vetting,
@@ -36,7 +37,7 @@ final class LoggedAbsences {
     this.replicas = replicas;
     this.vetting = vetting;
     this.silences = silences;
-    leave = new Leave(name, silences, replicas);
+    leave = new Leave(loop, name, silences, replicas);
     releases = new Releases(archive, archiver, name, silences, vetting::ownGeneration, outlivedBy);
     logger = new AbsenceLogger(name, silences, leave, releases::storeOf);
   }
@@ -52,8 +53,8 @@ final class LoggedAbsences {
     }
   }
 
-  Answer leave() {
-    return leave.ask();
+  Leave leave() {
+    return leave;
   }
 
   void describe(PeerHeartbeat.Builder heartbeat) {

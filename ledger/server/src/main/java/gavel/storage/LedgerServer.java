@@ -184,8 +184,8 @@ final class LedgerServer implements AutoCloseable {
   /** Gives this node's shards to other replicas, waiting a few seconds at most. */
   void handOver() {
     var handedOver = new CompletableFuture<Boolean>();
-    loop.execute(() -> opened.node().agent().handOver(() -> handedOver.complete(true)));
-    handedOver.completeOnTimeout(false, 5, TimeUnit.SECONDS).join();
+    loop.execute(() -> opened.node().handOver(() -> handedOver.complete(true)));
+    handedOver.completeOnTimeout(false, 8, TimeUnit.SECONDS).join();
   }
 
   @Override

@@ -382,7 +382,7 @@ final class Faults {
           };
       running
           .process()
-          .execute(() -> running.node().agent().handOver(() -> world.after(0, restart)));
+          .execute(() -> running.node().handOver(() -> world.after(0, restart)));
     }
   }
 

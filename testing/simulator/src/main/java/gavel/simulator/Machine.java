@@ -157,7 +157,7 @@ final class Machine {
         name,
         () -> {
           if (stopping != null && stopping.process().isRunning()) {
-            stopping.node().agent().handOver(() -> world.after(0, off));
+            stopping.node().handOver(() -> world.after(0, off));
           } else {
             off.run();
           }

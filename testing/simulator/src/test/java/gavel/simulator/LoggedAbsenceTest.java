@@ -140,13 +140,41 @@ class LoggedAbsenceTest {
   }
 
   @Test
-  void aLeaverIsFreeAgainOnceItIsProven() {
+  void aNodeThatDoesNotShutDownAfterAllIsNeverBound() {
     var trio = new Trio(0, LoggedAbsenceTest::removeArchive);
+    Runnable back = trio.cutOff(trio.c);
+    trio.sale.operator.leave(trio.a.name, () -> {});
+    trio.run(SOON_MILLIS);
+
+    trio.b.stop(false);
+    back.run();
+    trio.assertGoesOnSoon();
+  }
+
+  @Test
+  void theStoreIsLostTwoSecondsAfterTheFellow() {
+    var trio = new Trio(0);
+    Runnable back = trio.cutOff(trio.c);
+    trio.run(SOON_MILLIS);
+    trio.b.stop(false);
+    trio.run(2000);
+    trio.sale.store.health = SimStore.Health.DOWN;
+    back.run();
+    trio.assertGoesOnSoon();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLeaverIsFreeTheMomentThatItIsProven(int seed) {
+    var trio = new Trio(seed, LoggedAbsenceTest::removeArchive);
     Runnable back = trio.cutOff(trio.c);
     trio.shutDownA();
     trio.a.start();
-    trio.assertGoesOnSoon();
-    trio.run(1000);
+    trio.run(100);
+    for (int i = 0; !Cluster.replicasOn(trio.a).stream().allMatch(ReplicaStatus::getProven); i++) {
+      assertThat(i).isLessThan(SOON_MILLIS);
+      trio.run(1);
+    }
 
     trio.b.stop(false);
     back.run();

@@ -146,7 +146,7 @@ public final class Releases {
     return raft.releasable().isPresent()
         && (shard.tried == raft.membership().getAbsence().getId()
             || silences.now() - shard.unblockedAt >= Deadlines.USUAL_FAILOVER
-            || (raft.leader() == null && isAnySilent(raft.present(), Deadlines.ABSENT)));
+            || (raft.leader() == null && isAnySilent(raft.present(), Deadlines.STALE)));
   }
 
   /** A store that has lost the release gets it again. */

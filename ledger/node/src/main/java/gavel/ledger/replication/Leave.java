@@ -2,51 +2,71 @@ package gavel.ledger.replication;
 
 import gavel.ledger.peers.Silences;
 import gavel.ports.Deadlines;
-import gavel.protocol.directory.Answer;
+import gavel.ports.Loop;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's word that its machine is shutting down. Its shards then log their silent members as
- * absent, so that it can be proven again without them.
+ * absent, so that it can be proven again without them. That binds it, so it speaks only as it stops.
  */
 public final class Leave {
+  private static final Logger LOG = LoggerFactory.getLogger(Leave.class);
+  private static final long LOOK_NANOS = 20_000_000;
+
+  private final Loop loop;
   private final String self;
   private final Silences silences;
   private final Replicas replicas;
-  private long began;
-  private long lapses;
+  private long expectedUntil = Long.MIN_VALUE;
+  private boolean isShuttingDown;
 
-  public Leave(String self, Silences silences, Replicas replicas) {
+  public Leave(Loop loop, String self, Silences silences, Replicas replicas) {
+    this.loop = loop;
     this.self = self;
     this.silences = silences;
     this.replicas = replicas;
   }
 
   public boolean isShuttingDown() {
-    return silences.now() < lapses;
+    return isShuttingDown;
   }
 
-  /** Begins or renews it, and answers OK once no shard would wait after the reboot. */
-  public Answer ask() {
-    began = isShuttingDown() ? began : silences.now();
-    lapses = silences.now() + Deadlines.LEAVE;
+  /** If this node stops soon, its machine is stopping too. */
+  public void expect() {
+    expectedUntil = loop.millis() + Deadlines.LEAVE;
+  }
+
+  /** Call as the node stops. Calls back once no shard would wait after a reboot, or time is up. */
+  public void take(Runnable done) {
+    isShuttingDown = loop.millis() < expectedUntil;
+    if (isShuttingDown) {
+      await(silences.now(), loop.millis() + Deadlines.LEAVING, done);
+    } else {
+      done.run();
+    }
+  }
+
+  private void await(long began, long deadline, Runnable done) {
     List<String> needed =
         replicas.all().stream()
             .flatMap(replica -> replica.raft().neededAfterReboot().stream())
-            .filter(node -> !node.equals(self) && !hasSpokenSince(node))
+            .filter(node -> !node.equals(self) && !hasSpokenSince(node, began))
             .distinct()
             .sorted()
             .toList();
-    return needed.isEmpty()
-        ? Answer.getDefaultInstance()
-        : Answer.newBuilder()
-            .setStatus(Answer.Status.UNAVAILABLE)
-            .setDetail(
-                "after a reboot, this node may have to wait for " + String.join(", ", needed))
-            .build();
+    if (!needed.isEmpty() && loop.millis() < deadline) {
+      loop.schedule(LOOK_NANOS, () -> await(began, deadline, done));
+      return;
+    }
+    if (!needed.isEmpty()) {
+      LOG.atWarn().addKeyValue("nodes", needed).log("after a reboot, it may have to wait for these");
+    }
+    done.run();
   }
 
-  private boolean hasSpokenSince(String node) {
+  private boolean hasSpokenSince(String node, long began) {
     return silences.isHeard(node) && silences.now() - silences.silentFor(node) > began;
   }
 }
