@@ -5,13 +5,13 @@ Input that a lane has not decoded may hold a bid in any sale, so every close wai
 
 ## Whose closes wait
 
-A connection is bound to the house of its first token (`Binding`), and a watermark dates each house's oldest undecoded input. The old field still covers all of it, so an owner of 0.6.0 waits as before. An old lane sends only that field, which a new owner takes for every house's.
+A stream that is opened with `?one_house` is bound to the house of its first token (`Binding`), and refuses any other's. The pages open theirs so, and a watermark dates each house's oldest undecoded input. The old field still covers all of it, so an owner of 0.6.0 waits as before. An old lane sends only that field, which a new owner takes for every house's.
 
 | Choice | Why |
 |---|---|
 | Bind, and do not look into the input | TLS hides it, and decoding is the cost that is being put off |
-| A second house's token, or one that cannot be checked, unbinds for good | Promise 7 wins. The first such bid is [a new exception](limits-of-promise-7.md) |
-| Browsers' and proxies' HTTP connections are never bound | They are pooled by origin, so that exception would be ordinary there. A stream is one client's however it came |
+| Only a client that asks is bound | At first every program's connection was, until it showed a second house's token. Its first bid there could then lose its lot, which [narrowed promise 7](#keeping-promise-7-whole) |
+| HTTP connections are never bound | Browsers, proxies and most libraries pool them by origin, so no request can speak for the next. A stream is one client's however it came |
 | The owner lists the house's sales that are due, and the log is as before | Logging houses needed a format, and a house in every rule that asks whether an end is final. Listing all its sales would put hundreds in each entry |
 | It also lists sales with an unanswered command | An entry that has yet to be applied can add a lot that ends at once. I expected saves that bring an end forward, but the rules refuse those |
 | A refusal counts against a lane only if an end in its own sale is near | Any house's near end used to make it count, and a lost lease sends every house's bidders away |
@@ -55,9 +55,25 @@ Before, the one bidder moved two or three ends, and 236 of the other house's 240
 - **Registering was not made as cheap as bidding.** One cold lane served 4,800 to 6,600 a second before and 6,700 to 7,200 after, while the busiest ledger used about 1.5 cores. Registrations now [gather with bids](group-commit.md), and a lane no longer checks each again for a pipeline that it seldom has.
   A profile on a starved machine was flat: a new token was 17% of the lane, and the rule 5% of a ledger. Several gateways into one warm owner were not tried, so its limit is unknown.
 
+## Keeping promise 7 whole
+
+Until it is decoded, a connection's first bid in a second house looks like more of the first house's flood. So either that bid is refused, or every close waits for the connection.
+
+| Option | Verdict |
+|---|---|
+| Refuse a second house on every connection | Programs of 0.6.0 that serve several houses would break |
+| A field in `join` or `auth` | A gateway of 0.6.0 refuses unknown fields, and a page may meet one in mid-upgrade |
+| **A query on the stream's URL** | Chosen. Older gateways ignore it. The Java client does not send it, since `signIn` may be given any token |
+| `Connection: one-house` for HTTP | Browsers cannot send it, and a program that floods would not |
+| Look into waiting input for another token | Input waits ahead of TLS, so the look would have to decrypt it, and then unmask it and allow for JSON's escapes. For a flood of new accounts it would have to decode each token too. That is much of the work that is being put off. Judged from the code, and not built |
+
+Shares still go by the first token, since a wrong guess there costs only time.
+
+FIGURES
+
 ## What remains
 
-- Anyone can stay unbound, by sending no token or a proxy's header. Such a flood gets one share of a lane, but holds every close. So does an honest one over HTTP behind a balancer that ends TLS.
+- Anyone can stay unbound, and always could. Such a flood gets only its share of a lane, but holds every close.
 - A lane that is starved as a whole still holds every close. With the whole cluster and the one bidder's flood on two shared cores, one run had closes 5.6 s late, three moved ends and errors.
 - The plain storm has not been timed against these changes.
 - A gateway's memory and a ledger's room for watches still trust any token.

@@ -13,6 +13,15 @@ A separately run test tried to make `gavel vouch --lost-cell` and [homes](homes.
 | It wakes just after the fence | It gave no receipt, and its ledgers stopped |
 | It wakes at the fence, in three runs | Once the command finished. Once it held the sales until it had `--bookings`, and then all 20 lots settled once. Once the old cell gave 8 receipts in 2 s, **a replacement stopped too**, with status 70, and the sales stayed held for `--bookings`. That run ended there, with its receipts and books unchecked |
 
+**The replacement that stopped.** That run's logs were gone. A ledger exits with 70 when the directory has refused its name for 4 s, and a name went to whoever reported while its holder had been silent for 2 s. So the guess was that a starved replacement lost its name to the old machine.
+`lost_cell_mishaps.py stall` holds one replacement still for 4 s as the cell wakes, and showed the same at its first run: 9 receipts in 2.6 s from the old cell, and "l1 is already running at" the old address. No receipt was lost, and the books had each of the 20 lots once.
+
+| Remedy | Verdict |
+|---|---|
+| A process that has lost its name never takes it again | A node that paused while a mistaken twin came and went would stop, where it now goes on |
+| Wait longer before giving a name away | Any wait has such a stall |
+| **Of two running processes that have both had the name, the later to get it keeps it** | Chosen. Each report gives the directory's revision from when its process first saw the name as its own. The old machine may still hold the name during the stall, and then stops |
+
 **Fixed.** Run again after the fence, the command said "give --bookings". The shards had owners, so it skipped the wait for their own comparison with the books. The drill freezes the receiver to hold that moment, and failed without the fix.
 
 One waking run proved nothing of the old cell: its frozen ledgers died of SIGHUP, probably as the shell that had started the drill ended. Its gateway took no more bids, and 15 lots were still unsettled after 200 s, perhaps because the cell had no gateway.
@@ -25,10 +34,13 @@ By hand, on `gavel up --regions`, with every ledger's disk searched for a sale's
 - All 16 bids sent through Hong Kong 29 to 500 ms before the end counted, and no end moved, once the bidder had read the lot. Without that read two were `closed`, which is [the known limit of a guest's first bid](../docs/cells.md#guests).
 - With London frozen for 14 s, a sale that spans regions took New York's bids after 1.0 s. London's own waited. No receipt changed.
 
-Two faults remain, and [the manual](../docs/regions.md#what-a-home-does-not-bind) names them.
+It found two faults, and a restore from a backup was known to be a third. All are mended.
 
-- **A sale can be placed on a shard that does not yet survive a region.** `Residence.holds` counts the wanted members, and not the voters. In a cluster a minute old, such a sale stopped for the whole freeze, and the directory also had two replicas in London.
-  Counting voters would refuse sales during every repair, so the remedy is probably to rank such shards last and otherwise wait.
-- **A node of the wrong region copies before it is refused.** Started empty in Hong Kong under a London node's name and address, it had the sale and the profile on its disk when it stopped. Replicas would have to wait for the directory's answer.
+- **A sale could be placed on a shard that did not yet survive a region.** In a cluster a minute old, such a sale stopped for the whole freeze. A new sale or home now needs the voters to be spread too, and otherwise gets 503.
+  The fear was that this would refuse sales during every repair. But a dead voter counts until it is removed, so only the moment with four voters is refused, and only on that shard.
+- **A node of the wrong region copied before it was refused.** Started empty in Hong Kong under a London node's name and address, it had the sale and the profile on its disk when it stopped.
+  Making replicas wait for the directory would stop recoveries while that is down. Instead a link's first heartbeat names the region, and a peer whose copy of the directory disagrees sends that link nothing of any shard.
+- **A restored shard was dealt to any cell,** since one outside its home could be repaired anywhere. Now it gains members only in its home, is drawn to a cell that can hold it there, and takes no cell until it has arrived.
+  If that region has no nodes it waits, and the status says for which. Using other nodes meanwhile would send the data wherever nodes happened to start first.
 
 Not tried: a cell that is cut off from the store too, a lost cell that has a region, and five replicas.

@@ -31,6 +31,12 @@ A lane knows the owner's clock only to within a round trip. A date that was vagu
 So a far bid from up to half a round trip after the end counts, or a whole one if all the delay is towards the gateway. Its bidder also sees each price that much later.
 A date that is vaguer than the distance explains is still a span.
 
+**No later date is safe.** Take a round trip *r*, with all of it towards the owner, and a bid read just before the end. Now move the whole delay to the other direction, and everything at the gateway *r* later.
+Both machines see the same messages at the same readings of their own clocks, and the bid is now *r* late. So a rule that refuses the second refuses the first.
+
+Only knowledge from outside the link could part them. The gateway's wall clock is such knowledge, but one that was 100 ms fast would lie inside the span, could not be caught, and would make timely bids late, where today one wrong clock does no harm.
+A least delay for each pair of regions, from the speed of light, would be sound: London to Hong Kong is at least 32 ms. It would take 32 ms off 140, and a wrong figure or a mislabelled gateway would lose bids. It was not built.
+
 ## Late closes
 
 My first guess was the commits that follow the watermark. The cause was that a watermark holds ends back for the lane's unanswered bids, and a far lane always has some whose answers are on their way. So the owner had to ask twice.

@@ -58,4 +58,4 @@ A far page's first state can come from the lane's copy, marked unconfirmed until
 **A shard changes cell.** Add a wanted cell to its record. `DirectoryMachine.move` then allows members of either cell, `Placement.gather` brings one replica over at a time as it does for a shard that predates cells, and the cell changes when the last has.
 The new cell's gateways must hold leases before the owner moves, and the old ones become guests. `Residence.holds` says which cells a shard may go to, and `ShardRecord.home` what it owes its sales.
 `gavel drain --cell` sets a wanted cell for each shard, and refuses if a home leaves none. A changed home does so for the house's shards, skipping sales with a `SalePlacement.home` of their own.
-That works only where houses that share a shard have homes that meet, so keeping homes apart in the first place, in `Residence.fit`, should come with it. It would also mend a restore from a backup, which keeps each shard's home but may put it outside.
+That works only where houses that share a shard have homes that meet, so keeping homes apart in the first place, in `Residence.fit`, should come with it.

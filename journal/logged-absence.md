@@ -8,7 +8,7 @@ When the faults come one after another, A and B can rule that out beforehand.
 The aim was that bids resume unaided, even if A's disk comes back old, with two conditions: safety does not move, and nothing that recovers unaided today begins to wait.
 The *hard case* is that C is logged as absent, B dies, and C returns. Today A and C go on.
 
-**Verdict.** For a clean shutdown, both conditions can be kept with no archive, but for [a window of two commits](#the-leavers-window). For a crash they cannot both be kept in full. With the archive as a witness, the price is the two corners below, and no rule can avoid them.
+**Verdict.** For a clean shutdown, both conditions can be kept with no archive, by [a leave that serves once](#the-leavers-window). For a crash they cannot both be kept in full. With the archive as a witness, the price is the two corners below, and no rule can avoid them.
 
 ## What no rule can do
 
@@ -25,6 +25,25 @@ Only a third party that hears from A or C before the bid, and remembers, can par
 - **A store that loses that word is no third party.** Run 2 then loses the bid, where today it waits. It takes both cuts, A's old disk and the store's loss together. *The store is trusted as one more disk.*
 
 A clean shutdown escapes the argument, because A can tell B that it is going, and A would be unproven afterwards anyway.
+
+### The proof, for any third parties
+
+Let W be everyone but A whose word the restarted A needs in run 1. C is not in W, since it is dead. Suppose that in the hard case A and C can commit while every member of W is either cut off from both or later loses what it heard.
+Play that, cut C off, put A's disk back, and mend the rest. A and all of W now hold what they could hold in run 1, so they go on, and the commit is lost. So a rule that goes on after a crash must both
+
+1. make the hard case wait while all of W is out of reach, and
+2. trust some member of W that was reached to remember.
+
+These are the two corners. Neither can be traded for the other, and a larger W only makes them rarer. `NO_STORE` and `STORE_FORGETS` are the two runs in the model.
+
+| A second look for a way round | Verdict |
+|---|---|
+| Release after 1 s of the fellow's silence, and not 5 s | Built. The store must now fail within 1 s of B. The price is that two crashes 1 to 5 s apart wait, as they do today, and that a blip of 1 s costs a write and a new absence |
+| Gateways as W, since every receipt passes one, and their memory cannot go back unseen | It trusts no disk and needs no archive. But the survey must ask every gateway that A could have told, so it fails whenever one dies with A's machine. And A and C still wait if they reach only gateways that B never heard of. Not built |
+| A counter in the store, so that B sees it go back | It shows nothing if B was dead or paused meanwhile, which is the hard case itself. Not built |
+| Other ledgers as W | A cluster of three has none |
+
+**To have neither corner,** `AbsenceLogger.wanted` need only name no store. Leaves would then cover clean reboots and rescheduled pods, with an archive too. A crash beside a dead node, a pause of both survivors, and a crash before a lost zone is rebuilt would again wait for a vouch.
 
 ## Options
 
@@ -69,7 +88,7 @@ So C's ordinary return takes two commits and no store.
 A proven fellow's release is no obstacle, since its disk has all that it did. So A can release when B falls silent, and still prove B if B was only rebooting.
 The store needs no compare-and-swap. Each side writes and then lists, as with [the seal](archive.md#the-seal-and-the-claim).
 
-**A leave** is an absence that binds only the node that is shutting down, and has no release. The rest are released from the outset, so it needs no store, and the model covers it as it stands.
+**A leave** is an absence that binds only the node that is shutting down, and needs no store. It [serves once](#the-leavers-window).
 
 **Why it is safe.** A survey asks everyone because a forgotten promise was made to someone. A replica that was never released has promised the absent nothing since it synced the absence, and the confirmation shows that it did sync it.
 What it promised earlier is of no later term than the confirmation, whose log holds whatever that committed. It is unbound only by an end, and so after a withdrawal has committed. Some current disk that the survey asks has that withdrawal, or else an unproven one had been released.
@@ -176,15 +195,36 @@ Here an old disk is from before the absence. One from after it does as well as a
 | A crash, with no archive. B and the store lost together | [Above](#what-no-rule-can-do) |
 | Both pause, or both shut down, with no archive | [A vouch may have gone on from C](what-waiting-cannot-fix.md#where-gavel-stops), and nothing could tell them |
 | A reboots while the store is down | Run 2, with the release out of reach |
-| A crashes, and B over 5 s later | B has released. It may have committed with C while the store was down, and gone back. This is what the early release costs |
+| A crashes, and B over 1 s later | B has released. It may have committed with C while the store was down, and gone back. This is what the early release costs |
 | Both are unproven, and only one holds the absence | The other may be old too. That would be two lost disks, so this wait is a choice |
 | C returns from a reboot after B has died | It waits today too. Not shown to be impossible: C might rely on B's having no release, if a release discarded what C had sent before. Not tried |
 
 ### The leaver's window
 
-A leaver that has been proven again stays bound until its leave is withdrawn and ended, which takes an election and two commits. If B dies just then and C returns, the shard waits for B or a vouch.
-Today it would go on, provided that C was back before B died. The window is also open if the machine does not shut down after all. Seed 1231 of the Java core's random runs met that.
-A leave that named the leaver's generation, and lapsed with it, might close the first case. That was not modelled.
+At first a leaver stayed bound until its leave was withdrawn and ended, which took 1 s, an election and two commits after it was proven. It was bound for 30 s if its machine did not shut down after all. If B died then and C returned, the shard waited where today it goes on.
+
+**A leave now serves once, so the leaver is released in the step that proves it.** Its last round names the leave, and each fellow syncs a note before it answers: *leaves up to this position are used, this one by that incarnation*. It honours the leave for no other incarnation.
+A `Readmit` entry makes the same note in whoever logs it, and any quorum without the leaver has a present member. A short survey needs every present member, so one note is enough.
+
+- **The note is a position, and not an id,** so that a late question about an older leave cannot overwrite it.
+- **A fellow that is proven again may have lost its note,** so it takes every leave in its log to be used.
+- **A leave is confirmed only once,** and otherwise ends. A member that joined later would have no note.
+- **`gavel leave` only says what the next stop means.** The node names the absent as it stops, so one that runs on is never bound. The command can no longer say whether that will work, and the node logs a warning instead.
+
+My first version had a `Readmit` use up every leave before it. A leader that has lost its quorum logs one too, and so refused the very survey that was to restore it. The model called that safe, and only the tests of progress failed.
+
+| `leave.pml`: replicas, terms, entries, faults | Covers | States |
+|---|---|---|
+| 3, 2, 2, 3 | Any disk may go back | 3,204,243 |
+| 3, 3, 4, 2 | The leaver is readmitted | 2,730,759 |
+| 3, 2, 4, 2 | Naming, confirming, withdrawing and ending | 3,070,733 |
+| 3, 2, 2, any number | The same from a confirmed leave | 34,674,811 |
+| 5, 2, 2, 2 | Two absent, and one of them may lead | 2,419,271 |
+
+`LEAVE_REUSED`, `NOTE_FORGOTTEN` and `READMIT_UNNOTED` each lose a commit, and `GOAL_LEFT` shows that the leaver commits with C before B has heard any more. Changes of members were not searched with a leave.
+
+**What is left.** A leaver that restarts again between its last round and its proof waits for C, as it does today. And a node that stops after `gavel leave`, and starts with its witness, as after a failed liveness probe, is bound until its fellow has heard it for 1 s.
+If B failed while it was down, it waits beside a returned C, where today it goes on. No rule avoids that, since B cannot tell this start from a reboot: it is run 2.
 
 ## Wrong guesses
 
@@ -203,9 +243,9 @@ Its random runs add joint quorums, snapshots, reads and leaves, but no vouches o
 |---|---|
 | `Silences` | Counts silence in this node's running time, so that its own pause releases nothing |
 | `AbsenceLogger` | Tells each owned shard whom to name: voters that have been silent for 5 s, or 1 s beside a leaver, and with them any learner that is still copying. It names the store if every present node reaches it, and otherwise a leaver or nobody |
-| `Releases` | Releases when a present member has been silent for 5 s, or an absent one has been back for 700 ms with no present leader. It writes the release again every 5 s, answers surveys, and probes the store while a voter is silent |
+| `Releases` | Releases when a present member has been silent for 1 s, or an absent one has been back for 700 ms with no present leader. It writes the release again every 5 s, answers surveys, and probes the store while a voter is silent |
 | `AbsenceRecords` | Writes `CLUSTER/absences/ID/release-NODE` or `claim-NODE-GENERATION`, and then lists. It refuses a store that is sealed or not the one named, and a claim below a vouch's fence or `unbound-SHARD-TOKEN` |
-| `Leave`, `gavel leave` | Says for 30 s that the machine is shutting down, and waits up to 3 s for the confirmations |
+| `Leave`, `gavel leave` | If the node stops within 30 s of the command, says that the machine is shutting down, and waits up to 3 s for the confirmations |
 
 **Format 6.** A 0.6.0 node would acknowledge an absence and not be bound by it. So nothing is named until the shard has applied its step to format 6, and `FormatGate` then keeps the log from any older node.
 
@@ -221,7 +261,6 @@ Its random runs add joint quorums, snapshots, reads and leaves, but no vouches o
 - Just after a quick reboot, a leader may still take the leaver to be proven, and would log a withdrawal that cannot commit. The leaver must first be heard for 1 s.
 - A node that wakes from a pause before its fellow does not count silence until it has been judged. Otherwise it would release, and both would wait.
 - A release whose reply is lost is in the store, but the leader would never name a new absence. So a release that was once tried is finished.
-- The leaver's window is still open. To close it, the fellow must note on its disk that the leave has been used, and a fellow that is itself proven again must assume so. That is a new rule, and was not modelled.
 
 ### The simulator
 

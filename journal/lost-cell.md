@@ -20,7 +20,9 @@ So the healthy cell had to be stopped, emptied and restored too, which took 47 t
 - **An old disk may say that the directory is still in its cell.** A power cut's wait leaves out other cells, so one rolled-back member and two former ones could have formed a second directory. A copy that knows three cells now waits for all of them, unless the archive shows it to be current.
   A copy that knows only two does not, so a cluster of two cells waits no more than before. If a third has joined since, only the seeds and the node's notes show that, as for any node that a copy lacks.
 - **The price:** two dead machines in different cells can stop new sales, and cells are no longer wholly free to restart side by side. `gavel restart` takes one of the directory's nodes at a time.
-- **A revocation cannot be confirmed for a house that has sales in the lost cell.** That cell may be only cut off and still be honouring the token. It holds everywhere else at once, and the empty replacements confirm it. Confirming sooner would need a cut-off cell to stop taking bids, which is the opposite of why it keeps a copy.
+- **A revocation cannot be confirmed for a house that has sales in the lost cell.** That cell may be only cut off and still be honouring the token. It holds everywhere else at once, and the empty replacements confirm it. The 503 says so, and names the silent ledgers.
+  To confirm sooner is impossible. The rest of the cluster, and the store, see the same whether the cell is dead or cut off from both, and the cell sees the same whether it is cut off or they are dead. A cell goes on without the directory, as it did in 0.6.0.
+  So a confirmation within 5 s either is false in the cut-off cell, or needs every cell to refuse all tokens 5 s after it loses the directory. A 202 would be read as a confirmation by existing programs.
 
 Spreading shifted the timing of `CrowdsTest`, which then failed. Without spreading it failed too, for three of eight moments at which the crowd could begin: the first list named few lenders, which were overfilled before the next.
 My first guess was to disbelieve a light cell's forecast, and that still failed three of eight. A crowd of over a quarter of its cell's capacity now opens every lender, which passes all eight.

@@ -135,6 +135,7 @@ final class FileRestore {
               + "Start the nodes and the receiver, wait until 'gavel status' says healthy, then resume each paused sale.%n",
           backup.takenAt, node, epoch, booked.size() - unknown);
       out.println(TOKENS_VOID);
+      sayHomes(backup.facts);
       out.printf(
           "It is a new cluster, %s, so restart any gateway that is running. Empty ledgers wait for it if given: --join %s%n%s%n",
           clusterId, clusterId, Secrets.howToPin(clusterId));
@@ -145,6 +146,18 @@ final class FileRestore {
         out.println(SECOND_EXPORT);
       }
     }
+  }
+
+  private void sayHomes(List<Fact> facts) {
+    Recoveries.shards(facts).stream()
+        .map(shard -> String.join(",", shard.getHomeList()))
+        .filter(home -> !home.isEmpty())
+        .distinct()
+        .forEach(
+            home ->
+                out.printf(
+                    "Some sales have the home %s. They go from this folder only to ledgers there, so start enough of those.%n",
+                    home));
   }
 
   /** A local cluster that is put back on its own addresses cannot run beside the original. */

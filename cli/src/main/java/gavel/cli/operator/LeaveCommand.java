@@ -60,7 +60,9 @@ public final class LeaveCommand implements Callable<Integer> {
         throw new CommandFailure("the ledger at %s: %s".formatted(address, last.getDetail()));
       }
     }
-    spec.commandLine().getOut().println("Shut the machine down now, so that the ledger stops cleanly within 30 s.");
+    spec.commandLine()
+        .getOut()
+        .println("Shut the machine down now, so that the ledger stops cleanly within 30 s.");
     return 0;
   }
 }

@@ -48,6 +48,7 @@ import tools.jackson.databind.json.JsonMapper;
       "  waiting        Why this node waits after a start.",
       "  waits_for      The silent members that this shard waits for.",
       "  vouch          The command that ends those waits, if their disks are gone.",
+      "  home           The regions to which this shard's sales keep it.",
       "  absent         Members that this shard can do without after a reboot.",
       "  sick_gateways  Gateways that hold up this shard's closes, or have lost its",
       "                 lease. They do not affect 'healthy'.",
@@ -82,6 +83,7 @@ public final class StatusCommand implements Callable<Integer> {
       String name,
       ClusterFile.Role role,
       String address,
+      String region,
       String zone,
       String cell,
       boolean up,
@@ -96,6 +98,7 @@ public final class StatusCommand implements Callable<Integer> {
   record Shard(
       int shard,
       String cell,
+      List<String> home,
       @Nullable String owner,
       long fencingToken,
       long lag,
@@ -227,6 +230,7 @@ public final class StatusCommand implements Callable<Integer> {
         node.role(),
         node.address(),
         "",
+        "",
         cell,
         up,
         ready,
@@ -244,6 +248,7 @@ public final class StatusCommand implements Callable<Integer> {
         node.getName(),
         ClusterFile.Role.LEDGER,
         node.getAddress(),
+        node.getRegion(),
         node.getZone(),
         node.getCell(),
         view.getUp(),
@@ -261,6 +266,7 @@ public final class StatusCommand implements Callable<Integer> {
     return new Shard(
         record.getShard(),
         record.getCell(),
+        record.getHomeList(),
         view.getOwner().isEmpty() ? null : view.getOwner(),
         view.getFencingToken(),
         view.getLag(),
@@ -312,19 +318,30 @@ public final class StatusCommand implements Callable<Integer> {
     }
     table(
         out,
-        "NODE ROLE ADDRESS ZONE CELL STATE REPLICAS OWNS",
+        "NODE ROLE ADDRESS REGION ZONE CELL STATE REPLICAS OWNS",
         status.nodes,
-        n -> List.of(n.name, n.role, n.address, n.zone, n.cell, state(n), n.replicas, n.owned));
+        n ->
+            List.of(
+                n.name,
+                n.role,
+                n.address,
+                n.region,
+                n.zone,
+                n.cell,
+                state(n),
+                n.replicas,
+                n.owned));
     if (!status.shards.isEmpty()) {
       out.println();
       table(
           out,
-          "SHARD CELL OWNER TOKEN LAG SALES OPEN UNSETTLED REPLICAS",
+          "SHARD CELL HOME OWNER TOKEN LAG SALES OPEN UNSETTLED REPLICAS",
           status.shards,
           s ->
               List.of(
                   s.shard == Shards.DIRECTORY ? "directory" : s.shard,
                   s.cell,
+                  String.join(",", s.home),
                   s.owner == null ? "NONE" : s.owner,
                   s.fencingToken,
                   s.lag,
@@ -365,10 +382,27 @@ public final class StatusCommand implements Callable<Integer> {
             node.name, node.notesTrouble);
       }
     }
+    printAway(status, out);
     printWaits(status, out);
     printAbsences(status, out);
     printUpgrade(status, out);
     out.println(verdict(status));
+  }
+
+  private static void printAway(Status status, PrintWriter out) {
+    for (Shard shard : status.shards) {
+      List<String> away =
+          status.nodes.stream()
+              .filter(
+                  node -> shard.replicas.contains(node.name) && !shard.home.contains(node.region))
+              .map(Node::name)
+              .toList();
+      if (!shard.home.isEmpty() && !away.isEmpty()) {
+        out.printf(
+            "Shard %d lies OUTSIDE ITS HOME on %s. It moves once there are enough ledgers with --region %s.%n",
+            shard.shard, String.join(", ", away), String.join(" or ", shard.home));
+      }
+    }
   }
 
   private static void printWaits(Status status, PrintWriter out) {
@@ -485,7 +519,7 @@ public final class StatusCommand implements Callable<Integer> {
       int column = i;
       int width = rows.stream().mapToInt(r -> r.get(column).toString().length()).max().orElse(0);
       boolean isUnused =
-          rows.getFirst().get(i).equals("CELL")
+          List.of("CELL", "REGION", "HOME").contains(rows.getFirst().get(i))
               && rows.stream().skip(1).allMatch(r -> r.get(column).equals(""));
       format.append(isUnused ? "%.0s" : "%-" + (width + 2) + "s");
     }

@@ -25,7 +25,7 @@ class StatusCommandTest {
     var nodes =
         List.of(
             new Node(
-                "a", LEDGER, "host:1", "", "", true, true, false, 2, 2, null, overShare, null));
+                "a", LEDGER, "host:1", "", "", "", true, true, false, 2, 2, null, overShare, null));
     var status =
         new Status(
             null,

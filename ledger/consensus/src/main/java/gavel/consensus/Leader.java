@@ -293,7 +293,8 @@ final class Leader implements RoleState {
     }
     Absence logged = members.getAbsence();
     if (!Absentees.areAlike(logged, wanted) || isSpent(logged)) {
-      Membership next = Absentees.with(members, toName(logged, wanted), state.random.nextLong() | 1);
+      Membership next =
+          Absentees.with(members, toName(logged, wanted), state.random.nextLong() | 1);
       if (!hasLiveQuorum(next, voter -> !Absentees.isAbsent(next, voter))) {
         return ChangeStatus.NOT_READY;
       }

@@ -1,7 +1,7 @@
 package gavel.consensus;
 
-import gavel.protocol.raft.Append;
 import gavel.protocol.raft.Absence;
+import gavel.protocol.raft.Append;
 import gavel.protocol.raft.AppendReply;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Heartbeat;

@@ -409,8 +409,7 @@ final class RaftState {
 
   private void answerSurvey(String from, RaftMessage message) {
     Survey survey = message.getSurvey();
-    boolean honours =
-        survey.hasLeave() && useLeaves(survey.getLeave(), message.getIncarnation());
+    boolean honours = survey.hasLeave() && useLeaves(survey.getLeave(), message.getIncarnation());
     SurveyReply.Builder reply = holdings().setRound(survey.getRound()).setHonoursLeave(honours);
     send(from, replyTo(message).setSurveyReply(reply));
   }

@@ -181,6 +181,12 @@ public final class Agent {
     return node == null ? "" : node.getZone();
   }
 
+  /** Whether the directory has a node of this name in another region. */
+  public boolean isElsewhere(String name, String region) {
+    NodeRecord node = copy.node(name);
+    return node != null && !DirectoryMachine.keeps(node.getRegion(), region);
+  }
+
   private void obey(Orders orders) {
     agreedFormat = Math.max(agreedFormat, orders.getAgreedFormat());
     mover.obey(orders);

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Says in which cell each shard belongs. The nodes that have no cell count as one, named "". */
 final class Cells {
   private final int replicas;
-  private final Map<String, String> byNode = new HashMap<>();
+  private final Map<String, Member> byNode = new HashMap<>();
+  private final List<Member> staying;
 
   /** For each node of a cell that is large enough to hold a shard, that cell. */
   private final List<String> seats;
@@ -27,14 +29,17 @@ final class Cells {
 
   Cells(Policy policy, Collection<Member> members) {
     replicas = policy.getReplicas();
-    members.forEach(member -> byNode.put(member.name(), member.cell()));
-    List<String> staying =
+    members.forEach(member -> byNode.put(member.name(), member));
+    staying =
         members.stream()
             .filter(member -> !member.draining() && member.health() != Health.LOST)
-            .map(Member::cell)
             .toList();
-    Map<String, Long> sizes = counts(staying);
-    seats = staying.stream().filter(cell -> sizes.getOrDefault(cell, 0L) >= replicas).toList();
+    Map<String, Long> sizes = counts(staying.stream().map(Member::cell).toList());
+    seats =
+        staying.stream()
+            .map(Member::cell)
+            .filter(cell -> sizes.getOrDefault(cell, 0L) >= replicas)
+            .toList();
     allLabelled = !sizes.containsKey("");
     // A lost cell still counts, or the directory would gather in one of those that are left.
     Stream<String> undrained = members.stream().filter(it -> !it.draining()).map(Member::cell);
@@ -59,7 +64,7 @@ final class Cells {
   /** How many of the members, leaving one out, are in this cell. */
   int countIn(String cell, List<String> members, @Nullable String except) {
     return (int)
-        members.stream().filter(it -> !it.equals(except) && cell.equals(byNode.get(it))).count();
+        members.stream().filter(it -> !it.equals(except) && cell.equals(cellOf(it))).count();
   }
 
   /** Those that can hold a shard. */
@@ -74,7 +79,7 @@ final class Cells {
 
   /**
    * The cell that a shard has, or else that most of its replicas are in, or else one that is drawn
-   * by its number. Null if it is spread, or no cell can hold it.
+   * by its number. Null if it is spread, or no cell can hold it within its home.
    */
   @Nullable String of(ShardRecord shard) {
     if (isSpread(shard)) {
@@ -83,13 +88,39 @@ final class Cells {
     if (!shard.getCell().isEmpty()) {
       return shard.getCell();
     }
-    List<String> cells = shard.getWantedList().stream().map(byNode::get).toList();
+    List<String> cells = shard.getWantedList().stream().map(this::cellOf).toList();
+    List<String> fitting = seatsAtHomeOf(shard);
     for (var held : counts(cells).entrySet()) {
-      if (held.getValue() > replicas / 2 && seats.contains(held.getKey())) {
+      if (held.getValue() > replicas / 2 && fitting.contains(held.getKey())) {
         return held.getKey();
       }
     }
-    return seats.isEmpty() ? null : seats.get(shard.getShard() % seats.size());
+    return fitting.isEmpty() ? null : fitting.get(shard.getShard() % fitting.size());
+  }
+
+  private List<String> seatsAtHomeOf(ShardRecord shard) {
+    if (!Residence.isBound(shard, name -> member(name).region())) {
+      return seats;
+    }
+    List<String> fitting = all().stream().filter(it -> canHold(it, shard.getHomeList())).toList();
+    return seats.stream().filter(fitting::contains).toList();
+  }
+
+  private boolean canHold(String cell, List<String> home) {
+    Stream<String> regions =
+        staying.stream()
+            .filter(it -> it.cell().equals(cell))
+            .map(Member::region)
+            .filter(home::contains);
+    return home.size() == 1 ? regions.count() >= replicas : canOutliveAny(replicas, regions);
+  }
+
+  private String cellOf(String name) {
+    return member(name).cell();
+  }
+
+  private Member member(String name) {
+    return Objects.requireNonNull(byNode.get(name), name);
   }
 
   private static Map<String, Long> counts(List<String> cells) {

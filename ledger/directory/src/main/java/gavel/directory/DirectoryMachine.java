@@ -358,7 +358,8 @@ public final class DirectoryMachine implements StateMachine {
     if (shard.getCell().isEmpty()
         && policy != null
         && shard.getVotersCount() >= policy.getReplicas()
-        && !Shards.moving(shard.build())) {
+        && !Shards.moving(shard.build())
+        && !residence.isAway(shard.build())) {
       shard.setCell(commonCell(shard.getVotersList()));
     }
     if (!shard.build().equals(records.shard(shard.getShard()))) {

@@ -69,8 +69,13 @@ final class HouseRequests {
             home.equals(records.home(home.getHouse()))
                 ? Answer.newBuilder().setHome(home).build()
                 : ControlAnswers.refused(Residence.ELSEWHERE);
-    if (home.equals(records.home(home.getHouse()))
-        || new Residence(records).hasPlaceIn(home.getRegionsList())) {
+    var residence = new Residence(records);
+    boolean isNew = !home.equals(records.home(home.getHouse()));
+    if (isNew
+        && residence.shardsOf(home.getHouse()).stream()
+            .anyMatch(shard -> residence.isOnItsWay(shard, home.getRegionsList()))) {
+      reply.accept(ControlAnswers.unavailable("a shard is still moving into those regions"));
+    } else if (!isNew || residence.hasPlaceIn(home.getRegionsList())) {
       log.change(Change.newBuilder().setSetHome(home).build(), reply, verdict);
     } else {
       reply.accept(ControlAnswers.refused(Residence.NO_PLACE));

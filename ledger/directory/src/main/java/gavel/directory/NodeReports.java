@@ -233,10 +233,16 @@ final class NodeReports {
     return status != null && status.getSuspectDisk();
   }
 
-  /** A name takes a new address only once its old one has had time to report, and has not. */
-  boolean mayMove(String node, String address) {
-    NodeStatus current = status(node);
-    return current == null ? !fresh(since) : current.getNode().getAddress().equals(address);
+  /**
+   * A name takes a new address only once its old one has had time to report, and has not. But a
+   * process that was replaced can wake and take it in such a gap, and must then give it back.
+   */
+  boolean mayMove(NodeStatus claimant) {
+    NodeStatus current = status(claimant.getNode().getName());
+    return current == null
+        ? !fresh(since)
+        : current.getNode().getAddress().equals(claimant.getNode().getAddress())
+            || (current.getNamedAt() > 0 && claimant.getNamedAt() > current.getNamedAt());
   }
 
   /**

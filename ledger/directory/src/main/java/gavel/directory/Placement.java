@@ -316,13 +316,13 @@ final class Placement {
     }
   }
 
-  /** Brings one more replica into the cell of a shard that began before its nodes had cells. */
+  /** Brings one more replica into its cell and home, if it began before cells or was restored. */
   private void gather(Shard shard) {
     String cell = cells.areAllLabelled() ? cells.of(shard.record) : null;
     List<String> wanted = shard.record.getWantedList();
     for (String name : wanted) {
       Slot target =
-          !slot(name).isIn(cell) && movable(shard, name)
+          (!slot(name).isIn(cell) || isAway(shard.record, name)) && movable(shard, name)
               ? best(shard.record, wanted, name, cell)
               : null;
       if (target != null && target.hasLeisure()) {
@@ -471,6 +471,11 @@ final class Placement {
                 .thenComparingInt(slot -> slot.replicas)
                 .thenComparing(slot -> slot.receiving))
         .orElse(null);
+  }
+
+  private boolean isAway(ShardRecord shard, String member) {
+    return Residence.isBound(shard, name -> slot(name).member.region)
+        && !shard.getHomeList().contains(slot(member).member.region);
   }
 
   private boolean mayHold(ShardRecord shard, Slot slot) {

@@ -3,6 +3,7 @@ package gavel.directory;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Orders;
 import java.util.List;
@@ -20,6 +21,8 @@ final class Reporter {
   private long due = Long.MIN_VALUE;
   private boolean waiting;
   private long refusedSince = Long.MAX_VALUE;
+  private boolean wasAccepted;
+  private long namedAt;
 
   Reporter(
       Loop loop,
@@ -46,7 +49,16 @@ final class Reporter {
     waiting = true;
     lastShape = shape;
     due = loop.millis() + NodeReports.reportPeriodMillis(copy);
-    client.attempt(Ask.newBuilder().setReport(status).build(), this::answered);
+    noteName(status.getNode());
+    client.attempt(
+        Ask.newBuilder().setReport(status.toBuilder().setNamedAt(namedAt)).build(), this::answered);
+  }
+
+  private void noteName(NodeRecord self) {
+    NodeRecord listed = wasAccepted && namedAt == 0 ? copy.node(self.getName()) : null;
+    if (listed != null && listed.getAddress().equals(self.getAddress())) {
+      namedAt = copy.revision();
+    }
   }
 
   private void answered(Answer answer) {
@@ -60,6 +72,7 @@ final class Reporter {
       return;
     }
     refusedSince = Long.MAX_VALUE;
+    wasAccepted |= answer.getStatus() == Answer.Status.OK;
     ownerHas.accept(answer.getRevision());
     if (answer.getStatus() != Answer.Status.OK) {
       // A new owner would otherwise hear from every node of a large cluster at every tick.

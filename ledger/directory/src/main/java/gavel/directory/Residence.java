@@ -20,22 +20,37 @@ record Residence(DirectoryRecords records) {
     return own.isEmpty() ? records.home(house).getRegionsList() : own;
   }
 
-  /** Whether all its replicas are there, and with several regions, outlast the loss of any. */
+  /** Whether all its replicas are there, and with several regions, will outlast the loss of any. */
   boolean holds(int id, List<String> home) {
     ShardRecord shard = records.shard(id);
-    if (home.isEmpty()) {
-      return true;
-    }
-    if (shard == null
-        || !Shards.holders(shard).stream().map(this::regionOf).allMatch(home::contains)) {
-      return false;
-    }
-    return home.size() == 1
-        || shard.getWantedList().stream()
-            .collect(groupingBy(this::regionOf, counting()))
-            .values()
-            .stream()
-            .allMatch(count -> 2 * count < shard.getWantedCount());
+    return home.isEmpty() || (shard != null && holds(shard, home));
+  }
+
+  private boolean holds(ShardRecord shard, List<String> home) {
+    return Shards.holders(shard).stream().map(this::regionOf).allMatch(home::contains)
+        && areSpread(shard.getWantedList(), home);
+  }
+
+  private boolean areSpread(List<String> nodes, List<String> home) {
+    return home.size() <= 1
+        || nodes.stream().collect(groupingBy(this::regionOf, counting())).values().stream()
+            .allMatch(count -> 2 * count < nodes.size());
+  }
+
+  /** Whether it is held by the home, but must finish a move before it outlasts a region's loss. */
+  boolean isOnItsWay(ShardRecord shard, List<String> home) {
+    return holds(shard, home) && !areSpread(shard.getVotersList(), home);
+  }
+
+  /** Whether a restore has put it outside its home, in a cluster that has regions. */
+  boolean isAway(ShardRecord shard) {
+    return isBound(shard, this::regionOf) && !holds(shard, shard.getHomeList());
+  }
+
+  /** A cluster without regions, such as a rehearsal's, can honour no home. */
+  static boolean isBound(ShardRecord shard, UnaryOperator<String> regionOf) {
+    return shard.getHomeCount() > 0
+        && !shard.getWantedList().stream().map(regionOf).allMatch(String::isEmpty);
   }
 
   boolean hasPlaceIn(List<String> home) {
@@ -63,10 +78,11 @@ record Residence(DirectoryRecords records) {
    * takes those that are owned there already, and leaves the rest to others.
    */
   Homes.Fit fit(int id, String owner, List<String> home) {
-    if (!holds(id, home)) {
+    ShardRecord shard = Objects.requireNonNull(records.shard(id));
+    if (!holds(id, home) || isOnItsWay(shard, home)) {
       return Homes.Fit.NONE;
     }
-    List<String> bound = Objects.requireNonNull(records.shard(id)).getHomeList();
+    List<String> bound = shard.getHomeList();
     String ownedIn = bound.isEmpty() ? regionOf(owner) : bound.getFirst();
     if (ownedIn.equals(home.getFirst())) {
       return Homes.Fit.OWNED_AT_HOME;
@@ -88,15 +104,12 @@ record Residence(DirectoryRecords records) {
     return nodes.stream().allMatch(node -> admits(shard, node, this::regionOf));
   }
 
-  /**
-   * Whether a replica may go to a node. A shard that a restore has put outside its home must still
-   * be repaired.
-   */
+  /** Whether a node may be wanted. One that a restore gave the shard stays until it is replaced. */
   static boolean admits(ShardRecord shard, String node, UnaryOperator<String> regionOf) {
-    List<String> home = shard.getHomeList();
-    return home.isEmpty()
-        || home.contains(regionOf.apply(node))
-        || !shard.getWantedList().stream().map(regionOf).allMatch(home::contains);
+    return shard.getHomeCount() == 0
+        || shard.getHomeList().contains(regionOf.apply(node))
+        || shard.getWantedList().contains(node)
+        || (regionOf.apply(node).isEmpty() && !isBound(shard, regionOf));
   }
 
   private String regionOf(String name) {

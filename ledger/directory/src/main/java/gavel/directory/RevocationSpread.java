@@ -109,7 +109,9 @@ final class RevocationSpread {
       laggards.forEach(this::ask);
       boolean holds = wait.archived.has(wait.fact.getRevision()) && laggards.isEmpty();
       if (holds || loop.millis() >= wait.until) {
-        Answer answer = wait.answer.toBuilder().setSpreading(!holds).build();
+        List<String> nodes = laggards.stream().distinct().sorted().toList();
+        Answer answer =
+            wait.answer.toBuilder().setSpreading(!holds).addAllSpreadingTo(nodes).build();
         replies.add(() -> wait.reply.accept(answer));
       } else {
         waits.add(wait);

@@ -31,7 +31,7 @@ final class Supervisor {
     NodeRecord known = records.node(status.getNode().getName());
     if (known != null
         && !known.getAddress().equals(status.getNode().getAddress())
-        && !nodeReports.mayMove(known.getName(), status.getNode().getAddress())) {
+        && !nodeReports.mayMove(status)) {
       reply.accept(
           ControlAnswers.refused(known.getName() + " is already running at " + known.getAddress()));
       return;

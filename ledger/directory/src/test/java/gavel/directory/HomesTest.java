@@ -10,6 +10,7 @@ import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.BroadcasterPool;
+import gavel.protocol.directory.Change;
 import gavel.protocol.directory.GatewayOffer;
 import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.Steer;
@@ -17,6 +18,7 @@ import gavel.protocol.directory.Targets;
 import gavel.protocol.wire.Located;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HomesTest {
@@ -133,6 +135,65 @@ class HomesTest {
     cluster.node(1).kill();
     cluster.run(300_000);
     assertThat(groups).allMatch(group -> regionsOf(group).equals(List.of("hkg", "hkg", "lon")));
+  }
+
+  @Test
+  void aShardGetsNoSaleThatMustOutlastARegionUntilItsVotersDo() {
+    start(3, 3, "w/lon w/lon w/nyc w/hkg");
+    Group early = place("early", "early");
+    cluster.add(1);
+    cluster.node(3).catchUpMillis = 20_000;
+    cluster.runUntil(120_000, () -> early.learnersCurrentAt.size() == 1);
+    assertThat(setHome("early", "lon", "nyc", "hkg").getStatus())
+        .isEqualTo(Answer.Status.UNAVAILABLE);
+    for (int i = 0; i < 60; i++, cluster.run(1000)) {
+      Located located = cluster.locate(0, "s" + i, true, "vey", "lon", "nyc", "hkg");
+      if (located.getStatus() == Located.Status.FOUND) {
+        assertThat(regionsOf(cluster.group(located.getShard())))
+            .containsExactly("hkg", "lon", "nyc");
+      }
+    }
+    assertThat(setHome("early", "lon", "nyc", "hkg").hasHome()).isTrue();
+    place("vey", "last", "lon", "nyc", "hkg");
+  }
+
+  /** As a restore leaves them: on whichever nodes it was given, and with no cell. */
+  private Group restore(List<String> voters, String... home) {
+    int id = cluster.groups.size();
+    var create =
+        Change.Assign.newBuilder().setShard(id).addAllWanted(voters).addAllHome(List.of(home));
+    var members = Change.Membership.newBuilder().setShard(id).setIndex(1).addAllVoters(voters);
+    voters.forEach(name -> cluster.node(name).found(id, voters));
+    Stream.of(Change.newBuilder().setCreate(create), Change.newBuilder().setMembership(members))
+        .map(change -> change.build().toByteString())
+        .forEach(change -> cluster.node(cluster.group(0).leader).propose(change, _ -> {}));
+    cluster.run(100);
+    return cluster.group(id);
+  }
+
+  @Test
+  void aRestoredShardIsCopiedOnlyIntoItsHomeAndThenLeavesTheRest() {
+    start(3, 3, "h/hkg h/hkg h/hkg l/lon l/lon l/lon w/lon w/nyc w/hkg");
+    List<String> hongKong = List.copyOf(cluster.nodes.keySet());
+    Group fromBackup = restore(hongKong.subList(0, 1), "lon");
+    Group fromArchive = restore(hongKong, "lon");
+    Group spanning = restore(hongKong.subList(0, 1), "lon", "nyc", "hkg");
+    cluster.run(60_000);
+    assertThat(fromBackup.voters).hasSize(1);
+
+    cluster.add(6);
+    cluster.run(600_000);
+    assertThat(regionsOf(fromBackup)).containsExactly("lon", "lon", "lon");
+    assertThat(regionsOf(fromArchive)).containsExactly("lon", "lon", "lon");
+    assertThat(spanning.voters).containsExactly("n0006", "n0007", "n0008");
+  }
+
+  @Test
+  void aClusterWithoutRegionsRepairsItAnywhere() {
+    start(3, 3, "a/ a/ a/");
+    Group restored = restore(List.of("n0000"), "lon");
+    cluster.run(60_000);
+    assertThat(restored.voters).hasSize(3);
   }
 
   @Test

@@ -260,6 +260,26 @@ class OperatingTest {
     assertThat(cluster.node(0).agent.addressOf("n0003")).isEqualTo("elsewhere:1");
   }
 
+  @Test
+  void aReplacedProcessThatWakesWhileItsReplacementStallsGivesTheNameBack() {
+    ToyCluster cluster = serving(3, 3, 1);
+    cluster.add(2);
+    cluster.run(5000);
+    ToyNode old = cluster.node("n0003");
+    old.up = false;
+    ToyNode replacement = twinOf(cluster, "n0003", "elsewhere:1");
+    replacement.start();
+    cluster.run(10_000);
+
+    replacement.up = false;
+    cluster.run(3000);
+    old.up = true;
+    cluster.runUntil(5000, () -> "n0003:1".equals(cluster.node(0).agent.addressOf("n0003")));
+    replacement.up = true;
+    assertThatThrownBy(() -> cluster.run(10_000))
+        .hasMessage("n0003 is already running at elsewhere:1");
+  }
+
   private static ToyNode twinOf(ToyCluster cluster, String name, String address) {
     Settings old = cluster.node(name).settings;
     ToyNode twin =

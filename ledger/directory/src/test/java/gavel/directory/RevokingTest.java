@@ -89,7 +89,9 @@ class RevokingTest {
             .filter(it -> !it.settings.name().equals(cluster.group(0).leader))
             .toList();
     others.forEach(node -> node.frozen = true);
-    assertThat(revoke(cluster, "one").getSpreading()).isTrue();
+    Answer spreading = revoke(cluster, "one");
+    assertThat(spreading.getSpreading()).isTrue();
+    assertThat(spreading.getSpreadingToList()).hasSize(2);
 
     others.getFirst().frozen = false;
     Answer again = revoke(cluster, "one");

@@ -272,7 +272,14 @@ public final class LedgerNode implements Link.Listener {
         new Archiver(archive, services, disk.database(), replicas, agent, cluster, joining::hold);
     loggedAbsences =
         new LoggedAbsences(
-            loop, name, replicas, vetting, silences, archive, archiver, peerMessages::outlivedInStore);
+            loop,
+            name,
+            replicas,
+            vetting,
+            silences,
+            archive,
+            archiver,
+            peerMessages::outlivedInStore);
     joining.start();
   }
 

@@ -78,6 +78,9 @@ final class PeerMessages {
   private boolean isBelieved(Link link, Message message) {
     if (message.hasPeerHeartbeat()) {
       vetting.introduced(link, message.getPeerHeartbeat());
+      if (agent.isElsewhere(link.peer(), message.getPeerHeartbeat().getRegion())) {
+        peers.shun(link);
+      }
     }
     if (link.peer().equals(name)
         || (message.hasReplication() && vetting.isLater(link) && nameConflicts.isContested(link))

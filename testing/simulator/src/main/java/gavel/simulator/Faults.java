@@ -380,9 +380,7 @@ final class Faults {
             machine.stop(true);
             machine.start();
           };
-      running
-          .process()
-          .execute(() -> running.node().handOver(() -> world.after(0, restart)));
+      running.process().execute(() -> running.node().handOver(() -> world.after(0, restart)));
     }
   }
 

@@ -4,6 +4,7 @@ import static gavel.simulator.Geography.HONG_KONG;
 import static gavel.simulator.Geography.LONDON;
 import static gavel.simulator.Geography.NEW_YORK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.auction.Result;
 import gavel.simulator.WorldSale.Attempt;
@@ -12,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Regions that are 80, 200 and 280 ms apart. */
 class DistanceTest {
@@ -58,6 +60,30 @@ class DistanceTest {
     sale.runToTheEnd();
     assertThat(late).hasSize(5).noneMatch(Result::hasReceipt);
     assertThat(sale.moved()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20_000})
+  void aNodeThatStartsEmptyInAnotherRegionIsSentNoShard(int downMillis) {
+    var sale = new WorldSale(1, AT_HOME, 30);
+    sale.keepBidding();
+    sale.world.run(3000);
+    Machine stray = sale.cluster.machines.getLast();
+    stray.stop(false);
+    stray.disk.wipe();
+    stray.stopFounding();
+    sale.world.run(downMillis);
+    sale.cluster.network.geography.put(stray.name, Geography.NEW_YORK);
+    stray.start();
+
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 1000; i++) {
+                sale.world.run(20);
+                assertThat(Cluster.replicasOn(stray)).noneMatch(it -> it.getApplied() > 0);
+              }
+            })
+        .hasStackTraceContaining("is in region lon for good");
   }
 
   @Test

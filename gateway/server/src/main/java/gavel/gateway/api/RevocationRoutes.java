@@ -74,7 +74,7 @@ final class RevocationRoutes {
     if (!answer.getSpreading()) {
       call.reply(Responses.ok(out -> revocation(out, first)));
     } else if (call.isOverdue()) {
-      throw HouseShards.notEverywhereYet();
+      throw answer.getSpreadingToCount() == 0 ? HouseShards.notEverywhereYet() : awaiting(answer);
     } else {
       ask(call, ask);
     }
@@ -126,5 +126,13 @@ final class RevocationRoutes {
 
   private static List<String> secrets(ApiCall call) {
     return call.lane().config().tokenSecrets();
+  }
+
+  private static Problem awaiting(Answer answer) {
+    String detail =
+        "it is recorded and in force, except at any gateway that is cut off together with the"
+            + " ledgers %s, which do not answer; retry with the same key to confirm it";
+    return new Problem(
+        503, "outcome_unknown", detail.formatted(String.join(", ", answer.getSpreadingToList())));
   }
 }

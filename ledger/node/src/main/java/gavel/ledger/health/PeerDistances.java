@@ -45,6 +45,7 @@ public final class PeerDistances {
   }
 
   public void describe(PeerHeartbeat.Builder heartbeat) {
+    heartbeat.setRegion(region.name());
     long now = loop.millis();
     peers.forEach(
         (other, peer) -> {

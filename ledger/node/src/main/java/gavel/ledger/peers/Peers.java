@@ -9,6 +9,7 @@ import gavel.protocol.wire.Node;
 import gavel.protocol.wire.PeerHeartbeat;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,6 +72,9 @@ public final class Peers {
 
   /** Open links of a process that claims a name which another is using. */
   private final Set<Link> rivals = new LinkedHashSet<>();
+
+  /** Open links of a process that is in another region than its name. */
+  private final Set<Link> shunned = new HashSet<>();
 
   /** When each link was admitted, until a peer heartbeat on it is believed. */
   private final Map<Link, Long> unheard = new LinkedHashMap<>();
@@ -142,6 +146,9 @@ public final class Peers {
 
   /** Whether an open link speaks for its name. A rival's does once the other process is silent. */
   public boolean admits(Link link) {
+    if (shunned.contains(link)) {
+      return false;
+    }
     if (!rivals.contains(link)) {
       return true;
     }
@@ -166,6 +173,17 @@ public final class Peers {
     unheard.put(link, loop.millis());
     peer.usedAt = loop.millis();
     return true;
+  }
+
+  /** From now on the link speaks for no name, and so is sent nothing of any shard. */
+  public void shun(Link link) {
+    shunned.add(link);
+    rivals.add(link);
+    unheard.remove(link);
+    Peer peer = peers.get(link.peer());
+    if (peer != null) {
+      peer.links.remove(link);
+    }
   }
 
   public void sendOnEveryLink(Message message) {
@@ -208,6 +226,7 @@ public final class Peers {
       return false;
     }
     rivals.remove(link);
+    shunned.remove(link);
     unheard.remove(link);
     answered.values().removeIf(answer -> answer.link().equals(link));
     Peer peer = peers.get(link.peer());
@@ -263,8 +282,9 @@ public final class Peers {
     if (peer == null || peer.links.isEmpty()) {
       return false;
     }
-    // A link's first message may say that this node has gone back, and must send no entries.
-    boolean entries = message.getReplication().getRaft().hasAppend();
+    // A link's first message may say that this node has gone back, and must send no entries. Or
+    // it may show that the other is in the wrong region, and must get none.
+    boolean entries = message.getReplication().getRaft().hasAppend() || message.hasSnapshotChunk();
     for (int i = peer.links.size() - 1; i >= 0; i--) {
       if (!entries || !unheard.containsKey(peer.links.get(i))) {
         peer.links.get(i).send(message);

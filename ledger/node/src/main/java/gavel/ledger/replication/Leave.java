@@ -9,7 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This node's word that its machine is shutting down. Its shards then log their silent members as
- * absent, so that it can be proven again without them. That binds it, so it speaks only as it stops.
+ * absent, so that it can be proven again without them. That binds it, so it speaks only as it
+ * stops.
  */
 public final class Leave {
   private static final Logger LOG = LoggerFactory.getLogger(Leave.class);
@@ -61,7 +62,9 @@ public final class Leave {
       return;
     }
     if (!needed.isEmpty()) {
-      LOG.atWarn().addKeyValue("nodes", needed).log("after a reboot, it may have to wait for these");
+      LOG.atWarn()
+          .addKeyValue("nodes", needed)
+          .log("after a reboot, it may have to wait for these");
     }
     done.run();
   }
