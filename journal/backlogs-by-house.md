@@ -69,7 +69,16 @@ Until it is decoded, a connection's first bid in a second house looks like more 
 
 Shares still go by the first token, since a wrong guess there costs only time.
 
-FIGURES
+Before is 39767959, and the two builds ran alternately, laid out as above. That VM's host was busy: its CPUs waited for 120 to 310 s in each minute's run, so these times are worse than those above.
+
+| Flood | Median close before, ms | After | Latest close before, ms | After |
+|---|---|---|---|---|
+| 60,000 bids a second from pages | 148, 280, 352 | 200, 225, 406 | 300, 738, 950 | 391, 464, 821 |
+| The same from programs that declare nothing | 226, 165, 528 | 891, 828, 877 | 509, 405, 770 | 1,120, 1,240, 1,368 |
+| 20,000 registrations a second, by HTTP | 145, 314, 243 | 563, 487, 553 | 2,338, 2,868, 3,477 | 1,874, 1,115, 1,873 |
+| One bidder, 15,000 connections | 1,397, 229, 2,021 | 25, 21, 2,721 | 5,877, 4,694, 6,297 | 3,692, 3,970, 7,031 |
+
+So pages lose nothing, and a flood that declares nothing makes other houses' closes about as late as it did before backlogs had houses. No end moved. The last flood caused errors at its gateway in two runs before and one after, and its times are mostly the host's.
 
 ## What remains
 

@@ -22,6 +22,8 @@ A separately run test tried to make `gavel vouch --lost-cell` and [homes](homes.
 | Wait longer before giving a name away | Any wait has such a stall |
 | **Of two running processes that have both had the name, the later to get it keeps it** | Chosen. Each report gives the directory's revision from when its process first saw the name as its own. The old machine may still hold the name during the stall, and then stops |
 
+In one run with that rule, all three replacements lived, the old machines stopped, and the books were right. There the old cell readmitted its replacements before the vouch took hold, so nothing was lost or paused, though the command said that it might be.
+
 **Fixed.** Run again after the fence, the command said "give --bookings". The shards had owners, so it skipped the wait for their own comparison with the books. The drill freezes the receiver to hold that moment, and failed without the fix.
 
 One waking run proved nothing of the old cell: its frozen ledgers died of SIGHUP, probably as the shell that had started the drill ended. Its gateway took no more bids, and 15 lots were still unsettled after 200 s, perhaps because the cell had no gateway.

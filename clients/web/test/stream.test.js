@@ -34,7 +34,7 @@ test("every other handshake with a gateway that refuses them bears the token", (
   }
   const bearing = ["gavel", "bearer.token"];
   for (const host of ["one", "two"]) {
-    const tries = sockets.slice(1).filter(({ url }) => url.includes(host));
+    const tries = sockets.slice(1).filter(({ url }) => url.includes(`//${host}/`));
     assert.deepEqual(
       tries.map(({ protocols }) => protocols),
       [[], bearing, [], bearing],

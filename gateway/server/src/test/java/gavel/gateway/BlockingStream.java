@@ -16,7 +16,7 @@ final class BlockingStream implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 60_000;
   private static final String HANDSHAKE =
       """
-      GET /v1/stream%s HTTP/1.1\r
+      GET /v1/stream HTTP/1.1\r
       Host: localhost\r
       Upgrade: websocket\r
       Connection: Upgrade\r
@@ -36,7 +36,9 @@ final class BlockingStream implements AutoCloseable {
     socket = connected;
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(TIMEOUT_MILLIS);
-    socket.getOutputStream().write(HANDSHAKE.formatted(query).getBytes(StandardCharsets.US_ASCII));
+    socket
+        .getOutputStream()
+        .write(HANDSHAKE.replace(" HTTP/", query + " HTTP/").getBytes(StandardCharsets.US_ASCII));
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     var head = new StringBuilder();
     while (head.indexOf("\r\n\r\n", head.length() - 4) < 0) {

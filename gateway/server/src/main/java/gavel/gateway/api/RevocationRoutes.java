@@ -131,8 +131,9 @@ final class RevocationRoutes {
   private static Problem awaiting(Answer answer) {
     String detail =
         "it is recorded and in force, except at any gateway that is cut off together with the"
-            + " ledgers %s, which do not answer; retry with the same key to confirm it";
-    return new Problem(
-        503, "outcome_unknown", detail.formatted(String.join(", ", answer.getSpreadingToList())));
+            + " silent ledgers "
+            + String.join(", ", answer.getSpreadingToList())
+            + "; retry with the same key to confirm it";
+    return new Problem(503, "outcome_unknown", detail);
   }
 }
