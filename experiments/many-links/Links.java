@@ -11,6 +11,7 @@ import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.wire.Topic;
@@ -49,6 +50,8 @@ import org.HdrHistogram.Histogram;
 public final class Links {
   private static final int THREADS = Integer.getInteger("threads", 2);
   private static final boolean BROADCASTERS = Boolean.getBoolean("broadcasters");
+  private static final int CLOSES = Integer.getInteger("closes", 0);
+  private static final boolean READS = Boolean.getBoolean("reads");
   private static final int BIDDERS = 20_000;
   private static final int RECENT_BIDS = 10_000;
   private static final int TURN_BIDS = 250;
@@ -83,7 +86,7 @@ public final class Links {
       for (int i = 0; i < Integer.parseInt(given[0]); i++) {
         NettyLoop loop = loops.get(i % THREADS);
         var network = new NettyNetwork(loop, self);
-        Cell cell = BROADCASTERS ? Cell.ofBroadcaster("") : Cell.NONE;
+        Cell cell = BROADCASTERS && i > 0 ? Cell.ofBroadcaster("") : Cell.NONE;
         run.lanes.add(new Lane(loop, network, new Router(loop, network, List.of(args[1]), i + 1, cell)));
       }
       run.openSales(given.length > 3 ? Integer.parseInt(given[3]) : 1);
@@ -118,11 +121,17 @@ public final class Links {
       Topic topic = Topic.newBuilder().setSale(sale).setLot("1").build();
       lanes.forEach(lane -> lane.loop().execute(() -> lane.router().watch(topic, new Timed())));
       if (BROADCASTERS) {
-        lanes.forEach(lane -> lane.loop().execute(() -> lane.router().invitations().want(sale)));
+        lanes.stream().skip(1).forEach(lane -> lane.loop().execute(() -> lane.router().invitations().want(sale)));
       }
     }
     // A broadcaster takes a lease once it has been well for 5 s.
     Thread.sleep(BROADCASTERS ? 7000 : 2000);
+    long first = System.currentTimeMillis() + 2000;
+    for (int i = 0; i < CLOSES; i++) {
+      var lot = LotSpec.newBuilder().setLot("c" + i).setTitle("A chair").setOpening(1).setEndsAt(first + 100 * i);
+      commit(command(sales.getFirst(), Actor.Role.ADMIN, "staff", "c" + i).setPutLot(lot));
+    }
+    Thread.sleep(CLOSES == 0 ? 0 : Math.max(0, first - System.currentTimeMillis()));
   }
 
   private void commit(Command.Builder command) {
@@ -202,6 +211,10 @@ public final class Links {
     public void run() {
       long now = System.nanoTime();
       for (int sent = 0; next < bids && due() <= now && sent < 2000; next += stride, sent++) {
+        if (READS) {
+          read(due());
+          continue;
+        }
         boolean again = !alone && !recent.isEmpty() && random.nextInt(3) == 0;
         Command bid = again ? recent.get(random.nextInt(recent.size())) : newBid();
         send(bid.getSale(), bid.toByteString(), due(), 0);
@@ -209,6 +222,30 @@ public final class Links {
       if (next < bids) {
         lanes.get(thread).loop().schedule(Math.max(0, due() - now), this);
       }
+    }
+
+    /** As a page that has just come reads its bids, or one in four, later, its registration. */
+    private void read(long due) {
+      var actor = Actor.newBuilder().setHouse("h").setSubject("w" + random.nextInt(1_000_000)).setRole(Actor.Role.BIDDER);
+      var query = Query.newBuilder().setActor(actor).setSale(sales.getFirst()).setKind(Query.Kind.REGISTRATION);
+      if (random.nextInt(4) > 0) {
+        query.setKind(Query.Kind.MY_BIDS).setLimit(1000);
+      }
+      Lane lane = lanes.get(thread + stride * random.nextInt(lanes.size() / stride));
+      lane.router()
+          .query(
+              query.getSale(),
+              query.build().toByteString(),
+              outcome -> {
+                long now = System.nanoTime();
+                if (outcome instanceof Outcome.Done<ByteString>) {
+                  micros.recordValue((now - due) / 1000);
+                  answeredInStorm.add(now < end ? 1 : 0);
+                } else {
+                  errors.increment();
+                }
+                ended.increment();
+              });
     }
 
     private Command newBid() {

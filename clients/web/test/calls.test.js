@@ -121,6 +121,19 @@ function tenths(t, trait) {
   return Object.fromEntries(Object.entries(counts).map(([key, n]) => [key, Math.round(n / 200)]));
 }
 
+for (const [code, onStream, overHttp] of /** @type {const} */ ([
+  ["overloaded", 2, 0],
+  ["no_quorum", 1, 1],
+]))
+  test(`a read that gets ${code} is tried ${onStream} times on its stream`, async (t) => {
+    const { socket, http, fetched, pass } = page(t);
+    http.get("/v1/sales/s/my/bids");
+    socket.say({ type: "answer", id: socket.sent[0].id, status: 503, body: { code } });
+    await pass(500);
+    const reads = socket.sent.filter(({ type }) => type === "read");
+    assert.deepEqual([reads.length, fetched.length], [onStream, overHttp]);
+  });
+
 test("steered pages are shared out by weight, and try their own gateway last", (t) => {
   const listed = { gateways: [..."abc"], weights: [1, 6, 3] };
   const firsts = tenths(t, () => lineUp("o", listed)[0]);

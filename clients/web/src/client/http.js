@@ -305,7 +305,9 @@ export class Http {
         const wait = backoff(copies ? Math.min(failures, URGENT_DOUBLINGS) : failures);
         await made.pause(new Promise((resolve) => setTimeout(resolve, wait)));
         if (beforeRetry) await made.pause(Promise.resolve(beforeRetry()));
-        [stream, first] = [undefined, this.#turn];
+        // A crowd that took its refused reads to gateways would swamp them with handshakes.
+        const stays = !urgent && answer.code === "overloaded" && stream?.sound;
+        if (!stays) [stream, first] = [undefined, this.#turn];
       }
     } finally {
       made.close();

@@ -10,12 +10,15 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.PutBidders;
+import gavel.protocol.auction.Query;
 import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +81,29 @@ class CostTest {
     // And ten bidders, the log's open row and the sale's open page.
     assertThat(late.writes).isEqualTo(48 + 12);
     assertThat(room.entry(bids)).isEqualTo(receipts);
+  }
+
+  @Test
+  void aPageThatHasNotBidReadsOneRecordAndLeavesNoneInMemory() {
+    room.open(terms(), lot("1"));
+    room.put(BidderSpec.newBuilder().setBidder("registered"));
+    accepted(room.max("A", "1", 500));
+    var restarted = new Saleroom(store, AuctionMachine.Listener.NONE);
+    restarted.ask(ownRead("A", Query.Kind.MY_BIDS));
+    store.reset();
+
+    for (String bidder : List.of("registered", "stranger")) {
+      Result mine = restarted.ask(ownRead(bidder, Query.Kind.MY_BIDS));
+      assertThat(mine.getMyBids().getRegistration())
+          .isEqualTo(restarted.ask(ownRead(bidder, Query.Kind.REGISTRATION)).getRegistration());
+    }
+
+    assertThat(store.scans).isZero();
+    assertThat(store.reads).isEqualTo(4);
+  }
+
+  private static Query.Builder ownRead(String bidder, Query.Kind kind) {
+    return Saleroom.query(kind).setActor(Saleroom.actor(bidder, Actor.Role.BIDDER));
   }
 
   @Test

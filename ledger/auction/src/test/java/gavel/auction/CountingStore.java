@@ -9,11 +9,13 @@ public final class CountingStore implements Store {
   private final Store store = new MemoryStore();
   public int reads;
   public int writes;
+  public int scans;
   public Runnable onRead = () -> {};
 
   public void reset() {
     reads = 0;
     writes = 0;
+    scans = 0;
   }
 
   @Override
@@ -36,6 +38,7 @@ public final class CountingStore implements Store {
 
   @Override
   public void scan(byte[] from, byte[] to, Visitor visitor) {
+    scans++;
     store.scan(
         from,
         to,

@@ -164,8 +164,10 @@ public final class Queries {
       case INVOICE ->
           asBidder(
               sale, query, bidder -> atMoment(query, dated -> invoices.one(sale, bidder, dated)));
-      case REGISTRATION -> asBidder(sale, query, bidder -> registration(sale, bidder));
-      case MY_BIDS -> asBidder(sale, query, bidder -> myBids(sale, bidder, query));
+      case REGISTRATION ->
+          about(sale, query, id -> registration(sale, workingSet.peekBidder(sale, id)));
+      case MY_BIDS ->
+          about(sale, query, id -> myBids(sale, workingSet.peekBidder(sale, id), query));
       case WATCHLIST -> asBidder(sale, query, bidder -> watchList(sale, bidder, query));
       case BID_ANSWER -> {
         Result refusal = Access.check(actor, Role.BIDDER, sale);
@@ -209,8 +211,12 @@ public final class Queries {
     return refusal == null ? answer.get() : refusal;
   }
 
-  /** Bidders may ask about themselves, and staff about anyone. */
   private Result asBidder(Sale sale, Query query, Function<Bidder, Result> answer) {
+    return about(sale, query, id -> answer.apply(workingSet.bidder(sale, id)));
+  }
+
+  /** Bidders may ask about themselves, and staff about anyone. */
+  private static Result about(Sale sale, Query query, Function<String, Result> answer) {
     Actor actor = query.getActor();
     String id = query.getBidder().isEmpty() ? actor.getSubject() : query.getBidder();
     boolean self = actor.getRole() == Role.BIDDER && id.equals(actor.getSubject());
@@ -218,7 +224,7 @@ public final class Queries {
     if (refusal != null) {
       return refusal;
     }
-    return SizeLimits.isId(id) ? answer.apply(workingSet.bidder(sale, id)) : Code.noSuchBidder();
+    return SizeLimits.isId(id) ? answer.apply(id) : Code.noSuchBidder();
   }
 
   /** Answers as of the query's moment, or else of the present one, and says which it was. */
@@ -343,8 +349,8 @@ public final class Queries {
         : Code.NOT_CLOSED.result("a lot has no settlement until it closes");
   }
 
-  private Result registration(Sale sale, Bidder bidder) {
-    return bidder.isRegistered()
+  private Result registration(Sale sale, @Nullable Bidder bidder) {
+    return bidder != null && bidder.isRegistered()
         ? Result.newBuilder()
             .setRegistration(Registry.registration(workingSet.houses, sale, bidder))
             .build()
@@ -370,22 +376,33 @@ public final class Queries {
         .build();
   }
 
-  private Result myBids(Sale sale, Bidder bidder, Query query) {
+  /** Every page reads this as it comes, so it makes no scan that must find nothing. */
+  private Result myBids(Sale sale, @Nullable Bidder bidder, Query query) {
+    MyBidPage.Builder mine = bidder == null ? MyBidPage.newBuilder() : bidsOf(sale, bidder, query);
+    if (query.getAfter().isEmpty() && query.getActor().getRole() == Role.BIDDER) {
+      mine.setRegistration(registration(sale, bidder).getRegistration());
+    }
+    return Result.newBuilder().setMyBids(mine).build();
+  }
+
+  private MyBidPage.Builder bidsOf(Sale sale, Bidder bidder, Query query) {
     var page = new Page<MyBid>(query);
     Keys after = Keys.ownBids(sale.id, bidder.id).lot(query.getAfter());
     NavigableMap<byte[], OwnBid> bids = new TreeMap<>(Arrays::compareUnsigned);
-    records.scanAfter(
-        Keys.ownBids(sale.id, bidder.id),
-        after,
-        (key, value) -> {
-          bids.put(key, Records.parse(value, OwnBid.parser()));
-          return bids.size() <= page.limit;
-        });
     if (bidder.state.hasLastBid()) {
+      records.scanAfter(
+          Keys.ownBids(sale.id, bidder.id),
+          after,
+          (key, value) -> {
+            bids.put(key, Records.parse(value, OwnBid.parser()));
+            return bids.size() <= page.limit;
+          });
       OwnBid last = bidder.state.getLastBid();
       bids.put(Keys.ownBids(sale.id, bidder.id).lot(last.getLot()).bytes(), last);
     }
-    addPurchases(sale, bidder, query.getAfter(), page.limit, bids);
+    if (sale.state.hasTotals() || sale.state.getTotalsOverflowed()) {
+      addPurchases(sale, bidder, query.getAfter(), page.limit, bids);
+    }
     for (OwnBid bid : bids.tailMap(after.end()).values()) {
       if (!page.add(bid.getLot(), myBid(sale, bidder, bid))) {
         break;
@@ -394,11 +411,8 @@ public final class Queries {
     var mine = MyBidPage.newBuilder().addAllBids(page.items).setNext(page.next());
     if (query.getAfter().isEmpty()) {
       mine.addAllWatching(new WatchLists(workingSet).numbers(sale, bidder));
-      if (query.getActor().getRole() == Role.BIDDER) {
-        mine.setRegistration(registration(sale, bidder).getRegistration());
-      }
     }
-    return Result.newBuilder().setMyBids(mine).build();
+    return mine;
   }
 
   /** An adjustment can give a lot to someone who never bid on it. */

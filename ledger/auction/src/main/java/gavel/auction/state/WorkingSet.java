@@ -263,6 +263,16 @@ public final class WorkingSet {
     return bidder;
   }
 
+  /** One to read, or null if the sale has not met them. A crowd's reads displace nobody. */
+  public @Nullable Bidder peekBidder(Sale sale, String id) {
+    Bidder bidder = sale.bidders.get(id);
+    if (bidder != null) {
+      return bidder;
+    }
+    BidderRecord found = records.find(Keys.bidder(sale.id, id), BidderRecord.parser());
+    return found == null ? null : new Bidder(sale, id, found.toBuilder());
+  }
+
   /** The sales that the entry being applied may have changed. */
   public List<Sale> salesInEntry() {
     return salesInEntry;

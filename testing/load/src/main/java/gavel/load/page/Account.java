@@ -158,10 +158,14 @@ final class Account {
       if (!running && !isGuest()) {
         running = true;
         runs++;
-        int at = turn;
-        if (!page.read(path, (status, body) -> ended(1, at, status, body))) {
-          attempt(1, at);
-        }
+        attemptOnStream(1);
+      }
+    }
+
+    private void attemptOnStream(int number) {
+      int at = turn;
+      if (!page.read(path, (status, body) -> ended(number, at, status, body, true))) {
+        attempt(number, at);
       }
     }
 
@@ -182,14 +186,19 @@ final class Account {
               attempt(number, at);
             } else {
               boolean isJson = body.startsWith("{");
-              ended(number, at, status, isJson ? Json.MAPPER.readTree(body) : new StringNode(body));
+              ended(
+                  number,
+                  at,
+                  status,
+                  isJson ? Json.MAPPER.readTree(body) : new StringNode(body),
+                  false);
             }
           });
     }
 
-    private void ended(int number, int at, int status, JsonNode body) {
+    private void ended(int number, int at, int status, JsonNode body, boolean onStream) {
       if (status == 0 || Answer.isTemporary(status)) {
-        failed(number, at);
+        failed(number, at, onStream && body.path("code").asString("").equals("overloaded"));
         return;
       }
       pages.countRead(false);
@@ -199,11 +208,13 @@ final class Account {
       end();
     }
 
-    private void failed(int number, int at) {
+    private void failed(int number, int at, boolean stays) {
       pages.countRead(true);
       turn = Math.max(turn, at + 1);
       if (number < ATTEMPTS) {
-        network.reactor().at(network.backoff(number), () -> attempt(number + 1, turn));
+        Runnable again =
+            stays ? () -> attemptOnStream(number + 1) : () -> attempt(number + 1, turn);
+        network.reactor().at(network.backoff(number), again);
         return;
       }
       int run = runs;
