@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { startCluster } from "../e2e/cluster.js";
+import { timeRostrumAids } from "./aids.js";
 import { timeCatalogue } from "./catalogue.js";
 import { timeCommands } from "./commands.js";
 import { timeCorrecting } from "./correcting.js";
@@ -32,6 +33,7 @@ const PARTS = [
   timeHouse,
   timePages,
   timeCorrecting,
+  timeRostrumAids,
   timeSealedBook,
   timeCatalogue,
   timePhotographs,

@@ -19,6 +19,7 @@ import { keepEveryFigure, offerNewLotsInTurn, withdrawDespiteBids } from "./cons
 import { CHARGES } from "./charges.js";
 import { COMMISSIONS } from "./commissions.js";
 import { CONDITIONS } from "./conditions.js";
+import { AIDS } from "./aids.js";
 import { SEALED } from "./sealed.js";
 import { CONFIRMATIONS } from "./confirmations.js";
 import { PHONES } from "./phones.js";
@@ -242,6 +243,7 @@ for (const group of [
   COMMISSIONS,
   CONDITIONS,
   SEALED,
+  AIDS,
   CHARGES,
   OFFICE,
   PHOTOGRAPHS,

@@ -8,6 +8,7 @@ from contextlib import suppress
 from multiprocessing import get_context
 from pathlib import Path
 
+from .aids import use_the_aids
 from .bidders import run_bidders
 from .clerk import conduct, follow_owner, leave_and_decline, pause_often
 from .in_time import Frozen
@@ -38,6 +39,7 @@ async def record(options: Options, slips: bool) -> None:
             *(loop.run_in_executor(pool, run_bidders, plan, i) for i in range(options.workers)),
             *(conduct(plan, sale, recorder) for sale in plan.sales if sale.terms["kind"] == "live"),
             *([correct_slips(plan), keep_a_sealed_book(plan)] if slips else []),
+            *([use_the_aids(plan)] if slips else []),
         )
     staff.cancel()
     with suppress(asyncio.CancelledError):

@@ -6,6 +6,8 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from .aids import FILE as AIDS
+from .aids import aids_follow_the_rules
 from . import broadcasters, conditions, ends, fencing, promises, replay, restore, sickness
 from .figures import Phase, measure
 from .groups import groups_extend_together
@@ -190,6 +192,9 @@ def judge(
     if deliveries := Delivery.load(out):
         print(fencing.summary(deliveries))
         verdict |= violations_on_the_wire(deliveries)
+    if (out / AIDS).exists():
+        lots = json.loads((out / AIDS).read_text())
+        verdict["6 the rostrum's aids follow the rules"] = list(aids_follow_the_rules(lots))
     if (out / SLIPS).exists():
         lots = json.loads((out / SLIPS).read_text())
         verdict["6 corrections follow the rules"] = list(corrections_follow_the_rules(lots))

@@ -1,6 +1,7 @@
 import { h, setText } from "../common/dom.js";
 import { occasion } from "../common/words.js";
 import { conditionsButton } from "./conditions.js";
+import { orderOfSale } from "./order-of-sale.js";
 
 /** @import { Room } from "./main.js" */
 
@@ -10,17 +11,20 @@ export class About {
   #text = h("p", { class: "prose" });
   #description = h("details", {}, h("summary", {}, "About this sale"), this.#text);
   #conditions;
+  #order;
   #sale;
 
   /** @param {Room} room */
   constructor(room) {
     this.#sale = room.sale;
     this.#conditions = conditionsButton(room);
+    this.#order = orderOfSale(room);
     this.element = h(
       "div",
       { class: "about" },
       this.#occasion,
       this.#description,
+      this.#order.element,
       this.#conditions,
     );
   }
@@ -33,6 +37,8 @@ export class About {
     this.#occasion.hidden = !when;
     this.#description.hidden = !description;
     this.#conditions.hidden = !conditions_version;
-    this.element.hidden = !when && !description && !conditions_version;
+    this.#order.draw();
+    this.element.hidden =
+      this.#order.element.hidden && !when && !description && !conditions_version;
   }
 }

@@ -13,6 +13,7 @@ import { chosenLot, Layout } from "./layout.js";
 import { leftStars } from "./left-stars.js";
 import { LotList } from "./list.js";
 import { Memory } from "./memory.js";
+import { saleMessage } from "./message.js";
 import { MyBids } from "./my-bids.js";
 import { News } from "./news.js";
 import { watchPresses } from "./offer.js";
@@ -123,7 +124,8 @@ boot(async (http, demo) => {
   const list = new LotList(room);
   const about = new About(room);
   list.element.prepend(about.element);
-  const tray = new Tray(news.toasts.more, news.toasts.element, waiting);
+  const message = saleMessage(sale);
+  const tray = new Tray(message.element, news.toasts.more, news.toasts.element, waiting);
   const aftermath = new Aftermath();
   const top = masthead(sale.title, account.summary);
   connect(room, { account, news, list });
@@ -156,6 +158,7 @@ boot(async (http, demo) => {
     if (lot && !document.hidden) mine.followLead(lot);
     setText(top.children[1], sale.title);
     about.draw();
+    message.draw();
     panel.draw(lot);
     list.draw(lot);
     news.toasts.draw((topic, about) => panel.shows(topic, about));

@@ -2,6 +2,7 @@ import { path } from "../client/http.js";
 import { readByNumber, sayHowItClosed } from "../common/closed-lots.js";
 import { isStale, TRIES } from "../common/correction.js";
 import { ask, explain, field, h } from "../common/dom.js";
+import { messageFields } from "../common/message-form.js";
 import { LARGE_JUMP } from "../common/money.js";
 import { lotNumber } from "../common/words.js";
 import { outcomeOf } from "./log.js";
@@ -72,7 +73,7 @@ export class Commands {
       const leaderKnown = lot.leaderKnown || action === "hammer" || command.override;
       // A reopening may replay the bidding under another id.
       if (after.lot === lot.lot)
-        this.turns.step(lot, { ...after, leaderKnown, askTyped: action === "ask" });
+        this.turns.step(lot, { ...after, leaderKnown, askTyped: ["ask", "step"].includes(action) });
     });
   }
 
@@ -203,6 +204,33 @@ export class Commands {
   /** @param {boolean} paused */
   setPaused(paused) {
     this.#take(paused ? "Sale paused" : "Sale resumed", this.#pauses.setter(paused));
+  }
+
+  /** @param {import("../client/types.js").Sale} sale */
+  announce(sale) {
+    const { fields, read } = messageFields(sale);
+    const pause = h("input", { type: "checkbox" });
+    const pausing = h(
+      "label",
+      { class: "check" },
+      pause,
+      " Pause the sale, and show it until that resumes",
+    );
+    const turn = this.turns.reserve();
+    /** @param {HTMLDialogElement} dialog */
+    const send = async (dialog) => {
+      await turn;
+      const { text, to } = read();
+      if (pause.checked && (to !== "everyone" || !text))
+        throw new Error("A pause needs a message for everyone");
+      if (!dialog.open) return;
+      const post = () => this.#http.write("POST", `${this.#api}/message`, { text, to });
+      if (pause.checked)
+        this.#take(`Sale paused: ${text}`, this.#pauses.setter(true, { message: text }));
+      else
+        this.#take(text ? `Message: ${text}` : "Message taken down", () => post().then(() => {}));
+    };
+    ask("Show a message", [fields, pausing], "Show", send, { cancellable: true });
   }
 
   /**

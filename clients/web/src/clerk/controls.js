@@ -32,9 +32,10 @@ function checkUnsold(lot) {
  * @param {LotActions} actions
  * @param {Catalogue} catalogue
  * @param {() => LotState | undefined} next gives the lot to offer next
+ * @param {import("../client/types.js").Sale} sale
  * @returns {Record<string, Control>} by key
  */
-export function listControls(commands, actions, catalogue, next) {
+export function listControls(commands, actions, catalogue, next, sale) {
   /** @type {(label: string, source: string) => Control} */
   const bid = (label, source) => ({
     label,
@@ -97,6 +98,18 @@ export function listControls(commands, actions, catalogue, next) {
         );
       },
     },
+    I: {
+      label: "Set step",
+      statuses: ["open"],
+      takes: ["amount"],
+      takesZero: true,
+      run(view, { amount }) {
+        if (amount === undefined) throw new Error("Type the step first, or 0 for the usual steps");
+        commands.checkJump(view, amount, () =>
+          commands.send(view, amount ? "Step" : "Usual steps", { action: "step", amount }),
+        );
+      },
+    },
     F: plain("Fair warning", "open", "fair_warning"),
     H: { ...plain("Hammer", "open", "hammer"), takes: ["paddle"] },
     P: { label: "Pass", statuses: ["open"], run: (view) => commands.askToPass(view) },
@@ -145,6 +158,7 @@ export function listControls(commands, actions, catalogue, next) {
       statuses: ["open", "hammered"],
       run: correction((lot, turn) => actions.withdraw(lot, turn)),
     },
+    D: { label: "Message", isOfSale: true, run: () => commands.announce(sale) },
     S: { label: "Pause", isOfSale: true, run: () => commands.setPaused(true) },
     U: { label: "Resume", isOfSale: true, run: () => commands.setPaused(false) },
   };

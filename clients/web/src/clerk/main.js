@@ -4,6 +4,7 @@ import { Catalogue } from "../common/catalogue.js";
 import { badge, explain, fill, h, ignoreDoubleClicks, setText } from "../common/dom.js";
 import { Editions } from "../common/editions.js";
 import { debt } from "../common/invoice.js";
+import { messagesShowing } from "../common/message-form.js";
 import { Money } from "../common/money.js";
 import { noticeLine } from "../common/notice.js";
 import {
@@ -17,7 +18,7 @@ import {
   staffSignOut,
   untilAnswered,
 } from "../common/page.js";
-import { count, estimate, headline, lotNumber, progress } from "../common/words.js";
+import { channel, count, estimate, headline, lotNumber, progress } from "../common/words.js";
 import { Book } from "./book.js";
 import { noteEarlyKeys } from "./early-keys.js";
 import { Pauses } from "./pauses.js";
@@ -27,6 +28,7 @@ import { RunningOrder } from "./running-order.js";
 /** @import { LotEntry, LotState, Registration } from "../client/types.js" */
 
 const QUEUE = 8;
+const ROOM = "In the room, no paddle";
 /** What is not on the stream is doubted once it has gone unconfirmed for this long. */
 const DOUBT_MS = 4000;
 
@@ -36,7 +38,13 @@ const DOUBT_MS = 4000;
  */
 const buyerOf = (entry) => entry && (debt(entry)?.buyer ?? entry.leader);
 
-const earlyKeys = noteEarlyKeys();
+/** @param {import("./book.js").Call} call */
+const whoIsCalled = ({ paddle, name, bidder, caller }) =>
+  `paddle ${paddle}, ${name ?? bidder}${caller ? ` (with ${caller})` : ""}`;
+
+/** The auctioneer's screen is this one, without its commands. */
+const isAuctioneers = document.body.classList.contains("auctioneer");
+const earlyKeys = isAuctioneers ? () => [] : noteEarlyKeys();
 
 boot(async (http) => {
   const me = await signInStaff(http);
@@ -51,7 +59,7 @@ boot(async (http) => {
   const api = path`/v1/sales/${sale.sale}`;
   const pauses = new Pauses(http, api, await patiently(() => http.get(`${api}/summary`)));
   catalogue.saleRevision = pauses.revision;
-  await patiently(() => running.readStart());
+  await patiently(() => Promise.all([running.readStart(), running.readListed(http, sale)]));
   const rest =
     running.whole || untilAnswered(() => running.read()).then(() => board.onchange(), console.warn);
   const editions = new Editions(stream, sale, catalogue, { inCrowd: false });
@@ -61,10 +69,12 @@ boot(async (http) => {
     if (!lot && !running.whole) throw new Error("The catalogue is being read. Press N again");
     return lot;
   };
-  const book = new Book(http, api, board, QUEUE + 1);
+  const book = new Book(http, api, board, () => running.upcoming(QUEUE).map(({ lot }) => lot));
   const refreshBook = me.role === "viewer" ? () => {} : book.refresh;
-  const rostrum = new Rostrum(http, sale, money, board, catalogue, pauses, next);
-  ignoreDoubleClicks(() => rostrum.noteDoubleClick());
+  const rostrum = isAuctioneers
+    ? null
+    : new Rostrum(http, sale, money, board, catalogue, pauses, next);
+  ignoreDoubleClicks(() => rostrum?.noteDoubleClick());
 
   const number = h("p", { class: "eyebrow" });
   const title = h("h2", {}, "The sale has no lots");
@@ -77,6 +87,11 @@ boot(async (http) => {
   const leader = h("p", { class: "leader" });
   const left = h("p", { class: "left" });
   const reserve = h("p", {});
+  const source = h("p", { class: "source" });
+  const step = h("p", { class: "step" });
+  const calls = h("p", { class: "note calls", "data-tone": "plain" });
+  const messages = h("p", { class: "note", role: "status", "data-tone": "pending" });
+  const paused = h("p", { class: "note", role: "status", "data-tone": "paused" });
   const queue = h("ol", { class: "queue" });
 
   /** The leader's, as last read. @type {Registration | undefined} */
@@ -121,7 +136,8 @@ boot(async (http) => {
   editions.catchUp = async (lots) => {
     refreshEntry();
     await rest;
-    await running.catchUp(lots);
+    await Promise.all([running.catchUp(lots), running.readListed(http, sale)]);
+    refreshBook();
   };
 
   /**
@@ -132,7 +148,7 @@ boot(async (http) => {
     if (state.price === null && !debt(entry)?.buyer) return "No bids yet";
     if (entry.version !== state.version) return "…";
     const id = buyerOf(entry);
-    if (!id) return "In the room, no paddle";
+    if (!id) return entry.leader_source === "telephone" ? "No paddle" : ROOM;
     return known?.bidder === id ? `Paddle ${known.paddle} · ${known.name ?? id}` : id;
   };
 
@@ -151,6 +167,14 @@ boot(async (http) => {
     setText(price, shown.figure);
     setText(ask, state.status === "open" ? money.each(state.ask, state) : "–");
     setText(leader, entry ? leaderOf(state, entry) : "");
+    setText(source, leader.textContent === ROOM ? "" : channel(state, entry));
+    source.dataset.source = entry?.leader_source ?? "";
+    setText(
+      step,
+      entry?.step && state.status === "open" ? `In steps of ${money.short(entry.step)}` : "",
+    );
+    const booked = pauses.signedOut ? [] : book.calls(state);
+    setText(calls, booked.length ? `Telephones: ${booked.map(whoIsCalled).join("; ")}` : "");
     const line = book.line(state);
     const spare = line && line.maximum > (state.price ?? 0) && !pauses.signedOut;
     setText(
@@ -176,15 +200,23 @@ boot(async (http) => {
   const queued = (state) => {
     const { lot, number = lot, title, price } = state;
     const maximum = book.line(state)?.maximum;
+    const booked = book.calls(state).length;
     return h(
       "li",
       {},
-      h(
-        "button",
-        { class: "small", "aria-label": `Open lot ${number}`, onclick: () => rostrum.open(lot) },
-        number,
-      ),
+      rostrum
+        ? h(
+            "button",
+            {
+              class: "small",
+              "aria-label": `Open lot ${number}`,
+              onclick: () => rostrum.open(lot),
+            },
+            number,
+          )
+        : h("b", {}, number),
       h("span", {}, title),
+      booked > 0 && badge(count(booked, "call"), "pending"),
       maximum
         ? badge(`Book ${money.each(maximum, state)}`)
         : price !== null && badge(`Bid ${money.each(price, state)}`),
@@ -198,11 +230,16 @@ boot(async (http) => {
     const none = running.whole ? "No more lots." : "Reading the catalogue…";
     stream.watch([CURRENT, ...upcoming.map(({ lot }) => lot)]);
     const versions =
-      none + JSON.stringify(upcoming.map((it) => [it.lot, it.version, book.line(it)?.maximum]));
+      none +
+      JSON.stringify(
+        upcoming.map((it) => [it.lot, it.version, book.line(it)?.maximum, book.calls(it).length]),
+      );
     if (versions !== listed)
       fill(queue, upcoming.length ? upcoming.map(queued) : h("li", { class: "quiet" }, none));
     listed = versions;
-    const state = rostrum.show();
+    setText(messages, messagesShowing(sale));
+    setText(paused, pauses.paused ? "The sale is paused." : "");
+    const state = rostrum ? rostrum.show() : board.state(board.current ?? "");
     if (!state) return;
     drawLot(state);
     if (drawn !== `${state.version} ${state.lot}`) {
@@ -219,16 +256,18 @@ boot(async (http) => {
     h(
       "div",
       { class: "figures", "aria-live": "polite" },
-      h("div", {}, label, price, leader, left),
-      h("div", {}, h("p", { class: "eyebrow" }, "Asking"), ask, reserve),
+      h("div", {}, label, price, h("div", { class: "lead" }, leader, source), left),
+      h("div", {}, h("p", { class: "eyebrow" }, "Asking"), ask, reserve, step),
     ),
-    rostrum.element,
+    rostrum?.element ?? [calls, paused, messages],
   );
   const side = h(
     "aside",
     {},
     h("section", { class: "card" }, h("h2", { class: "eyebrow" }, "Next lots"), queue),
-    h("section", { class: "card" }, h("h2", { class: "eyebrow" }, "What you did"), rostrum.log),
+    !isAuctioneers && [calls, messages],
+    rostrum &&
+      h("section", { class: "card" }, h("h2", { class: "eyebrow" }, "What you did"), rostrum.log),
   );
   const room = h("a", { href: path`/sales/${sale.sale}/room`, target: "_blank" }, "Room display");
   fill(
@@ -238,5 +277,5 @@ boot(async (http) => {
     h("main", { class: "page console" }, block, side),
   );
   draw();
-  rostrum.start(earlyKeys());
+  rostrum?.start(earlyKeys());
 });

@@ -45,6 +45,10 @@ export class Pauses {
     poll();
   }
 
+  get paused() {
+    return this.#shown.sale.paused && !this.signedOut;
+  }
+
   /** A sale has none until every ledger knows the newest rules. */
   get revision() {
     return this.#shown.revision;
@@ -54,14 +58,15 @@ export class Pauses {
    * Returns a function that pauses or resumes the sale. It undoes nothing but what is on the screen
    * now, or what this console does first. A revision that is read later may be a colleague's.
    * @param {boolean} paused
+   * @param {{message: string}} [body]
    */
-  setter(paused) {
+  setter(paused, body) {
     const seen = this.revision;
     return async () => {
       const basis = seen && Math.max(seen, this.#own);
       const target = basedOn(`${this.#api}/${paused ? "pause" : "resume"}`, basis);
       try {
-        await this.#http.write("POST", target);
+        await this.#http.write("POST", target, body);
       } catch (error) {
         if (!isOvertaken(error) || basis === seen) throw error;
         throw new Error("Someone else changed the sale meanwhile. Look again", { cause: error });
@@ -87,7 +92,6 @@ export class Pauses {
   }
 
   #draw() {
-    const paused = this.#shown.sale.paused && !this.signedOut;
-    setText(this.element, paused ? "The sale is paused. U resumes it." : "");
+    setText(this.element, this.paused ? "The sale is paused. U resumes it." : "");
   }
 }

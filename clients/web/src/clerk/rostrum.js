@@ -21,7 +21,7 @@ import { UNANSWERED } from "./turns.js";
 const MISSED_TAP = "That tap fell on a warning, and did nothing. Scroll down for what it covers.";
 const FIGURE = /^[\d.,]$/;
 /** Keys that open a dialog, and so are followed by words. */
-const DIALOG_KEYS = ["G", "L", "M", "V", "W", "X"];
+const DIALOG_KEYS = ["D", "G", "L", "M", "V", "W", "X"];
 /** After an upset, keys are dropped until typing pauses for this long. */
 const LOOK_MS = 500;
 /** A key that comes this soon after the console appears may follow some that no script heard. */
@@ -104,7 +104,7 @@ export class Rostrum {
         throw new Error(`Lot ${board.number(lot)} was not yet on the screen`);
       return this.#basis;
     });
-    const controls = listControls(this.#commands, actions, catalogue, next);
+    const controls = listControls(this.#commands, actions, catalogue, next, sale);
     this.#controls = Object.entries(controls).map(([key, control]) => {
       const button = h(
         "button",

@@ -1,3 +1,5 @@
+import { path } from "../client/http.js";
+
 /** @import { Board } from "../client/board.js" */
 /** @import { Catalogue } from "../common/catalogue.js" */
 
@@ -11,6 +13,8 @@ export class RunningOrder {
 
   /** @type {string[]} */
   #lots = [];
+  /** Those that staff have put first, if the sale has a running order. @type {string[] | undefined} */
+  #listed;
   /** The current lot when last asked, and the last before it that was not put back. */
   #current = "";
   #previous = "";
@@ -24,6 +28,17 @@ export class RunningOrder {
   constructor(catalogue, board) {
     this.#catalogue = catalogue;
     this.#board = board;
+  }
+
+  /**
+   * The ledger follows re-offers, so read this again after any new lot.
+   * @param {import("../client/http.js").Http} http
+   * @param {import("../client/types.js").Sale} sale
+   */
+  async readListed(http, sale) {
+    const order =
+      sale.running_order && (await http.get(path`/v1/sales/${sale.sale}/running-order`));
+    this.#listed = order?.version ? order.lots : undefined;
   }
 
   async readStart() {
@@ -87,12 +102,30 @@ export class RunningOrder {
   }
 
   /**
+   * Under a running order the next lot is always the first that is left.
+   * @param {string[]} listed
+   * @param {number} most
+   */
+  #upcomingInOrder(listed, most) {
+    /** @type {Set<import("../client/types.js").LotState>} */
+    const found = new Set();
+    for (const lots of [listed, this.#lots])
+      for (const lot of lots) {
+        const state = this.#board.state(lot);
+        if (!state || found.size === most) return [...found];
+        if (state.status === "upcoming") found.add(state);
+      }
+    return [...found];
+  }
+
+  /**
    * The next lots to be offered, from the one reached onwards, as far as they are known.
    * @param {number} most
    */
   upcoming(most) {
     const lots = this.#lots;
     const current = lots.indexOf(this.#reached());
+    if (this.#listed) return this.#upcomingInOrder(this.#listed, most);
     if (!this.whole && current < 0) return [];
     const start = Math.max(0, current);
     const end = this.whole ? start + lots.length : lots.length;

@@ -33,6 +33,8 @@
  * @property {{name: string, value: string}[]} [attributes]
  * @property {string} [notice]
  * @property {string} [notice_at]
+ * @property {number} [step] The clerk's.
+ * @property {"internet" | "floor" | "telephone" | "commission"} [leader_source]
  * @property {string} [tax_code]
  * @property {string[]} [charges] The codes of the sale's charges that it names.
  * @property {string} [closing_group] The name of the lots with which it extends.
@@ -69,6 +71,9 @@
  * @property {string} [starts_at]
  * @property {string} [venue]
  * @property {number} [conditions_version]
+ * @property {string} [room_message]
+ * @property {string} [bidders_message]
+ * @property {number} [running_order] Its version, if the lots do not go by number.
  * @property {string} [bidding_opens_at]
  * @property {"sealed"} [book] An upcoming lot then holds its maximums unseen.
  * @property {number} edition

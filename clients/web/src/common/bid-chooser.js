@@ -8,7 +8,7 @@ import { explain, fill, h } from "./dom.js";
 /**
  * An accepted bid, or with no source, an ask.
  * @typedef {{sequence: number, version?: number, amount?: number, kind?: string, source?: string,
- *   bidder?: string, price?: number}} Move
+ *   bidder?: string, price?: number, step?: number}} Move
  */
 
 const MOST_LISTED = 1000;
@@ -36,11 +36,11 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
    * @param {Move} move
    * @param {string} value
    */
-  const option = ({ amount, kind, source, bidder }, value, more = "") => {
+  const option = ({ amount, kind, source, bidder, step }, value, more = "") => {
     const figure = (kind === "max" ? "Maximum " : "") + (amount ? money.each(amount, state) : "");
     const words = source
       ? `${figure}, ${source}, ${bidder ?? "no paddle"}`
-      : `The ask of ${figure}`;
+      : `The ${step === undefined ? "ask" : "change of step, to an ask"} of ${figure}`;
     const element = h("option", { value }, words + more);
     if (bidder && !paddles.has(bidder) && paddles.size < MOST_NAMED) {
       const read = http.get(path`/v1/sales/${sale}/bidders/${bidder}`);
@@ -81,7 +81,14 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
     const options = moves.map((move, at) => {
       const alone = option(move, `${move.sequence}`);
       const before = moves.at(at + 1);
-      if (!move.source || !before || before.source || before.amount !== move.amount) return [alone];
+      if (
+        !move.source ||
+        !before ||
+        before.step !== undefined ||
+        before.source ||
+        before.amount !== move.amount
+      )
+        return [alone];
       const value = `${move.sequence},${before.sequence}`;
       return [option(move, value, ", and its ask"), alone];
     });

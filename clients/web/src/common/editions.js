@@ -8,6 +8,9 @@ import { coalesced } from "./page.js";
 const UNSET = {
   bidding_opens_at: undefined,
   conditions_version: undefined,
+  room_message: undefined,
+  bidders_message: undefined,
+  running_order: undefined,
   starts_at: undefined,
   venue: undefined,
   book: undefined,

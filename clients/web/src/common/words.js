@@ -15,6 +15,22 @@ const STATUSES = {
   cancelled: "Sale cancelled",
 };
 
+const CHANNELS = {
+  internet: "Internet",
+  floor: "In the room",
+  telephone: "Telephone",
+  commission: "On the book",
+};
+
+/**
+ * Where a live lot's leader is bidding from, unless its entry is from before the last bid.
+ * @param {LotState} state
+ * @param {LotState & Details} [entry]
+ */
+export function channel(state, entry) {
+  return entry?.leader_source && entry.bids === state.bids ? CHANNELS[entry.leader_source] : "";
+}
+
 /**
  * Rounded up, so that it reads 0:00 only when the time is up.
  * @param {number} millis

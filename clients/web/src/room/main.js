@@ -6,9 +6,10 @@ import { Editions } from "../common/editions.js";
 import { Money } from "../common/money.js";
 import { noticeLine } from "../common/notice.js";
 import { boot, coalesced, keepDrawn, saleOfPage } from "../common/page.js";
-import { estimate, headline, lotNumber, progress } from "../common/words.js";
+import { channel, estimate, headline, lotNumber, progress } from "../common/words.js";
 
 const SALE_POLL_MS = 2000;
+const ENTRY_REST_MS = 250;
 const PAUSED = { text: "The sale is paused", tone: "paused" };
 
 boot(async (http) => {
@@ -33,8 +34,8 @@ boot(async (http) => {
   const price = h("p", { class: "figure price" });
   const asking = h("p", { class: "range" });
   const status = h("p", { class: "note status" });
-  /** @type {object | undefined} */
-  let pictured;
+  const message = h("p", { class: "note message", role: "status", "data-tone": "pending" });
+  let pictured = "";
 
   const current = () => stream.board.state(stream.board.current ?? "");
   // The stream tells of a pause only on a lot that is open, and never of the sale's end.
@@ -48,8 +49,18 @@ boot(async (http) => {
   });
   setInterval(readSale, SALE_POLL_MS);
 
+  // Where the leader is bidding from is not on the stream.
+  const followLeader = coalesced(async () => {
+    const state = current();
+    if (!state || (catalogue.entry(state.lot)?.version ?? Infinity) >= state.version) return;
+    await catalogue
+      .read(state.lot)
+      .finally(() => new Promise((done) => setTimeout(done, ENTRY_REST_MS)));
+  });
+
   const draw = () => {
     setText(heading, sale.title);
+    setText(message, sale.room_message ?? "");
     const state = current();
     const { text, tone } =
       paused && !ended && isBetweenLots()
@@ -61,14 +72,16 @@ boot(async (http) => {
     status.dataset.tone = tone;
     if (!state) return;
     const entry = catalogue.entry(state.lot);
-    if (entry !== pictured) fill(frame, entry && picture(entry, "large"));
-    pictured = entry;
+    if (sale.kind === "live" && !stream.stale) followLeader();
+    const depicts = JSON.stringify([entry?.lot, entry?.images]);
+    if (depicts !== pictured) fill(frame, entry && picture(entry, "large"));
+    pictured = depicts;
     const shown = headline(state, money, entry);
     setText(number, `Lot ${lotNumber(state)}`);
     setText(title, state.title);
     notice.draw(entry);
     setText(range, entry ? estimate(entry, money) : "");
-    setText(label, shown.label);
+    setText(label, [shown.label, channel(state, entry)].filter(Boolean).join(" · "));
     setText(price, shown.figure);
     price.style.setProperty("--length", `${shown.figure.length}`);
     setText(
@@ -84,5 +97,5 @@ boot(async (http) => {
     h("div", {}, label, price, asking),
     status,
   );
-  fill(document.body, keepDrawn(stream, draw), h("main", {}, heading, frame, about));
+  fill(document.body, keepDrawn(stream, draw), h("main", {}, heading, frame, about, message));
 });

@@ -9,6 +9,9 @@ import { upload } from "./upload.js";
 
 /** @import { Desk } from "./main.js" */
 
+/** The routes whose dry runs count their changes, but do not name them. */
+const UNLISTED = ["running-order/import", "calls/import"];
+
 /** @param {Desk} desk */
 export function importView(desk) {
   const { sale } = desk;
@@ -34,7 +37,12 @@ export function importView(desk) {
 
 /** @param {Desk} desk */
 export function bidImporter(desk) {
-  return importer(desk, "Bids", "bid", "bids/import", [], () => ({}));
+  return listImporter(desk, "Bids", "bid", "bids/import");
+}
+
+/** For a file that needs no options of its own. @type {(desk: Desk, title: string, noun: string, route: string) => HTMLElement} */
+export function listImporter(desk, title, noun, route) {
+  return importer(desk, title, noun, route, [], () => ({}));
 }
 
 /**
@@ -115,7 +123,10 @@ function importer(desk, title, noun, route, fields, options) {
     ),
     answer.refused?.length > 0 && refusedBids(desk, answer.refused),
     answer.preview && preview(answer.preview),
-    answer.updated > 0 && answer.dry_run && changeList(desk, answer.changes, noun),
+    answer.updated > 0 &&
+      answer.dry_run &&
+      !UNLISTED.includes(route) &&
+      changeList(desk, answer.changes, noun),
     answer.ignored_columns?.length > 0 &&
       h("p", { class: "quiet" }, `Columns not used: ${answer.ignored_columns.join(", ")}.`),
     answer.ignored_sheets &&
@@ -209,7 +220,7 @@ function importer(desk, title, noun, route, fields, options) {
     columns.element,
     retitling,
     doubting,
-    noun === "lot" && pricing,
+    route === "catalogue" && pricing,
     h("div", { class: "buttons" }, check),
     meter.element,
     report,
@@ -270,7 +281,7 @@ function outcome(answer, noun) {
     ? ` The file does not lift the decline of ${count(still_declined, noun)}.`
     : "";
   const nameless = still_erased
-    ? ` It gives no name or email to ${count(still_erased, noun)}, since those were erased.`
+    ? ` It gives no ${noun === "call" ? "number" : "name or email"} to ${count(still_erased, noun)}, since those were erased.`
     : "";
   return `${start}: ${made} new, ${changed} changed, ${same} unchanged.${able}${barred}${nameless}`;
 }

@@ -1,5 +1,6 @@
 import { path } from "../client/http.js";
-import { badge, explain, fill, h, ignoreDoubleClicks } from "../common/dom.js";
+import { ask, badge, explain, fill, h, ignoreDoubleClicks } from "../common/dom.js";
+import { messageFields, messagesShowing } from "../common/message-form.js";
 import { Money } from "../common/money.js";
 import { boot, masthead, signInStaff, staffSignOut } from "../common/page.js";
 import { basedOn } from "../common/revisions.js";
@@ -7,6 +8,7 @@ import { count } from "../common/words.js";
 import { auditView, historyView } from "./audit.js";
 import { biddersView } from "./bidders.js";
 import { bookView } from "./book.js";
+import { callsView } from "./calls.js";
 import { clusterView } from "./cluster.js";
 import { holdView } from "./hold.js";
 import { importView } from "./import.js";
@@ -16,6 +18,7 @@ import { lotsView, resultsView } from "./lots.js";
 import { smallButton } from "./parts.js";
 import { photographsView } from "./photographs.js";
 import { revoke } from "./revoke.js";
+import { runningOrderView } from "./running-order.js";
 import { conditionsView } from "./conditions.js";
 import { endSale, publish, salesView, termsView } from "./sales.js";
 
@@ -43,6 +46,8 @@ const TABS = {
   photographs: ["Photographs", photographsView],
   bidders: ["Bidders", biddersView],
   book: ["Book", bookView],
+  calls: ["Calls", callsView],
+  order: ["Order", runningOrderView],
   results: ["Results", resultsView],
   invoices: ["Invoices", invoicesView],
   history: ["History", historyView],
@@ -63,6 +68,11 @@ function saleHeading(desk, tab, { eyebrow, title }) {
       .write("POST", basedOn(`${api}/${sale.paused ? "resume" : "pause"}`, summary.revision))
       .catch((error) => alert(explain(error)))
       .then(redraw);
+  const announce = () => {
+    const { fields, read } = messageFields(sale);
+    const send = () => http.write("POST", `${api}/message`, read()).then(redraw);
+    ask("Show a message", fields, "Show", send);
+  };
   const draft = sale.visibility === "draft";
   const live = sale.kind === "live";
   const tools = draft
@@ -71,13 +81,17 @@ function saleHeading(desk, tab, { eyebrow, title }) {
         h("a", { href: page }, "Bidders' page"),
         // The console shares this tab's sign-in.
         live && h("a", { href: `${page}/clerk` }, "Clerk's console"),
+        live && h("a", { href: `${page}/auctioneer` }, "Auctioneer's screen"),
         h("a", { href: `${page}/room` }, "Room display"),
+        may("clerk") && smallButton("Message", announce),
         may("clerk") && smallButton(sale.paused ? "Resume sale" : "Pause sale", togglePause),
         may("clerk") && live && sale.open_lots > 0 && smallButton("End sale", () => endSale(desk)),
       ];
+  const showing = messagesShowing(sale);
   const state = draft ? badge("draft", "pending") : sale.paused && badge("paused");
   const tabs = Object.entries(TABS)
-    .filter(([name]) => may("clerk") || !["import", "book"].includes(name))
+    .filter(([name]) => may("clerk") || !["import", "book", "calls", "order"].includes(name))
+    .filter(([name]) => live || !["calls", "order"].includes(name))
     .filter(([name]) => may("admin") || name !== "photographs")
     .map(([name, [label]]) =>
       h("a", { href: `${home}/${name}`, "aria-current": name === tab && "page" }, label),
@@ -89,6 +103,7 @@ function saleHeading(desk, tab, { eyebrow, title }) {
       h("div", {}, eyebrow, h("h2", {}, title, " ", state)),
       h("div", { class: "tools" }, tools),
     ),
+    showing && h("p", { class: "note screen-only", "data-tone": "pending" }, showing),
     h("nav", { class: "tabs", "aria-label": "This sale" }, tabs),
   ];
 }

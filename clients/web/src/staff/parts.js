@@ -37,7 +37,7 @@ export async function listing(list, rows = ROWS, filter = "", wanted = () => tru
   let next = "";
   const read = async () => {
     for (const enough = items.length + rows; items.length < enough && next !== null && wanted();) {
-      const page = await http.page(target, next, enough - items.length, filter);
+      const page = await http.page(target, next, Math.min(enough - items.length, 1000), filter);
       items.push(...page[name].filter(shows));
       next = page.next;
     }

@@ -66,7 +66,7 @@ export function offeringLink({ home }, words, lot) {
  * @param {Desk} desk
  * @param {any} event
  */
-function particulars({ sale }, event) {
+function particulars({ sale, money }, event) {
   const result = event.code ?? event.standing ?? (event.type === "closed" ? event.status : "");
   const moved = sale.kind === "timed" && event.shift_ms;
   const notes = [
@@ -74,6 +74,9 @@ function particulars({ sale }, event) {
     event.conditions_version && `version ${event.conditions_version}`,
     event.carried_from && !event.code && "carried over",
     event.override && "override",
+    event.step !== undefined &&
+      (event.step ? `by a step of ${money.short(event.step)}` : "by the usual steps"),
+    event.message !== undefined && (event.message ? `“${event.message}”` : "taken down"),
     event.was_held && "from the sealed book",
     moved && `open lots end ${duration(moved)} later`,
     result.replaceAll("_", " "),

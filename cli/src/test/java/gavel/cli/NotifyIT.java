@@ -169,6 +169,19 @@ class NotifyIT {
   }
 
   @Test
+  void fiveAwayIsByTheRunningOrder() throws Exception {
+    open("live", 8, "Jug");
+    staff("PUT", "/running-order", "{'lots':['1','8','7']}");
+    startNotifier();
+    for (String lot : List.of("8", "4", "5")) {
+      send(registered("ada"), "PUT", sale + "/my/watchlist/" + lot, "{}");
+    }
+    rostrum("1", "open");
+    assertThat(news())
+        .containsExactlyInAnyOrder("ada Coming up: lot 8, Jug", "ada Coming up: lot 4, Jug");
+  }
+
+  @Test
   void aSealedBookTellsNobodyUntilItOpensAndAStrikeMisleadsNobody() throws Exception {
     String terms =
         "{'title':'S','currency':'GBP','registration':'open','kind':'live','book':'sealed'}";

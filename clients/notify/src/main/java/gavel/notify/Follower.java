@@ -5,7 +5,9 @@ import gavel.notify.Outbox.Interest;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 
@@ -103,14 +105,25 @@ final class Follower {
 
   /** The lot on the block, and the next few that are still to be sold. */
   private List<String> lotsFrom(String sale, String lot) throws IOException {
-    List<String> lots = new ArrayList<>(List.of(lot));
-    for (String after = lot; !after.isEmpty() && lots.size() <= LOTS_AHEAD; ) {
-      String query = "/lots?closed=false&limit=" + (LOTS_AHEAD + 1 - lots.size()) + "&after=";
-      JsonNode page = api.get(Addresses.sale(sale) + query + Addresses.escape(after));
+    Set<String> lots = new LinkedHashSet<>(List.of(lot));
+    String limit = "limit=" + (LOTS_AHEAD + 1);
+    boolean ordered = api.get(Addresses.sale(sale)).has("running_order");
+    if (ordered) {
+      api.get(Addresses.sale(sale) + "/running-order?" + limit)
+          .path("lots")
+          .forEach(id -> lots.add(id.asString()));
+    }
+    // The lots that a running order leaves out follow it, from the first.
+    for (String after = ordered ? "" : lot; lots.size() <= LOTS_AHEAD; ) {
+      String query = "/lots?closed=false&" + limit + "&after=" + Addresses.escape(after);
+      JsonNode page = api.get(Addresses.sale(sale) + query);
       page.path("lots").forEach(entry -> lots.add(entry.path("lot").asString()));
       after = page.path("next").asString("");
+      if (after.isEmpty()) {
+        break;
+      }
     }
-    return lots;
+    return lots.stream().limit(LOTS_AHEAD + 1).toList();
   }
 
   private void take(Event event) throws SQLException {

@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
  */
 public final class BidList {
   private static final Field LOT = Catalogue.LOT;
-  private static final Field BIDDER = new Field("bidder", OPTIONAL, BidderList.BIDDER.headings());
-  private static final Field PADDLE = BidderList.PADDLE;
+  static final Field BIDDER = new Field("bidder", OPTIONAL, BidderList.BIDDER.headings());
+  static final Field PADDLE = BidderList.PADDLE;
   private static final Field AMOUNT =
       Field.of(
           "amount",
@@ -49,19 +49,11 @@ public final class BidList {
   /** The file's bids, in its order. */
   public static Listing<ClientBid> read(byte[] file, SaleView sale, Hints hints) throws BadFile {
     Table table = Table.read(file, hints, new Headings(FIELDS, List.of(), hints.columns()));
-    if (!table.has(BIDDER) && !table.has(PADDLE)) {
-      throw new BadFile(
-          table.header().number(), "a column must be headed Bidder or Paddle, or be mapped to one");
-    }
+    requireClients(table);
     if (table.rows().size() > SizeLimits.MAX_CLIENT_BIDS) {
       throw new BadFile(
           table.rows().get(SizeLimits.MAX_CLIENT_BIDS).number(),
           "a file may have " + SizeLimits.MAX_CLIENT_BIDS + " bids; split it here");
-    }
-    if (!table.has(PADDLE)
-        && NUMBERED.matcher(table.cell(table.header(), BIDDER).word()).matches()
-        && table.cells(List.of(BIDDER)).allMatch(cell -> cell.bare().matches("\\d*"))) {
-      table.columns().doubt(BIDDER, "may hold paddles or ids; map it to Paddle or to Bidder");
     }
     table.refuseDataAbove(LOT, _ -> true);
     var list = new BidList(table, sale, hints);
@@ -74,6 +66,19 @@ public final class BidList {
         .setBasis(list.amounts.basis());
     return new Listing<>(
         table, table.rows(), bids, command, (read, _) -> Preview.ofBids(read, sale));
+  }
+
+  /** A file must say plainly whether it names clients by id or by paddle. */
+  static void requireClients(Table table) throws BadFile {
+    if (!table.has(BIDDER) && !table.has(PADDLE)) {
+      throw new BadFile(
+          table.header().number(), "a column must be headed Bidder or Paddle, or be mapped to one");
+    }
+    if (!table.has(PADDLE)
+        && NUMBERED.matcher(table.cell(table.header(), BIDDER).word()).matches()
+        && table.cells(List.of(BIDDER)).allMatch(cell -> cell.bare().matches("\\d*"))) {
+      table.columns().doubt(BIDDER, "may hold paddles or ids; map it to Paddle or to Bidder");
+    }
   }
 
   private ClientBid bid(Row row) {

@@ -155,6 +155,15 @@ final class Ids {
     return id == null ? "" : id;
   }
 
+  /** The same for a list whose ledger does not ask whether 1.1 was once 1.10. */
+  String exactReference(Row row) {
+    String id = reference(row);
+    if (mayBeRespelt(row) && id.matches("\\d+[.,]\\d+")) {
+      table.refuse(row, field, "may have lost a zero in the spreadsheet; put an apostrophe first");
+    }
+    return id;
+  }
+
   private String read(SheetCell cell, Row row) throws Unreadable {
     if (cell.text().codePointCount(0, cell.text().length()) > SizeLimits.MAX_ID) {
       throw new Unreadable("is over " + SizeLimits.MAX_ID + " characters");

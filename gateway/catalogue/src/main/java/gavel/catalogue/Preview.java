@@ -108,6 +108,12 @@ public final class Preview<T> {
     return lots.lines;
   }
 
+  /** For a list that has no figures. */
+  List<Line> ends(Function<T, String> describe) {
+    showRows(describe, List.of());
+    return lines;
+  }
+
   private static void showEnds(
       Preview<LotSpec> lots, List<Change> ends, LongFunction<String> localTime) {
     int hidden = ends.size() - 2 * ENDS_EACH_SIDE;

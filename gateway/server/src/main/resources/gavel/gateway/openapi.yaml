@@ -316,6 +316,7 @@ paths:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
         - {name: from, in: query, description: The lot to begin with., schema: {type: string}}
+        - {name: lot, in: query, description: "Only these lots, with their calls.", schema: {type: array, maxItems: 20, items: {type: string}}}
       responses:
         "200":
           description: OK
@@ -391,7 +392,7 @@ paths:
         - $ref: "#/components/parameters/key"
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/Rostrum"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/Rostrum"}, example: {action: step, amount: 50000, version: 12}}}
       responses:
         "200":
           description: OK
@@ -478,6 +479,173 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/message:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: announce
+      tags: [Rostrum]
+      summary: Show a message to the room or to bidders, or take it down
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Announcement"}, example: {text: Lot 12 will be offered after lot 40, to: everyone}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sale"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/running-order:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: getRunningOrder
+      tags: [Rostrum]
+      summary: The lots that go first and have yet to close
+      description: The rest follow by number. With no limit, all are given.
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RunningOrder"}, example: {version: 7, lots: ["5", "3-R", "1"]}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putRunningOrder
+      tags: [Rostrum]
+      summary: Replace a live sale's running order
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RunningOrderChange"}, example: {lots: ["5", "3", "1"], version: 0}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}, example: {created: 3, updated: 0, unchanged: 0, dry_run: false}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/running-order/import:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: importRunningOrder
+      tags: [Rostrum]
+      summary: Replace the running order from CSV, TSV or xlsx
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
+        - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/map"
+        - $ref: "#/components/parameters/skip"
+        - $ref: "#/components/parameters/skip_unknown"
+        - $ref: "#/components/parameters/encoding"
+        - $ref: "#/components/parameters/sheet"
+        - $ref: "#/components/parameters/decimal"
+        - $ref: "#/components/parameters/dates"
+        - $ref: "#/components/parameters/hidden"
+        - $ref: "#/components/parameters/edits"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/first_close"
+        - $ref: "#/components/parameters/gap"
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}, example: "Lot,Running Order\n1,2\n5,1\n"}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/calls:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: listCalls
+      tags: [Rostrum]
+      summary: The lots that have telephone calls booked and have yet to close
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/CallPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/calls/import:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: importCalls
+      tags: [Rostrum]
+      summary: Book telephone calls from CSV, TSV or xlsx, all or none
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
+        - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/map"
+        - $ref: "#/components/parameters/skip"
+        - $ref: "#/components/parameters/skip_unknown"
+        - $ref: "#/components/parameters/encoding"
+        - $ref: "#/components/parameters/sheet"
+        - $ref: "#/components/parameters/decimal"
+        - $ref: "#/components/parameters/dates"
+        - $ref: "#/components/parameters/hidden"
+        - $ref: "#/components/parameters/edits"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/first_close"
+        - $ref: "#/components/parameters/gap"
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}, example: "Lot,Paddle,Telephone,Caller\n5,103,020 7946 0000,Tom\n"}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/calls:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: bookCall
+      tags: [Rostrum]
+      summary: Book a telephone call, or change its number or caller
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CallBooking"}, example: {paddle: 103, telephone: "+44 20 7946 0000", caller: Tom}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Call"}, example: {lot: "5", bidder: ada, paddle: 103, name: Ada Finch, telephone: "+44 20 7946 0000", caller: Tom}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/calls/cancel:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: cancelCall
+      tags: [Rostrum]
+      summary: Cancel a telephone call
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CallCancellation"}, example: {paddle: 103}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Call"}, example: {lot: "5", bidder: ada, paddle: 103, name: Ada Finch, telephone: "+44 20 7946 0000", caller: Tom}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/pause:
     parameters:
       - $ref: "#/components/parameters/sale"
@@ -490,7 +658,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/based_on"
       requestBody:
-        content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/Pause"}, example: {message: "Back at 15:00"}}}
       responses:
         "200":
           description: OK
@@ -2066,6 +2234,8 @@ components:
         metadata: {$ref: "#/components/schemas/NamedValues"}
         notice: {type: string, maxLength: 1000}
         notice_at: {type: string, format: date-time}
+        step: {$ref: "#/components/schemas/Money", description: "The clerk's step, while the lot has one."}
+        leader_source: {enum: [internet, floor, telephone, commission], description: "In a live sale, where the bid came from that took the lead. The public gets none until the lot opens, and floor for a commission."}
         closing_group: {type: string, description: An extension of any lot with this name extends all that are open.}
         tax_code: {type: string}
         charges: {type: array, items: {type: string}, description: "The codes of the sale's charges that this lot bears, beside those for every lot."}
@@ -2141,7 +2311,7 @@ components:
           enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, charges, buyer_class, consignor, closing_group, ends_at, description, condition, images, attributes, metadata, notice, status, limit, paddle, name, email]
         from: {type: [integer, string, "null"], description: An integer is an amount in minor units.}
         to: {type: [integer, string, "null"]}
-    EventType: {enum: [bid_accepted, bid_refused, bid_held, bid_cancelled, closed, lot_created, lot_changed, lot_deleted, opened, put_back, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, conditions_accepted, charges_released]}
+    EventType: {enum: [bid_accepted, bid_refused, bid_held, bid_cancelled, closed, lot_created, lot_changed, lot_deleted, opened, put_back, call_booked, call_cancelled, announced, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, conditions_accepted, charges_released]}
     Event:
       type: object
       required: [type, sequence, at]
@@ -2192,6 +2362,8 @@ components:
         was_held: {type: boolean, description: The bid had been held in a sealed book until the lot opened.}
         carried_from: {type: integer, format: int64, description: This event's sequence on the lot that was re-offered.}
         shift_ms: {type: integer, format: int64}
+        step: {type: integer, format: int64, description: "With ask_set: the clerk set this step, or with 0 ended one."}
+        message: {type: string, description: "With announced, whose code says to whom. Empty if it was taken down."}
         conditions_version: {type: integer, format: int64, description: "With conditions_accepted, and a sale_changed that puts conditions in force."}
         with_lot: {type: string, description: "The lot of its closing group whose extension this follows, or the new id of a deleted lot that was renumbered."}
         name: {type: string, description: "The bidder's, with ?names=true."}
@@ -2213,9 +2385,9 @@ components:
       required: [action, version]
       additionalProperties: false
       properties:
-        action: {enum: [open, bid, ask, fair_warning, hammer, pass, reopen, confirm, put_back]}
+        action: {enum: [open, bid, ask, step, fair_warning, hammer, pass, reopen, confirm, put_back]}
         version: {type: integer, format: int64}
-        amount: {$ref: "#/components/schemas/Money"}
+        amount: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991, description: "In minor units. Only a step may be 0, which goes back to the sale's increments."}
         bidder: {$ref: "#/components/schemas/Id"}
         paddle: {type: integer, format: int64}
         source: {enum: [floor, telephone]}
@@ -2369,6 +2541,9 @@ components:
         sale: {$ref: "#/components/schemas/Id"}
         house: {type: string}
         minor_digits: {type: integer, format: int64}
+        room_message: {type: string}
+        bidders_message: {type: string}
+        running_order: {type: integer, format: int64, description: "The version of its running order, if it has one."}
         conditions_version: {type: integer, format: int64, description: "Of the conditions of sale in force, if it has any."}
         edition: {type: integer, format: int64, description: "Rises with each change to the terms or to a lot's entry, each new lot and each adjustment."}
         paused: {type: boolean}
@@ -2766,12 +2941,76 @@ components:
       unevaluatedProperties: false
       properties:
         maximum: {type: integer, format: int64, description: How far the leader can still go.}
+        calls: {type: array, items: {$ref: "#/components/schemas/Call"}}
         sealed_bids: {type: integer, format: int64, description: "How many bids are sealed. The maximum, leader and source are then those of the highest bid."}
         reserve: {$ref: "#/components/schemas/Money"}
         leader: {$ref: "#/components/schemas/Id"}
         paddle: {type: integer, format: int64}
         name: {type: string}
         source: {enum: [internet, floor, telephone, commission], description: Left out once 50 other bids have followed the leading one.}
+    Pause:
+      type: object
+      additionalProperties: false
+      properties:
+        message: {type: string, maxLength: 200, description: Shown to everyone until the sale resumes.}
+        reason: {type: string}
+    Announcement:
+      type: object
+      required: [text]
+      additionalProperties: false
+      properties:
+        text: {type: string, maxLength: 200, description: It is public. An empty one takes the message down.}
+        to: {enum: [everyone, room, bidders], default: everyone}
+        reason: {type: string}
+    RunningOrder:
+      type: object
+      required: [version, lots]
+      additionalProperties: false
+      properties:
+        version: {type: integer, format: int64, description: 0 if the sale runs by lot number.}
+        lots: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    RunningOrderChange:
+      type: object
+      required: [lots]
+      additionalProperties: false
+      properties:
+        lots: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/Id"}}
+        version: {type: integer, format: int64, description: The one that was read. Any other gets 409 edited_meanwhile.}
+        reason: {type: string}
+    Call:
+      type: object
+      required: [lot, bidder]
+      additionalProperties: false
+      properties:
+        lot: {$ref: "#/components/schemas/Id"}
+        bidder: {$ref: "#/components/schemas/Id"}
+        paddle: {type: integer, format: int64}
+        name: {type: string}
+        telephone: {type: string}
+        caller: {type: string}
+    CallBooking:
+      type: object
+      additionalProperties: false
+      properties:
+        bidder: {$ref: "#/components/schemas/Id"}
+        paddle: {type: integer, format: int64}
+        telephone: {type: string, maxLength: 40, description: "A bidder has one for all their calls in a sale. If left out, it stays."}
+        caller: {type: string, maxLength: 60, description: "Who is to ring. If left out, it stays."}
+        reason: {type: string}
+    CallCancellation:
+      type: object
+      additionalProperties: false
+      properties:
+        bidder: {$ref: "#/components/schemas/Id"}
+        paddle: {type: integer, format: int64}
+        reason: {type: string}
+    CallPage:
+      type: object
+      required: [lots, next]
+      additionalProperties: false
+      properties:
+        lots: {type: array, items: {$ref: "#/components/schemas/BookLine"}}
+        next: {type: [string, "null"]}
     BookPage:
       type: object
       required: [book, next]

@@ -297,6 +297,7 @@ public final class AuctionMachine implements StateMachine {
           UNRECOGNIZED ->
           false;
       case LOTS,
+          RUNNING_ORDER,
           RESULTS,
           HISTORY,
           INVOICE,

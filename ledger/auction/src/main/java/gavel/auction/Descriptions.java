@@ -7,15 +7,18 @@ import static gavel.protocol.auction.Actor.Role.CLERK;
 import gavel.auction.bidders.Registry;
 import gavel.auction.bidders.SaleConditions;
 import gavel.auction.bidding.Bidding;
+import gavel.auction.bidding.CallBookings;
 import gavel.auction.bidding.Cancellations;
 import gavel.auction.bidding.Clerk;
 import gavel.auction.bidding.Corrections;
 import gavel.auction.bidding.EndOfSale;
 import gavel.auction.bidding.OnCommission;
 import gavel.auction.bidding.WatchLists;
+import gavel.auction.catalogue.Announcements;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Drafts;
 import gavel.auction.catalogue.Installer;
+import gavel.auction.catalogue.RunningOrderEdits;
 import gavel.auction.catalogue.Sales;
 import gavel.auction.catalogue.Staging;
 import gavel.auction.settlement.Adjustments;
@@ -34,6 +37,7 @@ import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
 import gavel.auction.view.Views;
 import gavel.protocol.auction.Actor.Role;
+import gavel.protocol.auction.Call;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.ImportStep;
@@ -69,6 +73,7 @@ final class Descriptions {
   private final OnCommission onCommission;
   private final Cancellations cancellations;
   private final Releases releases;
+  private final CallBookings callBookings;
   private final Adjustments adjustments;
 
   Descriptions(
@@ -97,6 +102,7 @@ final class Descriptions {
     watchLists = new WatchLists(workingSet);
     clerk = new Clerk(workingSet, bidding, registry, settlements, views, corrections);
     cancellations = new Cancellations(workingSet, bidding, registry);
+    callBookings = new CallBookings(workingSet, bidding, registry);
     releases = new Releases(workingSet, timers, settlements);
     adjustments = new Adjustments(workingSet, registry, settlements);
   }
@@ -227,6 +233,27 @@ final class Descriptions {
               .lots(command.getClientBids().getBidsList().stream().map(ClientBid::getLot).toList())
               .dryRun(command.getClientBids().getDryRun())
               .runOrWait(onCommission::list);
+
+      // The rostrum's aids.
+      case ANNOUNCE ->
+          describe(CLERK, Stage.PUBLISHED, Awaits.NO_END, Revision.NONE)
+              .run((sale, _) -> Announcements.announce(workingSet, sale, command));
+      case PUT_RUNNING_ORDER ->
+          describe(CLERK, Stage.ANY, Awaits.NO_END, Revision.READS_LOTS)
+              .lots(command.getPutRunningOrder().getLotsList())
+              .dryRun(command.getPutRunningOrder().getDryRun())
+              .run(new RunningOrderEdits(workingSet)::put);
+      case BOOK_CALL ->
+          describe(CLERK, Stage.PUBLISHED, Awaits.NO_END, Revision.NONE)
+              .runOn(workingSet, command.getBookCall().getLot(), callBookings::book);
+      case CANCEL_CALL ->
+          describe(CLERK, Stage.PUBLISHED, Awaits.NO_END, Revision.NONE)
+              .runOn(workingSet, command.getCancelCall().getLot(), callBookings::cancel);
+      case BOOK_CALLS ->
+          describe(CLERK, Stage.PUBLISHED, Awaits.NO_END, Revision.READS_LOTS)
+              .lots(command.getBookCalls().getCallsList().stream().map(Call::getLot).toList())
+              .dryRun(command.getBookCalls().getDryRun())
+              .run(callBookings::bookAll);
 
       // Corrections.
       case WITHDRAW -> {

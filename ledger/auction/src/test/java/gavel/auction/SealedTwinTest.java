@@ -34,7 +34,10 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
-/** Random live sales with a sealed book and charges must go exactly as the twin's do. */
+/**
+ * Random live sales with a sealed book, charges and the rostrum's aids must go exactly as the
+ * twin's do.
+ */
 class SealedTwinTest {
   private static final List<String> BIDDERS = List.of("A", "B", "C", "D");
 
@@ -52,12 +55,14 @@ class SealedTwinTest {
     /** The lots that have yet to close, in their order. */
     private final List<String> queue = new ArrayList<>();
 
+    private final AidsTwin aids;
     private long fee;
 
     Evening(Random random) {
       this.random = random;
       replicas = new Replicas(random);
       room = replicas.room;
+      aids = new AidsTwin(random, room, twin, this::sendTwice);
     }
 
     void run() {
@@ -81,7 +86,9 @@ class SealedTwinTest {
           }
           default -> bid(id, bidder);
         }
+        aids.takeAStep(queue, bidder);
         queue.forEach(this::compare);
+        aids.compare(queue);
         assertThat(
                 room.ask(query(Query.Kind.REGISTRATION).setBidder(bidder))
                     .getRegistration()
@@ -204,7 +211,14 @@ class SealedTwinTest {
 
     private void strike(String id) {
       List<Event> bids =
-          room.ask(query(Query.Kind.BIDS).setLot(id)).getHistory().getEventsList().reversed();
+          room
+              .ask(query(Query.Kind.BIDS).setLot(id))
+              .getHistory()
+              .getEventsList()
+              .reversed()
+              .stream()
+              .filter(move -> !move.hasStep())
+              .toList();
       int struck = random.nextInt(bids.size() + 1);
       var reoffer = Reoffer.newBuilder().setLot(id).setCarryBids(true);
       if (struck < bids.size()) {

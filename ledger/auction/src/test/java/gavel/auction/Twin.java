@@ -47,6 +47,13 @@ final class Twin {
 
     boolean royalty;
 
+    /** The clerk's step, each change to it, whether the lead was taken online, and whom to ring. */
+    long step;
+
+    final List<Step> steps = new ArrayList<>();
+    boolean ledOnline;
+    final List<String> calls = new ArrayList<>();
+
     /** Who owes for it now, and how much. */
     String buyer = "";
 
@@ -75,6 +82,9 @@ final class Twin {
       return new Placed(bidder, newAmount, isExact, newPrice, uncut, lowered, basis);
     }
   }
+
+  /** A step that the clerk set after so many bids, and at this price. */
+  record Step(long size, int afterBids, long price) {}
 
   /** What a bid is charged by: where it came from, its bidder's class, and the online fee then. */
   record Basis(boolean online, boolean trade, long fee) {}
@@ -148,7 +158,7 @@ final class Twin {
     while (amount > lot.price && !objection(lot, lot.leader, amount).isEmpty()) {
       amount = step > 0 ? amount - 1 : Objects.requireNonNull(LADDER.lower(amount));
     }
-    return amount < lot.maximum && amount < next(lot.price) ? lot.price : amount;
+    return amount < lot.maximum && amount < next(lot, lot.price) ? lot.price : amount;
   }
 
   private boolean sells(String bidder, Item lot) {
@@ -157,7 +167,26 @@ final class Twin {
   }
 
   long ask(Item lot) {
-    return lot.leader.isEmpty() ? lot.opening : next(lot.price);
+    return lot.leader.isEmpty() ? lot.opening : next(lot, lot.price);
+  }
+
+  private long next(Item lot, long price) {
+    return lot.step > 0 ? price + lot.step : next(price);
+  }
+
+  void setStep(Item lot, long size) {
+    lot.step = size;
+    lot.steps.add(new Step(size, lot.placed.size(), lot.price));
+  }
+
+  /** One that was set at a higher price than the new lot has may not be a larger one. */
+  private void carrySteps(Item old, Item lot, int afterBids) {
+    for (Step each : old.steps) {
+      boolean smaller = each.size() == 0 || lot.price + each.size() <= next(lot, lot.price);
+      if (each.afterBids() == afterBids && (each.price() <= lot.price || smaller)) {
+        setStep(lot, each.size());
+      }
+    }
   }
 
   long next(long price) {
@@ -205,14 +234,15 @@ final class Twin {
     } else if (!valid) {
       return "off_increment";
     } else if (leader.isEmpty() || amount > allowed(lot)) {
-      long least = leader.isEmpty() ? lot.opening : Math.min(amount, next(allowed(lot)));
+      long least = leader.isEmpty() ? lot.opening : Math.min(amount, next(lot, allowed(lot)));
       reduce(lot, allowed(lot));
       lot.price = exact ? amount : least;
       lot.maximum = amount;
       lot.leader = bidder;
+      lot.ledOnline = basis.online();
     } else {
       reduce(lot, allowed(lot));
-      lot.price = Math.min(lot.maximum, next(amount));
+      lot.price = Math.min(lot.maximum, next(lot, amount));
     }
     stepEight(lot);
     if (lot.price != price || !lot.leader.equals(leader)) {
@@ -341,12 +371,14 @@ final class Twin {
     lot.held.putAll(old.held);
     lot.heldOn.putAll(old.heldOn);
     lot.royalty = old.royalty;
+    lot.calls.addAll(old.calls);
     if (!unsold && end > old.end) {
       extendGroup(lot, now);
     }
     lot.number = old.number.isEmpty() ? id : old.number;
     boolean pastAStrike = false;
     for (int i = 0; i < old.placed.size(); i++) {
+      carrySteps(old, lot, i);
       Placed bid = old.placed.get(i);
       if (i == struck || old.formerBuyers.contains(bid.bidder())) {
         pastAStrike = true;
@@ -365,18 +397,20 @@ final class Twin {
         replay(lot, bid.as(amount, exact, 0));
       }
     }
+    carrySteps(old, lot, old.placed.size());
   }
 
   private void replay(Item lot, Placed bid) {
     long price = lot.price;
     if (bid.amount() <= lot.maximum && !bid.bidder().equals(lot.leader)) {
-      lot.price = Math.clamp(next(bid.amount()), price, lot.maximum);
+      lot.price = Math.clamp(next(lot, bid.amount()), price, lot.maximum);
     } else {
       if (bid.exact()) {
         lot.price = bid.amount();
       } else if (!bid.bidder().equals(lot.leader)) {
-        lot.price = price == 0 ? lot.opening : Math.min(bid.amount(), next(lot.maximum));
+        lot.price = price == 0 ? lot.opening : Math.min(bid.amount(), next(lot, lot.maximum));
       }
+      lot.ledOnline = bid.bidder().equals(lot.leader) ? lot.ledOnline : bid.basis().online();
       lot.leader = bid.bidder();
       lot.maximum = bid.amount();
     }

@@ -1,5 +1,6 @@
 package gavel.gateway.api;
 
+import gavel.auction.catalogue.Announcements;
 import gavel.auction.state.Moves;
 import gavel.gateway.json.BidderJson;
 import gavel.gateway.json.Fields;
@@ -17,11 +18,12 @@ import java.util.List;
 
 /** What a clerk does while a sale runs. */
 final class ClerkRoutes {
-  /** A logged command cannot gain an action, so putting back is a flag in place of one. */
+  /** A logged command cannot gain an action, so putting back is a flag, and a step is an ask. */
   private enum Word {
     OPEN,
     BID,
     ASK,
+    STEP,
     FAIR_WARNING,
     HAMMER,
     PASS,
@@ -37,7 +39,12 @@ final class ClerkRoutes {
   static void rostrum(ApiCall call) {
     Fields fields = call.request().fields();
     Word word = fields.choice("action", List.of(Word.values()));
-    Action action = word == Word.PUT_BACK ? Action.UNSPECIFIED : Action.valueOf(word.name());
+    Action action =
+        switch (word) {
+          case PUT_BACK -> Action.UNSPECIFIED;
+          case STEP -> Action.ASK;
+          default -> Action.valueOf(word.name());
+        };
     switch (action) {
       case OPEN -> fields.only("action", "version", "reason", "last_lot", "last_version");
       case BID ->
@@ -62,6 +69,8 @@ final class ClerkRoutes {
     }
     if (fields.flag("override")) {
       rostrum.setOverride(true).setAmount(fields.optionalMoney("amount"));
+    } else if (word == Word.STEP) {
+      rostrum.setStep(fields.number("amount", 0, Fields.MAX_MONEY));
     } else if (action == Action.BID || action == Action.ASK) {
       rostrum.setAmount(fields.money("amount"));
     }
@@ -143,8 +152,10 @@ final class ClerkRoutes {
   }
 
   static void pause(ApiCall call) {
-    var command = call.request().command(call.request().fields().only("reason"));
-    call.command(command.setPause(Pause.getDefaultInstance()).build(), SaleRoutes::sale);
+    Fields fields = call.request().fields().only("message", "reason");
+    var pause =
+        Pause.newBuilder().setMessage(fields.optionalText("message", Announcements.MAX_CHARS));
+    call.command(call.request().command(fields).setPause(pause).build(), SaleRoutes::sale);
   }
 
   static void resume(ApiCall call) {

@@ -125,6 +125,10 @@ final class ClientBidRoutes {
     call.query(
         call.request()
             .query(Query.Kind.BOOK)
+            .addAllLots(
+                call.request().parameters("lot").stream()
+                    .map(id -> Fields.checkId("lot", id))
+                    .toList())
             .setLot(from.isEmpty() ? "" : Fields.checkId("from", from)),
         result ->
             Responses.page(
@@ -134,7 +138,7 @@ final class ClientBidRoutes {
                 result.getBook().getNext()));
   }
 
-  private static void line(JsonWriter out, BookLine line) {
+  static void line(JsonWriter out, BookLine line) {
     LotJson.state(out, line.getView());
     out.number("maximum", line.getMaximum())
         .numberIfAny("reserve", line.getReserve())
@@ -144,6 +148,9 @@ final class ClientBidRoutes {
         .textIfAny("name", line.getName());
     if (line.hasSource()) {
       out.word("source", line.getSource());
+    }
+    if (line.getCallsCount() > 0) {
+      out.objects("calls", line.getCallsList(), RostrumAidRoutes::call);
     }
   }
 }

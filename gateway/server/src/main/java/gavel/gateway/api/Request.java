@@ -68,7 +68,10 @@ final class Request {
     if (!route.query().contains(name)) {
       throw Problem.invalid("unknown parameter " + name + "; the parameters are " + route.query());
     }
-    if (values.size() > 1 && !Hints.REPEATABLE.contains(name) && !name.equals("attribute")) {
+    if (values.size() > 1
+        && !Hints.REPEATABLE.contains(name)
+        && !name.equals("attribute")
+        && !name.equals("lot")) {
       throw Problem.invalid("the parameter " + name + " is given twice");
     }
   }

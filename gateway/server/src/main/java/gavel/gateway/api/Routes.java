@@ -83,7 +83,23 @@ final class Routes {
               .conditional()
               .withLargeBody()
               .withQuery(ImportRoutes.QUERY),
-          Route.of(GET, SALE + "/book", CLERK, ClientBidRoutes::book).paged("from"),
+          Route.of(GET, SALE + "/book", CLERK, ClientBidRoutes::book).paged("from", "lot"),
+          Route.of(GET, SALE + "/running-order", ANYONE, RostrumAidRoutes::runningOrder)
+              .withQuery("limit"),
+          Route.of(PUT, SALE + "/running-order", CLERK, RostrumAidRoutes::putRunningOrder),
+          Route.of(
+                  POST, SALE + "/running-order/import", CLERK, RostrumAidRoutes::importRunningOrder)
+              .conditional()
+              .withLargeBody()
+              .withQuery(ImportRoutes.QUERY),
+          Route.of(GET, SALE + "/calls", CLERK, RostrumAidRoutes::calls).paged(),
+          Route.of(POST, SALE + "/calls/import", CLERK, RostrumAidRoutes::importCalls)
+              .conditional()
+              .withLargeBody()
+              .withQuery(ImportRoutes.QUERY),
+          Route.of(POST, LOT + "/calls", CLERK, RostrumAidRoutes::bookCall),
+          Route.of(POST, LOT + "/calls/cancel", CLERK, RostrumAidRoutes::cancelCall),
+          Route.of(POST, SALE + "/message", CLERK, RostrumAidRoutes::announce),
           Route.of(GET, LOT + "/sealed-bids", CLERK, SealedBidRoutes::list).paged(),
           Route.of(POST, LOT + "/sealed-bids/cancel", CLERK, SealedBidRoutes::cancelForClient),
           Route.of(POST, SALE + "/my/bids/{lot}/cancel", BIDDER, SealedBidRoutes::cancelOwn),
@@ -177,6 +193,7 @@ final class Routes {
           Route.of(GET, "/", ANYONE, Pages::home),
           Route.of(GET, "/sales/{sale}", ANYONE, Pages.page("bidder")),
           Route.of(GET, "/sales/{sale}/clerk", ANYONE, Pages.page("clerk")),
+          Route.of(GET, "/sales/{sale}/auctioneer", ANYONE, Pages.page("auctioneer")),
           Route.of(GET, "/sales/{sale}/room", ANYONE, Pages.page("room")),
           Route.of(GET, "/houses/{house}", ANYONE, Pages.page("front")),
           Route.of(GET, "/houses/{house}/signed-in", ANYONE, Pages.page("signin")),

@@ -69,6 +69,10 @@ public final class LotJson {
     if (spec.getChargesCount() > 0) {
       out.texts("charges", spec.getChargesList());
     }
+    out.numberIfAny("step", entry.getStep());
+    if (entry.hasLeaderSource()) {
+      out.word("leader_source", entry.getLeaderSource());
+    }
     if (entry.hasAdjustedHammer()) {
       out.number("adjusted_hammer", entry.getAdjustedHammer());
     }
@@ -197,6 +201,12 @@ public final class LotJson {
     }
     if (event.getWasHeld()) {
       out.flag("was_held", true);
+    }
+    if (event.hasStep()) {
+      out.number("step", event.getStep());
+    }
+    if (event.getType() == Event.Type.ANNOUNCED) {
+      out.text("message", event.getMessage());
     }
     if (event.getOverride()) {
       out.flag("override", true);

@@ -199,6 +199,9 @@ public final class SaleJson {
     }
     out.timeIfAny("starts_at", terms.getStartsAt()).textIfAny("venue", terms.getVenue());
     out.numberIfAny("conditions_version", sale.getConditionsVersion());
+    out.textIfAny("room_message", sale.getRoomMessage())
+        .textIfAny("bidders_message", sale.getBiddersMessage())
+        .numberIfAny("running_order", sale.getRunningOrder());
     if (terms.getSealedBook()) {
       out.word("book", Book.SEALED);
     }

@@ -35,6 +35,9 @@ class AccessApiTest extends ApiFixture {
           case "{sale}" -> "{'title':'T','currency':'GBP'}";
           case "bids", "maximum", "cancel" -> "{'amount':90000}";
           case "rostrum" -> "{'action':'open','version':1}";
+          case "message" -> "{'text':'Back soon'}";
+          case "running-order" -> "{'lots':[]}";
+          case "calls" -> "{'paddle':1}";
           case "reserve" -> "{'reserve':0}";
           case "conditions" -> "{'text':'As seen.'}";
           case "renumber" -> "{'new_lot':'2'}";
@@ -45,6 +48,9 @@ class AccessApiTest extends ApiFixture {
         };
     String uri =
         route.path().replace("{sale}", "s").replace("{lot}", "1").replace("{bidder}", "alice");
+    if (uri.endsWith("/calls/cancel")) {
+      body = "{'paddle':1}";
+    }
     return send(route.method().name(), uri, token, body.replace('\'', '"'), "Idempotency-Key", "x");
   }
 

@@ -214,6 +214,7 @@ public final class Bidding {
     }
     if (hammer != 0 && led && !event.getLeading()) {
       lead(sale, lot, bidder, event.getAmount());
+      noteSource(sale, lot, event);
       event.setLeading(true);
     }
     long now = lot.state.getPrice();
@@ -378,17 +379,20 @@ public final class Bidding {
     lot.previousLeader = state.getLeader();
     boolean wins = amount > maximum || led || (amount == maximum && bid.getOverride());
     if (!wins) {
-      state.setPrice(Math.max(before, Math.min(maximum, sale.increments().next(amount))));
+      state.setPrice(Math.max(before, Math.min(maximum, lot.after(sale, amount))));
     } else {
       if (bid.getKind() == BidKind.EXACT) {
         state.setPrice(amount);
       } else if (!lot.hasBids()) {
         state.setPrice(lot.ask(sale));
       } else if (!led) {
-        long needed = Math.max(sale.increments().next(maximum), state.getClerkAsk());
+        long needed = Math.max(lot.after(sale, maximum), state.getClerkAsk());
         state.setPrice(Math.min(amount, needed));
       }
       lead(sale, lot, bidder, amount);
+      if (!led) {
+        noteSource(sale, lot, bid);
+      }
     }
     lot.meetReserve();
     if (state.getPrice() != before || wins != led) {
@@ -396,6 +400,12 @@ public final class Bidding {
     }
     sale.state.setHasBids(true);
     bid.setType(Event.Type.BID_ACCEPTED).setLeading(wins);
+  }
+
+  private void noteSource(Sale sale, Lot lot, Event.Builder takesTheLead) {
+    if (!sale.isTimed() && workingSet.shard.features().keepsLeaderSources()) {
+      lot.state.setLeaderSource(takesTheLead.getSource());
+    }
   }
 
   private static void countBid(Lot lot) {

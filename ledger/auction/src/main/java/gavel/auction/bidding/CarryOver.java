@@ -292,6 +292,7 @@ final class CarryOver {
                 bid ->
                     bid != null
                         && (bid.getBidder().equals(old.state.getLeader())
+                            || old.state.hasClerkStep()
                             || sale.increments().next(uncut(bid)) > old.state.getPrice()));
   }
 
@@ -501,8 +502,11 @@ final class CarryOver {
     }
     if (move.getType() == Event.Type.ASK_SET) {
       progress.setOldAsk(move.getAmount());
+      if (move.hasStep()) {
+        progress.setOldStep(move.getStep());
+      }
     } else {
-      long usual = sale.increments().next(move.getPrice());
+      long usual = sale.after(move.getPrice(), progress.getOldStep());
       // A leader's raise leaves the clerk's ask as it was.
       boolean askStands = move.getPrice() < progress.getOldAsk() && !move.getOverride();
       progress.setOldAsk(askStands ? Math.max(usual, progress.getOldAsk()) : usual);
@@ -523,6 +527,10 @@ final class CarryOver {
   private void ask(Lot lot, Event.Builder ask) {
     if (struck.contains(ask.getCarriedFrom())) {
       progress.setPastAStrike(true);
+      return;
+    }
+    if (ask.hasStep()) {
+      ClerkSteps.replay(workingSet, sale, lot, ask);
       return;
     }
     long price = lot.state.getPrice();
@@ -607,7 +615,7 @@ final class CarryOver {
     return lot.hasBids()
         && !bid.getBidder().equals(lot.state.getLeader())
         && Math.max(maximum, bid.getAmount()) > hammer
-        && sale.increments().next(Math.min(maximum, bid.getAmount())) > hammer;
+        && lot.after(sale, Math.min(maximum, bid.getAmount())) > hammer;
   }
 
   /** If so, the slip may have been in the ask. An exact bid above it has a figure of its own. */

@@ -81,7 +81,10 @@ public final class Clerk {
           switch (rostrum.getAction()) {
             case OPEN -> open(sale, lot, command);
             case BID -> bid(sale, lot, bidder, command);
-            case ASK -> setAsk(sale, lot, command);
+            case ASK ->
+                rostrum.hasStep()
+                    ? ClerkSteps.set(workingSet, sale, lot, command)
+                    : setAsk(sale, lot, command);
             case FAIR_WARNING -> warn(sale, lot, command);
             case HAMMER -> hammer(sale, lot, bidder, command);
             case PASS -> pass(sale, lot, command);
@@ -111,7 +114,11 @@ public final class Clerk {
         || action == Rostrum.Action.UNRECOGNIZED) {
       return Code.INVALID.refusal("action is unknown");
     }
-    boolean needsAmount = action == Rostrum.Action.BID || action == Rostrum.Action.ASK;
+    if (rostrum.hasStep() && (action != Rostrum.Action.ASK || rostrum.getAmount() != 0)) {
+      return Code.INVALID.refusal("a step takes the place of an ask's amount");
+    }
+    boolean needsAmount =
+        action == Rostrum.Action.BID || (action == Rostrum.Action.ASK && !rostrum.hasStep());
     boolean atThePrice = action == Rostrum.Action.BID && isAtThePrice(rostrum);
     if (needsAmount && !atThePrice && !SizeLimits.isAmount(rostrum.getAmount())) {
       return Code.INVALID.refusal("amount " + SizeLimits.AMOUNT_RULE);

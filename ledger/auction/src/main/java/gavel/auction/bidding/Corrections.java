@@ -8,6 +8,7 @@ import gavel.auction.catalogue.Revisions;
 import gavel.auction.catalogue.Turns;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
+import gavel.auction.state.Calls;
 import gavel.auction.state.Code;
 import gavel.auction.state.FirstLot;
 import gavel.auction.state.FormatFeatures;
@@ -271,6 +272,7 @@ public final class Corrections {
       sale.setCurrentLot(spec.getLot());
     }
     new MovedGoods(workingSet, sale).carry(lot, spec.getLot(), record);
+    Calls.carry(workingSet.records, sale, lot, spec.getLot(), record);
     lot.state.setReofferedAs(spec.getLot());
     if (lot.isClosed()) {
       sale.state.setHasSecondOffers(true);

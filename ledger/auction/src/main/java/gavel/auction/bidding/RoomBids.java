@@ -36,7 +36,7 @@ final class RoomBids {
     } else if (bid.getAmount() <= oldAsk || !lot.hasBids()) {
       amount = lot.ask(sale);
     } else {
-      amount = Math.max(lot.ask(sale), sale.increments().next(maximum));
+      amount = Math.max(lot.ask(sale), lot.after(sale, maximum));
     }
     // A figure that no slip put in its bidder's mouth still meets a reserve that it met.
     if ((bid.getAmount() > oldAsk || !answersASlip) && bid.getAmount() >= lot.state.getReserve()) {

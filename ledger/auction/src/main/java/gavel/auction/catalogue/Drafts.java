@@ -51,6 +51,7 @@ public final class Drafts {
       return booked();
     }
     remove(sale, lot, command, "");
+    new RunningOrderEdits(workingSet).rename(sale, lot.id(), "", command);
     return Result.newBuilder().setSale(SaleViews.of(workingSet.shard, sale)).build();
   }
 
@@ -69,7 +70,9 @@ public final class Drafts {
     var record = Lot.blank(sale);
     new MovedGoods(workingSet, sale).carry(lot, id, record);
     remove(sale, lot, command, workingSet.shard.features().remembersRemovedLots() ? id : "");
-    return views.forStaff(sale, catalogue.create(sale, spec, command, record));
+    Lot renumbered = catalogue.create(sale, spec, command, record);
+    new RunningOrderEdits(workingSet).rename(sale, lot.id(), id, command);
+    return views.forStaff(sale, renumbered);
   }
 
   private void remove(Sale sale, Lot lot, Command command, String renumberedAs) {

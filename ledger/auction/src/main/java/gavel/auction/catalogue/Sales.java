@@ -106,6 +106,10 @@ public final class Sales {
   }
 
   public Result pause(Sale sale, Command command) {
+    Result refusal = Announcements.check("message", command.getPause().getMessage());
+    if (refusal != null) {
+      return refusal;
+    }
     if (!sale.isPaused()) {
       long at = Math.min(workingSet.shard.heard(sale), workingSet.shard.movableAfter(sale));
       workingSet.clocks.catchUp(sale, at);
@@ -113,6 +117,7 @@ public final class Sales {
       sale.state.setPausedByStaff(workingSet.shard.features().closesDuringPauses());
       workingSet.history.add(sale, History.byStaff(Event.Type.PAUSED, command));
     }
+    Announcements.paused(workingSet, sale, command);
     return result(sale);
   }
 
@@ -121,6 +126,7 @@ public final class Sales {
       long shift = workingSet.clocks.resume(sale);
       sale.state.clearPausedByStaff();
       workingSet.history.add(sale, History.byStaff(Event.Type.RESUMED, command).setShiftMs(shift));
+      Announcements.resumed(workingSet, sale, command);
     }
     return result(sale);
   }

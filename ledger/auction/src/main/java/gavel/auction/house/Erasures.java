@@ -9,6 +9,7 @@ import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
 import gavel.ports.Packs;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Call;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.CommandRecord;
@@ -174,7 +175,7 @@ final class Erasures {
     eraseFiles(sale, id);
     Bidder bidder = workingSet.bidder(sale, id);
     if (bidder.isRegistered()) {
-      bidder.state.clearName().clearEmail();
+      bidder.state.clearName().clearEmail().clearTelephone();
       sale.changed(bidder);
       // The bidder's own are few, by the limit on their keys, so they are not left half done.
       Keys own = Keys.commandKeys(sale.id, false).text(id);
@@ -243,9 +244,12 @@ final class Erasures {
   }
 
   private static boolean names(CommandRecord answer, String bidder) {
-    Registration it =
-        Records.parse(answer.getResult().toByteArray(), Result.parser()).getRegistration();
-    return it.getBidder().equals(bidder) && !(it.getName().isEmpty() && it.getEmail().isEmpty());
+    Result result = Records.parse(answer.getResult().toByteArray(), Result.parser());
+    Registration it = result.getRegistration();
+    Call call = result.getCall();
+    return (it.getBidder().equals(bidder) && !(it.getName().isEmpty() && it.getEmail().isEmpty()))
+        || (call.getBidder().equals(bidder)
+            && !(call.getName().isEmpty() && call.getTelephone().isEmpty()));
   }
 
   private static Keys key(String house, String bidder) {

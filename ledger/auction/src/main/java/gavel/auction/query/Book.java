@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.state.Access;
 import gavel.auction.state.Bidder;
+import gavel.auction.state.Calls;
 import gavel.auction.state.Code;
 import gavel.auction.state.HeldBids;
 import gavel.auction.state.Keys;
@@ -16,12 +17,14 @@ import gavel.auction.view.Views;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.BookLine;
 import gavel.protocol.auction.BookPage;
+import gavel.protocol.auction.Call;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventPage;
 import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.LotRecord;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -29,6 +32,11 @@ import java.util.regex.Pattern;
 final class Book {
   /** A console reads the book every few seconds, so a hot lot must not be searched to its start. */
   private static final int MAX_MOVES_READ = 50;
+
+  /** Each costs the read of a bidder. */
+  private static final int MAX_CALLS_READ = 1_000;
+
+  private static final int MAX_NAMED_LOTS = 20;
 
   private static final Pattern SEALED_CURSOR = Pattern.compile("([0-9]{1,18})_([0-9]{1,18})");
 
@@ -50,7 +58,11 @@ final class Book {
     if (query.getSealedBids()) {
       return sealedBids(sale, query);
     }
+    if (query.getLotsCount() > 0) {
+      return ofLots(sale, query.getLotsList());
+    }
     var page = new Page<BookLine>(query);
+    int[] calls = {0};
     byte[] start =
         query.getAfter().isEmpty()
             ? Keys.lots(sale.id).lot(query.getLot()).bytes()
@@ -60,6 +72,14 @@ final class Book {
         ByteString.copyFrom(start),
         (_, value) -> {
           var lot = new Lot(Records.parse(value, LotRecord.parser()).toBuilder());
+          if (query.getCalls()) {
+            if (lot.isClosed() || !lot.state.getHasCalls() || calls[0] >= MAX_CALLS_READ) {
+              return page.skip(lot.id(), calls[0] >= MAX_CALLS_READ);
+            }
+            BookLine line = withCalls(sale, lot);
+            calls[0] += line.getCallsCount();
+            return page.add(lot.id(), line);
+          }
           return (lot.isClosed() || !(lot.hasBids() || lot.hasHeldBids()))
               ? page.skip(lot.id(), false)
               : page.add(lot.id(), line(sale, lot));
@@ -67,6 +87,31 @@ final class Book {
     return Result.newBuilder()
         .setBook(BookPage.newBuilder().addAllLines(page.items).setNext(page.next()))
         .build();
+  }
+
+  /** A console's next lots may lie anywhere in the catalogue. */
+  private Result ofLots(Sale sale, List<String> ids) {
+    if (ids.size() > MAX_NAMED_LOTS) {
+      return Code.INVALID.result("lot may be given " + MAX_NAMED_LOTS + " times");
+    }
+    var page = BookPage.newBuilder();
+    for (String id : ids) {
+      Lot lot = workingSet.findLot(sale, id);
+      if (lot != null
+          && !lot.isClosed()
+          && (lot.hasBids() || lot.hasHeldBids() || lot.state.getHasCalls())) {
+        page.addLines(withCalls(sale, lot));
+      }
+    }
+    return Result.newBuilder().setBook(page).build();
+  }
+
+  private BookLine withCalls(Sale sale, Lot lot) {
+    var line = line(sale, lot).toBuilder();
+    for (Call call : Calls.of(workingSet.records, sale, lot)) {
+      line.addCalls(Calls.shown(lot, workingSet.bidder(sale, call.getBidder()), call.getCaller()));
+    }
+    return line.build();
   }
 
   private BookLine line(Sale sale, Lot lot) {

@@ -19,6 +19,7 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Moves;
 import gavel.auction.state.Records;
+import gavel.auction.state.RunningOrders;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SaleViews;
 import gavel.auction.state.SizeLimits;
@@ -125,7 +126,7 @@ public final class Queries {
   private static boolean showsRowsOnTheirWay(Sale sale, Query query) {
     return sale.isInstalling()
         && switch (query.getKind()) {
-          case SALE, LOT, LOTS, WATCHLIST, FILTERED_LOTS, FACETS, PUBLIC_BIDS ->
+          case SALE, LOT, LOTS, WATCHLIST, FILTERED_LOTS, FACETS, PUBLIC_BIDS, RUNNING_ORDER ->
               sale.state.getImport().getOfLots();
           case REGISTRATION, REGISTRATIONS -> !sale.state.getImport().getOfLots();
           default -> true;
@@ -140,6 +141,7 @@ public final class Queries {
     return switch (query.getKind()) {
       case SALE -> Result.newBuilder().setSale(SaleViews.of(workingSet.shard, sale)).build();
       case CONDITIONS -> new SaleConditions(workingSet).read(sale, query.getConditionsVersion());
+      case RUNNING_ORDER -> RunningOrders.answer(workingSet, sale, query.getLimit());
       case LOT -> lot(sale, query.getLot(), staff);
       case LOTS -> lots(sale, query, entry);
       case FILTERED_LOTS -> new FilteredLots(workingSet, sale, query).page(entry);

@@ -30,7 +30,7 @@ public final class Editions {
   static void note(Shard shard, Sale sale, String lot, Event.Type event) {
     boolean revises =
         switch (event) {
-          case SALE_CHANGED, LOT_CREATED, LOT_CHANGED, ADJUSTED -> true;
+          case SALE_CHANGED, LOT_CREATED, LOT_CHANGED, ADJUSTED, ANNOUNCED -> true;
           default -> false;
         };
     if (!revises || !shard.features().countsEditions()) {

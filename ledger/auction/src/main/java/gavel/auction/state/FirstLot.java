@@ -13,6 +13,12 @@ public final class FirstLot {
 
   public static void added(WorkingSet workingSet, Sale sale, Lot lot) {
     String current = sale.state.getCurrentLot();
+    // Of new lots, only a re-offer can have a place in the running order.
+    if (lot.state.getReofferOf().isEmpty()
+        ? sale.state.getFirstIsOrdered()
+        : takeFromOrder(workingSet, sale)) {
+      return;
+    }
     if (!sale.state.getStarted()
         && (current.isEmpty()
             || order(sale).compare(place(workingSet, sale, lot), place(workingSet, sale, current))
@@ -44,7 +50,29 @@ public final class FirstLot {
     if (!current.is(LotStatus.WITHDRAWN) && !current.is(LotStatus.VOID)) {
       return;
     }
-    moveOn(workingSet, sale, place(workingSet, sale, current));
+    if (sale.state.getFirstIsOrdered()) {
+      reordered(workingSet, sale);
+    } else {
+      moveOn(workingSet, sale, place(workingSet, sale, current));
+    }
+  }
+
+  /** Call when the running order has changed. */
+  public static void reordered(WorkingSet workingSet, Sale sale) {
+    sale.state.clearFirstIsOrdered();
+    if (!sale.state.getStarted() && !takeFromOrder(workingSet, sale)) {
+      moveOn(workingSet, sale, "");
+    }
+  }
+
+  private static boolean takeFromOrder(WorkingSet workingSet, Sale sale) {
+    List<String> first =
+        sale.state.getStarted() ? List.of() : RunningOrders.toCome(workingSet, sale, 1);
+    if (!first.isEmpty()) {
+      sale.setCurrentLot(first.getFirst());
+      sale.state.setFirstIsOrdered(true);
+    }
+    return !first.isEmpty();
   }
 
   private static void moveOn(WorkingSet workingSet, Sale sale, String from) {
@@ -84,7 +112,8 @@ public final class FirstLot {
     return lot.id();
   }
 
-  private static Lot latest(WorkingSet workingSet, Sale sale, Lot lot) {
+  /** The last offering of a lot's goods. */
+  public static Lot latest(WorkingSet workingSet, Sale sale, Lot lot) {
     while (workingSet.shard.features().keepsReofferFirst()
         && !lot.state.getReofferedAs().isEmpty()) {
       Lot next = workingSet.findLot(sale, lot.state.getReofferedAs());

@@ -509,6 +509,11 @@ public record FormatFeatures(
     return format >= 6;
   }
 
+  /** A live lot remembers where its leader's bid came from. */
+  public boolean keepsLeaderSources() {
+    return format >= 6;
+  }
+
   /** The owner may log {@link Retirements}. */
   public boolean retiresSales() {
     return format >= 6;

@@ -18,7 +18,7 @@ public final class Keys {
    * The tables, in order, whose rows go into packs when their sale retires. Each is keyed by sale
    * first, and no scan of one may span two sales.
    */
-  private static final String PACKED_TABLES = "$BDFHIJKLMNQRUVcdfhijkmoqtuw";
+  private static final String PACKED_TABLES = "!#$BDFHIJKLMNQRUVcdfhijkmoqtuw";
 
   private byte[] bytes = new byte[96];
   private int length;
@@ -292,6 +292,16 @@ public final class Keys {
   /** By negated amount and sequence: the BID_HELD Event of a bid in the lot's sealed book. */
   public static Keys heldBids(String sale, String lot) {
     return new Keys('m').text(sale).text(lot);
+  }
+
+  /** A RunningOrder. */
+  static Keys runningOrder(String sale) {
+    return new Keys('!').text(sale);
+  }
+
+  /** A lot's BookedCalls. */
+  static Keys calls(String sale, String lot) {
+    return new Keys('#').text(sale).text(lot);
   }
 
   /** By lot: an OwnBid. */

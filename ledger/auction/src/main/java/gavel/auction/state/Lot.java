@@ -200,7 +200,25 @@ public final class Lot extends Cached {
 
   /** The ask, unless the clerk has set another. */
   public long usualAsk(Sale sale) {
-    return hasBids() ? sale.increments().next(state.getPrice()) : state.getOpening();
+    return hasBids() ? after(sale, state.getPrice()) : state.getOpening();
+  }
+
+  /** One step above an amount: the clerk's step, or else the sale's. */
+  public long after(Sale sale, long amount) {
+    return sale.after(amount, state.getClerkStep());
+  }
+
+  /** Once the lot has a price, the step also takes the place of the clerk's ask. */
+  public void setStep(Sale sale, long step) {
+    long ask = ask(sale);
+    boolean differs = step != state.getClerkStep();
+    state.setClerkStep(step);
+    if (hasBids()) {
+      state.clearClerkAsk();
+    }
+    if (differs || ask != ask(sale)) {
+      newVersion();
+    }
   }
 
   public void setAsk(Sale sale, long ask) {

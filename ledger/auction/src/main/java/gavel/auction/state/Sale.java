@@ -125,6 +125,11 @@ public final class Sale extends Cached {
     return increments;
   }
 
+  /** One step above an amount. A step of 0 is the sale's own. */
+  public long after(long amount, long step) {
+    return step > 0 ? amount + step : increments.next(amount);
+  }
+
   public long closedLots() {
     return closedLots(state);
   }

@@ -22,6 +22,9 @@ public final class SaleViews {
         .setLots(lots)
         .setOpenLots(lots - sale.closedLots())
         .setCreatedAt(sale.record().getCreatedAt())
+        .setRoomMessage(state.getRoomMessageOrBuilder().getText())
+        .setBiddersMessage(state.getBiddersMessageOrBuilder().getText())
+        .setRunningOrder(state.getRunningOrder())
         .setConditionsVersion(sale.record().getConditionsVersion())
         .setEdition(
             shard.features().outranksLostCounts()

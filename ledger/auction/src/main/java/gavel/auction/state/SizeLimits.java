@@ -44,6 +44,9 @@ public final class SizeLimits {
   /** They are all decided in one entry. See journal/clients-bids.md for what that takes. */
   public static final int MAX_CLIENT_BIDS = 2_000;
 
+  /** Telephone calls in one list, which is likewise one entry. */
+  public static final int MAX_CALLS = 500;
+
   private SizeLimits() {}
 
   public static boolean isId(String id) {

@@ -9,6 +9,7 @@ import gavel.auction.state.Sale;
 import gavel.auction.state.Strikes;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Adjustment;
+import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
@@ -118,7 +119,12 @@ public final class Views {
             : LotEntry.newBuilder()
                 .setView(lot(sale, lot))
                 .setSpec(spec(sale, lot).clearReserve().clearConsignor().clearMetadata());
-    return entry.setNoticeAt(lot.state.getNoticeAt());
+    BidSource source = lot.state.getLeaderSource();
+    if (lot.state.hasLeaderSource() && (staff || !lot.is(LotStatus.UPCOMING))) {
+      // To know that the leader is on the book is to know that they may go higher.
+      entry.setLeaderSource(staff || source != BidSource.COMMISSION ? source : BidSource.FLOOR);
+    }
+    return entry.setNoticeAt(lot.state.getNoticeAt()).setStep(lot.state.getClerkStep());
   }
 
   /** A row of results, without any close or adjustment since the moment. */
