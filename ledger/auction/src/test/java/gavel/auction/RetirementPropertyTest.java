@@ -230,14 +230,23 @@ class RetirementPropertyTest {
     private void book(Settlement sent) {
       var booking = sent.toBuilder().clearPublicSequence().setBookedByHouse(random.nextBoolean());
       booking.setSequence(sent.getPublicSequence());
-      boolean differs = random.nextInt(3) == 0;
-      if (differs) {
+      if (random.nextInt(3) == 0) {
         booking.setHammer(sent.getHammer() + 1).setTotal(sent.getTotal() + 1);
       }
       ByteString plain = OwnerCommands.booked(booking.build());
       ByteString chosen = owner.commandFor(booking.build());
+      // An earlier booking may have overruled what was sent.
+      var query =
+          Query.newBuilder()
+              .setActor(actor(sent.getSale(), "alice", Actor.Role.ADMIN))
+              .setSale(sent.getSale());
+      query.setKind(Query.Kind.SETTLEMENT).setLot(sent.getLot());
+      Settlement close =
+          parse(twin.query(query.build().toByteString())).getSettlement().getSettlement();
       boolean spared =
-          !differs && sent.getAdjusts().isEmpty() && owner.past().isRetired(sent.getSale());
+          booking.getHammer() == close.getHammer()
+              && sent.getAdjusts().isEmpty()
+              && owner.past().isRetired(sent.getSale());
       assertThat(!chosen.equals(plain)).isEqualTo(spared);
       if (spared) {
         assertThat(applyToBoth(List.of(chosen))).isEqualTo(twin.apply(1, now, List.of(plain)));
