@@ -22,7 +22,7 @@ TOTALS: tuple[str, ...] = (
     "paced_seconds_total",
     "moves_total",
 )
-TOTALS += ("ledger_sync_seconds_sum", "ledger_sync_seconds_count", "gc_pause_seconds_sum")
+TOTALS += ("ledger_sync_seconds_sum", "ledger_sync_seconds_count", "gc_pause_seconds_total")
 TOTALS += ("stream_bid_seconds_sum", "stream_bid_seconds_count")
 GAUGES = ("streams", "speed", "fit", "surplus")
 STEERING_SECONDS = 5
@@ -41,10 +41,16 @@ def cores() -> list[float]:
         return [int(word) / TICKS for word in stat.readline().split()[1:9]]
 
 
+def tcp() -> dict[str, int]:
+    rows = [row.split() for row in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in row]
+    return {name: int(value) for name, value in zip(rows[0][1:], rows[1][1:])}
+
+
 def threads(pid: int) -> Figures:
     """The node's time by kind. Its busiest thread is the lane, or a ledger's one thread."""
     stat = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
     figures = {"node_user_cores": int(stat[11]) / TICKS, "node_kernel_cores": int(stat[12]) / TICKS}
+    figures |= {"faults_per_s": int(stat[7]), "disk_faults_per_s": int(stat[9])}
     tasks = list(Path(f"/proc/{pid}/task").iterdir())
     times = [[int(ns) / 1e9 for ns in (task / "schedstat").read_text().split()] for task in tasks]
     figures["thread_running_cores"], figures["thread_queued_cores"], _ = max(
@@ -61,7 +67,7 @@ def is_compiler(task: Path) -> bool:
 def kernel(pid: int | None) -> Figures:
     stat = Path("/proc/stat").read_text().split()
     cpu = cores()
-    tcp = [row.split() for row in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in row]
+    packets = tcp()
     devices = [row.split() for row in Path("/proc/net/dev").read_text().splitlines()[2:]]
     figures = {
         "busy_cores": sum(cpu[:3] + cpu[5:7]),
@@ -69,9 +75,9 @@ def kernel(pid: int | None) -> Figures:
         "idle_cores": cpu[3],
         "disk_cores": cpu[4],
         "switches_per_s": int(stat[stat.index("ctxt") + 1]),
-        "received_per_s": int(tcp[1][tcp[0].index("InSegs")]),
-        "sent_per_s": int(tcp[1][tcp[0].index("OutSegs")]),
-        "resent_per_s": int(tcp[1][tcp[0].index("RetransSegs")]),
+        "received_per_s": packets["InSegs"],
+        "sent_per_s": packets["OutSegs"],
+        "resent_per_s": packets["RetransSegs"],
         "dropped_per_s": sum(int(row[4]) + int(row[12]) for row in devices),
     }
     with suppress(OSError):
@@ -134,14 +140,14 @@ def measure(machine: Machine, start: float, seconds: float) -> Figures:
 
 
 def pulse(start: float, seconds: float) -> list[list[float]]:
-    """Rows of the seconds since the start, and the cores that were then busy and stolen."""
+    """Rows of the seconds since the start, the cores that were busy and stolen, and packets sent."""
     rows = []
-    then, before = time.time(), cores()
+    then, before = time.time(), [*cores(), tcp()["OutSegs"]]
     while then < start + seconds + CLOSE_SECONDS:
         time.sleep(PULSE_SECONDS)
-        now, after = time.time(), cores()
+        now, after = time.time(), [*cores(), tcp()["OutSegs"]]
         used = [(a - b) / (now - then) for a, b in zip(after, before)]
-        rows.append([round(n, 2) for n in (now - start, sum(used[:3] + used[5:7]), used[7])])
+        rows.append([round(n, 2) for n in (now - start, sum(used[:3] + used[5:7]), *used[7:])])
         then, before = now, after
     return rows
 

@@ -8,6 +8,7 @@
 // and prints a line of JSON with an item for each writer. A writer begins when all its readers have asked.
 // One write in 64 is echoed, and the sweep waits while echoes that it awaits from two readers are older than
 // that number, in ms. One late reader says nothing of the writer's own queue. With 0 it never waits.
+// A reader that is 100 ms behind is passed over until it catches up, so that it has no growing backlog.
 // The lot changes all the time, so a change made between two writes to a socket arrives with the second.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -24,14 +25,15 @@
 #include <unistd.h>
 
 enum { MOST = 19000, PEERS = 256, THREADS = 16, LARGEST = 1024, PROBES = 4096, WRITES_AN_ECHO = 64 };
-enum { STORM_US = 3000000, CHANGE_US = 4000, LONGEST_HOLD_US = 50000, LONGEST_MS = 8000 };
+enum { STORM_US = 3000000, CHANGE_US = 4000, LONGEST_HOLD_US = 50000, BEHIND_US = 100000, LONGEST_MS = 8000 };
 // A connection's first number says what it is for.
 enum { CONTROL, WATCHER };
 
 typedef struct { int64_t made, began; int32_t last, echo; } Head;
 typedef struct { int control; struct sockaddr_in address; int64_t offset, waits[THREADS][LONGEST_MS]; } Writer;
-typedef struct { int fd, have; uint64_t address; Writer *writer; int64_t held; char buffer[LARGEST]; } Socket;
-typedef struct { int poll; unsigned oldest, next; int64_t sent[PROBES]; uint32_t reader[PROBES]; } Echoes;
+typedef struct { int fd, have, reader; uint64_t address; Writer *writer; int64_t held; char buffer[LARGEST]; } Socket;
+typedef struct { int64_t asked, answered, since; } Debt;
+typedef struct { int poll; unsigned oldest, next; int64_t sent[PROBES]; int reader[PROBES]; Debt debts[PEERS]; } Echoes;
 
 static Socket sockets[MOST];
 static Writer *writers;
@@ -92,7 +94,10 @@ static void await_room(Echoes *echoes) {
   struct epoll_event ready[64];
   for (int64_t since = now(), wait = 0; now() - since < LONGEST_HOLD_US; wait = 1) {
     for (int i = epoll_wait(echoes->poll, ready, 64, wait); i-- > 0;) {
-      int64_t made = hear(((Socket *)ready[i].data.ptr)->fd);
+      Socket *socket = ready[i].data.ptr;
+      Debt *debt = &echoes->debts[socket->reader];
+      int64_t made = hear(socket->fd);
+      if (made > debt->answered) debt->answered = debt->since = made;
       while (echoes->oldest < echoes->next && echoes->sent[echoes->oldest % PROBES] <= made) echoes->oldest++;
     }
     if (!is_queueing(echoes)) return;
@@ -102,17 +107,25 @@ static void await_room(Echoes *echoes) {
 static void *sweep(void *argument) {
   long t = (long)argument;
   char frame[LARGEST] = {0};
-  Echoes echoes = {poll_share(t), 0, 0, {0}, {0}};
-  writes[t] = 0;
+  Echoes echoes = {.poll = poll_share(t)};
+  int64_t visits = writes[t] = 0;
   for (int last = 0; !last;) {
     last = now() >= began + STORM_US;
-    for (int i = t; i < count; i += threads, writes[t]++) {
+    for (int i = t; i < count; i += threads) {
       Socket *socket = &sockets[(first + i) % count];
-      int echo = window_ms && writes[t] % WRITES_AN_ECHO == 0;
+      Debt *debt = &echoes.debts[socket->reader];
+      int echo = window_ms && visits++ % WRITES_AN_ECHO == 0;
       if (echo) await_room(&echoes);
       Head head = {now(), began, last, echo};
-      if (echo) echoes.reader[echoes.next % PROBES] = socket->address >> 16;
-      if (echo) echoes.sent[echoes.next++ % PROBES] = head.made;
+      int owes = debt->answered < debt->asked;
+      if (!last && owes && head.made - debt->since > BEHIND_US) continue;
+      if (echo) {
+        debt->asked = head.made;
+        if (!owes) debt->since = head.made;
+        echoes.reader[echoes.next % PROBES] = socket->reader;
+        echoes.sent[echoes.next++ % PROBES] = head.made;
+      }
+      writes[t]++;
       memcpy(frame, &head, sizeof head);
       must(write(socket->fd, frame, bytes), "write");
     }
@@ -160,6 +173,14 @@ static int by_address(const void *a, const void *b) {
   return (first > second) - (first < second);
 }
 
+static int number_of(uint32_t host) {
+  static uint32_t hosts[PEERS];
+  int i = 0;
+  while (i < PEERS - 1 && hosts[i] && hosts[i] != host) i++;
+  hosts[i] = host;
+  return i;
+}
+
 static void accept_all(int port, struct pollfd *controls) {
   int door = socket(AF_INET, SOCK_STREAM, 0);
   setsockopt(door, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
@@ -170,7 +191,7 @@ static void accept_all(int port, struct pollfd *controls) {
     int fd = without_delay(must(accept(door, (void *)&address, &(socklen_t){sizeof address}), "accept"));
     uint64_t from = (uint64_t)ntohl(address.sin_addr.s_addr) << 16 | ntohs(address.sin_port);
     if (hear(fd) == CONTROL) controls[readers++] = (struct pollfd){fd, POLLIN, 0};
-    else sockets[watchers++] = (Socket){.fd = fd, .address = from};
+    else sockets[watchers++] = (Socket){.fd = fd, .reader = number_of(from >> 16), .address = from};
   }
 }
 
