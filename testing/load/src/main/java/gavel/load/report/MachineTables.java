@@ -1,7 +1,5 @@
 package gavel.load.report;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import gavel.load.check.Replay;
 import gavel.load.check.Replay.Change;
 import gavel.load.plan.Cohort;
@@ -16,6 +14,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -55,6 +55,9 @@ public final class MachineTables {
         measure(replay);
       }
     }
+    for (String server : Set.copyOf(servers)) {
+      byPlace.getOrDefault(server, Map.of()).forEach((phase, own) -> times(ALL, phase).add(own));
+    }
   }
 
   public static void write(Recording recording, List<Replay> replays, Target target, Path folder)
@@ -77,6 +80,7 @@ public final class MachineTables {
         .flatMap(
             place ->
                 place.getValue().entrySet().stream()
+                    .filter(phase -> phase.getValue().count() > 0)
                     .map(phase -> row(place.getKey(), phase.getKey(), phase.getValue())));
   }
 
@@ -124,16 +128,18 @@ public final class MachineTables {
         replay.changes().stream().filter(each -> recording.bid(each.key()).isPresent()).toList();
     changes.forEach(this::measureReceipt);
     if (replay.close() != null) {
-      add(ALL, Phase.END_TO_STAMP, 1000 * (replay.close().at() - replay.endsAt()), 1);
+      times(ALL, Phase.END_TO_STAMP).add(1000 * (replay.close().at() - replay.endsAt()), 1);
     }
-    recording.traces().stream()
-        .flatMap(trace -> steady(trace, replay))
-        .collect(groupingBy(Moves::server))
-        .forEach(
-            (server, moves) -> measureScreens(replay, changes, moves, servers.get(server), ALL));
+    Map<String, List<Moves>> movesByPlace = new HashMap<>();
     for (Trace trace : recording.traces()) {
-      measureScreens(replay, changes, steady(trace, replay).toList(), trace.share().name());
+      for (Moves moves : steady(trace, replay).toList()) {
+        for (String place : List.of(servers.get(moves.server()), trace.share().name())) {
+          movesByPlace.computeIfAbsent(place, _ -> new ArrayList<>()).add(moves);
+        }
+      }
     }
+    movesByPlace.entrySet().parallelStream()
+        .forEach(each -> measureScreens(replay, changes, each.getValue(), each.getKey()));
   }
 
   private static Stream<Moves> steady(Trace trace, Replay replay) {
@@ -150,59 +156,59 @@ public final class MachineTables {
         .filter(answer -> answer.gateway() >= 0)
         .ifPresent(
             answer -> {
-              for (String place : List.of(servers.get(answer.gateway()), ALL)) {
-                add(place, Phase.BID_TO_STAMP, stamp - first.due(), 1);
-                add(place, Phase.STAMP_TO_RECEIPT, answer.ended() - stamp, 1);
-                add(place, Phase.RECEIPT, answer.ended() - first.due(), 1);
-              }
+              String place = servers.get(answer.gateway());
+              times(place, Phase.BID_TO_STAMP).add(stamp - first.due(), 1);
+              times(place, Phase.STAMP_TO_RECEIPT).add(answer.ended() - stamp, 1);
+              times(place, Phase.RECEIPT).add(answer.ended() - first.due(), 1);
             });
   }
 
   private void measureScreens(
-      Replay replay, List<Change> changes, List<Moves> moves, String... places) {
+      Replay replay, List<Change> changes, List<Moves> moves, String place) {
+    // The close is the last change.
+    int close = changes.size();
     long[] versions =
-        Arrays.copyOf(changes.stream().mapToLong(Change::version).toArray(), changes.size() + 1);
-    versions[changes.size()] = replay.close() == null ? Long.MAX_VALUE : replay.close().version();
+        Arrays.copyOf(changes.stream().mapToLong(Change::version).toArray(), close + 1);
+    versions[close] = replay.close() == null ? Long.MAX_VALUE : replay.close().version();
+    long[] due = changes.stream().mapToLong(change -> placed(change).bid().due()).toArray();
     long end = recording.sinceStart(replay.endsAt());
     long[] firstAt = new long[versions.length];
     Arrays.fill(firstAt, Long.MAX_VALUE);
+    Times laps = times(place, Phase.FIRST_TO_EACH_SCREEN);
+    Times screens = times(place, Phase.BID_TO_SCREEN);
+    Times closes = times(place, Phase.END_TO_SCREEN);
     Screens.measure(
         versions,
         moves,
         new Screens.Sink() {
           @Override
           public void reached(int change, long at, long watchers) {
-            boolean isFirst = at < firstAt[change];
             firstAt[change] = Math.min(firstAt[change], at);
-            for (String place : places) {
-              if (change == changes.size()) {
-                add(place, Phase.END_TO_FIRST_SCREEN, at - end, isFirst ? 1 : 0);
-                add(place, Phase.END_TO_SCREEN, at - end, watchers);
-                continue;
-              }
-              Change made = changes.get(change);
-              long stamp = recording.sinceStart(made.at());
-              add(place, Phase.STAMP_TO_FIRST_SCREEN, at - stamp, isFirst ? 1 : 0);
-              add(place, Phase.FIRST_TO_EACH_SCREEN, at - firstAt[change], watchers);
-              add(place, Phase.BID_TO_SCREEN, at - placed(made).bid().due(), watchers);
+            if (change == close) {
+              closes.add(at - end, watchers);
+            } else {
+              laps.add(at - firstAt[change], watchers);
+              screens.add(at - due[change], watchers);
             }
           }
 
           @Override
           public void neverReached(int change, long watchers) {}
         });
+    for (int i = 0; i <= close && firstAt[i] != Long.MAX_VALUE; i++) {
+      long from = i == close ? end : recording.sinceStart(changes.get(i).at());
+      times(place, i == close ? Phase.END_TO_FIRST_SCREEN : Phase.STAMP_TO_FIRST_SCREEN)
+          .add(firstAt[i] - from, 1);
+    }
   }
 
   private Placed placed(Change change) {
     return recording.bid(change.key()).orElseThrow();
   }
 
-  private void add(String place, Phase phase, long micros, long count) {
-    if (count > 0) {
-      byPlace
-          .computeIfAbsent(place, _ -> new EnumMap<>(Phase.class))
-          .computeIfAbsent(phase, _ -> new Times())
-          .add(micros, count);
-    }
+  private synchronized Times times(String place, Phase phase) {
+    return byPlace
+        .computeIfAbsent(place, _ -> new EnumMap<>(Phase.class))
+        .computeIfAbsent(phase, _ -> new Times());
   }
 }
