@@ -8,3 +8,97 @@ They were written before the machines were borrowed. Only the full size has a sl
 2. What is the least that these machines could need, once one slow reader no longer holds up the bare loop?
 3. Does anything that a machine can see before a storm foretell that it will be last?
 4. Why did 1 to 3% of pages lose their streams before the bids, in 2 of 11 earlier runs?
+
+The storm is 20,000 bids on one lot in 3 s, before 300,000 pages over TLS, beside 40 sales. It ran on 22 broadcasters and two gateways of two cores, and three ledger nodes of four.
+The pages were on 24 four-core machines and the bidders on four of eight. A round trip took about 3 ms, and the network is a tunnel on each machine's own cores. [`bench/fleet`](../bench/fleet.d/README.md) writes these tables for every storm.
+
+## The limit
+
+**A bare C loop on the same 24 machines made 1.78 and 1.84 million writes a second,** without TLS or bids. With ideal shares, a lap of 300,000 pages would take 170 ms. A bid's own way is six hops and a sync of 0.6 ms, or 10 ms.
+So prices need 95 ms at the median and 180 at p99, and a receipt 10. A close needs 7 ms to reach a first screen, and a lap more for all. With equal shares the loop itself had a p50 of 99 and 100 ms, and a p99 of 263 and 291.
+For arrivals the only floor is [a prototype](broadcaster.md) that let in 12,500 pages in 11 s on such a machine.
+
+The loop needed three mends before its p99 meant anything.
+
+| The loop, in order of address | p50, ms | The median reader's p99 | The slowest reader's |
+|---|---|---|---|
+| Every writer waits for any late echo ([earlier machines](broadcasters-on-separate-machines.md#the-bare-loops-p99-is-no-floor-at-this-size)) | 99 to 107 | 366 to 405 | |
+| It waits only if two readers are late, and writers begin with different readers | 123, 118 | 354, 392 | 5,663, 4,980 |
+| And it passes over a reader that is 100 ms behind | 99, 100 | **263, 291** | 2,515, 1,314 |
+
+The rows ran at different times. The slowest reader's host took half of its cores, so it could not read that fast whatever the writers did. Every reader hears every writer, so the median one's p99 includes the slowest writer and is the floor.
+
+## The first table
+
+This is the first storm on these machines, at `39767959`. A machine has finished a phase at its own p99. The three phases of a bid count accepted bids only.
+
+| ms | The limit | Half of the broadcasters | 90% | The last | Request p50 | p99 |
+|---|---|---|---|---|---|---|
+| Pages arrive | 11,000 | 46,700 | 46,800 | 47,000 | | |
+| Tap to the owner's stamp | 3 | 25 | 40 | 51 | 13 | 40 |
+| Stamp, commit, receipt | 7 | 66 | 101 | 164 | 38 | 101 |
+| **Tap to receipt** | 10 | 86 | 108 | 168 | 52 | **112** |
+| Stamp, commit, a broadcaster's first screen | 7 | 71 | 86 | 120 | 34 | 77 |
+| From that to each screen: the lap | 170 | 482 | 698 | 782 | 187 | 549 |
+| **Tap to screen** | 180 | 536 | 765 | 835 | 235 | **607** |
+| The hot lot's end, watermarks, the close's stamp | 0 | | | | 6 | |
+| Its end to a broadcaster's first screen | 7 | 26 | 29 | 31 | 26 | 31 |
+| **Its end to each screen** | 177 | 333 | 413 | 426 | 143 | **399** |
+
+The other sales' lots close in mid-storm, and their first screens were 159 ms late at p99. The arrivals go at the load tool's pace, which lets 2,400 join at a time and first fetches each a token.
+
+| % of the cores during the bids | Computing | Its system calls | The tunnel and interrupts | Disk | Stolen by the host | Idle |
+|---|---|---|---|---|---|---|
+| The first 90% of broadcasters | 18 | 13 | 38 | 0 | 15 | 15 |
+| The last two | 18 | 12 | 35 | 0 | 21 | 14 |
+| Ledger nodes | 39 | 5 | 14 | 3 | 4 | 35 |
+| Gateways | 30 | 6 | 23 | 0 | 8 | 33 |
+
+A broadcaster's lane ran for 61% of the time and waited for a core for 26%. It was held for pongs, which means for its own tunnel, for 0.5 to 1.4 s in all. The owner's thread ran for 68% and waited for a core for 22%.
+Over half of a ledger node's computing was its optimising compiler. A stamp became a receipt in 13 and 21 ms at the two gateways, so about 20 ms of a broadcaster's 38 is its own queue.
+
+**The machines were busy, so each needs less to do.** They showed 0.79 million states a second, which is 44% of the bare loop's writes. The median broadcaster alone took three times the limit, and the tail adds an eighth to the p99.
+
+| Broadcaster | Screen p99, ms | Thousands of packets a second | Bids | Cores stolen | Why |
+|---|---|---|---|---|---|
+| The first | 334 | 96 | 753 | 0.27 | |
+| The median | 537 | 58 | 641 | 0.33 | |
+| 19th | 610 | 55 | 4,229 | 0.42 | More work: the bidders came first, when the sale was on few broadcasters |
+| 20th, 21st | 765, 779 | 57, 51 | 528, 1,195 | 0.30, 0.27 | Slower machines |
+| The last | 835 | 48 | 264 | 0.58 | Its host took more |
+
+All had 14,000 pages. **My wrong guess was that stolen time explains the usual tail.** Nearly every machine loses 0.2 to 0.35 of a core, which is its quota, and at equal losses they differ twofold.
+Over 151 broadcasters' storms, stolen time before or in a storm explained nothing once their measured speeds were known, and each 1,000 bids cost 3%. A host that takes a whole core is rarer and far worse, and came in two storms of twelve.
+
+### Every storm on those machines
+
+None broke a promise or left a bid unanswered. Those without a number ran on the cluster of the row before. Together they cost 108 core-hours.
+
+| ms | Screen p50 | p99 | Receipt p99 | Close p99 | The last were last because |
+|---|---|---|---|---|---|
+| 1. The storm above | 235 | 607 | 113 | 159 | |
+| 2. With three broadcasters profiled | 252 | 871 | 546 | 274 | The profiler slowed two of them |
+| 3. One is killed at the peak | 317 | 1,989 | 321 | 1,326 | Its 13,900 pages were current after 3.8 s at p99, and 16 lots were given time |
+| 4. Twice the bids | 225 | 566 | 141 | 176 | A slower machine |
+| Sudden bursts | 203 | 753 | 247 | 525 | Two hosts took a core each |
+| The crowd moves from lot to lot | 249 | **1,226** | 356 | **1,977** | All were slow, with a median of 942, and one close waited 1.6 s |
+| 40 warm lots on every page | 671 | **2,277** | 421 | **4,395** | All were slow, with a median of 2,150. One lost its leases, and 44 lots were given time |
+| Guests | 215 | 624 | 91 | 178 | A machine of the load tool |
+| 5. Other shares | 239 | 719 | 190 | 93 | A machine of the load tool |
+| 6. The storm again | 213 | 527 | 89 | 59 | A slower machine |
+| 7. Other shares | 239 | 916 | 135 | 126 | A machine of the load tool |
+| 8. Other shares, and longer drills | 253 | 1,567 | 829 | 2,210 | Two hosts took about a core each |
+
+### The lost streams
+
+Pages lost their streams in four storms without a kill, always because they had heard nothing for 3 s.
+
+| Pages | When | Where | What the machine did |
+|---|---|---|---|
+| 7,585 | 33 s before the bids | All broadcasters, but one machine of the load tool | Its host took 3.0 to 3.85 of its four cores for 12 s |
+| 5 | In the storm | Another such machine | Its host took two cores throughout |
+| 2,297 | In the storm | One broadcaster | Its host took 1.2 of its two cores, from 5 s before |
+| 331 | With warm lots | Chiefly one broadcaster | It lagged, and lost its leases |
+
+The first row matches the earlier losses of 3,100 and 9,600 pages in size and time, so those were probably the load tool's too. That cannot be proved, since they kept no such record.
+One slow machine of 24 holds 4% of the pages, and so sets the p99. The table therefore gives each of the tool's workers' p99: in storm 5, nine in ten had 637 ms or less, and the last 2,490.

@@ -91,6 +91,7 @@ def floor(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
                 gateways = counters.summary([all[host] for host in layout.gateways])
                 readers = pooled([all[host] for host in layout.watchers])
                 readers["readers_p99_ms"] = {h: pooled([all[h]])["p99_ms"] for h in layout.watchers}
+                readers["floor_p99_ms"] = statistics.median(readers["readers_p99_ms"].values())
                 (machine.out / f"floor-{time.time():.0f}.json").write_text(
                     json.dumps({host: all[host] for host in layout.gateways})
                 )
