@@ -86,16 +86,8 @@ A ledger's files went from 148 MB to 436, 267 and after a restart 145. An adjust
 
 ## What remains
 
-**Dropping the ledgers' copies** was not begun. A pack's id already checks any copy, and a missing pack is already fetched on demand or refused with 503. What it needs:
-
-1. Each pack, or a few together, as an object outside the cluster's folder, which the owner reads back before it logs that the replicas may drop theirs.
-2. An operator's word, or S3, for a store that outlives a machine. A folder cannot show that.
-3. A way back. `gavel archive --renew` and dropping the archive must first fetch every pack, and rotating the `archive` secret must rewrite them. Today each of those would lose the past.
-4. Deleting a revived pack's object once no kept snapshot of any cluster refers to it, or erased names stay for good.
-5. Backups that read the store.
+[The cold store and deleting](cold-store.md) came later.
 
 **A restore** lists each sale in its trial, in each node's report and in the new directory. Keeping the directory's rows as they are would remove most of that.
 
 **A resend** revives every sale that it passes, and so does any bid on a retired sale under a new key.
-
-**Deleting drafts, and retention periods,** were not begun. Dropping a unit's packs is most of the second, but a block mixes sales, and feeds need a way to say what is gone.

@@ -19,7 +19,7 @@ import java.util.zip.GZIPInputStream;
 /**
  * Copies a backup, and adds finished sales by the real rules, far faster than an API could.
  *
- * <p>Arguments: FROM TO SECRET SALES LOTS retired|unretired. The first sale has 1,000 lots.
+ * <p>Arguments: FROM TO SECRET SALES LOTS cold|retired|unretired. The first sale has 1,000 lots.
  */
 final class AgedBackup implements Packs {
   private static final int HOUSES = 16;
@@ -65,11 +65,11 @@ final class AgedBackup implements Packs {
                 var maker = new AgedBackup(shard, stores.put(shard, null), out);
                 for (int n = shards.indexOf(shard); n < sales; n += shards.size()) {
                   maker.sell(n, n == 0 ? 1000 : lots);
-                  if (words[5].equals("retired") && n / shards.size() % 100 == 0) {
+                  if (!words[5].equals("unretired") && n / shards.size() % 100 == 0) {
                     maker.retire();
                   }
                 }
-                if (words[5].equals("retired")) {
+                if (!words[5].equals("unretired")) {
                   maker.retire();
                 }
                 maker.writeState();
@@ -122,7 +122,7 @@ final class AgedBackup implements Packs {
 
   private void retire() {
     for (PastSales.Walk walk = machine.past().walk(); !walk.isOver(); ) {
-      for (PastUnit unit : walk.step(now)) {
+      for (PastUnit unit : walk.step(now, now)) {
         while (machine.past().progress(unit) >= 0) {
           apply(PastSales.retire(unit, 128 << 10));
         }

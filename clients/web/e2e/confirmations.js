@@ -325,4 +325,24 @@ export const CONFIRMATIONS = {
     await sees(page, "button", "Save terms");
     assert.ok(await page.getByLabel("Visibility").isDisabled());
   },
+
+  async "a draft is deleted only once that is confirmed"(world) {
+    const { staff } = world.cluster;
+    const terms = { title: "Unwanted", currency: "GBP", visibility: "draft" };
+    await staff.write("PUT", "/v1/sales/unwanted", terms);
+    const page = await desk(world, "sales/unwanted/terms");
+    await page.getByRole("button", { name: "Delete", exact: true }).click();
+    await sees(page, "dialog", /Unwanted.*goes for good/);
+    await staff.get("/v1/sales/unwanted");
+    await page.getByRole("button", { name: "Delete draft" }).click();
+    await page.waitForURL(/#\/$/);
+    await assert.rejects(staff.get("/v1/sales/unwanted"), { code: "sale_deleted" });
+
+    await page.getByRole("button", { name: "Retention" }).click();
+    await page.getByLabel("Finished sales").fill("2200");
+    await page.getByRole("dialog").getByRole("button", { name: "Save" }).click();
+    await page.getByRole("dialog").waitFor({ state: "hidden" });
+    const kept = await staff.get("/v1/house/retention");
+    assert.deepEqual([kept.sales_days, kept.bidder_details_days], [2200, null]);
+  },
 };

@@ -17,6 +17,7 @@ import { invoicesView, invoiceView } from "./invoices.js";
 import { lotsView, resultsView } from "./lots.js";
 import { smallButton } from "./parts.js";
 import { photographsView } from "./photographs.js";
+import { deleteDraft, retention } from "./retention.js";
 import { revoke } from "./revoke.js";
 import { runningOrderView } from "./running-order.js";
 import { conditionsView } from "./conditions.js";
@@ -76,7 +77,7 @@ function saleHeading(desk, tab, { eyebrow, title }) {
   const draft = sale.visibility === "draft";
   const live = sale.kind === "live";
   const tools = draft
-    ? [may("admin") && smallButton("Publish", () => publish(desk))]
+    ? [may("admin") && smallButton("Publish", () => publish(desk)), may("admin") && smallButton("Delete", () => deleteDraft(desk))]
     : [
         h("a", { href: page }, "Bidders' page"),
         // The console shares this tab's sign-in.
@@ -171,6 +172,7 @@ boot(async (http) => {
     h("a", { href: "#/cluster" }, "Cluster"),
     me.role === "admin" && smallButton("Invite", () => invite(http)),
     me.role === "admin" && smallButton("Revoke", () => revoke(http)),
+    me.role === "admin" && smallButton("Retention", () => retention(http).catch((error) => alert(explain(error)))),
     staffSignOut(me),
   ];
   fill(document.body, masthead(me.house, ...tools), main);

@@ -10,6 +10,7 @@ import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.json.FeedJson;
 import gavel.ledger.LedgerSettings;
 import gavel.ledger.archive.Archive;
+import gavel.ledger.archive.ColdStore;
 import gavel.ledger.owning.Retirer;
 import gavel.ports.ObjectStore;
 import gavel.ports.OwnCluster;
@@ -183,6 +184,16 @@ final class LedgerCommand implements Callable<Integer> {
           "The quiet after which a settled sale is packed apart from running ones. GAVEL_RETIRE_AFTER_MS also sets it.")
   long retireAfterMillis;
 
+  // It takes past sales off the ledgers' disks: 54 GB each at 100 million lots. It is off because
+  // the store then has the only copy, and no store can show that it outlives a machine. Turn it on
+  // for one that does, such as Amazon's S3. See journal/cold-store.md.
+  @Option(
+      names = "--cold-store",
+      defaultValue = "${env:GAVEL_COLD_STORE:-false}",
+      description =
+          "The archive's store survives the loss of any one machine, so keep past sales only there. GAVEL_COLD_STORE=true also sets it.")
+  boolean coldStore;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     EagerClasses.initialise();
@@ -198,6 +209,9 @@ final class LedgerCommand implements Callable<Integer> {
     if (retireAfterMillis < 1000) {
       throw new CommandFailure("--retire-after-ms must be at least 1000");
     }
+    if (coldStore && archive == null) {
+      throw new CommandFailure("--cold-store needs --archive");
+    }
     if (archiveDays < 1) {
       throw new CommandFailure("--archive-days must be at least 1");
     }
@@ -206,9 +220,11 @@ final class LedgerCommand implements Callable<Integer> {
     }
     Duration timeout = Duration.ofSeconds(webhookSeconds);
     ObjectStore store = archive == null ? null : Stores.open(archive, secrets.archive());
+    var cold =
+        archive == null ? ColdStore.NONE : Stores.cold(archive, secrets.archive(), coldStore);
     var config =
         new LedgerConfig(
-            settings, listen, data, witness, secrets.cluster(), cluster, store, archiveDays);
+            settings, listen, data, witness, secrets.cluster(), cluster, store, cold, archiveDays);
     Ports.requireFree(listen);
     if (monitor != null) {
       Ports.requireFree(monitor);

@@ -1,8 +1,18 @@
 package gavel.cli.operator;
 
+import gavel.cli.CommandFailure;
+import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.FindLostSales;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -11,27 +21,126 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "archive",
-    description =
-        "Gives the cluster's archive up, when it is gone, damaged or no longer wanted. The cluster"
-            + " begins a new one wherever its ledgers' --archive points, or goes on with none.")
+    description = "Renews the cluster's archive, or deals with past sales that are missing.")
 public final class ArchiveCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin TargetCluster target;
 
-  @Option(names = "--renew", required = true, description = "Do so.")
-  boolean renew;
+  @ArgGroup(multiplicity = "1")
+  Action action = new Action();
+
+  static final class Action {
+    @Option(
+        names = "--renew",
+        description =
+            "Give the archive up, when it is gone, damaged or no longer wanted. The cluster begins"
+                + " a new one wherever its ledgers' --archive points, or goes on with none.")
+    boolean renew;
+
+    @Option(
+        names = "--mend-from",
+        paramLabel = "BACKUP",
+        description = "Put a backup's past sales into the store that --archive names.")
+    @Nullable Path backup;
+
+    @Option(
+        names = "--lost-sales",
+        description = "List the past sales that neither a ledger nor the store has whole.")
+    boolean lostSales;
+
+    @Option(
+        names = "--give-up-lost-sales",
+        paramLabel = "N",
+        description = "Delete those sales for good, if they are so many.")
+    @Nullable Integer giveUp;
+  }
+
+  @Option(names = "--archive", paramLabel = "URL", description = "As the ledgers have it.")
+  @Nullable String archive;
+
+  @Option(
+      names = "--despite-missing-sales",
+      description = "Renew even though no ledger can read some past sales.")
+  boolean despiteMissingSales;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (Ledgers ledgers = target.connect()) {
-      Ask ask = Ask.newBuilder().setRenewArchive(Ask.Empty.getDefaultInstance()).build();
-      new Owners(ledgers, ledgers.survey()).askDirectory(ask);
+    if ((action.backup == null) != (archive == null)) {
+      throw new CommandFailure("--mend-from and --archive go together");
     }
-    spec.commandLine()
-        .getOut()
-        .println(
+    PrintWriter out = spec.commandLine().getOut();
+    try (Ledgers ledgers = target.connect()) {
+      Survey survey = ledgers.survey();
+      var owners = new Owners(ledgers, survey);
+      if (action.renew) {
+        requireThePast(survey);
+        owners.askDirectory(
+            Ask.newBuilder().setRenewArchive(Ask.Empty.getDefaultInstance()).build());
+        out.println(
             "The archive is given up. Restore from a copy of it only with --until and the bookings.\n"
                 + "'gavel status' shows when a new one is complete.");
+      } else if (survey.cluster().getShardsCount() == 0) {
+        throw new CommandFailure("no ledger node of a running cluster answered");
+      } else if (action.backup != null && archive != null) {
+        String cluster =
+            survey.clusterId().orElseThrow(() -> new CommandFailure("the cluster has no archive"));
+        long packs = new BackedUpPacks(archive, target.secrets(), cluster).shelve(action.backup);
+        out.printf(
+            "The store has the backup's packs: %d. 'gavel status' shows when none is missing.%n",
+            packs);
+      } else {
+        listOrGiveUp(owners, out);
+      }
+    }
     return 0;
+  }
+
+  /** Whoever renews an archive may next delete the old store. */
+  private void requireThePast(Survey survey) {
+    List<Integer> shards =
+        survey.cluster().getShardsList().stream()
+            .filter(it -> it.getLackingPacksCount() > 0)
+            .filter(it -> it.getBehindList().containsAll(it.getRecord().getVotersList()))
+            .map(it -> it.getRecord().getShard())
+            .toList();
+    if (!shards.isEmpty() && !despiteMissingSales) {
+      throw new CommandFailure(
+          ("no ledger has all the past sales of shards %s, so the old store may have the only copy."
+                  + " Bring them over first, or if that store is gone, add --despite-missing-sales")
+              .formatted(shards));
+    }
+  }
+
+  private void listOrGiveUp(Owners owners, PrintWriter out) throws InterruptedException {
+    SortedSet<String> lost = lostSales(owners, false);
+    lost.forEach(out::println);
+    if (lost.isEmpty()) {
+      out.println("No past sale is lost.");
+    } else if (action.giveUp == null) {
+      out.printf(
+          "Lost sales: %d. Check the ledgers' --archive and their 'archive' secrets, and try"
+              + " --mend-from. To delete these sales for good, give --give-up-lost-sales %1$d.%n",
+          lost.size());
+    } else if (action.giveUp != lost.size()) {
+      throw new CommandFailure(
+          "the number of lost sales is %d, so none was given up".formatted(lost.size()));
+    } else {
+      lostSales(owners, true);
+      out.println("These sales are deleted, and their ids stay taken.");
+    }
+  }
+
+  private static SortedSet<String> lostSales(Owners owners, boolean giveUp)
+      throws InterruptedException {
+    SortedSet<String> sales = new TreeSet<>();
+    for (int shard : owners.shardsForSales()) {
+      var find = FindLostSales.newBuilder().setShard(shard).setGiveUp(giveUp);
+      do {
+        Answer page = owners.ask(shard, Ask.newBuilder().setFindLostSales(find));
+        sales.addAll(page.getRemarksList());
+        find.setAfter(page.getNext());
+      } while (!find.getAfter().isEmpty());
+    }
+    return sales;
   }
 }

@@ -52,6 +52,8 @@ public final class BackupCommand implements Callable<Integer> {
   /** These are asked last. */
   private final Set<String> brokeOff = new HashSet<>();
 
+  private String lastRefusal = "";
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (Files.exists(file)) {
@@ -109,7 +111,8 @@ public final class BackupCommand implements Callable<Integer> {
         throw new CommandFailure(
             shard.getLackingPacksList().containsAll(shard.getRecord().getVotersList())
                 ? "shard " + id + " has yet to copy its past sales; try again once it has"
-                : "shard " + id + " could not be read to its end; try again");
+                : "shard %d could not be read to its end (%s); try again"
+                    .formatted(id, lastRefusal));
       }
       Thread.sleep(REST);
       survey = surveyWithOwners(ledgers);
@@ -151,6 +154,7 @@ public final class BackupCommand implements Callable<Integer> {
         answer = coming.join();
       }
       brokeOff.add(source);
+      lastRefusal = answer.getDetail();
       if (begun) {
         // Two replicas' pieces do not fit together.
         out.reset();

@@ -27,7 +27,16 @@ public final class PackIds {
     }
   }
 
+  public static long number(ByteString id) {
+    return id.asReadOnlyByteBuffer().getLong();
+  }
+
+  /** Sorts just before the ids with that number. */
+  public static ByteString before(long number) {
+    return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(number).array());
+  }
+
   public static boolean matches(ByteString id, byte[] pack) {
-    return id.size() >= Long.BYTES && id.equals(of(id.asReadOnlyByteBuffer().getLong(), pack));
+    return id.size() >= Long.BYTES && id.equals(of(number(id), pack));
   }
 }

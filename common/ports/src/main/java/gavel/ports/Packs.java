@@ -1,6 +1,7 @@
 package gavel.ports;
 
 import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Packs {
   /** For a machine that is given no entry which makes a pack. */
-  Packs NONE = readOnly(_ -> null);
+  Packs NONE = readOnly(_ -> null, _ -> {});
 
   /** A read needs a pack that this replica lacks. */
   final class MissingException extends RuntimeException {
@@ -24,12 +25,20 @@ public interface Packs {
 
   byte @Nullable [] get(ByteString id);
 
+  /** A read is likely to need this one soon. */
+  default void expect(ByteString id) {}
+
   void put(ByteString id, byte[] pack);
 
   void delete(ByteString id);
 
-  static Packs readOnly(Function<ByteString, byte @Nullable []> read) {
+  static Packs readOnly(Function<ByteString, byte @Nullable []> read, Consumer<ByteString> expect) {
     return new Packs() {
+      @Override
+      public void expect(ByteString id) {
+        expect.accept(id);
+      }
+
       @Override
       public byte @Nullable [] get(ByteString id) {
         return read.apply(id);

@@ -733,6 +733,27 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Sale"}}}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteSale
+      tags: [Sales]
+      summary: Delete a draft
+      description: Any other sale gets 409 not_draft. The id stays taken, and staff then get 410 sale_deleted.
+      security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sale, deleted]
+                properties:
+                  sale: {type: string}
+                  deleted: {type: boolean}
+        default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: putSale
       tags: [Sales]
@@ -1533,6 +1554,42 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Home"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/house/retention:
+    get:
+      operationId: getRetention
+      tags: [House]
+      summary: How long the house keeps finished sales, and bidders' details in them
+      security: [bearer: [viewer]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Retention"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putRetention
+      tags: [House]
+      summary: Replace both periods
+      description: One that is null or left out is for good.
+      security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                sales_days: {type: [integer, "null"], minimum: 1, maximum: 36500}
+                bidder_details_days: {type: [integer, "null"], minimum: 1, maximum: 36500}
+                reason: {type: string}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Retention"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/house/history:
     get:
       operationId: listHouseChanges
@@ -2311,7 +2368,15 @@ components:
           enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, charges, buyer_class, consignor, closing_group, ends_at, description, condition, images, attributes, metadata, notice, status, limit, paddle, name, email]
         from: {type: [integer, string, "null"], description: An integer is an amount in minor units.}
         to: {type: [integer, string, "null"]}
-    EventType: {enum: [bid_accepted, bid_refused, bid_held, bid_cancelled, closed, lot_created, lot_changed, lot_deleted, opened, put_back, call_booked, call_cancelled, announced, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, conditions_accepted, charges_released]}
+    Retention:
+      type: object
+      required: [sales_days, bidder_details_days, revision, in_force_from]
+      properties:
+        sales_days: {type: [integer, "null"]}
+        bidder_details_days: {type: [integer, "null"]}
+        revision: {type: integer}
+        in_force_from: {type: [string, "null"], format: date-time, description: Nothing is deleted before this.}
+    EventType: {enum: [bid_accepted, bid_refused, bid_held, bid_cancelled, closed, lot_created, lot_changed, lot_deleted, opened, put_back, call_booked, call_cancelled, announced, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, sale_deleted, paused, resumed, bidder_changed, conditions_accepted, charges_released]}
     Event:
       type: object
       required: [type, sequence, at]
@@ -2321,13 +2386,13 @@ components:
         type: {$ref: "#/components/schemas/EventType"}
     FeedEvent:
       type: object
-      description: A line of a history. One of type history_lost has only id, sale, lot, type and since.
+      description: A line of a history. One of type history_lost has only id, sale, lot, type and since. One of type events_deleted stands for events of deleted sales, and has only the first four.
       required: [id, type, sale, lot]
       allOf: [{$ref: "#/components/schemas/EventFields"}]
       unevaluatedProperties: false
       properties:
         id: {type: string}
-        type: {type: string, description: "An EventType, or history_lost."}
+        type: {type: string, description: "An EventType, history_lost or events_deleted."}
         sale: {type: [string, "null"]}
         lot: {type: [string, "null"], description: Null for an event of the sale itself.}
         leader: {type: [string, "null"], description: "With bid_accepted: who leads after it."}
@@ -3215,7 +3280,9 @@ components:
       required: [type, revision, at, by]
       additionalProperties: false
       properties:
-        type: {enum: [bidder_changed, bidder_erased, accounts_changed, webhook_changed, webhook_deleted]}
+        type: {enum: [bidder_changed, bidder_erased, accounts_changed, webhook_changed, webhook_deleted, retention_changed]}
+        sales_days: {type: [integer, "null"]}
+        bidder_details_days: {type: [integer, "null"]}
         webhook: {$ref: "#/components/schemas/Id"}
         bidder: {$ref: "#/components/schemas/Id"}
         status: {enum: [approved, barred, none]}

@@ -21,6 +21,7 @@ import gavel.auction.state.Cache;
 import gavel.auction.state.Code;
 import gavel.auction.state.Description;
 import gavel.auction.state.FormatFeatures;
+import gavel.auction.state.Keys;
 import gavel.auction.state.Listings;
 import gavel.auction.state.PastSales;
 import gavel.auction.state.RetiredSale;
@@ -102,7 +103,8 @@ public final class AuctionMachine implements StateMachine {
   /** The answer to a read of a past sale, on a replica that has yet to copy it. */
   public static final ByteString PACK_MISSING =
       Code.RECOVERING
-          .result("this past sale's records are still being copied to its owner; try again later")
+          .result(
+              "this past sale's records have yet to come from another ledger or the archive's store; try again later")
           .toByteString();
 
   private final FlatBids flat = new FlatBids();
@@ -463,6 +465,22 @@ public final class AuctionMachine implements StateMachine {
     return past().isRetired(booking.getSale()) && !needsRevival(booking)
         ? OwnerCommands.bookedAsPacked(booking)
         : OwnerCommands.booked(booking);
+  }
+
+  /** Whether its lot's pack is missing, which is then fetched. */
+  public boolean lacksPackFor(Settlement booking) {
+    try {
+      if (past().isRetired(booking.getSale())) {
+        var _ =
+            workingSet
+                .records
+                .store()
+                .get(Keys.lots(booking.getSale()).lot(booking.getLot()).bytes());
+      }
+      return false;
+    } catch (Packs.MissingException _) {
+      return true;
+    }
   }
 
   /** A recovery is given every booking that there has ever been, and few of them are news. */

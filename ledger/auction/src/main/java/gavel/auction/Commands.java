@@ -131,7 +131,9 @@ final class Commands {
     }
     Sale sale = workingSet.findSaleToChange(command.getSale(), command.getActor().getHouse());
     if (sale == null) {
-      return new Decided(createSale(command, description));
+      Sale deleted = workingSet.findUnfoldedSale(command.getSale());
+      return new Decided(
+          deleted == null ? createSale(command, description) : afterDeletion(deleted, command));
     }
     if (sale.isDraft() && !description.isStaffs()) {
       return new Decided(Access.noSuchSale(sale.id));
@@ -230,6 +232,17 @@ final class Commands {
     return !key.isEmpty() && SizeLimits.fits(key, SizeLimits.MAX_KEY);
   }
 
+  /** Its stored answers have gone with it, so a copy of the deletion is not known by its key. */
+  private static Result afterDeletion(Sale sale, Command command) {
+    boolean own = Access.isOfHouse(command.getActor(), sale);
+    if (command.hasPutSale() && !own) {
+      return Code.SALE_ID_TAKEN.result("another house has a sale with this id");
+    }
+    return command.hasDeleteSale() && own
+        ? Result.getDefaultInstance()
+        : Access.deleted(command.getActor(), sale);
+  }
+
   private Result createSale(Command command, Description description) {
     if (!command.hasPutSale() || command.getBasedOn() != 0) {
       return Access.noSuchSale(command.getSale());
@@ -261,6 +274,7 @@ final class Commands {
     if (description.isStaffs() && !description.isDryRun() && answers.isOverAllowance(command)) {
       return new Encoded(Answers.OVER_ALLOWANCE);
     }
+    sale.state.clearDetailsErased().clearSweptThrough();
     boolean savesLots = command.getImportStep().hasLots() && !description.isDryRun();
     if (savesLots) {
       Strikes.noteStep(workingSet.shard, sale, readAt);
@@ -268,6 +282,9 @@ final class Commands {
     // An import takes effect only once it is whole, and lots close meanwhile.
     long asked = command.hasImportStep() ? workingSet.shard.now() - sale.importWaitedMs() : readAt;
     Answer answer = workingSet.shard.askedAt(asked, () -> run(sale, command, description, readAt));
+    if (sale.state.getDeleted()) {
+      return answer;
+    }
     if (savesLots) {
       // The first step has only now made the record.
       Strikes.noteStep(workingSet.shard, sale, readAt);
@@ -335,7 +352,9 @@ final class Commands {
     }
     SaleTerms before = sale.terms();
     Answer answer = description.rule().apply(sale, command, readAt);
-    if (answer instanceof Decided(Result result) && !sale.isStriking()) {
+    if (answer instanceof Decided(Result result)
+        && !sale.isStriking()
+        && !sale.state.getDeleted()) {
       revisions.note(sale, command, description, before, result);
     }
     return answer;

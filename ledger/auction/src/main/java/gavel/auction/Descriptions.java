@@ -157,6 +157,10 @@ final class Descriptions {
           describe(ADMIN, Stage.ANY, Awaits.NO_END, Revision.WRITES_SALE)
               .takesRoom(true)
               .run(sales::update);
+      case DELETE_SALE ->
+          describe(ADMIN, Stage.ANY, Awaits.NO_END, Revision.WRITES_SALE)
+              .awaitsImport(Sale::isStaging)
+              .run(drafts::deleteSale);
       case PUT_CONDITIONS ->
           describe(ADMIN, Stage.ANY, Awaits.NO_END, Revision.NONE)
               .takesRoom(true)

@@ -91,7 +91,8 @@ final class OwnerDuties {
         }
       }
       case BOOKED -> {
-        if (command.getBookedAsPacked() && command.getBooked().getAdjusts().isEmpty()) {
+        if ((command.getBookedAsPacked() && command.getBooked().getAdjusts().isEmpty())
+            || workingSet.deletions.isDeleted(command.getBooked().getSale())) {
           workingSet.houses.recovered(command.getBooked());
           return Result.getDefaultInstance();
         }
@@ -109,6 +110,7 @@ final class OwnerDuties {
       case CARRY_ON -> carryOn(workingSet.findSaleToChange(command.getCarryOn()));
       case RETIRE -> workingSet.retirements.retire(command.getRetire());
       case REVIVE -> workingSet.retirements.revive(command.getRevive());
+      case GIVE_UP -> workingSet.deletions.giveUp(command.getGiveUp());
       case GAP -> shard.recordGap(command.getGap());
       case HOUSE -> houses.apply(command.getHouse());
       case EARLIER_MOVES -> {
@@ -120,6 +122,9 @@ final class OwnerDuties {
       case LEASES -> shard.setLeases(command.getLeases());
       case RECONCILED -> reconciliation.reconciled(command.getReconciled());
       case RESEND -> {
+        if (workingSet.deletions.isDeleted(command.getResend().getSale())) {
+          return Result.getDefaultInstance();
+        }
         workingSet.requireNotRetired(command.getResend().getSale());
         return new Resending(workingSet, pendingSettlements).step(command.getResend());
       }

@@ -2,11 +2,14 @@ package gavel.auction;
 
 import static gavel.auction.Saleroom.SECOND;
 import static gavel.auction.Saleroom.parse;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.state.Cache;
+import gavel.auction.state.Deletions;
 import gavel.auction.state.PastSales;
 import gavel.auction.state.RetiredSale;
 import gavel.ports.MemoryStore;
@@ -19,6 +22,9 @@ import gavel.protocol.auction.Bid;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.FeedEvent;
+import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.PastUnit;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -29,11 +35,17 @@ import gavel.protocol.house.FeedPosition;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
+import gavel.protocol.house.Retention;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import net.jqwik.api.EdgeCasesMode;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -42,7 +54,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard that retires and revives sales at random gives the answers of a twin that retires none. A
- * third machine has the same log as the first, but never a pack.
+ * third machine has the same log as the first, but never a pack. The first one's packs turn cold at
+ * random.
  */
 class RetirementPropertyTest {
   private static final List<String> SALES = List.of("n1", "n2", "n3", "n4", "s1");
@@ -56,9 +69,44 @@ class RetirementPropertyTest {
   private static final class HeldPacks implements Packs {
     final Map<ByteString, byte[]> byId = new HashMap<>();
 
+    /** These must be asked for and fetched first. */
+    final Set<ByteString> cold = new HashSet<>();
+
+    final Set<ByteString> asked = new HashSet<>();
+    int fetches;
+
     @Override
     public byte @Nullable [] get(ByteString id) {
-      return byId.get(id);
+      expect(id);
+      return cold.contains(id) ? null : byId.get(id);
+    }
+
+    @Override
+    public void expect(ByteString id) {
+      asked.add(id);
+    }
+
+    /** Returns whether any was cold. */
+    boolean fetch() {
+      boolean any = cold.removeAll(asked);
+      asked.clear();
+      fetches += any ? 1 : 0;
+      return any;
+    }
+
+    /** Repeats a read for as long as it asks for cold packs. */
+    <T> T insist(Supplier<T> read) {
+      while (true) {
+        asked.clear();
+        try {
+          T found = read.get();
+          if (!fetch()) {
+            return found;
+          }
+        } catch (MissingException e) {
+          assertThat(fetch()).as("it has asked for what it lacks").isTrue();
+        }
+      }
     }
 
     @Override
@@ -126,6 +174,9 @@ class RetirementPropertyTest {
       deliver();
       for (int step = 0; step < 120; step++) {
         String sale = pick(SALES);
+        if (random.nextInt(3) == 0) {
+          packs.cold.addAll(packs.byId.keySet());
+        }
         switch (random.nextInt(16)) {
           case 0 -> sell(sale, random.nextInt(40));
           case 1 -> send(pick(sent));
@@ -149,7 +200,12 @@ class RetirementPropertyTest {
       assertThat(Replicas.contents(blankStore.save())).isEqualTo(Replicas.contents(ownerStore));
       assertThat(owner.packsAfter(ByteString.EMPTY, Integer.MAX_VALUE))
           .containsExactlyInAnyOrderElementsOf(packs.byId.keySet());
-      assertThat(List.of(revivals, packedBlocks, missed)).allMatch(count -> count > 0);
+      assertThat(List.of(revivals, packedBlocks, missed, packs.fetches))
+          .allMatch(count -> count > 0);
+      if (random.nextBoolean()) {
+        expire();
+        return;
+      }
 
       SALES.forEach(this::revive);
       assertThat(packs.byId).isEmpty();
@@ -157,6 +213,97 @@ class RetirementPropertyTest {
       // A restore shifts the twin's sales, and so the timers in lots that are added later.
       String clocks = epoch == 0 ? "AsC" : "AsCL";
       assertThat(rowsBesides(clocks, ownerStore)).isEqualTo(rowsBesides(clocks, twinStore));
+    }
+
+    /**
+     * Erases every sale's details, and then deletes the sales one at a time. A disputed one must be
+     * given up.
+     */
+    private void expire() {
+      now += 3 * Deletions.GRACE_MILLIS;
+      keep(Retention.newBuilder().setDetailsMs(1));
+      for (String sale : SALES.subList(0, 4)) {
+        do {
+          revive(sale);
+          applyToBoth(List.of(HouseDesk.command(HouseCommand.newBuilder().setExpire(sale))));
+        } while (owner.past().isPartlyErased(sale));
+      }
+      retire(Integer.MAX_VALUE);
+      assertThat(packs.byId.values())
+          .filteredOn(pack -> new String(pack, UTF_8).contains("@example.com"))
+          .allMatch(pack -> new String(pack, UTF_8).contains("s1\0"));
+      for (String id : BIDDERS) {
+        var change = HouseChange.newBuilder().setHouse("north").setRevision(++keys);
+        change.setBidder(HouseBidder.newBuilder().setBidder(id).setErases(true));
+        var all = HouseDesk.command(HouseCommand.newBuilder().setEraseStep(1_000_000));
+        twin.apply(1, now, List.of(copy(change), all));
+      }
+      compare("s1");
+
+      keep(Retention.newBuilder().setSalesMs(1));
+      List<FeedEvent> all = feed(twin);
+      List<String> left = new ArrayList<>(SALES);
+      List<String> turns = new ArrayList<>(SALES.subList(0, 4));
+      Collections.shuffle(turns, random);
+      for (String sale : turns) {
+        left.remove(sale);
+        applyToBoth(List.of(HouseDesk.command(HouseCommand.newBuilder().setExpire(sale))));
+        retire(Integer.MAX_VALUE);
+        var hold = Query.newBuilder().setActor(actor(sale, "alice", Actor.Role.ADMIN));
+        hold.setSale(sale).setKind(Query.Kind.HOLD);
+        if (parse(twin.query(hold.build().toByteString())).getHold().getDisputesCount() > 0) {
+          compare(hold.build());
+          var lost = OwnerCommand.newBuilder().setGiveUp(PastUnit.newBuilder().setSale(sale));
+          applyToBoth(List.of(OwnerCommands.command(lost)));
+          retire(Integer.MAX_VALUE);
+        }
+        List<FeedEvent> read = feed(owner);
+        assertThat(read.stream().filter(it -> left.contains(it.getSale())))
+            .containsExactlyElementsOf(
+                all.stream().filter(it -> left.contains(it.getSale())).toList());
+        assertThat(read.stream().filter(it -> it.getSale().equals(sale)))
+            .singleElement()
+            .matches(it -> it.getEvent().getType() == Event.Type.SALE_DELETED);
+        var kept = read.stream().map(FeedEvent::getPosition).collect(toCollection(TreeSet::new));
+        var notices =
+            read.stream().filter(FeedEvent::hasDeletedIn).map(FeedEvent::getPosition).toList();
+        assertThat(all.stream().filter(it -> !left.contains(it.getSale())))
+            .allMatch(it -> notices.contains(kept.ceiling(it.getPosition())));
+        for (String other : left) {
+          var results = Query.newBuilder().setActor(actor(other, "alice", Actor.Role.ADMIN));
+          results.setSale(other).setLot(lotOf(other));
+          compare(results.setKind(Query.Kind.RESULTS).build());
+          compare(results.setKind(Query.Kind.HISTORY).build());
+          compare(results.setKind(Query.Kind.REGISTRATIONS).build());
+        }
+      }
+      assertThat(Replicas.contents(blankStore.save())).isEqualTo(Replicas.contents(ownerStore));
+      assertThat(packs.byId.values())
+          .as("only the other house has packs")
+          .allMatch(pack -> new String(pack, UTF_8).contains("s1"));
+    }
+
+    private void keep(Retention.Builder periods) {
+      var change = HouseChange.newBuilder().setHouse("north").setRevision(++keys);
+      send(copy(change.setRetention(periods)));
+    }
+
+    private static ByteString copy(HouseChange.Builder change) {
+      return HouseDesk.command(
+          HouseCommand.newBuilder().setCopy(HouseCommand.Copy.newBuilder().addChanges(change)));
+    }
+
+    private List<FeedEvent> feed(AuctionMachine machine) {
+      List<FeedEvent> events = new ArrayList<>();
+      var query = Query.newBuilder().setActor(actor("n1", "alice", Actor.Role.ADMIN));
+      query.setKind(Query.Kind.HOUSE_EVENTS).setLimit(1 + random.nextInt(1000));
+      for (boolean more = true; more; ) {
+        var page = parse(packs.insist(() -> machine.query(query.build().toByteString()))).getFeed();
+        events.addAll(page.getEventsList());
+        query.setPosition(page.getNext());
+        more = page.getMore();
+      }
+      return events;
     }
 
     /** Saving a sale also saves the gaps that it has folded, which the twin may do later. */
@@ -234,6 +381,7 @@ class RetirementPropertyTest {
         booking.setHammer(sent.getHammer() + 1).setTotal(sent.getTotal() + 1);
       }
       ByteString plain = OwnerCommands.booked(booking.build());
+      var _ = packs.insist(() -> owner.lacksPackFor(booking.build()));
       ByteString chosen = owner.commandFor(booking.build());
       // An earlier booking may have overruled what was sent.
       var query =
@@ -269,15 +417,14 @@ class RetirementPropertyTest {
     private void erase(String sale) {
       var bidder = HouseBidder.newBuilder().setBidder(pick(BIDDERS)).setErases(true);
       var change = HouseChange.newBuilder().setHouse(houseOf(sale)).setRevision(++keys);
-      var copy =
-          HouseCommand.Copy.newBuilder().addChanges(change.setBidder(bidder.setErasedAt(now)));
-      send(HouseDesk.command(HouseCommand.newBuilder().setCopy(copy)));
+      send(copy(change.setBidder(bidder.setErasedAt(now))));
       var whole = HouseDesk.command(HouseCommand.newBuilder().setEraseStep(1_000_000));
       while (owner.houses().isErasing()) {
         List<String> wanted = new ArrayList<>();
         var step = owner.houses().eraseStep(1 + random.nextInt(20), wanted::add);
         step.ifPresent(it -> log(List.of(HouseDesk.command(it)), List.of(whole)));
         wanted.forEach(this::revive);
+        packs.fetch();
       }
     }
 
@@ -288,7 +435,7 @@ class RetirementPropertyTest {
       }
       int left = steps;
       for (PastSales.Walk walk = owner.past().walk(); !walk.isOver() && left > 0; ) {
-        for (PastUnit unit : walk.step(now)) {
+        for (PastUnit unit : walk.step(now, now)) {
           for (int before = -1; owner.past().progress(unit) > before && left-- > 0; ) {
             before = owner.past().progress(unit);
             log(List.of(PastSales.retire(unit, 1 << random.nextInt(9, 17))), List.of());
@@ -300,7 +447,8 @@ class RetirementPropertyTest {
 
     private void reviveSome(String sale) {
       if (owner.past().isRetired(sale)) {
-        log(owner.past().revival(sale, 1 << random.nextInt(17)), List.of());
+        int bytes = 1 << random.nextInt(17);
+        log(packs.insist(() -> owner.past().revival(sale, bytes)), List.of());
       }
     }
 
@@ -362,13 +510,15 @@ class RetirementPropertyTest {
         }
       }
       String lot = lotOf(sale);
-      assertThat(owner.view(sale, lot)).isEqualTo(twin.view(sale, lot));
+      assertThat(packs.insist(() -> owner.view(sale, lot))).isEqualTo(twin.view(sale, lot));
     }
 
     /** A replica that lacks packs gives the right answer or none. */
     private Result compare(Query query) {
       ByteString expected = twin.query(query.toByteString());
-      assertThat(parse(owner.query(query.toByteString()))).isEqualTo(parse(expected));
+      assertThat(owner.query(query.toByteString())).isIn(expected, AuctionMachine.PACK_MISSING);
+      assertThat(parse(packs.insist(() -> owner.query(query.toByteString()))))
+          .isEqualTo(parse(expected));
       ByteString without = blank.query(query.toByteString());
       assertThat(without).isIn(expected, AuctionMachine.PACK_MISSING);
       missed += without.equals(expected) ? 0 : 1;

@@ -43,7 +43,7 @@ public record HouseEdit(HouseRecords records, HouseChange asked) {
       case ACCOUNTS -> change.setAccounts(merged(last.getAccounts(), asked.getAccounts(), stamp));
       case WEBHOOK -> change.setWebhook(merged(last.getWebhook(), asked.getWebhook(), stamp));
       case BIDDER -> change.setBidder(merged(last.getBidder(), asked.getBidder(), stamp));
-      case SUBJECT_NOT_SET -> {}
+      case RETENTION, SUBJECT_NOT_SET -> {}
     }
     return Fact.newBuilder().setHouseChange(change);
   }
@@ -82,6 +82,7 @@ public record HouseEdit(HouseRecords records, HouseChange asked) {
       }
       case BIDDER ->
           merged(first.getBidder(), asked.getBidder(), first.getAt()).equals(first.getBidder());
+      case RETENTION -> asked.getRetention().equals(first.getRetention());
       case SUBJECT_NOT_SET -> false;
     };
   }

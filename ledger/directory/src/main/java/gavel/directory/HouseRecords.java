@@ -45,6 +45,7 @@ public final class HouseRecords {
   private static final String ACCOUNTS = "accounts";
   private static final String BIDDER = "bidder";
   private static final String WEBHOOK = "webhook";
+  private static final String RETENTION = "retention";
 
   private final Store store;
   private final LongSupplier restoredAt;
@@ -282,6 +283,7 @@ public final class HouseRecords {
     return switch (change.getSubjectCase()) {
       case BIDDER -> subjectKey(change.getHouse(), BIDDER, change.getBidder().getBidder());
       case WEBHOOK -> subjectKey(change.getHouse(), WEBHOOK, change.getWebhook().getId());
+      case RETENTION -> subjectKey(change.getHouse(), RETENTION, "");
       case ACCOUNTS, SUBJECT_NOT_SET -> subjectKey(change.getHouse(), ACCOUNTS, "");
     };
   }

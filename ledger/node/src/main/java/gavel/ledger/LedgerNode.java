@@ -7,8 +7,10 @@ import gavel.directory.PeerReleases;
 import gavel.directory.Shards;
 import gavel.ledger.archive.Archive;
 import gavel.ledger.archive.Archiver;
+import gavel.ledger.archive.ColdPacks;
 import gavel.ledger.archive.OrderedRestore;
 import gavel.ledger.archive.PackReserve;
+import gavel.ledger.archive.Shelver;
 import gavel.ledger.clocks.WallClocks;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
@@ -42,6 +44,7 @@ import gavel.ledger.replication.ReplicaServices;
 import gavel.ledger.replication.Replicas;
 import gavel.ledger.replication.SnapshotSender;
 import gavel.ledger.requests.GatewayRequests;
+import gavel.ledger.requests.LostSales;
 import gavel.ledger.requests.Reconciler;
 import gavel.ledger.services.Services;
 import gavel.ports.Affiliations;
@@ -90,6 +93,7 @@ public final class LedgerNode implements Link.Listener {
   private final HouseWork houseWork;
   private final Retirer retirer;
   private final PackCopier packCopier;
+  private final @Nullable Shelver shelver;
   private final Relays relays;
   private final PeerReleases peerReleases;
   private final Agent agent;
@@ -133,6 +137,7 @@ public final class LedgerNode implements Link.Listener {
         .log("read the log");
     var inUse = recovered.shards().values().stream().map(Recovered.Shard::keyspace).toList();
     var keyspaces = new Keyspaces(loop, disk.database(), inUse);
+    keyspaces.setColdPlace(archive == null ? 0 : archive.cold().place());
     walWriter = new WalWriter(name, disk, recovered, keyspaces, random, settings.segmentBytes());
     Keyspace local = keyspaces.open(Keyspaces.LOCAL);
     peers = new Peers(name, loop, network, this, peer -> agent().addressOf(peer));
@@ -200,14 +205,15 @@ public final class LedgerNode implements Link.Listener {
             () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     houseWork = new HouseWork(replicas, services, rehearsalGuard);
-    exports = new Exports(replicas, settings.snapshotChunkBytes());
+    ColdPacks coldPacks = archive == null ? null : new ColdPacks(archive, cluster);
+    exports = new Exports(replicas, coldPacks, settings.snapshotChunkBytes());
     retirer = new Retirer(services, settings.retiring());
     packCopier =
         new PackCopier(
             replication,
             replicas,
             disk.database(),
-            new PackReserve(archive, loop, () -> agent().policy()),
+            new PackReserve(archive, coldPacks, loop, () -> agent().policy()),
             publisher::isBusy,
             PACK_CHUNKS * settings.snapshotChunkBytes());
     peerReleases = new PeerReleases(loop);
@@ -270,6 +276,10 @@ public final class LedgerNode implements Link.Listener {
     loneFounder = new LoneFounder(cluster, agent, joining);
     archiver =
         new Archiver(archive, services, disk.database(), replicas, agent, cluster, joining::hold);
+    shelver =
+        archive == null
+            ? null
+            : new Shelver(archive, archiver, services, settings.retiring().afterMillis());
     loggedAbsences =
         new LoggedAbsences(
             loop,
@@ -407,7 +417,16 @@ public final class LedgerNode implements Link.Listener {
     } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasExport()) {
       exports.received(link, message.getControl());
     } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasReconcile()) {
-      Reconciler.serve(replicas, link, message.getControl());
+      Reconciler.serve(loop, replicas, link, message.getControl());
+    } else if (link.peerRole() == Link.Role.TOOL
+        && message.getControl().getAsk().hasFindLostSales()) {
+      var request = message.getControl().getAsk().getFindLostSales();
+      var reply = Control.newBuilder().setId(message.getControl().getId());
+      LostSales.serve(
+          replicas.get(request.getShard()),
+          packCopier::hasSearchedInVain,
+          request,
+          answer -> link.send(agent.envelope(reply.setAnswer(answer).build())));
     } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasLeave()) {
       var reply = Control.newBuilder().setId(message.getControl().getId());
       loggedAbsences.leave().expect();
@@ -458,6 +477,9 @@ public final class LedgerNode implements Link.Listener {
     peerHeartbeats.send();
     packCopier.tick();
     retirer.tick();
+    if (shelver != null) {
+      shelver.tick();
+    }
   }
 
   /** The directory's policy ends a founding, and brings its id to a cluster that had none. */

@@ -1,6 +1,7 @@
 package gavel.storage;
 
 import gavel.ledger.LedgerSettings;
+import gavel.ledger.archive.ColdStore;
 import gavel.ports.ObjectStore;
 import gavel.ports.OwnCluster;
 import java.net.InetSocketAddress;
@@ -24,6 +25,7 @@ public record LedgerConfig(
     List<String> secrets,
     OwnCluster cluster,
     @Nullable ObjectStore archive,
+    ColdStore cold,
     int archiveDays) {
   public static final Path DEFAULT_WITNESS_DIR = Path.of("/dev/shm");
 

@@ -23,6 +23,7 @@ import org.rocksdb.AbstractEventListener;
 import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
@@ -58,6 +59,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
   private final Worker reader;
   private final Worker querier;
   private final Worker loader;
+  private final Worker compactor;
   private final TableLoader tables;
   private final File disk;
   private volatile Space space = new Space(0, 0);
@@ -86,6 +88,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
     this.reader = new Worker("state-read", onFailure);
     this.querier = new Worker("state-query", onFailure);
     this.loader = new Worker("state-load", onFailure);
+    this.compactor = new Worker("state-compact", onFailure);
     this.tables = new TableLoader(db, options, folder.resolve("loading"));
   }
 
@@ -284,8 +287,24 @@ public final class RocksDatabase implements Database, AutoCloseable {
     }
   }
 
+  /** Deletions are too small to bring about a compaction of the large values beneath them. */
+  @Override
+  public void reclaim(long keyspace, byte[] from, byte[] to) {
+    compactor.submit(
+        () -> {
+          try (var beside = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
+            db.compactRange(
+                db.getDefaultColumnFamily(),
+                prefixed(keyspace, from),
+                prefixed(keyspace, to),
+                beside);
+          }
+        });
+  }
+
   @Override
   public void close() {
+    compactor.close();
     reader.close();
     querier.close();
     loader.close();

@@ -18,9 +18,11 @@ import java.util.TreeMap;
 
 /** Looks at what a restore would find in the archive at this moment. */
 final class ArchiveAudit {
+  private final SimStore store;
   private final Map<Integer, ShardState> shards = new TreeMap<>();
 
   private ArchiveAudit(SimStore store) throws IOException {
+    this.store = store;
     Workspace workspace = new MemoryDatabase().workspace(1);
     Holdings holdings;
     try {
@@ -79,8 +81,9 @@ final class ArchiveAudit {
             && archived.index() == replica.getApplied()
             && !replica.getLacksPacks()) {
           Check.ARCHIVED.require(
-              Cluster.contents(archived.snapshotWithPacks())
-                  .equals(Cluster.contents(machine, replica.getShard())),
+              Cluster.withColdPacks(Cluster.contents(archived.snapshotWithPacks()), store)
+                  .equals(
+                      Cluster.withColdPacks(Cluster.contents(machine, replica.getShard()), store)),
               () -> "shard " + replica.getShard() + " differs on " + machine.name);
           compared++;
         }

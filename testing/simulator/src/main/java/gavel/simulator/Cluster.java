@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import gavel.directory.Agent;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Database;
+import gavel.ledger.disk.ShardPacks;
 import gavel.ports.CellNames;
+import gavel.ports.PackIds;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Node;
 import gavel.routing.Cell;
@@ -14,12 +16,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every machine and gateway of one run. */
 final class Cluster {
+  private static final ByteString PACK_INDEX = ByteString.copyFromUtf8("}");
+  private static final ByteString PAST_PACK_INDEX = ByteString.copyFromUtf8("~");
+
   final SimNetwork network;
   final Receiver receiver;
   final HouseSystems houseSystems;
@@ -205,7 +212,7 @@ final class Cluster {
               long versions =
                   machines.stream()
                       .filter(machine -> voters.contains(machine.name))
-                      .map(machine -> contents(machine, shard))
+                      .map(machine -> withColdPacks(contents(machine, shard), machine.store))
                       .distinct()
                       .count();
               Check.EQUAL_REPLICAS.require(
@@ -240,6 +247,25 @@ final class Cluster {
   static List<ByteString> contents(Machine machine, int shard) {
     Machine.Running running = machine.running();
     return contents(running == null ? null : running.node().snapshot(shard));
+  }
+
+  /** Adds the packs that the contents refer to and lack, from the store. */
+  static SortedMap<ByteString, ByteString> withColdPacks(
+      List<ByteString> contents, @Nullable SimStore store) {
+    SortedMap<ByteString, ByteString> pairs = new TreeMap<>(PackIds.ORDER);
+    for (int i = 0; i < contents.size(); i += 2) {
+      pairs.put(contents.get(i), contents.get(i + 1));
+    }
+    for (ByteString key : List.copyOf(pairs.subMap(PACK_INDEX, PAST_PACK_INDEX).keySet())) {
+      ByteString id = key.substring(1);
+      pairs.computeIfAbsent(
+          ByteString.copyFrom(ShardPacks.keyOf(id)),
+          _ ->
+              Optional.ofNullable(store)
+                  .flatMap(it -> it.shelved(id))
+                  .orElseThrow(() -> new IllegalStateException("a pack is nowhere")));
+    }
+    return pairs;
   }
 
   static List<ByteString> contents(Database.@Nullable Cursor cursor) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Gives operators' commands. A fault may swallow any request. */
 final class Operator {
@@ -140,6 +141,17 @@ final class Operator {
   }
 
   void ask(String node, Ask.Builder ask, Consumer<Answer> done) {
+    askWhile(
+        node,
+        ask,
+        answer -> {
+          done.accept(answer);
+          return false;
+        });
+  }
+
+  /** Asks on one link for as long as {@code goOn} says so. It may change the question. */
+  void askWhile(String node, Ask.Builder ask, Predicate<Answer> goOn) {
     tool.dial(
         node,
         new Link.Listener() {
@@ -150,9 +162,10 @@ final class Operator {
 
           @Override
           public void received(Link link, Message message) {
-            link.close();
-            if (message.hasControl()) {
-              done.accept(message.getControl().getAnswer());
+            if (message.hasControl() && goOn.test(message.getControl().getAnswer())) {
+              opened(link);
+            } else {
+              link.close();
             }
           }
 

@@ -2,14 +2,18 @@ package gavel.simulator;
 
 import com.google.protobuf.ByteString;
 import gavel.ledger.archive.Archive;
+import gavel.ledger.archive.ColdStore;
 import gavel.ledger.disk.Database;
 import gavel.ports.Background;
 import gavel.ports.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -35,8 +39,22 @@ final class SimStore implements ObjectStore {
   /** The names that it refuses to create. */
   Predicate<String> unwritable = _ -> false;
 
+  /** The names that seem damaged when they are read. */
+  Predicate<String> unreadable = _ -> false;
+
   /** For nodes that start from now on. */
   long keepMillis = Duration.ofDays(1).toMillis();
+
+  /** Likewise: whether they may keep past sales only here, and under which secret. */
+  boolean cold;
+
+  String edition = "1";
+
+  /** What tells it from another store. */
+  String address = "";
+
+  /** Whether nodes may not delete. */
+  boolean locked;
 
   private final World world;
 
@@ -54,10 +72,20 @@ final class SimStore implements ObjectStore {
         backgroundOf(process),
         (plan, loaded, failed) ->
             new SimRestore(this, process, database, loaded, failed).start(plan),
+        new ColdStore(edition, cold ? Objects.hash(address, edition) | 1 : 0),
         keepMillis,
         4 * scenario.snapshotChunkBytes(),
         scenario.snapshotChunkBytes(),
         scenario.segmentBytes() / 4);
+  }
+
+  /** A sound copy of a pack from any shelf. */
+  Optional<ByteString> shelved(ByteString id) {
+    String end = "/" + HexFormat.of().formatHex(id.toByteArray());
+    return objects.entrySet().stream()
+        .filter(it -> it.getKey().endsWith(end) && !damaged.contains(it.getKey()))
+        .map(Map.Entry::getValue)
+        .findFirst();
   }
 
   private Background backgroundOf(SimProcess process) {
@@ -116,7 +144,7 @@ final class SimStore implements ObjectStore {
   @Override
   public ByteString get(String name) throws IOException {
     Optional<ByteString> content = call(() -> Optional.ofNullable(objects.get(name)));
-    if (content.isEmpty() || damaged.contains(name)) {
+    if (content.isEmpty() || damaged.contains(name) || unreadable.test(name)) {
       throw new DamagedException(name + " is damaged or missing");
     }
     return content.get();
@@ -138,6 +166,9 @@ final class SimStore implements ObjectStore {
 
   @Override
   public void delete(String name) throws IOException {
+    if (fallible && locked) {
+      throw new IOException("the object is locked");
+    }
     call(() -> Optional.ofNullable(objects.remove(name)));
   }
 }

@@ -98,6 +98,7 @@ final class Simulation {
           }
           if (seed % 2 == 0) {
             it.store = it.cluster.addArchive();
+            it.store.cold = seed % 8 == 0;
             // So that objects expire within the run.
             it.store.keepMillis = it.scenario.stormMillis() + 2000L;
           }

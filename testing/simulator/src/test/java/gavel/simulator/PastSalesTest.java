@@ -1,163 +1,37 @@
 package gavel.simulator;
 
+import static gavel.simulator.PastSite.LOTS;
+import static gavel.simulator.PastSite.PAST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.ledger.disk.ShardPacks;
-import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
-import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Query;
-import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.ArchiveStatus;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.Pairs;
-import gavel.protocol.directory.Reconcile;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.routing.Outcome;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A finished sale is packed, beside one that runs, while disks and the store fail. */
 class PastSalesTest {
-  private static final int LOTS = 40;
-  private static final String PAST = "past";
-
-  /** A cluster whose past sale has closed and been booked. */
-  private static final class Site {
-    final ArchivedSale sale;
-    final Cluster cluster;
-    final World world;
-    final List<Machine> machines;
-    final List<Result> before;
-
-    Site(int seed, int nodes) {
-      sale =
-          new ArchivedSale(
-              seed, nodes, it -> it.machines.forEach(each -> each.retireAfterMillis = 3000));
-      cluster = sale.cluster;
-      world = sale.world;
-      machines = sale.machines;
-      var terms = Command.newBuilder().setPutSale(PlainSale.terms(PAST, false));
-      Staff.requireAccepted(sale.answer(done -> sale.clients.staff(PAST, terms, done)));
-      // Together they are more than the log's memory holds, so an empty replica needs a snapshot.
-      for (int i = 1; i <= LOTS; i++) {
-        var lot = LotSpec.newBuilder().setLot("" + i).setTitle("Vase").setOpening(Staff.INCREMENT);
-        lot.setDescription("x".repeat(8000)).setEndsAt(world.time() + 5000);
-        sale.clients.staff(PAST, Command.newBuilder().setPutLot(lot), Staff::requireAccepted);
-      }
-      sale.await(sale.clients::isIdle);
-      sale.await(() -> cluster.receiver.bookings() == LOTS);
-      sale.await(() -> sale.replicas().stream().allMatch(it -> it.getUnsettledLots() == 0));
-      before = read();
-    }
-
-    List<Result> read() {
-      return Stream.of(Query.Kind.LOT, Query.Kind.HISTORY, Query.Kind.SETTLEMENT)
-          .map(kind -> Messages.query(kind, new Lot(PAST, "7")))
-          .map(query -> sale.<Result>answer(done -> sale.clients.query(query, done)))
-          .toList();
-    }
-
-    /** A restore lifts the lot's version, and changes nothing else. */
-    void requireSameHistory() {
-      assertThat(read().subList(1, 3)).isEqualTo(before.subList(1, 3));
-    }
-
-    int shard() {
-      return machines.stream()
-          .map(Machine::running)
-          .filter(Objects::nonNull)
-          .map(running -> running.node().agent().placementOf(PAST))
-          .filter(Objects::nonNull)
-          .findFirst()
-          .orElseThrow()
-          .getShard();
-    }
-
-    long packsOn(Machine machine) {
-      List<ByteString> pairs = Cluster.contents(machine, shard());
-      return IntStream.range(0, pairs.size() / 2)
-          .filter(i -> ShardPacks.isPack(pairs.get(2 * i).toByteArray()))
-          .count();
-    }
-
-    List<Machine> holders() {
-      return machines.stream().filter(it -> packsOn(it) > 0).toList();
-    }
-
-    Optional<ReplicaStatus> replicaOn(Machine machine) {
-      return Cluster.replicasOn(machine).stream().filter(it -> it.getShard() == shard()).findAny();
-    }
-
-    Site retired() {
-      sale.await(() -> holders().size() == 3);
-      world.run(6000);
-      return this;
-    }
-
-    Machine owner() {
-      Predicate<Machine> owns = it -> replicaOn(it).filter(ReplicaStatus::getOwner).isPresent();
-      sale.await(() -> machines.stream().anyMatch(owns));
-      return machines.stream().filter(owns).findFirst().orElseThrow();
-    }
-
-    /** Every later snapshot has the packs, and not the sale's rows. */
-    void renew() {
-      var renew = Ask.newBuilder().setRenewArchive(Ask.Empty.getDefaultInstance());
-      sale.operator.ask(machines.getFirst().name, renew, _ -> {});
-      world.run(3000);
-    }
-
-    Answer giveBookings() {
-      var books =
-          Reconcile.newBuilder().setShard(shard()).addAllBookings(cluster.receiver.export());
-      String owner = owner().name;
-      return sale.answer(
-          done -> sale.operator.ask(owner, Ask.newBuilder().setReconcile(books), done));
-    }
-
-    void adjustAndAwaitBooking() {
-      var buyer = BidderSpec.newBuilder().setBidder("collector");
-      var adjust =
-          Adjust.newBuilder().setLot("9").setBidder("collector").setHammer(Staff.INCREMENT);
-      for (var command :
-          List.of(
-              Command.newBuilder().setPutBidder(buyer), Command.newBuilder().setAdjust(adjust))) {
-        Staff.requireAccepted(sale.answer(done -> sale.clients.staff(PAST, command, done)));
-      }
-      sale.await(() -> cluster.receiver.adjustments() == 1);
-    }
-
-    void requireWholeAndEqual() {
-      retired();
-      sale.await(() -> cluster.unrest() == null);
-      cluster.requireEqualReplicas();
-      sale.awaitArchived();
-      ArchiveAudit audit = ArchiveAudit.of(sale.store);
-      audit.requireCloses(cluster.receiver.export());
-      audit.requireEqualTo(machines);
-    }
-  }
-
   @Test
   void anEmptyReplicaVotesBeforeItHasThePastAndThenCopiesIt() {
-    Site site = new Site(1, 3).retired();
+    PastSite site = new PastSite(1, 3).retired();
     site.sale.store.health = SimStore.Health.DOWN;
     Machine lost = site.machines.getFirst();
     site.cluster.network.losesPacks = true;
@@ -178,7 +52,7 @@ class PastSalesTest {
   @Test
   void anOwnerThatLacksThePastFetchesWhatIsAskedForAndLeavesSnapshotsToAnother()
       throws IOException {
-    Site site = new Site(4, 3).retired();
+    PastSite site = new PastSite(4, 3).retired();
     Set<String> parts = packParts(site.sale.store);
     site.sale.store.damaged.addAll(parts);
     site.cluster.network.losesPacks = true;
@@ -203,7 +77,7 @@ class PastSalesTest {
 
   @Test
   void aDrainedNodeKeepsItsPacksUntilItsSuccessorHasThem() throws IOException {
-    Site site = new Site(2, 4).retired();
+    PastSite site = new PastSite(2, 4).retired();
     Machine leaver = site.holders().getFirst();
     site.sale.store.damaged.addAll(packParts(site.sale.store));
     site.cluster.network.losesPacks = true;
@@ -220,7 +94,7 @@ class PastSalesTest {
 
   @Test
   void aRestoreTakesBidsFirstAndSaysThatThePastIsOnItsWay() throws IOException {
-    Site site = new Site(3, 3).retired();
+    PastSite site = new PastSite(3, 3).retired();
     site.renew();
     site.sale.awaitArchived();
     Set<String> parts = packParts(site.sale.store);
@@ -255,7 +129,7 @@ class PastSalesTest {
   /** It may be news, such as an adjustment, and the vouch would end the hold without it. */
   @Test
   void aBookingIsNotTakenWhileItsSalesPacksAreMissing() throws IOException {
-    Site site = new Site(3, 3).retired();
+    PastSite site = new PastSite(3, 3).retired();
     site.renew();
     site.sale.awaitArchived();
     site.sale.store.damaged.addAll(packParts(site.sale.store));
@@ -289,7 +163,7 @@ class PastSalesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void noFaultAtAnyStepLosesAnything(int seed) {
-    Site site = new Site(seed, 3);
+    PastSite site = new PastSite(seed, 3);
     World world = site.world;
     site.sale.await(() -> !site.holders().isEmpty());
     for (int round = 0; round < 6; round++) {

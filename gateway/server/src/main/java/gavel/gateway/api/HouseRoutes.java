@@ -8,6 +8,8 @@ import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.ReadHouse;
+import gavel.protocol.house.Retention;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -19,6 +21,7 @@ final class HouseRoutes {
 
   private static final int MAX_SKIPPED = 1000;
   private static final int MAX_ID_CHARS = 80;
+  private static final int MAX_KEPT_DAYS = 36_500;
 
   private HouseRoutes() {}
 
@@ -51,6 +54,33 @@ final class HouseRoutes {
               call,
               house,
               shards -> call.reply(Responses.ok(out -> HouseJson.house(out, last, shards))));
+        });
+  }
+
+  static void putRetention(ApiCall call) {
+    Fields fields = call.request().fields().only("sales_days", "bidder_details_days", "reason");
+    var kept =
+        Retention.newBuilder()
+            .setSalesMs(period(fields, "sales_days"))
+            .setDetailsMs(period(fields, "bidder_details_days"));
+    HouseChanges.commit(
+        call,
+        HouseChanges.of(call.request(), fields).setRetention(kept),
+        change -> Responses.ok(out -> HouseJson.retention(out, change)));
+  }
+
+  private static long period(Fields fields, String name) {
+    return Duration.ofDays(fields.optionalNumber(name, 1, MAX_KEPT_DAYS, 0)).toMillis();
+  }
+
+  static void getRetention(ApiCall call) {
+    var subject = HouseChange.newBuilder().setRetention(Retention.getDefaultInstance());
+    HouseShards.read(
+        call,
+        ReadHouse.newBuilder().setSubject(subject),
+        house -> {
+          HouseChange last = house.getChangesCount() == 0 ? subject.build() : house.getChanges(0);
+          call.reply(Responses.ok(out -> HouseJson.retention(out, last)));
         });
   }
 

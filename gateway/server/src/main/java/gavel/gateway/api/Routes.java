@@ -36,6 +36,7 @@ final class Routes {
           Route.of(GET, LOT, ANYONE, LotRoutes::state),
           Route.of(GET, LOT + "/entry", ANYONE, LotRoutes::entry),
           Route.of(PUT, LOT, ADMIN, LotRoutes::put).dated().conditional().withQuery("same_goods"),
+          Route.of(DELETE, SALE, ADMIN, SaleRoutes::delete).conditional(),
           Route.of(DELETE, LOT, ADMIN, LotRoutes::delete).conditional(),
           Route.of(POST, LOT + "/renumber", ADMIN, LotRoutes::renumber).conditional(),
           Route.of(GET, SALE + "/lots", ANYONE, CatalogueRoutes::list)
@@ -161,6 +162,8 @@ final class Routes {
           Route.of(GET, "/v1/house", ADMIN, HouseRoutes::get),
           Route.of(GET, "/v1/house/home", VIEWER, HomeRoutes::get),
           Route.of(PUT, "/v1/house/home", ADMIN, HomeRoutes::put),
+          Route.of(GET, "/v1/house/retention", VIEWER, HouseRoutes::getRetention),
+          Route.of(PUT, "/v1/house/retention", ADMIN, HouseRoutes::putRetention).conditional(),
           Route.of(GET, "/v1/house/history", VIEWER, HouseRoutes::history).paged(),
           Route.of(GET, "/v1/bidders", VIEWER, HouseRoutes::listBidders).paged(),
           Route.of(GET, "/v1/bidders/{bidder}", VIEWER, HouseRoutes::getBidder),

@@ -17,6 +17,13 @@ import io.netty.handler.codec.http.FullHttpResponse;
 final class SaleRoutes {
   private SaleRoutes() {}
 
+  static void delete(ApiCall call) {
+    Request request = call.request();
+    call.command(
+        request.command(request.fields().only("reason")).setDeleteSale(true).build(),
+        _ -> Responses.ok(out -> out.text("sale", request.sale()).flag("deleted", true)));
+  }
+
   static void put(ApiCall call) {
     Request request = call.request();
     Command command = request.command().setPutSale(SaleJson.terms(request.fields())).build();

@@ -28,6 +28,9 @@ public final class FeedJson {
       FeedEvent.Lost lost = event.getLost();
       return "lost_%d_%d_%d".formatted(lost.getEpoch(), lost.getKept(), lost.getSince());
     }
+    if (event.hasDeletedIn()) {
+      return "deleted_%d_%d".formatted(event.getDeletedIn(), event.getPosition());
+    }
     byte[] history = Records.sha256((event.getSale() + "\0" + event.getLot()).getBytes(UTF_8));
     String digest = HexFormat.of().formatHex(history, 0, ID_DIGEST_BYTES);
     return "evt_" + digest + "_" + event.getEvent().getSequence();
@@ -41,6 +44,10 @@ public final class FeedJson {
     out.text("id", id(event)).textOrNull("sale", event.getSale()).textOrNull("lot", event.getLot());
     if (event.hasLost()) {
       out.text("type", "history_lost").time("since", event.getLost().getSince());
+      return;
+    }
+    if (event.hasDeletedIn()) {
+      out.text("type", "events_deleted");
       return;
     }
     Event line = event.getEvent();

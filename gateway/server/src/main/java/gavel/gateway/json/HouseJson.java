@@ -1,11 +1,14 @@
 package gavel.gateway.json;
 
+import gavel.auction.state.Deletions;
 import gavel.protocol.LostAddress;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseProgress;
+import gavel.protocol.house.Retention;
 import gavel.protocol.house.Webhook;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -83,9 +86,30 @@ public final class HouseJson {
       case WEBHOOK ->
           out.text("type", change.getWebhook().getDeleted() ? "webhook_deleted" : "webhook_changed")
               .text("webhook", change.getWebhook().getId());
+      case RETENTION -> periods(out.text("type", "retention_changed"), change.getRetention());
       case ACCOUNTS, SUBJECT_NOT_SET -> out.text("type", "accounts_changed");
     }
     authorship(out, change);
+  }
+
+  /** {@code last} is blank if the house has never set any. */
+  public static void retention(JsonWriter out, HouseChange last) {
+    periods(out, last.getRetention());
+    out.number("revision", last.getRevision())
+        .time("in_force_from", last.getAt() == 0 ? 0 : last.getAt() + Deletions.GRACE_MILLIS);
+  }
+
+  private static void periods(JsonWriter out, Retention kept) {
+    days(out, "sales_days", kept.getSalesMs());
+    days(out, "bidder_details_days", kept.getDetailsMs());
+  }
+
+  private static void days(JsonWriter out, String name, long millis) {
+    if (millis == 0) {
+      out.text(name, null);
+    } else {
+      out.number(name, Duration.ofMillis(millis).toDays());
+    }
   }
 
   private static void authorship(JsonWriter out, HouseChange change) {

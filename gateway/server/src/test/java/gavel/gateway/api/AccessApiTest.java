@@ -32,7 +32,7 @@ class AccessApiTest extends ApiFixture {
   private Reply ask(Route route, String token) {
     String body =
         switch (route.segments().getLast()) {
-          case "{sale}" -> "{'title':'T','currency':'GBP'}";
+          case "{sale}" -> creates(route) ? TERMS : "{}";
           case "bids", "maximum", "cancel" -> "{'amount':90000}";
           case "rostrum" -> "{'action':'open','version':1}";
           case "message" -> "{'text':'Back soon'}";
@@ -52,6 +52,10 @@ class AccessApiTest extends ApiFixture {
       body = "{'paddle':1}";
     }
     return send(route.method().name(), uri, token, body.replace('\'', '"'), "Idempotency-Key", "x");
+  }
+
+  private static boolean creates(Route route) {
+    return route.segments().getLast().equals("{sale}") && route.method().name().equals("PUT");
   }
 
   private String issued(String body) {
@@ -168,7 +172,7 @@ class AccessApiTest extends ApiFixture {
     for (Route route : GUARDED) {
       if (route.segments().contains("{sale}")) {
         Role role = route.role() == Role.BIDDER ? Role.BIDDER : Role.ADMIN;
-        int forStaff = route.segments().getLast().equals("{sale}") ? 409 : 404;
+        int forStaff = creates(route) ? 409 : 404;
         assertThat(ask(route, token("rival", "alice", role)).status())
             .as("%s %s", route.method(), route.path())
             .isEqualTo(role == Role.BIDDER ? 403 : forStaff);

@@ -35,6 +35,52 @@ class SaleLifeApiTest extends HouseFixture {
   }
 
   @Test
+  void aDraftIsDeletedAndItsIdStaysTaken() {
+    timedSale(",'visibility':'draft'");
+    String stranger = token("other", "oz", Role.ADMIN);
+    send("DELETE", SALE, clerk, "").is(403);
+    send("DELETE", SALE, stranger, "").is(404);
+    send("DELETE", SALE + "?based_on=1", admin, "").is(409, "code=edited_meanwhile");
+    for (int copy = 0; copy < 2; copy++) {
+      send("DELETE", SALE, admin, "").is(200, "deleted=true");
+    }
+
+    for (String path : List.of(SALE, LOT, SALE + "/results", SALE + "/events")) {
+      get(path, admin).is(410, "code=sale_deleted");
+      get(path, stranger).is(404, "code=no_such_sale");
+    }
+    bid("ada", "k", BID).is(404, "code=no_such_sale");
+    post(LOT + "/withdraw", clerk, "{}").is(410, "code=sale_deleted");
+    put(SALE, admin, OPEN + "}").is(410, "code=sale_deleted");
+    put(SALE, stranger, OPEN + "}").is(409, "code=sale_id_taken");
+    assertThat(get("/v1/sales", admin).json().get("sales")).isEmpty();
+    assertThat(get("/v1/events", admin).json().findValuesAsString("type"))
+        .containsExactly("events_deleted", "sale_deleted");
+  }
+
+  @Test
+  void aPublishedSaleIsNotDeleted() {
+    timedSale("");
+    send("DELETE", SALE, admin, "").is(409, "code=not_draft");
+    bid("ada", "k", BID).is(201);
+  }
+
+  @Test
+  void aHouseSaysHowLongItKeepsThings() {
+    String retention = "/v1/house/retention";
+    timedSale("");
+    get(retention, admin).is(200, "sales_days=null", "revision=0");
+    put(retention, clerk, "{'sales_days':9}").is(403);
+    put(retention, admin, "{'sales_days':0}").refuses(400, "invalid", "sales_days");
+    put(retention, admin, "{'sales_days':2200,'bidder_details_days':90}").is(200);
+    get(retention, clerk).is(200, "sales_days=2200", "bidder_details_days=90");
+    put(retention + "?based_on=0", admin, "{}").is(409, "code=edited_meanwhile");
+    put(retention, admin, "{'sales_days':null}").is(200, "bidder_details_days=null");
+    assertThat(get("/v1/house/history", admin).json().findValuesAsString("type"))
+        .containsExactly("retention_changed", "retention_changed");
+  }
+
+  @Test
   void aDraftClosesNothingAndIsNotPublishedWithALotThatHasEnded() {
     timedSale(",'visibility':'draft'");
     ledger.pass(600_000);

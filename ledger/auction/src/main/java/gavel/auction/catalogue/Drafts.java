@@ -46,6 +46,17 @@ public final class Drafts {
     };
   }
 
+  public Result deleteSale(Sale sale, Command command) {
+    if (!sale.isDraft()) {
+      return Code.NOT_DRAFT.result("the sale has been published, so it cannot be deleted");
+    }
+    if (sale.closedLots() > 0 || workingSet.deletions.hasKeptBookings(sale.id)) {
+      return Code.CLOSED.result("the accounts system has booked lots of this sale");
+    }
+    workingSet.deletions.delete(sale, History.byStaff(Event.Type.SALE_DELETED, command));
+    return Result.getDefaultInstance();
+  }
+
   public Result delete(Sale sale, Lot lot, Command command) {
     if (lot.isClosed()) {
       return booked();

@@ -165,7 +165,7 @@ public final class Revisions {
           ? "the sale was paused or resumed by another request meanwhile"
           : null;
     }
-    if (command.hasEndSale() && seen < of(sale)) {
+    if ((command.hasEndSale() || command.hasDeleteSale()) && seen < of(sale)) {
       return "the sale was changed by another request meanwhile";
     }
     if (isAfter(command.hasPutSale() ? edits.getTerms() : edits.getUnits(), seen)) {

@@ -24,7 +24,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class Erasures {
   /** Each costs the decoding of a pack or two. */
   private static final int RETIRED_SALES_A_STEP = 32;
+
+  private static final int ROWS_A_SALES_STEP = 250;
 
   private final WorkingSet workingSet;
   private final Records records;
@@ -73,12 +78,13 @@ final class Erasures {
           String sale = Keys.sales().textIn(key);
           if (isOfHouse(value, erasure) && isRetired(sale)) {
             left[1]--;
-            stopped[0] = !isUnnamedIn(sale, erasure.getBidder(), revive);
+            // Past the stop it only has packs fetched, so that they come side by side.
+            stopped[0] |= !isUnnamedIn(sale, erasure.getBidder(), stopped[0] ? _ -> {} : revive);
           }
           if (!stopped[0]) {
             unnamed.setThrough(sale);
           }
-          return !stopped[0] && --left[0] > 0 && left[1] > 0;
+          return --left[0] > 0 && left[1] > 0;
         });
     boolean waits =
         stopped[0]
@@ -125,7 +131,8 @@ final class Erasures {
   }
 
   void step(int rows, HouseCommand.Unnamed unnamed) {
-    budget = rows;
+    // Deleted sales are passed over, so they must have no rows left.
+    budget = workingSet.shard.state.getEmptyingCount() > 0 ? 0 : rows;
     while (budget > 0) {
       Erasure first = first();
       if (first == null) {
@@ -157,7 +164,7 @@ final class Erasures {
         return true;
       }
       String sale = Keys.sales().textIn(next.getKey());
-      if (isOfHouse(next.getValue(), erasure)) {
+      if (isOfHouse(next.getValue(), erasure) && !workingSet.deletions.isDeleted(sale)) {
         if (!isRetired(sale)) {
           begin(workingSet.saleToChange(sale), erasure);
         } else if (!covers(unnamed, erasure, next.getKey())) {
@@ -172,11 +179,7 @@ final class Erasures {
 
   private void begin(Sale sale, Erasure.Builder erasure) {
     String id = erasure.getBidder();
-    eraseFiles(sale, id);
-    Bidder bidder = workingSet.bidder(sale, id);
-    if (bidder.isRegistered()) {
-      bidder.state.clearName().clearEmail().clearTelephone();
-      sale.changed(bidder);
+    if (eraseBidder(sale, id)) {
       // The bidder's own are few, by the limit on their keys, so they are not left half done.
       Keys own = Keys.commandKeys(sale.id, false).text(id);
       for (var from = ByteString.copyFrom(own.bytes()); !from.isEmpty(); ) {
@@ -184,6 +187,41 @@ final class Erasures {
       }
       erasure.setNextAnswer(ByteString.copyFrom(Keys.commandKeys(sale.id, true).bytes()));
     }
+  }
+
+  /** Erases the names in the next rows of a sale whose house keeps them no longer. */
+  void eraseSome(Sale sale) {
+    Set<String> bidders = new TreeSet<>();
+    List<byte[]> answers = new ArrayList<>();
+    List<Keys> tables = Keys.namingTables(sale.id);
+    Set<Byte> ofAnswers =
+        Set.of(Keys.commandKeys("", true).bytes()[0], Keys.commandKeys("", false).bytes()[0]);
+    ByteString through =
+        records.scanSome(
+            tables,
+            sale.state.getSweptThrough(),
+            ROWS_A_SALES_STEP,
+            (key, value) -> {
+              if (!ofAnswers.contains(key[0])) {
+                bidders.add(tables.getFirst().textIn(key));
+              } else if (names(value, _ -> true)) {
+                answers.add(key);
+              }
+            });
+    bidders.forEach(id -> eraseBidder(sale, id));
+    answers.forEach(this::eraseAnswer);
+    sale.state.setSweptThrough(through).setDetailsErased(through.isEmpty());
+  }
+
+  /** Returns whether they are registered. */
+  private boolean eraseBidder(Sale sale, String id) {
+    eraseFiles(sale, id);
+    Bidder bidder = workingSet.bidder(sale, id);
+    if (bidder.isRegistered()) {
+      bidder.state.clearName().clearEmail().clearTelephone();
+      sale.changed(bidder);
+    }
+    return bidder.isRegistered();
   }
 
   /** What files have said of the bidder, and what one that is being imported says. */
@@ -228,7 +266,7 @@ final class Erasures {
         answers,
         from,
         (key, value) -> {
-          if (names(Records.parse(value, CommandRecord.parser()), bidder)) {
+          if (names(value, bidder::equals)) {
             naming.add(key);
           }
           if (--budget <= 0) {
@@ -236,19 +274,24 @@ final class Erasures {
           }
           return budget > 0;
         });
-    // The digest goes too, since a guess at the name could be checked against it.
-    var blank = Result.newBuilder().setRegistration(Registration.getDefaultInstance()).build();
-    var erased = CommandRecord.newBuilder().setErased(true).setResult(blank.toByteString()).build();
-    naming.forEach(key -> records.store().put(key, erased.toByteArray()));
+    naming.forEach(this::eraseAnswer);
     return next[0];
   }
 
-  private static boolean names(CommandRecord answer, String bidder) {
-    Result result = Records.parse(answer.getResult().toByteArray(), Result.parser());
+  /** The digest goes too, since a guess at the name could be checked against it. */
+  private void eraseAnswer(byte[] key) {
+    var blank = Result.newBuilder().setRegistration(Registration.getDefaultInstance()).build();
+    var erased = CommandRecord.newBuilder().setErased(true).setResult(blank.toByteString()).build();
+    records.store().put(key, erased.toByteArray());
+  }
+
+  private static boolean names(byte[] answer, Predicate<String> bidder) {
+    ByteString stored = Records.parse(answer, CommandRecord.parser()).getResult();
+    Result result = Records.parse(stored.toByteArray(), Result.parser());
     Registration it = result.getRegistration();
     Call call = result.getCall();
-    return (it.getBidder().equals(bidder) && !(it.getName().isEmpty() && it.getEmail().isEmpty()))
-        || (call.getBidder().equals(bidder)
+    return (bidder.test(it.getBidder()) && !(it.getName().isEmpty() && it.getEmail().isEmpty()))
+        || (bidder.test(call.getBidder())
             && !(call.getName().isEmpty() && call.getTelephone().isEmpty()));
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.state.Access;
 import gavel.auction.state.Code;
+import gavel.auction.state.Deletions;
 import gavel.auction.state.Description;
 import gavel.auction.state.Houses;
 import gavel.auction.state.Keys;
@@ -28,6 +29,7 @@ import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.house.HouseProgress;
 import gavel.protocol.house.HouseState;
+import gavel.protocol.house.Retention;
 import gavel.protocol.house.Subscription;
 import gavel.protocol.house.Webhook;
 import java.util.Collections;
@@ -119,8 +121,40 @@ public final class HouseDesk {
       case REPORT -> houses.note(command.getReport());
       case HANDED_OVER -> houses.note(command.getHandedOver());
       case HAD_ONE_ADDRESS -> houses.noteOneAddress(command.getHadOneAddress());
+      case EXPIRE -> expire(command.getExpire());
+      case REMOVE_ROWS -> workingSet.deletions.removeRows();
       case BODY_NOT_SET -> {}
     }
+  }
+
+  /** An erasure that has begun is finished, even if its house has since changed its mind. */
+  private void expire(String id) {
+    Sale sale = workingSet.findSaleToChangeClocks(id);
+    if (sale == null || !workingSet.retirements.isCalm()) {
+      return;
+    }
+    Retention kept = houses.of(sale.record().getHouse()).getRetention();
+    long now = workingSet.shard.now();
+    if (workingSet.deletions.hasExpired(id, sale.state, kept, now)) {
+      workingSet.deletions.delete(sale, Event.newBuilder().setCode("retention"));
+    } else if (!sale.state.getSweptThrough().isEmpty()
+        || Deletions.hasExpiredDetails(sale.state, kept, now)) {
+      workingSet.requireNotRetired(id);
+      workingSet.retirements.atEntryEnd(() -> eraseSome(id));
+    }
+  }
+
+  /** Another step of the entry may have come first. */
+  private void eraseSome(String id) {
+    Sale sale = workingSet.findSaleToChangeClocks(id);
+    if (sale != null && !sale.state.getRetired()) {
+      erasures.eraseSome(sale);
+    }
+  }
+
+  /** Whether a deleted sale has rows left. */
+  public boolean isEmptying() {
+    return workingSet.shard.state.getEmptyingCount() > 0;
   }
 
   /** A bar may not fall between two steps of a strike. The owner logs the changes again. */

@@ -105,7 +105,7 @@ public final class Queries {
     }
     Sale sale = workingSet.findSale(query.getSale());
     if (sale == null) {
-      return Access.noSuchSale(query.getSale());
+      return workingSet.missing(query.getActor(), query.getSale());
     }
     if (isHidden(sale, query)) {
       return Access.hidden(sale);

@@ -48,6 +48,13 @@ public final class Access {
     return Code.result(noSuchSale(draft.id).getRefusal().toBuilder().setSale(draft.id));
   }
 
+  /** Only its own house's staff learn that there was such a sale. */
+  public static Result deleted(Actor actor, Sale sale) {
+    return check(actor, Role.VIEWER, sale) == null
+        ? Code.SALE_DELETED.result("the sale " + SizeLimits.quote(sale.id) + " has been deleted")
+        : hidden(sale);
+  }
+
   public static Result noSuchSale(String sale) {
     return Code.NO_SUCH_SALE.result("there is no sale " + SizeLimits.quote(sale));
   }

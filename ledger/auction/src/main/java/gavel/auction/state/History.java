@@ -10,6 +10,7 @@ import gavel.protocol.auction.store.Packed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +125,14 @@ public final class History {
     }
   }
 
-  private long append(Sale sale, LoggedEvent.Builder record, Trail trail, long lastSequence) {
+  /** An event that only the house's feed has, so that it needs none of the sale's rows. */
+  void addLast(Sale sale, Event.Builder event) {
+    sale.state.setEvents(shard.next(sale.state.getEvents()));
+    append(
+        sale, plain.clear().setEvent(event.setSequence(sale.state.getEvents()).setAt(shard.now())));
+  }
+
+  private long append(Sale sale, LoggedEvent.Builder record) {
     String house = sale.record().getHouse();
     EventLog log = log(house);
     long position = log.append(record.setSale(sale.id).setEpoch(shard.state.getEpoch()).build());
@@ -133,6 +141,11 @@ public final class History {
     if (!grown.contains(house)) {
       grown.add(house);
     }
+    return position;
+  }
+
+  private long append(Sale sale, LoggedEvent.Builder record, Trail trail, long lastSequence) {
+    long position = append(sale, record);
     if (trail.isFull() || record.getEvent().getSequence() != lastSequence + 1) {
       trail.seal(records, Keys.trail(sale.id, record.getLot()).number(lastSequence));
     }
@@ -179,19 +192,31 @@ public final class History {
     return log(house).end();
   }
 
-  /** Null if the house's log has no such position. */
+  /** Null if the house's log has no such position, or no longer has. */
   public @Nullable LoggedEvent at(String house, long position) {
     EventLog log = log(house);
-    return position < 1 || position > log.end() ? null : log.reader().at(position);
+    return position < 1 || position > log.end() || isGone(house, position)
+        ? null
+        : log.reader().at(position);
+  }
+
+  private boolean isGone(String house, long position) {
+    return shard.state.getHasDeletedSales()
+        && position > EventLog.ROW_EVENTS
+        && blockAt(house, position).filter(Packed::getGone).isPresent();
+  }
+
+  private Optional<Packed> blockAt(String house, long position) {
+    Keys block = PastUnits.key(PastUnits.block(house, PastUnits.blockOf(position)));
+    return Optional.ofNullable(
+        shard.state.getLastPack() == 0 ? null : records.find(block, Packed.parser()));
   }
 
   /** The epoch of a position that the log has. It needs no pack. */
   public long epochAt(String house, long position) {
-    Keys block = PastUnits.key(PastUnits.block(house, PastUnits.blockOf(position)));
-    Packed packed = shard.state.getLastPack() == 0 ? null : records.find(block, Packed.parser());
-    return packed != null
-        ? packed.getEpoch()
-        : Objects.requireNonNull(at(house, position)).getEpoch();
+    return blockAt(house, position)
+        .map(Packed::getEpoch)
+        .orElseGet(() -> Objects.requireNonNull(at(house, position)).getEpoch());
   }
 
   /** The time of the sale's last event in the log, or 0. */
@@ -209,12 +234,18 @@ public final class History {
     return pages.stream().flatMapToLong(page -> LongStream.of(Trail.decode(page)));
   }
 
+  /** A block that is gone is visited as one blank event, at its last position. */
   public void readHouse(String house, long after, Visitor visitor) {
     EventLog log = log(house);
     EventLog.Reader reader = log.reader();
-    long position = Math.clamp(after, 0, log.end()) + 1;
-    while (position <= log.end() && visitor.visit(position, reader.at(position))) {
-      position++;
+    long first = Math.clamp(after, 0, log.end()) + 1;
+    for (long position = first; position <= log.end(); position++) {
+      boolean beginsRow = position == first || position % EventLog.ROW_EVENTS == 1;
+      boolean gone = beginsRow && isGone(house, position);
+      position = gone ? (PastUnits.blockOf(position) + 1) * PastUnits.BLOCK_EVENTS : position;
+      if (!visitor.visit(position, gone ? LoggedEvent.getDefaultInstance() : reader.at(position))) {
+        return;
+      }
     }
   }
 

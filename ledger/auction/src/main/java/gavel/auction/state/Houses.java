@@ -72,6 +72,10 @@ public final class Houses {
     if (state.hasAccounts()) {
       subjects.add(HouseChange.newBuilder().setAccounts(state.getAccounts()).build());
     }
+    if (state.hasRetention()) {
+      var asked = state.getRetention().toBuilder().clearSince();
+      subjects.add(HouseChange.newBuilder().setRetention(asked).build());
+    }
     for (Subscription each : state.getWebhooksList()) {
       subjects.add(HouseChange.newBuilder().setWebhook(each.getWebhook()).build());
     }
@@ -299,6 +303,8 @@ public final class Houses {
           case ACCOUNTS -> copyAccounts(house, state, change);
           case WEBHOOK -> copyWebhook(house, state, change.getWebhook());
           case BIDDER -> copyBidder(house, state, change.getBidder());
+          case RETENTION ->
+              state.setRetention(change.getRetention().toBuilder().setSince(change.getAt()));
           case SUBJECT_NOT_SET -> {}
         }
       }
@@ -467,7 +473,7 @@ public final class Houses {
         Keys.sale(""),
         (key, value) -> {
           if (Records.parse(value, SaleRecord.parser()).getHouse().equals(house)) {
-            Sale sale = workingSet.findSale(Keys.sales().textIn(key));
+            Sale sale = workingSet.findUnfoldedSale(Keys.sales().textIn(key));
             found[0] = sale != null && sale.closedLots() > 0;
           }
           return !found[0];

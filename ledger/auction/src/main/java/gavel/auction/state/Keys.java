@@ -20,6 +20,9 @@ public final class Keys {
    */
   private static final String PACKED_TABLES = "!#$BDFHIJKLMNQRUVcdfhijkmoqtuw";
 
+  /** The other tables that are keyed by sale first. */
+  private static final String UNPACKED_TABLES = "CTXbvxy~";
+
   private byte[] bytes = new byte[96];
   private int length;
 
@@ -48,7 +51,21 @@ public final class Keys {
   }
 
   static List<Keys> packedTables(String sale) {
-    return PACKED_TABLES.chars().mapToObj(table -> new Keys((char) table).text(sale)).toList();
+    return tables(PACKED_TABLES, sale);
+  }
+
+  /** All that a sale has, in order, but for its record and state. */
+  static List<Keys> allTables(String sale) {
+    return tables(PACKED_TABLES + UNPACKED_TABLES, sale);
+  }
+
+  /** Those that can have a bidder's name: its bidders, the stored answers and the files' lines. */
+  public static List<Keys> namingTables(String sale) {
+    return tables("BQRf", sale);
+  }
+
+  private static List<Keys> tables(String letters, String sale) {
+    return letters.chars().sorted().mapToObj(table -> new Keys((char) table).text(sale)).toList();
   }
 
   /** The sale that a key of those tables begins with, or "". */

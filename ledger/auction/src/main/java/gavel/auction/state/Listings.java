@@ -62,6 +62,6 @@ public final class Listings {
 
   static boolean isFinished(SaleStateOrBuilder state) {
     long lots = Math.max(state.getLots(), state.getImport().getLotsAfter());
-    return lots > 0 && lots == Sale.closedLots(state);
+    return state.getDeleted() || (lots > 0 && lots == Sale.closedLots(state));
   }
 }

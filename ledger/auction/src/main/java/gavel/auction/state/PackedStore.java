@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class PackedStore implements Store {
   private static final int UNITS_KEPT = 1024;
   private static final int PACKS_KEPT = 8;
+  private static final int NEIGHBOURS = 12;
 
   /** Without the packed rows. */
   final Store running;
@@ -52,7 +53,7 @@ final class PackedStore implements Store {
     if (index == packed.getPacksCount()) {
       return null;
     }
-    PackRows rows = rows(packed.getPacks(index).getId());
+    PackRows rows = rows(packed, index);
     int found = search(rows.getKeysList(), key);
     return found < 0 ? null : rows.getValues(found).toByteArray();
   }
@@ -61,7 +62,7 @@ final class PackedStore implements Store {
   public void scan(byte[] from, byte[] to, Visitor visitor) {
     Packed packed = hasPacks ? packedAt(from) : Packed.getDefaultInstance();
     for (int index = firstPackReaching(packed, from); index < packed.getPacksCount(); index++) {
-      PackRows rows = rows(packed.getPacks(index).getId());
+      PackRows rows = rows(packed, index);
       for (int i = ceiling(search(rows.getKeysList(), from)); i < rows.getKeysCount(); i++) {
         byte[] key = rows.getKeys(i).toByteArray();
         if (Arrays.compareUnsigned(key, to) >= 0
@@ -118,16 +119,22 @@ final class PackedStore implements Store {
 
   void save(PastUnit unit, Packed packed) {
     units.remove(unit);
-    if (packed.getPacksCount() == 0) {
+    if (packed.getPacksCount() == 0 && !packed.getGone()) {
       running.delete(PastUnits.key(unit).bytes());
     } else {
       running.put(PastUnits.key(unit).bytes(), packed.toByteArray());
     }
   }
 
-  byte[] pack(ByteString id) {
-    byte[] pack = packs.get(id);
+  /** A unit's packs are missing together, and each would cost a round trip of its own. */
+  byte[] pack(Packed packed, int index) {
+    byte[] pack = packs.get(packed.getPacks(index).getId());
     if (pack == null) {
+      packed
+          .getPacksList()
+          .subList(
+              Math.max(0, index - NEIGHBOURS), Math.min(packed.getPacksCount(), index + NEIGHBOURS))
+          .forEach(it -> packs.expect(it.getId()));
       throw new Packs.MissingException();
     }
     return pack;
@@ -143,6 +150,11 @@ final class PackedStore implements Store {
     decoded.remove(id);
     packs.delete(id);
     running.delete(indexKey(id));
+  }
+
+  void dropPacks(PastUnit unit, Packed left) {
+    packed(unit).getPacksList().forEach(pack -> dropPack(pack.getId()));
+    save(unit, left);
   }
 
   boolean refersTo(ByteString id) {
@@ -168,10 +180,11 @@ final class PackedStore implements Store {
     return unit == null ? Packed.getDefaultInstance() : packed(unit);
   }
 
-  private PackRows rows(ByteString id) {
+  private PackRows rows(Packed packed, int index) {
+    ByteString id = packed.getPacks(index).getId();
     PackRows rows = decoded.get(id);
     if (rows == null) {
-      rows = Records.parse(pack(id), PackRows.parser());
+      rows = Records.parse(pack(packed, index), PackRows.parser());
       decoded.put(id, rows);
       if (decoded.size() > PACKS_KEPT) {
         decoded.pollFirstEntry();

@@ -8,12 +8,16 @@ import gavel.protocol.auction.PastUnit;
 import gavel.protocol.auction.Retire;
 import gavel.protocol.auction.Revive;
 import gavel.protocol.auction.store.Packed;
+import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.auction.store.SaleState;
+import gavel.protocol.house.HouseState;
+import gavel.protocol.house.Retention;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What an owner reads to decide on {@link Retirements}, and the commands that it then logs. */
@@ -23,6 +27,9 @@ public final class PastSales {
 
   private static final int BLOCK_COST = 128;
   private static final int SALE_COST = 8;
+
+  /** Each revives a sale, whose blocks are packed again only at the end of the walk. */
+  private static final int ERASURES_A_WALK = 1000;
 
   private final WorkingSet workingSet;
   private final PackedStore store;
@@ -37,7 +44,40 @@ public final class PastSales {
   public boolean isRetired(String id) {
     Sale sale = store.hasPacks ? workingSet.findUnfoldedSale(id) : null;
     workingSet.trim();
-    return sale != null && sale.state.getRetired();
+    return sale != null && sale.state.getRetired() && !sale.state.getDeleted();
+  }
+
+  /** Whether its bidders' details are being erased. */
+  public boolean isPartlyErased(String id) {
+    Sale sale = workingSet.findSale(id);
+    workingSet.trim();
+    return sale != null && !sale.state.getSweptThrough().isEmpty();
+  }
+
+  public boolean isErasedAndUnpacked(String id) {
+    Sale sale = workingSet.findSale(id);
+    workingSet.trim();
+    return sale != null && sale.state.getDetailsErased() && !sale.state.getPacked();
+  }
+
+  /** Adds the next few units with such a pack. Returns what to go on after, or nothing. */
+  public ByteString findUnits(ByteString after, Predicate<ByteString> test, List<PastUnit> found) {
+    return workingSet.records.scanSome(
+        List.of(Keys.packed()),
+        after,
+        STEP_ROWS,
+        (key, value) -> {
+          var packs = Records.parse(value, Packed.parser()).getPacksList();
+          if (packs.stream().map(Packed.Pack::getId).anyMatch(test)) {
+            found.add(PastUnits.ofPacked(key));
+          }
+        });
+  }
+
+  public List<String> salesIn(PastUnit unit) {
+    List<String> sales = workingSet.deletions.salesIn(unit);
+    workingSet.trim();
+    return sales;
   }
 
   /** Whether steps would be taken now. */
@@ -45,10 +85,11 @@ public final class PastSales {
     return workingSet.shard.features().retiresSales() && retirements.isCalm();
   }
 
-  /** How many packs a unit has so far, or -1 once it has no rows left. */
+  /** How many packs a unit has so far, or -1 once it has no step left. */
   public int progress(PastUnit unit) {
     Packed packed = store.packed(unit);
-    return packed.getComplete() ? -1 : packed.getPacksCount();
+    boolean unused = workingSet.deletions.isUnused(unit);
+    return packed.getComplete() && !unused ? -1 : packed.getPacksCount();
   }
 
   public static ByteString retire(PastUnit unit, int packBytes) {
@@ -83,11 +124,10 @@ public final class PastSales {
 
   private int addSteps(PastUnit unit, int bytes, List<ByteString> steps) {
     int room = bytes;
-    for (Packed.Pack pack : store.packed(unit).getPacksList().reversed()) {
-      if (room > 0) {
-        steps.add(revive(unit, UnsafeByteOperations.unsafeWrap(store.pack(pack.getId()))));
-        room -= steps.getLast().size();
-      }
+    Packed packed = store.packed(unit);
+    for (int i = packed.getPacksCount() - 1; i >= 0 && room > 0; i--) {
+      steps.add(revive(unit, UnsafeByteOperations.unsafeWrap(store.pack(packed, i))));
+      room -= steps.getLast().size();
     }
     return room;
   }
@@ -119,6 +159,8 @@ public final class PastSales {
     private byte @Nullable [] nextHouse = Keys.openLogRows().bytes();
     private long nextBlock;
     private int budget;
+    private int erasuresLeft = ERASURES_A_WALK;
+    private final List<String> expired = new ArrayList<>();
 
     private Walk() {}
 
@@ -130,12 +172,13 @@ public final class PastSales {
      * Some units that can be retired, or none. Retire them before the next step.
      *
      * @param quietSince a sale with a later event is left
+     * @param now by which houses' periods are judged
      */
-    public List<PastUnit> step(long quietSince) {
+    public List<PastUnit> step(long quietSince, long now) {
       List<PastUnit> found = new ArrayList<>();
       budget = STEP_ROWS;
       if (nextSale != null) {
-        findSales(nextSale, quietSince, found);
+        findSales(nextSale, quietSince, now, found);
       } else if (nextHouse != null) {
         findBlocks(nextHouse, found);
       }
@@ -143,7 +186,23 @@ public final class PastSales {
       return found;
     }
 
-    private void findSales(byte[] from, long quietSince, List<PastUnit> found) {
+    /** The sales that steps have found to be past a period of their house's. */
+    public List<String> takeExpired() {
+      List<String> taken = List.copyOf(expired);
+      expired.clear();
+      return taken;
+    }
+
+    private boolean hasExpired(String id, SaleState state, long now) {
+      String house = workingSet.records.get(Keys.sale(id), SaleRecord.parser()).getHouse();
+      Retention kept = workingSet.houses.of(house).getRetention();
+      return workingSet.deletions.hasExpired(id, state, kept, now)
+          || (Deletions.hasExpiredDetails(state, kept, now) && erasuresLeft-- > 0);
+    }
+
+    private void findSales(byte[] from, long quietSince, long now, List<PastUnit> found) {
+      boolean anyPeriod =
+          workingSet.houses.all().values().stream().anyMatch(HouseState::hasRetention);
       nextSale = null;
       store.scan(
           from,
@@ -154,9 +213,14 @@ public final class PastSales {
               return false;
             }
             SaleState state = Records.parse(value, SaleState.parser());
-            if (!state.getPacked() && Retirements.mayRetire(state)) {
+            String id = Keys.saleStates().textIn(key);
+            budget -= anyPeriod ? 1 : 0;
+            if (!state.getDeleted()
+                && (!state.getSweptThrough().isEmpty()
+                    || (anyPeriod && hasExpired(id, state, now)))) {
+              expired.add(id);
+            } else if (!state.getPacked() && Retirements.mayRetire(state)) {
               budget -= SALE_COST;
-              String id = Keys.saleStates().textIn(key);
               if (state.getRetired() || lastEventAt(id) <= quietSince) {
                 found.add(PastUnits.sale(id));
               }
@@ -182,8 +246,8 @@ public final class PastSales {
       for (; nextBlock < blocks && budget > 0; nextBlock++, budget--) {
         PastUnit block = PastUnits.block(house, nextBlock);
         int packs = progress(block);
-        budget -= packs == 0 ? BLOCK_COST : 0;
-        if (packs > 0 || (packs == 0 && retirements.epochIfUnneeded(block).isPresent())) {
+        budget -= packs == 0 ? BLOCK_COST : workingSet.deletions.hasAny() ? SALE_COST : 0;
+        if (packs > 0 || (packs == 0 && retirements.describeIfUnneeded(block).isPresent())) {
           found.add(block);
         }
       }

@@ -53,6 +53,16 @@ final class PastUnits {
     return isSale(unit) ? key : key.text(unit.getHouse()).number(unit.getBlock());
   }
 
+  /** The unit whose Packed has this key. */
+  static PastUnit ofPacked(byte[] key) {
+    String sale = Keys.packed().textIn(key);
+    if (!sale.isEmpty()) {
+      return sale(sale);
+    }
+    String house = Keys.packed().text("").textIn(key);
+    return block(house, Keys.packed().text("").text(house).numberIn(key));
+  }
+
   /** In order. A log's first row stays, since the rules read the time of its first event. */
   static List<Range> ranges(PastUnit unit) {
     if (isSale(unit)) {

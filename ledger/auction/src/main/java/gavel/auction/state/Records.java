@@ -10,7 +10,9 @@ import gavel.ports.Store;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The store, read and written as messages. A record that is lost or damaged stops the node. */
@@ -76,6 +78,30 @@ public record Records(Store store) {
   /** Visits the keys that have the prefix and come after all those that start with {@code last}. */
   public void scanAfter(Keys prefix, Keys last, Store.Visitor visitor) {
     store.scan(last.end(), prefix.end(), visitor);
+  }
+
+  /**
+   * Visits the next rows of some tables, which are in order, from after a key or from their start.
+   * Returns the last key if it has visited {@code most}, and otherwise none.
+   */
+  public ByteString scanSome(
+      List<Keys> tables, ByteString after, int most, BiConsumer<byte[], byte[]> visitor) {
+    byte[] floor = Arrays.copyOf(after.toByteArray(), after.size() + 1);
+    byte[][] last = {floor};
+    int[] left = {most};
+    for (Keys table : tables) {
+      if (left[0] > 0 && Arrays.compareUnsigned(floor, table.end()) < 0) {
+        store.scan(
+            Arrays.compareUnsigned(floor, table.bytes()) > 0 ? floor : table.bytes(),
+            table.end(),
+            (key, value) -> {
+              visitor.accept(key, value);
+              last[0] = key;
+              return --left[0] > 0;
+            });
+      }
+    }
+    return left[0] > 0 ? ByteString.EMPTY : ByteString.copyFrom(last[0]);
   }
 
   public static String id(byte[] value) {

@@ -12,7 +12,9 @@ import gavel.protocol.auction.store.Packed;
 import gavel.protocol.auction.store.SaleStateOrBuilder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Applies the steps that move rows into packs and back. A sale that is not retired has all its own
@@ -22,7 +24,7 @@ public final class Retirements {
   private final WorkingSet workingSet;
   private final PackedStore store;
   private final LateRows lateRows;
-  private final List<Retire> asked = new ArrayList<>();
+  private final List<Runnable> asked = new ArrayList<>();
 
   Retirements(WorkingSet workingSet, PackedStore store, LateRows lateRows) {
     this.workingSet = workingSet;
@@ -32,6 +34,11 @@ public final class Retirements {
 
   /** It is taken at the end of the entry, when the store has all the rows. */
   public void retire(Retire step) {
+    atEntryEnd(() -> take(step));
+  }
+
+  /** For a step that scans rows, and so must find the same ones on every replica. */
+  public void atEntryEnd(Runnable step) {
     asked.add(step);
   }
 
@@ -41,7 +48,7 @@ public final class Retirements {
       return false;
     }
     lateRows.writeAll();
-    asked.forEach(this::take);
+    asked.forEach(Runnable::run);
     asked.clear();
     return true;
   }
@@ -49,19 +56,28 @@ public final class Retirements {
   private void take(Retire step) {
     PastUnit unit = step.getUnit();
     Packed packed = store.packed(unit);
-    if (packed.getComplete() || !isCalm()) {
+    if (workingSet.deletions.dropIfUnused(unit) || packed.getComplete() || !isCalm()) {
       return;
     }
     if (PastUnits.isSale(unit)) {
       Sale sale = workingSet.findSaleToChangeClocks(unit.getSale());
       if (sale != null && mayRetire(sale.state)) {
+        noteFinish(sale);
         sale.state.setRetired(true).setPacked(packNext(step, packed));
       }
     } else if (packed.getPacksCount() > 0) {
       packNext(step, packed);
     } else {
-      epochIfUnneeded(unit)
-          .ifPresent(epoch -> packNext(step, Packed.newBuilder().setEpoch(epoch).build()));
+      describeIfUnneeded(unit).ifPresent(block -> packNext(step, block));
+    }
+  }
+
+  /** Later events do not move it, or any stranger's late bid would keep the sale for good. */
+  private void noteFinish(Sale sale) {
+    if (!sale.state.getRetired() && sale.state.getFinishedLots() != sale.state.getLots()) {
+      long last = workingSet.history.lastEventAt(sale);
+      sale.state.setFinishedAt(last > 0 ? last : workingSet.shard.now());
+      sale.state.setFinishedLots(sale.state.getLots());
     }
   }
 
@@ -69,7 +85,7 @@ public final class Retirements {
    * An erasure relies on what the owner has read in packs. A recovery is about to need the sales.
    * And a kept booking that is being resent reads its lot, though no sale counts it.
    */
-  boolean isCalm() {
+  public boolean isCalm() {
     var shard = workingSet.shard.state;
     Keys kept = Keys.pendingKept();
     return !shard.getErasing()
@@ -79,9 +95,14 @@ public final class Retirements {
             || workingSet.records.first(kept, ByteString.copyFrom(kept.bytes())) == null);
   }
 
-  /** Whether nothing more happens in a sale unless a command names it. */
   static boolean mayRetire(SaleStateOrBuilder sale) {
+    return isAtRest(sale) && sale.getSweptThrough().isEmpty();
+  }
+
+  /** Whether nothing more happens in a sale unless a command names it. */
+  static boolean isAtRest(SaleStateOrBuilder sale) {
     return Listings.isFinished(sale)
+        && !sale.getDeleted()
         && sale.getUnsettled() == 0
         && sale.getStrikingCount() == 0
         && sale.getFirstTimer().isEmpty()
@@ -91,27 +112,30 @@ public final class Retirements {
   }
 
   /**
-   * The epoch of a full block that has only packed sales' events. One that spans two epochs stays,
-   * since feeds search for where each begins.
+   * The epoch and sales of a full block that has only packed sales' events. One that spans two
+   * epochs stays, since feeds search for where each begins.
    */
-  OptionalLong epochIfUnneeded(PastUnit block) {
+  Optional<Packed> describeIfUnneeded(PastUnit block) {
     long passedBlocks = (workingSet.history.end(block.getHouse()) - 1) / PastUnits.BLOCK_EVENTS;
     if (block.getBlock() < 0 || block.getBlock() >= passedBlocks) {
-      return OptionalLong.empty();
+      return Optional.empty();
     }
     long after = block.getBlock() * PastUnits.BLOCK_EVENTS;
     long last = after + PastUnits.BLOCK_EVENTS;
     long epoch = workingSet.history.epochAt(block.getHouse(), last);
     boolean[] unneeded = {true};
+    Set<String> sales = new TreeSet<>();
     workingSet.history.readHouse(
         block.getHouse(),
         after,
         (position, event) -> {
           Sale sale = workingSet.findUnfoldedSale(event.getSale());
+          sales.add(event.getSale());
           unneeded[0] = event.getEpoch() == epoch && sale != null && sale.state.getPacked();
           return unneeded[0] && position < last;
         });
-    return unneeded[0] ? OptionalLong.of(epoch) : OptionalLong.empty();
+    return Optional.of(Packed.newBuilder().setEpoch(epoch).addAllSales(sales).build())
+        .filter(_ -> unneeded[0]);
   }
 
   /** Returns whether the unit has no rows left. */

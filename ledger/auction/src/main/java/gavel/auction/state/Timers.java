@@ -289,7 +289,7 @@ public final class Timers {
     }
   }
 
-  private void cancelWake(Sale sale) {
+  void cancelWake(Sale sale) {
     if (sale.state.hasWakeAt()) {
       records.delete(wakeKey(sale));
       sale.state.clearWakeAt();

@@ -2,7 +2,9 @@ package gavel.auction.state;
 
 import gavel.ports.Packs;
 import gavel.ports.Store;
+import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.LotRecord;
@@ -29,6 +31,7 @@ public final class WorkingSet {
   public final StoredBytes storedBytes;
   public final Retirements retirements;
   public final PastSales past;
+  public final Deletions deletions;
 
   private final Cache cache;
   private final LateRows lateRows;
@@ -48,13 +51,23 @@ public final class WorkingSet {
     history = new History(records, shard, cache, lateRows);
     keyIndex = new KeyIndex(records, shard, cache);
     packed.hasPacks = shard.state.getLastPack() > 0;
+    deletions = new Deletions(this, packed);
     retirements = new Retirements(this, packed, lateRows);
     past = new PastSales(this, packed, retirements);
   }
 
-  /** A sale to read. */
+  /** The answer about a sale that {@link #findSale} does not find. */
+  public Result missing(Actor actor, String id) {
+    Sale deleted = findUnfoldedSale(id);
+    return deleted == null ? Access.noSuchSale(id) : Access.deleted(actor, deleted);
+  }
+
+  /** A sale to read, unless it has been deleted. */
   public @Nullable Sale findSale(String id) {
     Sale sale = findUnfoldedSale(id);
+    if (sale != null && sale.state.getDeleted()) {
+      return null;
+    }
     if (sale != null && sale.state.getGaps() < shard.state.getGaps()) {
       clocks.fold(sale);
       cache.reweigh(sale, Weights.of(sale));
@@ -62,7 +75,10 @@ public final class WorkingSet {
     return sale;
   }
 
-  /** A sale of which to read only what no gap changes: not its lots, its shift or its pause. */
+  /**
+   * A sale of which to read only what no gap changes: not its lots, its shift or its pause. It may
+   * have been deleted.
+   */
   public @Nullable Sale findUnfoldedSale(String id) {
     Sale sale = sales.get(id);
     if (sale == null) {
@@ -110,11 +126,17 @@ public final class WorkingSet {
   /** A sale of which to read and change only its state and its clocks, so it may be retired. */
   public @Nullable Sale findSaleToChangeClocks(String id) {
     Sale sale = findSale(id);
-    if (sale != null && !sale.inEntry) {
+    if (sale != null) {
+      addToEntry(sale);
+    }
+    return sale;
+  }
+
+  void addToEntry(Sale sale) {
+    if (!sale.inEntry) {
       sale.inEntry = true;
       salesInEntry.add(sale);
     }
-    return sale;
   }
 
   /** As {@link #findSaleToChange}, for a sale that another record names. */

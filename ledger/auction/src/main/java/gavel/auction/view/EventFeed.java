@@ -50,7 +50,10 @@ public final class EventFeed {
     Sale sale = null;
     if (query.getKind() == Query.Kind.EVENTS) {
       sale = workingSet.findSale(query.getSale());
-      if (sale == null || !Access.isOfHouse(query.getActor(), sale)) {
+      if (sale == null) {
+        return workingSet.missing(query.getActor(), query.getSale());
+      }
+      if (!Access.isOfHouse(query.getActor(), sale)) {
         return Access.noSuchSale(query.getSale());
       }
     }
@@ -102,7 +105,10 @@ public final class EventFeed {
           if (position > end) {
             return false;
           }
-          if (wanted.test(logged.getEvent().getType())) {
+          boolean isWanted = !logged.hasEvent() || wanted.test(logged.getEvent().getType());
+          if (isWanted && isDeleted(logged)) {
+            noteDeleted(house, position, page);
+          } else if (isWanted) {
             FeedEvent event = event(position, logged, isSecret);
             bytes[0] += event.getSerializedSize();
             page.addEvents(event);
@@ -120,6 +126,23 @@ public final class EventFeed {
       history.readSale(sale, after.getPosition(), visitor);
     }
     return page.build();
+  }
+
+  private boolean isDeleted(LoggedEvent logged) {
+    return !logged.hasEvent()
+        || (logged.getEvent().getType() != Event.Type.SALE_DELETED
+            && workingSet.deletions.isDeleted(logged.getSale()));
+  }
+
+  /** One notice stands for all that follow each other. */
+  private void noteDeleted(String house, long position, FeedPage.Builder page) {
+    int last = page.getEventsCount() - 1;
+    if (last >= 0 && page.getEvents(last).hasDeletedIn()) {
+      page.getEventsBuilder(last).setPosition(position);
+    } else {
+      long began = Objects.requireNonNull(history.at(house, 1)).getEvent().getAt();
+      page.addEventsBuilder().setPosition(position).setDeletedIn(began);
+    }
   }
 
   /** The last position that may be read. A strike's events wait until it is done. */

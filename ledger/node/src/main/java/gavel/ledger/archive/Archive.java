@@ -16,6 +16,7 @@ public record Archive(
     ObjectStore store,
     Background background,
     OrderedRestore.Loader loader,
+    ColdStore cold,
     long keepMillis,
     int segmentBytes,
     int partBytes,
@@ -27,14 +28,34 @@ public record Archive(
   }
 
   public static Archive of(
-      ObjectStore store, Background background, OrderedRestore.Loader loader, int days) {
+      ObjectStore store,
+      Background background,
+      OrderedRestore.Loader loader,
+      ColdStore cold,
+      int days) {
     return new Archive(
-        store, background, loader, Duration.ofDays(days).toMillis(), 16 << 20, 4 << 20, 128 << 20);
+        store,
+        background,
+        loader,
+        cold,
+        Duration.ofDays(days).toMillis(),
+        16 << 20,
+        4 << 20,
+        128 << 20);
   }
 
   /** Even an idle shard gets a snapshot this often, so that it keeps no old segment alive. */
   long snapshotMillis() {
     return Math.min(keepMillis / 4, Duration.ofDays(1).toMillis());
+  }
+
+  /** A restore may go back to a snapshot from before the time to keep. */
+  long keepUnusedMillis() {
+    return keepMillis + snapshotMillis();
+  }
+
+  Shelf shelfOf(String cluster) {
+    return new Shelf(store, cluster, cold.edition());
   }
 
   long expiryMillis() {

@@ -10,6 +10,7 @@ import gavel.ledger.replication.Replicas;
 import gavel.ledger.services.Archived;
 import gavel.ledger.services.Services;
 import gavel.ports.Affiliations;
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.ports.OwnCluster;
 import gavel.protocol.archive.ArchiveNote;
@@ -103,6 +104,17 @@ public final class Archiver {
     return archive == null
         || policyOf(replica).getId().isEmpty()
         || (stream != null && stream.isSurelyOpen());
+  }
+
+  /** Whether this node owns the shard, and the archive is open and has all but its last moments. */
+  boolean isLevel(Replica replica) {
+    ShardArchiver shard = shards.get(replica.shard());
+    return shard != null
+        && shard.isCurrent()
+        && shard.hasRun()
+        && shard.trouble().isEmpty()
+        && shard.lagMillis() < Deadlines.ARCHIVE_STALL
+        && mayCallReceiver(replica);
   }
 
   /** Whether this node's writes to the store are failing. */

@@ -15,6 +15,7 @@ import java.util.HexFormat;
  * CLUSTER/log/STREAM/NUMBER-TIME-SHARDS-BYTES  a Segment
  * CLUSTER/runs/SHARD/GENERATION-TOKEN-...      a Run
  * CLUSTER/snapshots/TIME-STREAM-NUMBER/PART    Pairs
+ * CLUSTER/past/..., shelves/...                see {@link Shelf}
  * CLUSTER/restores/NUMBER                      a RestorePlan, with this cluster as its parent
  * CLUSTER/loaded/NODE                          a LoadReport of the restore that made this cluster
  * CLUSTER/remarks/NODE                         Remarks of that restore

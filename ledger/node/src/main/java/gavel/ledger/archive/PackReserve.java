@@ -1,5 +1,9 @@
 package gavel.ledger.archive;
 
+import static gavel.ledger.packs.PackCopier.Search.GOES_ON;
+import static gavel.ledger.packs.PackCopier.Search.OVER;
+import static gavel.ledger.packs.PackCopier.Search.PAUSED;
+
 import com.google.protobuf.ByteString;
 import gavel.ledger.packs.PackCopier;
 import gavel.ledger.replication.Replica;
@@ -26,22 +30,44 @@ public final class PackReserve implements PackCopier.Reserve {
   private record Search(ShardState state, ArchivedPacks packs) {}
 
   private final @Nullable Archive archive;
+  private final @Nullable ColdPacks cold;
   private final Loop loop;
   private final Supplier<@Nullable Policy> policy;
   private final Map<Integer, Search> searches = new HashMap<>();
   private final Map<Integer, Long> afreshAt = new HashMap<>();
 
-  public PackReserve(@Nullable Archive archive, Loop loop, Supplier<@Nullable Policy> policy) {
+  public PackReserve(
+      @Nullable Archive archive,
+      @Nullable ColdPacks cold,
+      Loop loop,
+      Supplier<@Nullable Policy> policy) {
+    this.cold = cold;
     this.archive = archive;
     this.loop = loop;
     this.policy = policy;
   }
 
   @Override
-  public void copySome(Replica replica, Consumer<Boolean> goOn) {
+  public void fetch(Replica replica, List<ByteString> ids) {
+    if (cold != null) {
+      cold.fetch(replica, ids);
+    }
+  }
+
+  @Override
+  public void supply(Replica replica, List<ByteString> ids, Consumer<Boolean> done) {
+    if (cold == null) {
+      done.accept(true);
+    } else {
+      cold.supply(replica, ids, done);
+    }
+  }
+
+  @Override
+  public void copySome(Replica replica, Consumer<PackCopier.Search> done) {
     Policy known = policy.get();
     if (archive == null || known == null) {
-      goOn.accept(false);
+      done.accept(archive == null ? OVER : PAUSED);
       return;
     }
     int shard = replica.shard();
@@ -70,8 +96,8 @@ public final class PackReserve implements PackCopier.Reserve {
                     .addKeyValue("shard", shard)
                     .log("neither a member nor the archive has given some past sales");
               }
-              goOn.accept(packs.hasPart());
+              done.accept(part.isEmpty() ? OVER : packs.hasPart() ? GOES_ON : PAUSED);
             },
-            _ -> goOn.accept(false));
+            _ -> done.accept(PAUSED));
   }
 }

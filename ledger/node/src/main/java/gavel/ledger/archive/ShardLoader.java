@@ -1,8 +1,10 @@
 package gavel.ledger.archive;
 
+import com.google.protobuf.ByteString;
 import gavel.auction.state.Cache;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Keyspace;
+import gavel.ledger.disk.ShardPacks;
 import gavel.ledger.disk.Workspace;
 import gavel.ledger.owning.Applications;
 import gavel.ledger.packs.PackAudit;
@@ -17,9 +19,12 @@ import gavel.protocol.directory.Pairs;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.raft.Entry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,28 +78,47 @@ public final class ShardLoader {
     }
   }
 
-  /** Gives a loaded shard its packs too. A running node would fetch them by itself. */
+  /**
+   * Makes sure that a loaded shard can read every pack. Those that are on a shelf stay there. A
+   * running node would fetch them by itself.
+   */
   public void loadPacks(int shard, RestorePlan.Source source, ShardState state) throws IOException {
+    List<Shelf> shelves = readShelves(shard, source, state.packs());
+    Set<ByteString> missing = new HashSet<>();
+    for (var audit = new PackAudit(state); !audit.isOver(); workspace.breathe()) {
+      List<ByteString> page = new ArrayList<>(audit.next());
+      for (Shelf shelf : shelves) {
+        page.removeAll(shelf.soundAmong(shard, page));
+      }
+      missing.addAll(page);
+    }
     var archived = new ArchivedPacks(store, List.of(source.getCluster()), shard);
-    while (lacksAPack(state)) {
-      if (!archived.nextSnapshot()) {
-        throw new DamagedException("no snapshot has some of the past sales of shard " + shard);
+    while (!missing.isEmpty()) {
+      if (!archived.hasPart() && !archived.nextSnapshot()) {
+        throw new DamagedException("the store lacks some of the past sales of shard " + shard);
       }
-      while (archived.hasPart()) {
-        archived.nextPart().forEach(state::takePack);
-        workspace.keepUp();
-        workspace.breathe();
-      }
+      Map<ByteString, byte[]> part = archived.nextPart();
+      part.keySet().removeIf(id -> !missing.remove(id));
+      part.forEach(state::takePack);
+      workspace.keepUp();
+      workspace.breathe();
     }
   }
 
-  private static boolean lacksAPack(ShardState state) {
-    for (var audit = new PackAudit(state); !audit.isOver(); ) {
-      if (!audit.next().isEmpty()) {
-        return true;
-      }
-    }
-    return false;
+  /** Lets a shard read the packs that it lacks from the store's shelves, which it returns. */
+  public List<Shelf> readShelves(int shard, RestorePlan.Source source, ShardPacks packs)
+      throws IOException {
+    List<Shelf> shelves = new ArrayList<>(Shelf.all(store));
+    shelves.sort(Comparator.comparing(it -> !it.cluster().equals(source.getCluster())));
+    packs.readThrough(
+        id -> {
+          try {
+            return Shelf.find(shelves, shard, id).orElse(null);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+    return shelves;
   }
 
   static boolean isStart(Run run, long until) {

@@ -64,6 +64,9 @@ public interface Database {
   /** Deletes a whole keyspace, after earlier writes. */
   void clear(long keyspace);
 
+  /** Gives the disk back, in the background, what durable deletions between two keys have freed. */
+  default void reclaim(long keyspace, byte[] from, byte[] to) {}
+
   /** Of the disk, as it was lately. It never waits, and gives zeros if it does not know. */
   default Space space() {
     return new Space(0, 0);

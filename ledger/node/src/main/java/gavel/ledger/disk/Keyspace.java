@@ -113,6 +113,11 @@ public final class Keyspace implements Store {
     }
   }
 
+  /** See {@link Database#reclaim}. */
+  void reclaim(byte[] from, byte[] to) {
+    keyspaces.makeDurable(() -> database.reclaim(id, from, to));
+  }
+
   /** Reads what the database has, as {@link Database#read} describes. */
   public void readWritten(Consumer<Store> work, Runnable done) {
     database.read(id, work, done);

@@ -40,6 +40,7 @@ public final class Keyspaces {
   private List<Keyspace> changed = new ArrayList<>();
   private List<Runnable> awaitingDisk = new ArrayList<>();
   private List<Runnable> awaitingWrite = new ArrayList<>();
+  private long coldPlace;
   private long wroteAt;
   private long lastId;
   private long waitingBytes;
@@ -89,7 +90,13 @@ public final class Keyspaces {
   }
 
   public ShardPacks packs(int shard) {
-    return packs.computeIfAbsent(shard, _ -> new ShardPacks(open(ShardPacks.keyspaceOf(shard))));
+    return packs.computeIfAbsent(
+        shard, _ -> new ShardPacks(open(ShardPacks.keyspaceOf(shard)), coldPlace));
+  }
+
+  /** Says where packs may be cold, before any is opened. */
+  public void setColdPlace(long place) {
+    coldPlace = place;
   }
 
   /** For a shard that was loaded only to be looked at. */

@@ -1,13 +1,18 @@
 package gavel.ledger.disk;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.PackIds;
 import gavel.ports.Packs;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,27 +23,60 @@ public final class ShardPacks implements Packs {
   /** Leads a pack's id, as its key. It follows every key of a shard's state. */
   private static final byte PACK = (byte) 0xff;
 
-  /**
-   * Likewise for a short row that says that it is held, since listing the packs would read them.
-   */
-  private static final byte HELD = 1;
+  /** Likewise for a short row that says where it is, since listing the packs would read them. */
+  private static final byte MARK = 1;
+
+  /** Where a replica has a pack. A mark holds the ordinal, and then the place that it was for. */
+  public enum Copy {
+    /** The store has not given what was thought to be there. */
+    DOUBTED,
+    HELD,
+    /** Held, and seen on the node's shelf in the store. */
+    SHELVED,
+    /** Only on that shelf. */
+    COLD,
+    NONE;
+
+    public boolean isOnDisk() {
+      return this == HELD || this == SHELVED;
+    }
+
+    public boolean isSafe() {
+      return isOnDisk() || this == COLD;
+    }
+  }
+
+  private static final List<Copy> COPIES = List.of(Copy.values());
 
   private static final byte[] AUDITED = {0};
   private static final int MOST_MISSED = 64;
+  private static final int DROPS_A_RECLAIM = 2048;
+  private static final int MARKS_A_READ = 1024;
 
   private final Keyspace keyspace;
+  private final long place;
+  private final SortedSet<ByteString> dropped = new TreeSet<>(PackIds.ORDER);
+  private Function<ByteString, byte @Nullable []> elsewhere = _ -> null;
   private final Set<ByteString> missed = new LinkedHashSet<>();
 
-  /** The keyspace of the state whose packs are all here, with no others. */
+  /** The keyspace of the state whose packs are all here or cold, with no others. */
   private long audited;
 
   private long savedAudit;
 
-  ShardPacks(Keyspace keyspace) {
+  private long doubts;
+
+  /** Marks that were made for another place, such as another store or secret, do not count. */
+  ShardPacks(Keyspace keyspace, long place) {
     this.keyspace = keyspace;
+    this.place = place;
     byte[] saved = keyspace.get(AUDITED);
-    audited = saved == null ? 0 : ByteBuffer.wrap(saved).getLong();
+    audited = saved != null && isForPlace(saved, Long.BYTES) ? ByteBuffer.wrap(saved).getLong() : 0;
     savedAudit = audited;
+    if (saved != null && audited == 0) {
+      // It must not count again if the node goes back, since marks will have changed.
+      keyspace.delete(AUDITED);
+    }
   }
 
   /** States have the numbers from 0 up. */
@@ -50,9 +88,15 @@ public final class ShardPacks implements Packs {
   public byte @Nullable [] get(ByteString id) {
     byte[] pack = keyspace.get(key(PACK, id));
     if (pack == null) {
-      noteMissed(id);
+      expect(id);
+      return elsewhere.apply(id);
     }
     return pack;
+  }
+
+  /** For a shard that is not running, whose reads may block. */
+  public void readThrough(Function<ByteString, byte @Nullable []> elsewhere) {
+    this.elsewhere = elsewhere;
   }
 
   /** For any thread. It finds only what the database has. */
@@ -63,33 +107,107 @@ public final class ShardPacks implements Packs {
   @Override
   public void put(ByteString id, byte[] pack) {
     keyspace.put(key(PACK, id), pack);
-    keyspace.put(key(HELD, id), new byte[] {1});
+    mark(id, Copy.HELD);
   }
 
   @Override
   public void delete(ByteString id) {
     keyspace.delete(key(PACK, id));
-    keyspace.delete(key(HELD, id));
+    keyspace.delete(key(MARK, id));
   }
 
   public boolean holds(ByteString id) {
-    return keyspace.get(key(HELD, id)) != null;
+    return copyOf(id).isOnDisk();
   }
 
-  /** The first ids after this one. */
-  public List<ByteString> heldAfter(ByteString id, int most) {
-    List<ByteString> ids = new ArrayList<>();
-    byte[] last = key(HELD, id);
+  public Copy copyOf(ByteString id) {
+    byte[] mark = keyspace.get(key(MARK, id));
+    return mark == null ? Copy.NONE : copyIn(mark);
+  }
+
+  private Copy copyIn(byte[] mark) {
+    Copy copy = COPIES.get(mark[0]);
+    return isForPlace(mark, 1) ? copy : copy.isOnDisk() ? Copy.HELD : Copy.NONE;
+  }
+
+  private boolean isForPlace(byte[] row, int at) {
+    return (row.length == at ? 0 : ByteBuffer.wrap(row).getLong(at)) == place;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private void mark(ByteString id, Copy copy) {
+    var mark = ByteBuffer.allocate(1 + Long.BYTES).put((byte) copy.ordinal()).putLong(place);
+    keyspace.put(key(MARK, id), mark.array());
+  }
+
+  /** Does nothing unless it is held. */
+  public void setShelved(ByteString id, boolean shelved) {
+    if (copyOf(id) == (shelved ? Copy.HELD : Copy.SHELVED)) {
+      mark(id, shelved ? Copy.SHELVED : Copy.HELD);
+    }
+  }
+
+  /** Call only once the shelf's copy has been read back. */
+  public void dropIfShelved(ByteString id) {
+    if (copyOf(id) == Copy.SHELVED) {
+      keyspace.delete(key(PACK, id));
+      mark(id, Copy.COLD);
+      dropped.add(id);
+      if (dropped.size() == DROPS_A_RECLAIM) {
+        reclaim();
+      }
+    }
+  }
+
+  /** Gives the disk the room of the packs that have been dropped. */
+  public void reclaim() {
+    if (!dropped.isEmpty()) {
+      keyspace.reclaim(key(PACK, dropped.first()), key(PACK, dropped.last()));
+      dropped.clear();
+    }
+  }
+
+  /** For one that is on the shelf, and not held. */
+  public void setCold(ByteString id) {
+    mark(id, Copy.COLD);
+  }
+
+  /** The store has not given a pack. If that was the only copy, the replica now lacks it. */
+  public void doubt(ByteString id) {
+    if (copyOf(id) == Copy.COLD) {
+      mark(id, Copy.DOUBTED);
+      doubts++;
+      audited = 0;
+      saveAudit();
+    }
+  }
+
+  public boolean isDoubted(ByteString id) {
+    return copyOf(id) == Copy.DOUBTED;
+  }
+
+  /** An audit during which this rose has proved nothing. */
+  public long doubts() {
+    return doubts;
+  }
+
+  /** The first after this id of those that have a mark. */
+  public SequencedMap<ByteString, Copy> after(ByteString id, int most) {
+    SequencedMap<ByteString, Copy> copies = new LinkedHashMap<>();
+    byte[] last = key(MARK, id);
     keyspace.scan(
         Arrays.copyOf(last, last.length + 1),
-        new byte[] {HELD + 1},
-        (key, _) -> ids.add(idIn(key)) && ids.size() < most);
-    return ids;
+        new byte[] {MARK + 1},
+        (key, mark) -> {
+          copies.put(idIn(key), copyIn(mark));
+          return copies.size() < most;
+        });
+    return copies;
   }
 
-  /** A read is waiting for this one. */
-  public void noteMissed(ByteString id) {
-    if (missed.size() < MOST_MISSED) {
+  @Override
+  public void expect(ByteString id) {
+    if (missed.size() < MOST_MISSED && !holds(id)) {
       missed.add(id);
     }
   }
@@ -113,7 +231,8 @@ public final class ShardPacks implements Packs {
   public void saveAudit() {
     if (savedAudit != audited) {
       savedAudit = audited;
-      keyspace.put(AUDITED, ByteBuffer.allocate(Long.BYTES).putLong(audited).array());
+      keyspace.put(
+          AUDITED, ByteBuffer.allocate(2 * Long.BYTES).putLong(audited).putLong(place).array());
     }
   }
 
@@ -121,7 +240,30 @@ public final class ShardPacks implements Packs {
     keyspace.whenWritten(done);
   }
 
-  /** Every pack as it is now, under the key that it has in a backup or in the archive. */
+  /** The marks as they are now, for {@link #readColdIds}. */
+  public Database.Cursor marks() {
+    return keyspace.snapshot(new byte[] {MARK});
+  }
+
+  /** Reads some marks, and adds up to so many ids. Returns whether any marks may be left. */
+  public boolean readColdIds(Database.Cursor marks, List<ByteString> ids, int most) {
+    for (int read = 0; read < MARKS_A_READ && ids.size() < most; read++) {
+      if (place == 0 || !marks.next() || marks.key()[0] != MARK) {
+        return false;
+      }
+      if (copyIn(marks.value()) == Copy.COLD) {
+        ids.add(idIn(marks.key()));
+      }
+    }
+    return true;
+  }
+
+  /** The key that a pack has in a backup. */
+  public static byte[] keyOf(ByteString id) {
+    return key(PACK, id);
+  }
+
+  /** Every pack that is held now, under the key that it has in a backup or in the archive. */
   public Database.Cursor snapshot() {
     return keyspace.snapshot(new byte[] {PACK});
   }

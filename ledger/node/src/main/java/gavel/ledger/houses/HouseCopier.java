@@ -53,7 +53,9 @@ final class HouseCopier {
       return;
     }
     copy();
-    if (desk.isErasing()) {
+    if (desk.isEmptying()) {
+      log(HouseCommand.newBuilder().setRemoveRows(true));
+    } else if (desk.isErasing()) {
       desk.eraseStep(ROWS_AN_ERASE_STEP, this::revive).ifPresent(this::log);
     }
     if (services.loop().millis() >= nextReportAt) {
@@ -100,10 +102,12 @@ final class HouseCopier {
       }
       if (copied < house.getValue() && (copied > 0 || concerns(house.getKey(), directory))) {
         var copy = HouseCommand.Copy.newBuilder();
-        directory
-            .since(house.getKey(), copied, CHANGES_A_COMMAND)
+        directory.since(house.getKey(), copied, CHANGES_A_COMMAND).stream()
+            .takeWhile(it -> !it.hasRetention() || FormatFeatures.of(owner.format()).retiresSales())
             .forEach(change -> copy.addChanges(forShard(change, directory)));
-        log(HouseCommand.newBuilder().setCopy(copy));
+        if (copy.getChangesCount() > 0) {
+          log(HouseCommand.newBuilder().setCopy(copy));
+        }
       }
     }
   }

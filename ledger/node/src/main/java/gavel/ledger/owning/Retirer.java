@@ -1,12 +1,15 @@
 package gavel.ledger.owning;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.house.HouseDesk;
 import gavel.auction.state.PastSales;
 import gavel.ledger.packs.PackHolders;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.services.Services;
 import gavel.ports.Loop;
 import gavel.protocol.auction.PastUnit;
+import gavel.protocol.house.HouseCommand;
+import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,8 +19,9 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Retires the finished sales of the shards that a node owns. It walks each shard now and then, and
- * logs a few steps at a time, since every replica must apply them between bids.
+ * Retires the finished sales of the shards that a node owns, and has those deleted that their
+ * houses keep no longer. It walks each shard now and then, and logs a few steps at a time, since
+ * every replica must apply them between bids.
  */
 public final class Retirer {
   /**
@@ -48,6 +52,7 @@ public final class Retirer {
     final AuctionOwner owner;
     final PastSales past;
     final Deque<Begun> units = new ArrayDeque<>();
+    final Deque<String> expired = new ArrayDeque<>();
     PastSales.@Nullable Walk walk;
     long walkAt;
 
@@ -95,8 +100,12 @@ public final class Retirer {
       return;
     }
     byShard.putLast(next.replica.shard(), next);
-    if (next.units.isEmpty()) {
+    if (next.units.isEmpty() && next.expired.isEmpty()) {
       walk(next);
+    }
+    if (next.units.isEmpty() && !next.expired.isEmpty()) {
+      expire(next, next.expired.remove());
+      return;
     }
     List<ByteString> round = round(next);
     if (round.isEmpty()) {
@@ -108,12 +117,30 @@ public final class Retirer {
     next.owner.enqueue(last, (_, _) -> rest(REST_MILLIS));
   }
 
+  /** A sale that was revived to have its details erased is packed again at once. */
+  private void expire(Owned shard, String sale) {
+    shard.owner.enqueue(
+        HouseDesk.command(HouseCommand.newBuilder().setExpire(sale)),
+        (status, _) -> {
+          if (status == Status.OK && shard.past.isPartlyErased(sale)) {
+            shard.expired.addFirst(sale);
+          } else if (status == Status.OK && shard.past.isErasedAndUnpacked(sale)) {
+            shard.units.add(
+                new Begun(PastUnit.newBuilder().setSale(sale).build(), Integer.MIN_VALUE));
+          }
+          rest(REST_MILLIS / 4);
+        });
+  }
+
   private void rest(long millis) {
     loop.schedule(millis * 1_000_000, this::step);
   }
 
   private boolean hasWork(Owned shard) {
-    return (shard.walk != null || !shard.units.isEmpty() || loop.millis() >= shard.walkAt)
+    return (shard.walk != null
+            || !shard.units.isEmpty()
+            || !shard.expired.isEmpty()
+            || loop.millis() >= shard.walkAt)
         && !services.publisher().isBusy()
         && !services.keyspaces().isBehind()
         && shard.owner.revivals().isIdle()
@@ -123,8 +150,10 @@ public final class Retirer {
 
   private void walk(Owned shard) {
     PastSales.Walk walk = shard.walk == null ? shard.past.walk() : shard.walk;
-    walk.step(shard.replica.clock().now() - settings.afterMillis())
+    long now = shard.replica.clock().now();
+    walk.step(now - settings.afterMillis(), Math.min(now, shard.replica.wallTime()))
         .forEach(unit -> shard.units.add(new Begun(unit, Integer.MIN_VALUE)));
+    shard.expired.addAll(walk.takeExpired());
     shard.walk = walk.isOver() ? null : walk;
     shard.walkAt = loop.millis() + settings.afterMillis();
   }

@@ -3,6 +3,7 @@ package gavel.ledger.packs;
 import com.google.protobuf.ByteString;
 import gavel.ledger.replication.ShardState;
 import gavel.ports.PackIds;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -31,7 +32,8 @@ public final class PackAudit {
   public List<ByteString> next() {
     ByteString from = Objects.requireNonNull(after);
     List<ByteString> needed = state.machine().packsAfter(from, PAGE);
-    List<ByteString> held = state.packs().heldAfter(from, PAGE);
+    var copies = state.packs().after(from, PAGE);
+    List<ByteString> held = List.copyOf(copies.keySet());
     ByteString end =
         Stream.of(needed, held)
             .filter(ids -> ids.size() == PAGE)
@@ -40,11 +42,12 @@ public final class PackAudit {
             .orElse(null);
     after = end;
     onlyIn(held, needed, end).forEach(state.packs()::delete);
-    return onlyIn(needed, held, end);
+    copies.values().removeIf(copy -> !copy.isSafe());
+    return onlyIn(needed, copies.keySet(), end);
   }
 
   private static List<ByteString> onlyIn(
-      List<ByteString> these, List<ByteString> others, @Nullable ByteString end) {
+      List<ByteString> these, Collection<ByteString> others, @Nullable ByteString end) {
     Set<ByteString> excluded = Set.copyOf(others);
     return these.stream()
         .filter(

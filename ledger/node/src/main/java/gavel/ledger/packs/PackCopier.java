@@ -53,10 +53,23 @@ public final class PackCopier {
 
   /** Where packs are found that no member gives. */
   public interface Reserve {
-    /**
-     * Gives the replica some, and then says whether it has more to look at before the next audit.
-     */
-    void copySome(Replica replica, Consumer<Boolean> goOn);
+    /** Has these fetched for the requests that wait for them. */
+    void fetch(Replica replica, List<ByteString> ids);
+
+    /** Settles what it can of these by their ids, and then says whether it was answered. */
+    void supply(Replica replica, List<ByteString> ids, Consumer<Boolean> answered);
+
+    /** Gives the replica some of those that it must search for. */
+    void copySome(Replica replica, Consumer<Search> done);
+  }
+
+  /** How a search of the reserve stands. */
+  public enum Search {
+    /** It has more to look at before the next audit. */
+    GOES_ON,
+    PAUSED,
+    /** It has looked everywhere. */
+    OVER
   }
 
   /** One pass over a replica's packs. */
@@ -66,6 +79,12 @@ public final class PackCopier {
     final PackAudit audit;
     final Set<ByteString> missing = new LinkedHashSet<>();
     final Deque<String> donors = new ArrayDeque<>();
+    final long doubts;
+    boolean supplied;
+
+    /** Some member or the reserve has not answered. */
+    boolean unheard;
+
     boolean lacking;
     boolean copied;
 
@@ -76,6 +95,7 @@ public final class PackCopier {
       this.replica = replica;
       state = replica.state();
       audit = new PackAudit(state);
+      doubts = state.packs().doubts();
     }
   }
 
@@ -88,6 +108,10 @@ public final class PackCopier {
   private final BooleanSupplier isBusy;
   private final int answerBytes;
   private final Map<Integer, Long> retryAt = new HashMap<>();
+
+  /** By shard, the last pass, if everyone answered it and some packs were nowhere. */
+  private final Map<Integer, Pass> inVain = new HashMap<>();
+
   private @Nullable Pass pass;
   private long requests;
   private long workingSince;
@@ -109,12 +133,27 @@ public final class PackCopier {
     this.answerBytes = answerBytes;
   }
 
+  /** Whether the packs that a replica still lacks are known to be on no member and in no store. */
+  public boolean hasSearchedInVain(Replica replica) {
+    Pass last = inVain.get(replica.shard());
+    return last != null
+        && last.state.equals(replica.state())
+        && last.doubts == replica.state().packs().doubts()
+        && hearsAllMembers(replica);
+  }
+
+  private boolean hearsAllMembers(Replica replica) {
+    Membership members = replica.raft().membership();
+    return donors(replica).size() == members.getVotersCount() + members.getLearnersCount() - 1;
+  }
+
   public void tick() {
     for (Replica replica : replicas.all()) {
       ShardState state = replica.state();
       List<ByteString> missed = state.packs().takeMissed();
       if (!missed.isEmpty()) {
         donors(replica).forEach(donor -> ask(donor, replica, 0, missed));
+        reserve.fetch(replica, missed);
       }
       if (!state.packs().isAuditedFor(state.keyspace())) {
         begin(replica);
@@ -129,7 +168,7 @@ public final class PackCopier {
       return;
     }
     ShardState state = replica.state();
-    if (state.machine().lastPack() == 0 && state.packs().heldAfter(ByteString.EMPTY, 1).isEmpty()) {
+    if (state.machine().lastPack() == 0 && state.packs().after(ByteString.EMPTY, 1).isEmpty()) {
       state.packs().setAudited(state.keyspace());
     } else if (pass == null
         && loop.millis() >= retryAt.getOrDefault(replica.shard(), Long.MIN_VALUE)) {
@@ -146,6 +185,16 @@ public final class PackCopier {
       later(current, PAUSE_MILLIS);
     } else if (!current.missing.isEmpty() && !current.donors.isEmpty()) {
       askDonor(current);
+    } else if (!current.missing.isEmpty() && !current.supplied) {
+      current.supplied = true;
+      workingSince = loop.millis();
+      reserve.supply(
+          current.replica,
+          List.copyOf(current.missing),
+          answered -> {
+            current.unheard |= !answered;
+            rest(current, () -> advance(current));
+          });
     } else {
       current.lacking |= current.missing.stream().anyMatch(current.state::needsPack);
       current.missing.clear();
@@ -153,6 +202,8 @@ public final class PackCopier {
         finish(current);
       } else {
         current.missing.addAll(current.audit.next());
+        current.supplied = false;
+        current.unheard |= !hearsAllMembers(current.replica);
         current.donors.clear();
         current.donors.addAll(donors(current.replica));
         later(current, STEP_MILLIS);
@@ -169,7 +220,12 @@ public final class PackCopier {
     current.request = request;
     workingSince = request % ANSWERS_A_WRITE == 1 ? loop.millis() : workingSince;
     ask(current.donors.element(), current.replica, request, current.missing);
-    loop.schedule(ANSWER_MILLIS * 1_000_000, () -> answered(current, request, false));
+    loop.schedule(
+        ANSWER_MILLIS * 1_000_000,
+        () -> {
+          current.unheard |= current.request == request;
+          answered(current, request, false);
+        });
   }
 
   private void answered(Pass current, long request, boolean helped) {
@@ -200,6 +256,10 @@ public final class PackCopier {
   }
 
   private void finish(Pass current) {
+    if (current.doubts != current.state.packs().doubts()) {
+      pass = null;
+      return;
+    }
     if (!current.lacking) {
       current.state.packs().setAudited(current.state.keyspace());
       pass = null;
@@ -211,8 +271,10 @@ public final class PackCopier {
     workingSince = loop.millis();
     reserve.copySome(
         current.replica,
-        goOn -> {
-          if (goOn) {
+        search -> {
+          boolean vain = search == Search.OVER && !current.unheard;
+          inVain.compute(current.replica.shard(), (_, _) -> vain ? current : null);
+          if (search == Search.GOES_ON) {
             rest(current, () -> advance(current));
           } else {
             retryAt.put(current.replica.shard(), loop.millis() + RETRY_MILLIS);

@@ -123,22 +123,29 @@ public final class ShardState {
     return machine.lastPack() > 0 && !packs.isAuditedFor(keyspace);
   }
 
-  /** Every pair and then every pack, as they are now. */
+  /** Every pair and then every pack that is held, as they are now. */
   public Database.Cursor snapshotWithPacks() {
     return new JoinedCursor(keyspace.snapshot(), packs.snapshot());
   }
 
   /** Keeps a sound copy of a pack if it is needed, and returns whether it was. */
   public boolean takePack(ByteString id, byte[] pack) {
-    boolean needed = needsPack(id);
+    boolean needed = machine.refersToPack(id) && !packs.holds(id);
     if (needed) {
       packs.put(id, pack);
     }
     return needed;
   }
 
+  /** Notes that the node's shelf has a pack that is needed. */
+  public void takeAsCold(ByteString id) {
+    if (needsPack(id)) {
+      packs.setCold(id);
+    }
+  }
+
   public boolean needsPack(ByteString id) {
-    return machine.refersToPack(id) && !packs.holds(id);
+    return machine.refersToPack(id) && !packs.copyOf(id).isSafe();
   }
 
   public StateMachine machine() {

@@ -95,7 +95,8 @@ final class LongReads {
                 missed.add(id);
               }
               return pack;
-            });
+            },
+            missed::add);
     var cache = new Cache(Cache.DEFAULT_BYTES);
     keyspace.readWritten(
         store ->
@@ -106,7 +107,7 @@ final class LongReads {
                             .query(read.query())),
         () -> {
           reading = false;
-          missed.forEach(held::noteMissed);
+          missed.forEach(held::expect);
           if (read.isStillOwned()) {
             end(read, Status.OK, page[0]);
           } else {

@@ -10,6 +10,7 @@ import gavel.ledger.restore.BookingRemarks;
 import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
 import gavel.ports.Link;
+import gavel.ports.Loop;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.OwnerCommand;
@@ -32,6 +33,11 @@ import java.util.function.Consumer;
 
 /** Logs the bookings that an operator gives a shard's owner after a vouch, or a resend. */
 public final class Reconciler {
+  /** Missing packs are awaited for 2 s, after which the command asks again. */
+  private static final int PACK_LOOKS = 20;
+
+  private static final long PACK_LOOK_NANOS = 100_000_000;
+
   private final AuctionMachine auction;
   private final Reconcile request;
   private final Consumer<Answer> reply;
@@ -44,7 +50,7 @@ public final class Reconciler {
     this.reply = reply;
   }
 
-  public static void serve(Replicas replicas, Link link, Control control) {
+  public static void serve(Loop loop, Replicas replicas, Link link, Control control) {
     Reconcile request = control.getAsk().getReconcile();
     Control.Builder back = Control.newBuilder().setId(control.getId());
     Consumer<Answer> reply =
@@ -91,7 +97,7 @@ public final class Reconciler {
     } else if (!owner.settler().knowsOfHandOvers(request)) {
       reply.accept(unavailable(request, "has yet to hear of a house's accounts system"));
     } else {
-      new Reconciler(auction, request, reply).reviveAndLog(owner);
+      new Reconciler(auction, request, reply).awaitPacks(owner, loop, PACK_LOOKS);
     }
   }
 
@@ -105,6 +111,27 @@ public final class Reconciler {
         .setNext(step.getNext())
         .addAllRemarks(step.getDoubtfulList())
         .build();
+  }
+
+  /** A sale that cannot be compared would be revived, and so would all of a cold past. */
+  private void awaitPacks(AuctionOwner owner, Loop loop, int looks) {
+    List<Settlement> waiting =
+        request.getBookingsList().stream().filter(auction::lacksPackFor).toList();
+    if (waiting.isEmpty()) {
+      reviveAndLog(owner);
+    } else if (looks == 0) {
+      reply.accept(lacksPacks(request, waiting.getFirst().getSale()));
+    } else {
+      loop.schedule(
+          PACK_LOOK_NANOS,
+          () -> {
+            if (owner.proposer().leads()) {
+              awaitPacks(owner, loop, looks - 1);
+            } else {
+              reply.accept(unavailable(request, "changed its owner"));
+            }
+          });
+    }
   }
 
   /** Otherwise a booking would wait for its sale, and the end of the hold would pass it. */
@@ -244,9 +271,13 @@ public final class Reconciler {
   }
 
   private static Answer unavailable(Reconcile request, String why) {
+    return unavailable(request.getShard(), why);
+  }
+
+  static Answer unavailable(int shard, String why) {
     return Answer.newBuilder()
         .setStatus(Answer.Status.UNAVAILABLE)
-        .setDetail("shard " + request.getShard() + " " + why)
+        .setDetail("shard " + shard + " " + why)
         .build();
   }
 }

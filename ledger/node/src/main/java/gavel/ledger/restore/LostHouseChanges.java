@@ -81,6 +81,7 @@ final class LostHouseChanges {
     return address(recorded).equals(address(copied))
         && recorded.getRevision() >= copied.getAccounts().getRevision()
         && webhook(recorded).equals(webhook(copied))
+        && recorded.getRetention().equals(copied.getRetention())
         && recorded.getBidder().getStatus() == copied.getBidder().getStatus();
   }
 }

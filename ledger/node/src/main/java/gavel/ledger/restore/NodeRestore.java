@@ -104,6 +104,11 @@ public final class NodeRestore {
             plan.getArchive());
     var restore = new Restore(node, cluster, workspace.keyspaces());
     loaded.forEach(shard -> restore.take(shard.shard(), shard.keyspace()));
+    for (Loaded shard : plan.getBookingsCount() > 0 ? loaded : List.<Loaded>of()) {
+      int id = shard.shard();
+      new ShardLoader(store, workspace)
+          .readShelves(id, plan.getShards(id).getSource(), workspace.keyspaces().packs(id));
+    }
     Instant time = Instant.ofEpochMilli(plan.getTime());
     restore.begin(plan.getEpoch(), time, facts(workspace, reports.get()), workspace::breathe);
     Set<String> remarks = new LinkedHashSet<>();

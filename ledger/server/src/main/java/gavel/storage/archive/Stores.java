@@ -1,17 +1,21 @@
 package gavel.storage.archive;
 
 import gavel.files.Draft;
+import gavel.ledger.archive.ColdStore;
 import gavel.ports.Deadlines;
 import gavel.ports.ObjectStore;
+import gavel.transport.Derivation;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.ServiceLoader;
 
@@ -37,6 +41,15 @@ public final class Stores {
   /** It makes no request. The first secret encrypts, and all decrypt. */
   public static ObjectStore open(String url, List<String> secrets) throws IOException {
     return new EncryptedStore(openPlain(url), secrets);
+  }
+
+  /** {@code trusted} is the operator's word that the store outlives any one machine. */
+  public static ColdStore cold(String url, List<String> secrets, boolean trusted) {
+    String secret = secrets.getFirst();
+    byte[] place = Derivation.of(secret, "cold store " + canonical(url), Long.BYTES);
+    return new ColdStore(
+        HexFormat.of().formatHex(Derivation.of(secret, "cold edition", Integer.BYTES)),
+        trusted ? ByteBuffer.wrap(place).getLong() | 1 : 0);
   }
 
   /** For objects that are public. It makes no request. */

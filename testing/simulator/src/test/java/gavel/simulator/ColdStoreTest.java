@@ -1,0 +1,379 @@
+package gavel.simulator;
+
+import static gavel.simulator.PastSite.PAST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.ledger.disk.ShardPacks;
+import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Query;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Export;
+import gavel.protocol.directory.FindLostSales;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.house.HouseChange;
+import gavel.protocol.house.Retention;
+import gavel.routing.Outcome;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A past sale is kept only in the store, and each test tries one way to lose it. */
+class ColdStoreTest {
+  private static PastSite cold(int seed, Consumer<SimStore> more) {
+    var site = new PastSite(seed, 3, more.andThen(store -> store.cold = true));
+    awaitCold(site);
+    return site;
+  }
+
+  private static PastSite cold(int seed) {
+    return cold(seed, _ -> {});
+  }
+
+  private static void awaitCold(PastSite site) {
+    site.sale.await(() -> !shelved(site, "/past/").isEmpty());
+    site.world.run(8000);
+    site.sale.await(() -> site.holders().isEmpty() && site.cluster.unrest() == null);
+  }
+
+  private static Map<String, ByteString> shelved(PastSite site, String part) {
+    Map<String, ByteString> objects = new TreeMap<>(site.sale.store.objects);
+    objects.keySet().removeIf(name -> !name.contains(part));
+    return objects;
+  }
+
+  private static boolean lacksPacks(PastSite site, Machine machine) {
+    return site.replicaOn(machine).filter(ReplicaStatus::getLacksPacks).isPresent();
+  }
+
+  private static void restart(Machine machine) {
+    machine.stop(true);
+    machine.start();
+  }
+
+  private static void restartInTurn(PastSite site) {
+    for (Machine machine : site.machines) {
+      restart(machine);
+      site.sale.await(() -> site.cluster.unrest() == null && site.cluster.isWhole());
+    }
+  }
+
+  private static void requireUnavailable(PastSite site) {
+    ByteString query = Messages.query(Query.Kind.LOT, new Lot(PAST, "7")).build().toByteString();
+    Gateway gateway = site.cluster.gateways.getFirst();
+    Outcome<ByteString> read =
+        site.sale.answer(
+            done -> gateway.request((router, it) -> router.query(PAST, query, it), done));
+    assertThat(read).isEqualTo(new Outcome.Done<>(AuctionMachine.PACK_MISSING));
+  }
+
+  @Test
+  void nothingIsDroppedUnlessItHasBeenReadBack() {
+    var site = new PastSite(1, 3, store -> store.cold = true);
+    SimStore store = site.sale.store;
+    store.unreadable = name -> name.contains("/past/");
+    site.retired().world.run(15_000);
+    assertThat(shelved(site, "/past/")).isNotEmpty();
+    assertThat(site.holders()).hasSize(3);
+    site.cluster.requireEqualReplicas();
+
+    // The store fails over, and forgets them.
+    store.objects.keySet().removeIf(name -> name.contains("/past/"));
+    store.unreadable = _ -> false;
+    awaitCold(site);
+    assertThat(site.read()).isEqualTo(site.before);
+  }
+
+  @Test
+  void withNoWordOnTheStoreTheLedgersKeepEverything() {
+    PastSite site = new PastSite(1, 3).retired();
+    site.world.run(15_000);
+    assertThat(site.holders()).hasSize(3);
+    assertThat(shelved(site, "/past/")).isEmpty();
+  }
+
+  @Test
+  void withTheStoreDownBidsGoOnAndAColdSaleIsUnavailable() {
+    PastSite site = cold(2);
+    site.sale.store.health = SimStore.Health.DOWN;
+    requireUnavailable(site);
+    site.sale.bid();
+    restartInTurn(site);
+    site.sale.bid();
+    assertThat(backUp(site)).isEmpty();
+
+    site.sale.store.health = SimStore.Health.UP;
+    assertThat(site.read()).isEqualTo(site.before);
+    site.adjustAndAwaitBooking();
+  }
+
+  /** Empty if it broke off. */
+  private static Optional<List<ByteString>> backUp(PastSite site) {
+    List<ByteString> pairs = new ArrayList<>();
+    var export = Export.newBuilder().setShard(site.shard());
+    var ask = Ask.newBuilder().setExport(export.clone().setFirst(true));
+    List<Answer> answers = new ArrayList<>();
+    Predicate<Answer> hasMore = answer -> answer.hasPairs() && !answer.getPairs().getLast();
+    site.sale.operator.askWhile(
+        site.machines.getFirst().name,
+        ask,
+        answer -> {
+          ask.setExport(export);
+          return answers.add(answer) && hasMore.test(answer);
+        });
+    site.sale.await(() -> !answers.isEmpty() && !hasMore.test(answers.getLast()));
+    for (Answer answer : answers) {
+      for (int i = 0; i < answer.getPairs().getKeysCount(); i++) {
+        pairs.addAll(List.of(answer.getPairs().getKeys(i), answer.getPairs().getValues(i)));
+      }
+    }
+    return Optional.of(pairs).filter(_ -> answers.getLast().hasPairs());
+  }
+
+  @Test
+  void aBackupHasTheColdSales() {
+    PastSite site = cold(3);
+    var pairs = Cluster.withColdPacks(backUp(site).orElseThrow(), null);
+    pairs.keySet().removeIf(key -> !ShardPacks.isPack(key.toByteArray()));
+    assertThat(pairs.values())
+        .isNotEmpty()
+        .containsExactlyElementsOf(shelved(site, "/past/").values());
+  }
+
+  @Test
+  void aNodeThatNoLongerTrustsTheStoreTakesThePastBack() {
+    PastSite site = cold(4);
+    site.sale.store.cold = false;
+    restartInTurn(site);
+    site.machines.forEach(machine -> machine.store = null);
+    site.sale.store.objects.clear();
+    restartInTurn(site);
+    assertThat(site.read()).isEqualTo(site.before);
+  }
+
+  @Test
+  void aNodeThatIsGivenAnotherStoreIsNotReadyUntilThePastIsThere() {
+    PastSite site = cold(5);
+    var other = new SimStore(site.world);
+    other.cold = true;
+    other.address = "other";
+    for (Machine machine : site.machines) {
+      machine.store = other;
+      restart(machine);
+      site.world.run(5000);
+      assertThat(lacksPacks(site, machine)).isTrue();
+    }
+    site.renew();
+    requireUnavailable(site);
+
+    other.objects.putAll(shelved(site, "/past/"));
+    site.sale.await(() -> site.cluster.unrest() == null);
+    assertThat(site.read()).isEqualTo(site.before);
+  }
+
+  @Test
+  void aNewSecretHasEveryPackWrittenAgainBeforeItsNodeIsReady() {
+    PastSite site = cold(6);
+    site.sale.store.edition = "2";
+    restartInTurn(site);
+    site.sale.store.unreadable = name -> name.contains("/past/1/");
+    assertThat(site.holders()).isEmpty();
+    assertThat(site.read()).isEqualTo(site.before);
+  }
+
+  @Test
+  void aRestoredClusterComesToNeedOnlyItsOwnFolder() throws IOException {
+    PastSite site = cold(7);
+    site.renew();
+    site.sale.awaitArchived();
+    String lost = site.machines.getFirst().affiliation().getId();
+    var parents = shelved(site, lost + "/past/");
+    site.sale.store.damaged.add(parents.keySet().iterator().next());
+    assertThatThrownBy(() -> ArchiveAudit.of(site.sale.store)).hasMessageContaining("past sales");
+    site.sale.store.damaged.clear();
+
+    site.sale.loseEverythingAndRestore();
+    site.sale.resume();
+    site.sale.bid();
+    site.sale.awaitArchived();
+    assertThat(site.holders()).isEmpty();
+    assertThat(shelved(site, lost + "/past/")).isEqualTo(parents);
+    site.sale.store.objects.keySet().removeAll(parents.keySet());
+    site.requireSameHistory();
+
+    awaitCold(site);
+    var before = Cluster.contents(site.owner(), site.shard());
+    assertThat(site.giveBookings().getStatus()).isEqualTo(Answer.Status.OK);
+    assertThat(packIds(Cluster.contents(site.owner(), site.shard())))
+        .as("no booking revives it")
+        .isEqualTo(packIds(before));
+    site.adjustAndAwaitBooking();
+  }
+
+  private static List<ByteString> packIds(List<ByteString> contents) {
+    return contents.stream().filter(it -> it.size() == 25 && it.byteAt(0) == '}').toList();
+  }
+
+  @Test
+  void onlyARevivedSalesObjectsExpireAndARefusedDeleteIsRepeated() {
+    PastSite site = cold(8, store -> store.keepMillis = 8000);
+    var first = shelved(site, "/past/");
+    site.world.run(25_000);
+    assertThat(shelved(site, "/past/")).isEqualTo(first);
+
+    var register = Command.newBuilder().setPutBidder(BidderSpec.newBuilder().setBidder("late"));
+    Staff.requireAccepted(site.sale.answer(done -> site.sale.clients.staff(PAST, register, done)));
+    site.world.run(9000);
+    assertThat(shelved(site, "/past/")).as("a restore may go back").containsAllEntriesOf(first);
+    site.sale.store.locked = true;
+    site.world.run(15_000);
+    assertThat(shelved(site, "/past/")).containsAllEntriesOf(first);
+    site.sale.store.locked = false;
+    site.world.run(10_000);
+    assertThat(shelved(site, "/past/").keySet())
+        .hasSize(packIds(Cluster.contents(site.owner(), site.shard())).size())
+        .doesNotContainAnyElementsOf(first.keySet());
+    assertThat(site.read()).isEqualTo(site.before);
+  }
+
+  @Test
+  void anObjectThatTheStoreLosesIsNoticedAndSoIsItsReturn() {
+    PastSite site = cold(9);
+    var objects = shelved(site, "/past/");
+    site.sale.store.objects.remove(objects.keySet().iterator().next());
+    site.sale.await(() -> site.machines.stream().allMatch(it -> lacksPacks(site, it)));
+    site.sale.bid();
+    site.sale.store.objects.putAll(objects);
+    site.sale.await(() -> site.cluster.unrest() == null);
+  }
+
+  private static Answer findLost(PastSite site, boolean giveUp) {
+    var find = FindLostSales.newBuilder().setShard(site.shard()).setGiveUp(giveUp);
+    String owner = site.owner().name;
+    return site.sale.answer(
+        done -> site.sale.operator.ask(owner, Ask.newBuilder().setFindLostSales(find), done));
+  }
+
+  @Test
+  void aSaleIsGivenUpOnlyOnceEveryoneHasSaidThatItIsLost() {
+    PastSite site = cold(10);
+    site.renew();
+    site.sale.awaitArchived();
+    assertThat(findLost(site, true).getRemarksList()).isEmpty();
+    site.sale.store.objects.remove(shelved(site, "/past/").keySet().iterator().next());
+    site.sale.await(() -> site.machines.stream().allMatch(it -> lacksPacks(site, it)));
+
+    site.sale.store.health = SimStore.Health.DOWN;
+    site.world.run(5000);
+    assertThat(findLost(site, true).getStatus()).isEqualTo(Answer.Status.UNAVAILABLE);
+    site.sale.store.health = SimStore.Health.UP;
+    Machine away =
+        site.machines.stream().filter(it -> !it.equals(site.owner())).findAny().orElseThrow();
+    away.stop(true);
+    site.world.run(5000);
+    assertThat(findLost(site, true).getStatus()).isEqualTo(Answer.Status.UNAVAILABLE);
+    away.start();
+    site.world.run(8000);
+    assertThat(findLost(site, false).getRemarksList()).containsExactly(PAST);
+    assertThat(site.isDeleted()).isFalse();
+
+    assertThat(findLost(site, true).getRemarksList()).containsExactly(PAST);
+    assertThat(site.isDeleted()).isTrue();
+    site.sale.awaitArchived();
+    assertThat(backUp(site)).isPresent();
+    assertThat(site.giveBookings().getStatus()).isEqualTo(Answer.Status.OK);
+    site.sale.settleOne();
+    var _ = ArchiveAudit.of(site.sale.store);
+  }
+
+  private static void keep(PastSite site, Retention.Builder periods) {
+    var change = HouseChange.newBuilder().setHouse(Messages.HOUSE).setBy("staff");
+    change.setKey(site.sale.clients.newKey()).setRetention(periods);
+    Ask ask = Ask.newBuilder().setChangeHouse(change).build();
+    Gateway gateway = site.cluster.gateways.getFirst();
+    Outcome<Answer> outcome =
+        site.sale.answer(done -> gateway.request((router, it) -> router.ask(ask, it), done));
+    assertThat(outcome).isInstanceOf(Outcome.Done.class);
+  }
+
+  private static boolean storeHas(PastSite site, String text) {
+    return shelved(site, "/past/").values().stream()
+        .anyMatch(it -> it.toStringUtf8().contains(text));
+  }
+
+  @Test
+  void aHousesPeriodsReachTheStoreButNoSaleThatIsUnsettled() throws IOException {
+    PastSite site = cold(11, store -> store.keepMillis = 8000);
+    var named = BidderSpec.newBuilder().setBidder("zeb").setName("Zebulon");
+    var register = Command.newBuilder().setPutBidder(named);
+    Staff.requireAccepted(site.sale.answer(done -> site.sale.clients.staff(PAST, register, done)));
+    site.sale.await(() -> storeHas(site, "Zebulon"));
+    keep(site, Retention.newBuilder().setDetailsMs(1000));
+    site.sale.await(() -> !storeHas(site, "Zebulon"));
+    assertThat(site.read()).isEqualTo(site.before);
+
+    site.cluster.receiver.health = Receiver.Health.DOWN;
+    var adjust = Adjust.newBuilder().setLot("9").setBidder("zeb").setHammer(Staff.INCREMENT);
+    var command = Command.newBuilder().setAdjust(adjust);
+    Staff.requireAccepted(site.sale.answer(done -> site.sale.clients.staff(PAST, command, done)));
+    keep(site, Retention.newBuilder().setSalesMs(1000));
+    site.world.run(15_000);
+    assertThat(site.isDeleted()).isFalse();
+    site.cluster.receiver.health = Receiver.Health.UP;
+    site.sale.await(site::isDeleted);
+    assertThat(site.cluster.receiver.adjustments()).isOne();
+    site.sale.await(() -> shelved(site, "/past/").isEmpty());
+
+    site.sale.awaitArchived();
+    site.sale.loseEverythingAndRestore();
+    site.sale.resume();
+    site.sale.settleOne();
+    assertThat(site.isDeleted()).isTrue();
+  }
+
+  /** Faults fall at random moments of writing, dropping, fetching and deleting. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void noFaultAtAnyStepLosesAnything(int seed) {
+    PastSite site = cold(seed, store -> store.keepMillis = 8000);
+    World world = site.world;
+    for (int round = 0; round < 4; round++) {
+      var register = BidderSpec.newBuilder().setBidder("b" + round);
+      site.sale.clients.staff(
+          PAST, Command.newBuilder().setPutBidder(register), Staff::requireAccepted);
+      for (int fault = 0; fault < 3; fault++) {
+        world.run(world.between(0, fault == 0 ? 200 : 4000));
+        site.sale.store.health = world.pick(List.of(SimStore.Health.values()));
+        Machine machine = world.pick(site.machines);
+        if (world.chance(0.5)) {
+          site.sale.empty(machine);
+        } else {
+          machine.stop(world.chance(0.5));
+          machine.start();
+        }
+        world.run(world.between(0, 2000));
+        site.sale.store.health = SimStore.Health.UP;
+        site.sale.await(() -> site.cluster.isWhole() && site.cluster.unrest() == null);
+      }
+      site.sale.await(site.sale.clients::isIdle);
+      assertThat(site.read()).isEqualTo(site.before);
+    }
+    awaitCold(site);
+    site.cluster.requireEqualReplicas();
+    site.sale.awaitArchived();
+    ArchiveAudit.of(site.sale.store).requireCloses(site.cluster.receiver.export());
+  }
+}
