@@ -49,3 +49,15 @@ test("a re-offer is followed by the lots that followed its first offering", asyn
   const { after } = await opened(["1", "1-A", "1-B", "1-R", "1-R-R", "2"], ["1-A", "1-B", "2"]);
   assert.deepEqual(after("1-R-R"), ["1-A", "1-B", "2"]);
 });
+
+test("under a running order the next lot is the first that is left, and a message reads nothing", async () => {
+  const { order, after } = await opened(6, ["1", "3", "5", "6"]);
+  let reads = 0;
+  /** @type {any} */
+  const http = { get: async () => ({ version: 7, lots: ++reads && ["5", "2", "3"] }) };
+  /** @type {any} */
+  const sale = { sale: "s", running_order: 7 };
+  await order.readListed(http, sale, []);
+  await order.readListed(http, sale, []);
+  assert.deepEqual([after("4"), reads], [["5", "3", "1"], 1]);
+});

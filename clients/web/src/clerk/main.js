@@ -136,7 +136,7 @@ boot(async (http) => {
   editions.catchUp = async (lots) => {
     refreshEntry();
     await rest;
-    await Promise.all([running.catchUp(lots), running.readListed(http, sale)]);
+    await Promise.all([running.catchUp(lots), running.readListed(http, sale, lots)]);
     refreshBook();
   };
 

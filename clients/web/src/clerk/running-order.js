@@ -15,6 +15,7 @@ export class RunningOrder {
   #lots = [];
   /** Those that staff have put first, if the sale has a running order. @type {string[] | undefined} */
   #listed;
+  #listedVersion = 0;
   /** The current lot when last asked, and the last before it that was not put back. */
   #current = "";
   #previous = "";
@@ -34,10 +35,14 @@ export class RunningOrder {
    * The ledger follows re-offers, so read this again after any new lot.
    * @param {import("../client/http.js").Http} http
    * @param {import("../client/types.js").Sale} sale
+   * @param {string[] | null} revised the lots that have changed, or null for any
    */
-  async readListed(http, sale) {
+  async readListed(http, sale, revised = null) {
+    // The end of a pause's message is such an edition, and the clerk's next key may be N.
+    if (revised?.length === 0 && (sale.running_order ?? 0) === this.#listedVersion) return;
     const order =
       sale.running_order && (await http.get(path`/v1/sales/${sale.sale}/running-order`));
+    this.#listedVersion = order?.version ?? 0;
     this.#listed = order?.version ? order.lots : undefined;
   }
 
@@ -107,15 +112,15 @@ export class RunningOrder {
    * @param {number} most
    */
   #upcomingInOrder(listed, most) {
-    /** @type {Set<import("../client/types.js").LotState>} */
-    const found = new Set();
+    /** @type {Map<string, import("../client/types.js").LotState>} */
+    const found = new Map();
     for (const lots of [listed, this.#lots])
       for (const lot of lots) {
         const state = this.#board.state(lot);
-        if (!state || found.size === most) return [...found];
-        if (state.status === "upcoming") found.add(state);
+        if (!state || found.size === most) return [...found.values()];
+        if (state.status === "upcoming") found.set(lot, state);
       }
-    return [...found];
+    return [...found.values()];
   }
 
   /**
