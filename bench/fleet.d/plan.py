@@ -53,13 +53,15 @@ def sicken(
 
 
 def plan(args: argparse.Namespace) -> dict[str, Any]:
-    crowd = args.pages // 3 if args.evenings > 1 else args.pages
+    crowd = (args.crowd or args.pages // 3) if args.evenings > 1 else args.pages
     pages = [crowd] + [(args.pages - crowd) // (args.evenings - 1) for _ in range(1, args.evenings)]
     machines = Machines(args.prefix)
     [accounts] = machines.hosts("accounts receiver", 1)
     ledgers = machines.hosts("ledger nodes", args.cells * LEDGERS_A_CELL, args.ledgers_each)
-    gateways = machines.hosts("gateways", args.cells * args.gateways, args.fronts_each)
-    broadcasters = machines.hosts("broadcasters", args.cells * args.broadcasters, args.fronts_each)
+    gateways = machines.hosts("gateways", args.cells * args.gateways, args.gateways_each)
+    broadcasters = machines.hosts(
+        "broadcasters", args.cells * args.broadcasters, args.broadcasters_each
+    )
     bidding = [args.crowd_bidders] + [args.bidders] * (args.evenings - 1)
     bidders = iter(machines.hosts("parts of bidders", sum(bidding), args.parts_each))
     watching = [math.ceil(each / args.pages_each) for each in pages]
@@ -86,6 +88,7 @@ def main() -> None:
     parser.add_argument("--prefix", default="m", help="of the machines' names, which count from 0")
     for name, default, meaning in (
         ("pages", 3_000_000, "in all. A third come to the first evening's lot"),
+        ("crowd", 0, "how many come to that lot, if not a third"),
         ("evenings", 10, "each with 40 sales and a storm"),
         ("cells", 10, "each of three ledger nodes"),
         ("gateways", 3, "in each cell"),
@@ -94,7 +97,8 @@ def main() -> None:
         ("crowd-bidders", 8, "the same for the first evening, which also plays the overload"),
         ("pages-each", 12_500, "at most, in a part that plays watchers"),
         ("ledgers-each", 1, "on a machine"),
-        ("fronts-each", 1, "gateways or broadcasters on a machine"),
+        ("gateways-each", 1, "on a machine"),
+        ("broadcasters-each", 1, "on a machine"),
         ("parts-each", 1, "parts on a machine"),
     ):
         parser.add_argument(f"--{name}", type=int, default=default, help=f"{meaning}: {default}")

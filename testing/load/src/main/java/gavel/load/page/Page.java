@@ -171,16 +171,17 @@ public abstract sealed class Page implements Client permits JoiningPage {
 
   /** Gets its token and its list, and dials nobody yet. */
   public void load(Runnable then) {
-    getToken(() -> steer(then));
+    getToken(visit.home(), () -> steer(then));
   }
 
-  public void getToken(Runnable then) {
+  public void getToken(int gateway, Runnable then) {
     if (account.isGuest()) {
       then.run();
       return;
     }
     pages.issueToken(
-        visit,
+        visit.bidder(),
+        gateway,
         token -> {
           account.signIn(token);
           then.run();

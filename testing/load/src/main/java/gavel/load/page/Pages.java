@@ -131,8 +131,8 @@ public final class Pages {
   }
 
   /** Gets the token that an auction house would have put in the visitor's sign-in link. */
-  void issueToken(Page.Visit visit, Consumer<String> then) {
-    issueToken(visit.bidder(), visit.home(), 1, then);
+  void issueToken(String bidder, int gateway, Consumer<String> then) {
+    issueToken(bidder, gateway, 1, then);
   }
 
   private void issueToken(String bidder, int gateway, int attempt, Consumer<String> then) {

@@ -77,22 +77,23 @@ final class Rushing {
     return arrivals.getLast();
   }
 
-  void getTokens() {
-    while (asked < Math.min(Pages.JOINING_AT_ONCE, arrivals.size())) {
-      askForToken();
+  /** Each gateway issues as many as it can, so a sick one delays few. */
+  void getTokens(int gateways) {
+    for (int i = 0; i < Pages.JOINING_AT_ONCE; i++) {
+      askForToken(i % gateways);
     }
   }
 
-  private void askForToken() {
+  private void askForToken(int gateway) {
     if (asked < arrivals.size()) {
       Runnable then =
           () -> {
             withToken++;
             comeIfReady();
             // A guest's is there at once.
-            reactor.at(reactor.now(), this::askForToken);
+            reactor.at(reactor.now(), () -> askForToken(gateway));
           };
-      arrivals.get(asked++).page.getToken(then);
+      arrivals.get(asked++).page.getToken(gateway, then);
     }
   }
 

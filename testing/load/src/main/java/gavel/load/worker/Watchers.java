@@ -94,7 +94,7 @@ final class Watchers implements Crowd {
     while (dialled < Math.min(atOnce, queueing.size())) {
       queueing.get(dialled++).connect();
     }
-    rushing.getTokens();
+    rushing.getTokens(network.gateways().size());
   }
 
   @Override
