@@ -63,9 +63,9 @@ def plan(args: argparse.Namespace) -> dict[str, Any]:
         "broadcasters", args.cells * args.broadcasters, args.broadcasters_each
     )
     bidding = [args.crowd_bidders] + [args.bidders] * (args.evenings - 1)
-    bidders = iter(machines.hosts("parts of bidders", sum(bidding), args.parts_each))
+    bidders = iter(machines.hosts("parts of bidders", sum(bidding)))
     watching = [math.ceil(each / args.pages_each) for each in pages]
-    watchers = iter(machines.hosts("parts of watchers", sum(watching), args.parts_each))
+    watchers = iter(machines.hosts("parts of watchers", sum(watching), args.watchers_each))
     cells = [
         {"ledgers": own[0], "gateways": own[1] + own[2]}
         for own in zip(*(deal(hosts, args.cells) for hosts in (ledgers, gateways, broadcasters)))
@@ -99,7 +99,7 @@ def main() -> None:
         ("ledgers-each", 1, "on a machine"),
         ("gateways-each", 1, "on a machine"),
         ("broadcasters-each", 1, "on a machine"),
-        ("parts-each", 1, "parts on a machine"),
+        ("watchers-each", 1, "such parts on a machine"),
     ):
         parser.add_argument(f"--{name}", type=int, default=default, help=f"{meaning}: {default}")
     print(json.dumps(plan(parser.parse_args())))

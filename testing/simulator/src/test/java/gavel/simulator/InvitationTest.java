@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.ports.Deadlines;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,25 @@ class InvitationTest extends ClosingLot {
     at(-1300, () -> assertThat(broadcaster().invites(other)).isTrue());
     at(-1200, freezes ? broadcaster().process::pause : () -> slow(900));
     assertClosesOnTime();
+  }
+
+  /** Hundreds may carry a crowd in the shard, whose other sales close lots all the while. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itIsAskedForAnEarlyWatermarkOnlyInItsOwnSale(boolean isOwn) {
+    attendAt(-6000, isOwn ? LOT.sale() : anotherSaleInTheShard());
+    String owner = owner().name;
+    List<Long> heartbeats = new ArrayList<>();
+    SimNetwork.Tap count =
+        (from, to, message) -> {
+          if (message.hasHeartbeat() && from.equals(owner) && to.equals("broadcaster")) {
+            heartbeats.add(world.time());
+          }
+        };
+    at(-100, () -> cluster.network.tap = count);
+    assertClosesOnTime();
+    heartbeats.removeIf(time -> time >= end - 100 + Deadlines.GATEWAY_HEARTBEAT);
+    assertThat(heartbeats.size() > 1).isEqualTo(isOwn);
   }
 
   @ParameterizedTest

@@ -66,6 +66,7 @@ public final class Finality implements Leases.Host {
   private SaleTimes followed;
   private long strainedAt = NEVER;
   private long hammerWaitedAt = NEVER;
+  private boolean isHammerWanting;
   private long reviewedAt = NEVER;
   private long reviewedChanges;
   private long reviewedWanted;
@@ -234,6 +235,7 @@ public final class Finality implements Leases.Host {
   public void drive(long hammerAt, boolean hammerWaits) {
     long now = loop.millis();
     hammerWaitedAt = hammerWaits ? now : hammerWaitedAt;
+    isHammerWanting = hammerAt != NEVER;
     long end = awaitedEnd();
     long wanted = Math.max(hammerAt, end == NEVER ? NEVER : latestDate(end));
     long changes = publisher.lanes().changes();
@@ -332,6 +334,13 @@ public final class Finality implements Leases.Host {
 
   private boolean isClosing(long end) {
     return end - clock.now() < CLOSING_MILLIS || loop.millis() - hammerWaitedAt < Deadlines.GAP;
+  }
+
+  @Override
+  public boolean mayBeWaiting(String sale) {
+    return isHammerWanting
+        || !auction.features().hasFinalityBySale()
+        || auction.nextDeadline(sale) <= clock.now() + Deadlines.SLACK;
   }
 
   @Override

@@ -59,6 +59,9 @@ public final class Leases {
     /** Whether one of the sale's ends is near enough for bids that are turned away to hold it. */
     boolean isClosing(String sale);
 
+    /** Whether an end or a hammer that is waiting for the watermark may be this sale's. */
+    boolean mayBeWaiting(String sale);
+
     String houseOf(String sale);
 
     /** Asks a lane for its watermark ahead of the next heartbeat. */
@@ -391,7 +394,10 @@ public final class Leases {
 
   private void advance(Situation at) {
     for (TrackedLane lane : lanes.values()) {
-      if (lane.isLeased() && lane.report.answered() + Deadlines.SLACK < at.wanted()) {
+      List<String> only = lane.report.onlySales();
+      if (lane.isLeased()
+          && lane.report.answered() + Deadlines.SLACK < at.wanted()
+          && (only == null || only.stream().anyMatch(host::mayBeWaiting))) {
         waitFor(lane, at);
       }
     }

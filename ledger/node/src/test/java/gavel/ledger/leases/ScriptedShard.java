@@ -143,6 +143,11 @@ final class ScriptedShard implements Leases.Host {
   }
 
   @Override
+  public boolean mayBeWaiting(String sale) {
+    return true;
+  }
+
+  @Override
   public String houseOf(String sale) {
     return "house";
   }
