@@ -57,3 +57,8 @@ So one run cannot say what the single lane costs. The one earlier run with one l
 
 Three more runs, 0.4.0 and a killed gateway were planned on those machines. I chained commands whose layouts differed, so the machines that one left out most likely ran ahead and upset its barrier.
 I then waited ten minutes without looking, and the budget had room for one run.
+
+## With broadcasters, on 111 machines
+
+**Question,** written before the machines were borrowed. Do ten cells, 30 gateways and one pool of 220 broadcasters hold together, when 50,000 pages a second come to one lot and 2% of each kind are sick?
+One machine cannot say: 31 processes on four cores starved each other, and the owner's cost depends on a real network. The trial keeps every process of the full size and the rate of arrivals, and has a fifth of the pages.
