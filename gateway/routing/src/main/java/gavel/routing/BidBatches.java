@@ -3,7 +3,6 @@ package gavel.routing;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.bids.SentBids;
-import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,7 +52,7 @@ final class BidBatches {
       var request =
           Request.newBuilder().setShard(shard.id).setRoute(batch.route).setBids(batch.bids.take());
       spare.push(batch.bids);
-      batch.link.send(Message.newBuilder().setRequest(request).build());
+      watermarks.request(batch.link, request);
     }
   }
 

@@ -6,7 +6,6 @@ import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.bids.BidAnswers;
 import gavel.protocol.wire.Credit;
-import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
@@ -386,7 +385,7 @@ final class Calls implements Locator.Listener {
     if (delayed) {
       request.setTimeoutMs(timeout);
     }
-    owner.send(Message.newBuilder().setRequest(request).build());
+    watermarks.request(owner, request);
   }
 
   private void fail(Call call, Failure ifUnrecorded) {

@@ -8,6 +8,7 @@ import gavel.protocol.bids.BidDate;
 import gavel.protocol.wire.Echo;
 import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Watermark;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -33,6 +34,7 @@ final class Watermarks {
     GatewayHeartbeat heartbeat = GatewayHeartbeat.getDefaultInstance();
 
     long echoed = Long.MIN_VALUE;
+    long requests;
 
     /** About when the oldest watermark that has had no echo was sent. */
     long unechoedSince;
@@ -180,6 +182,7 @@ final class Watermarks {
         report(watermark, shards.get(owned.getShard()), link, node, now);
       }
     }
+    watermark.setRequestsSent(node.requests);
     watermark.setStarting(starting).setLeaving(starting || !wayIn || leaving).setStopping(stopping);
     link.send(Message.newBuilder().setWatermark(watermark).build());
   }
@@ -195,11 +198,18 @@ final class Watermarks {
       oldest.forEach((sale, from) -> report.putOldestBySale(sale, clock.earliest(from)));
       oldest.values().stream().reduce(Math::min).map(clock::earliest).ifPresent(report::setOldest);
       unlisted.ifPresent(at -> report.setTurnedAwayAt(clock.earliest(at)));
-      if (node.distance().isFar()) {
-        batches.send(shard);
-        report.setOldestUnsent(clock.earliest(Math.min(now, shard.bids.oldestNotSentOn(link))));
-      }
+      batches.send(shard);
+      report.setOldestUnsent(clock.earliest(Math.min(now, shard.bids.oldestNotSentOn(link))));
     }
+  }
+
+  /** Sends a request, and counts it for the next watermark. */
+  void request(Link link, Request.Builder request) {
+    Listener node = nodes.get(link);
+    if (node != null) {
+      node.requests++;
+    }
+    link.send(Message.newBuilder().setRequest(request).build());
   }
 
   /** When a bid was read, on its owner's clock. */

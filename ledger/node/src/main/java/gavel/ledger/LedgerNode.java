@@ -195,14 +195,7 @@ public final class LedgerNode implements Link.Listener {
             recovered,
             settings.logMemoryBytes());
     diskShares = new DiskShares(services, replicas.all());
-    requests =
-        new GatewayRequests(
-            loop,
-            publisher.lanes().allowDistance(),
-            replicas,
-            diskShares,
-            peers,
-            () -> agent().policy());
+    requests = new GatewayRequests(loop, replicas, diskShares, peers, () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     houseWork = new HouseWork(replicas, services, rehearsalGuard);
     ColdPacks coldPacks = archive == null ? null : new ColdPacks(archive, cluster);

@@ -108,7 +108,7 @@ class LostLeaseTest extends ClosingLot {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {300, 500, 1200})
+  @ValueSource(longs = {300, 500, 1200, 1450})
   void anEndWaitsForALaneWithNoLeaseWhoseBiddersUseItsSale(long lag) {
     lag(lag, -12_900, true);
     at(-3000, () -> sick.visit(LOT.sale()));
@@ -116,8 +116,8 @@ class LostLeaseTest extends ClosingLot {
     List<Result> answers = bidAt(-110, 1);
     at(0, () -> cluster.gateways.remove(sick));
 
-    // The bid takes one lag to be answered, and the watermark that says so another.
-    assertClosesJustAfter(waitFor(2 * lag));
+    // The watermark comes behind the bid, and both take one lag.
+    assertClosesJustAfter(waitFor(lag));
     assertThat(sentAwayAt).isLessThan(end - Deadlines.REVOKE);
     assertThat(answers).singleElement().matches(Result::hasReceipt);
   }

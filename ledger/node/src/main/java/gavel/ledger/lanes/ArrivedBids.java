@@ -6,8 +6,8 @@ import gavel.protocol.wire.Watermark;
 import java.util.TreeMap;
 
 /**
- * What has become of the bids that one link has brought for one shard. A far lane learns that a
- * round trip after this node does, and ends need not wait for it to.
+ * What has become of the bids that one link has brought for one shard. The lane learns that a round
+ * trip after this node does, and ends need not wait for it to.
  */
 public final class ArrivedBids {
   /** How many of each date await their decision. */

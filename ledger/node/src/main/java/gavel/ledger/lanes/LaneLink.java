@@ -45,10 +45,14 @@ public final class LaneLink {
   public long heardAt;
   public long askedAt = NEVER;
   public boolean closed;
+  public long requests;
   private final Map<Integer, ArrivedBids> arrived = new HashMap<>();
   private History history = new History();
   private long reportedAt;
   private boolean owedAnEcho;
+
+  /** Whether every request that the lane had sent came ahead of its watermark. */
+  private boolean hasAllRequests;
 
   public LaneLink(Link link) {
     this.link = link;
@@ -111,6 +115,7 @@ public final class LaneLink {
   boolean reported(Watermark mark, @Nullable LaneLink last, Region region, long now) {
     watermark = mark;
     reportedAt = now;
+    hasAllRequests = mark.getRequestsSent() == requests;
     owedAnEcho = mark.hasSentAt();
     history = last == null ? history : last.history;
     history.firstHeardAt = Math.min(history.firstHeardAt, now);
@@ -166,7 +171,7 @@ public final class LaneLink {
         if (own.hasOldest() && own.getOldestBySaleCount() == 0) {
           answered = Math.min(answered, own.getOldest());
         }
-        ArrivedBids bids = arrived.get(shard);
+        ArrivedBids bids = hasAllRequests ? arrived.get(shard) : null;
         long decided = bids == null ? NEVER : bids.decidedBefore(own, mark.getHeartbeat());
         own.getOldestBySaleMap()
             .forEach((sale, at) -> unanswered.merge(sale, Math.max(at, decided), Math::min));

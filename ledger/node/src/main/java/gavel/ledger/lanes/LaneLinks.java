@@ -33,11 +33,6 @@ public final class LaneLinks {
     }
   }
 
-  /** Whether any lane may come to count as far. */
-  public boolean allowDistance() {
-    return region.allowsDistance();
-  }
-
   public void tidy() {
     byLane.values().removeIf(link -> link.closed && link.heardAt + FORGET_MILLIS < loop.millis());
   }

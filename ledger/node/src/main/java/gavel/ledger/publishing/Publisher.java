@@ -39,7 +39,7 @@ public final class Publisher {
   /** Between two requests to one lane, or longer if they would take over half of the budget. */
   private static final long ASK_MILLIS = 20;
 
-  /** Between two to a far lane, whose answer to the last may come too late for the next end. */
+  /** Between two to a far lane that has yet to answer the first. */
   private static final long ASK_FAR_MILLIS = 50;
 
   /** The heap for all of a node's watches. One sale may have three quarters. */
@@ -234,13 +234,16 @@ public final class Publisher {
     return lanes;
   }
 
-  /** Asks a lane for its watermark ahead of the next heartbeat, unless one is on its way. */
+  /**
+   * Asks a lane for its watermark ahead of the next heartbeat, even if one is on its way: that may
+   * be too old for the next end. See journal/one-round-trip-a-close.md.
+   */
   public void ask(long id) {
     LaneLink lane = lanes.of(id);
     long now = loop.millis();
     if (lane != null
         && lane.watermark != null
-        && (lane.watermark.getHeartbeat() >= lane.askedAt || isFarAndDue(lane, now))
+        && (lane.watermark.getHeartbeat() >= lane.askedAt || mayAskAgain(lane, now))
         && now
             >= lane.askedAt
                 + Math.max(ASK_MILLIS, 2L * gateways.size() * NANOS_PER_WRITE / 1_000_000)) {
@@ -252,9 +255,8 @@ public final class Publisher {
     }
   }
 
-  private static boolean isFarAndDue(LaneLink lane, long now) {
-    return lane.distance().isFar()
-        && now >= lane.askedAt + ASK_FAR_MILLIS
+  private static boolean mayAskAgain(LaneLink lane, long now) {
+    return (!lane.distance().isFar() || now >= lane.askedAt + ASK_FAR_MILLIS)
         && now - lane.heardAt < Deadlines.QUIET;
   }
 

@@ -71,23 +71,19 @@ public final class GatewayRequests {
       new ByteTurns(RUNNING_LONG_BYTES, (int) QueueRoom.MAX_BULK_BYTES);
 
   private final Loop loop;
-  private final boolean followsBids;
   private final Replicas replicas;
   private final DiskShares diskShares;
   private final Peers peers;
   private final LongReads longReads;
   private final Supplier<@Nullable Policy> policy;
 
-  /** With {@code followsBids}, it keeps each link's {@link ArrivedBids}. */
   public GatewayRequests(
       Loop loop,
-      boolean followsBids,
       Replicas replicas,
       DiskShares diskShares,
       Peers peers,
       Supplier<@Nullable Policy> policy) {
     this.loop = loop;
-    this.followsBids = followsBids;
     this.policy = policy;
     this.replicas = replicas;
     this.diskShares = diskShares;
@@ -97,6 +93,7 @@ public final class GatewayRequests {
 
   /** Returns how many requests it was. */
   public int handle(Publisher.Gateway gateway, Request request) {
+    gateway.lane.requests++;
     int shard = request.getShard();
     Replica replica = replicas.get(shard);
     AuctionOwner owner = AuctionOwner.of(replica);
@@ -205,12 +202,12 @@ public final class GatewayRequests {
     private final long lane;
     private final long roundTripMillis;
     private final CommandQueue.Sender usual;
-    private final @Nullable ArrivedBids arrived;
+    private final ArrivedBids arrived;
 
     Submitter(Publisher.Gateway gateway, AuctionOwner owner, Credits.@Nullable Account account) {
       this.owner = owner;
       lane = gateway.lane.id();
-      arrived = followsBids ? gateway.lane.arrived(owner.shard()) : null;
+      arrived = gateway.lane.arrived(owner.shard());
       roundTripMillis = gateway.roundTripMillis;
       usual =
           new CommandQueue.Sender(
@@ -233,14 +230,13 @@ public final class GatewayRequests {
     }
 
     private Completion followed(BidDate date, Completion answer) {
-      ArrivedBids bids = arrived;
-      if (bids == null || date.readAt() == BidDate.NONE) {
+      if (date.readAt() == BidDate.NONE) {
         return answer;
       }
       long from = date.perhapsFrom() == BidDate.NONE ? date.readAt() : date.perhapsFrom();
-      bids.came(from);
+      arrived.came(from);
       return (status, result) -> {
-        bids.answered(from);
+        arrived.answered(from);
         answer.give(status, result);
       };
     }
@@ -392,9 +388,7 @@ public final class GatewayRequests {
   }
 
   private void refuse(Publisher.Gateway gateway, int shard, Reply.Builder reply) {
-    if (followsBids) {
-      gateway.lane.arrived(shard).sentBack(loop.millis());
-    }
+    gateway.lane.arrived(shard).sentBack(loop.millis());
     Replica replica = replicas.get(shard);
     String leader = replica == null ? null : replica.raft().leader();
     if (leader != null) {
