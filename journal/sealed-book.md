@@ -55,3 +55,22 @@ So it may cost 0.2 µs more, of the 40 µs or more that the ledgers spend on a b
 
 The simulator's first two runs passed without having run any of this: the command's build does not compile the simulator, and its old classes were used.
 Equal counts of bids in both gave it away. `keep-cancelled-bid` is planted so that the seeds must go on reaching a book.
+
+## A file in parts
+
+The 510 ms above was no accident of a busy machine. On an idle one, a new process's first file of 2,000 sealed bids held another sale for 286, 293 and 329 ms.
+A profile had no single cause: about half was placing the bids, three tenths the scans for a lot's twin, which every row repeated, and a fifth the cells that a file leaves behind.
+
+| Option | Verdict |
+|---|---|
+| Step through it in the ledger, with the gateway repeating the command | Each step logs and parses the whole file again |
+| A dry run of each part, and then each part | A retry's dry run could be refused for an edit that came after the first copy |
+| The first command checks every row and places 100. The rest follow under keys made from the first | Chosen, for a sealed book. A lot's twin is now also looked for once |
+
+With both changes, in runs alternated with those three, the other sale waited 127, 136 and 48 ms, and the file took 503 to 608 ms in place of 271 to 374. The two changes were not timed apart.
+What is left is probably the check of all rows in one entry, in code that has yet to be compiled. If the sender gives up half way, the earlier rows stand, and importing the file again finishes it.
+
+Any other file is still one entry, and 2,000 either/or bids in a timed sale held the other sale for 167, 208 and 372 ms. There promise 7 dates every row from the file's last byte,
+so parts need a gateway's hold to outlast several commands, and 0.6.0 has keys for whole files.
+
+Opening a lot with 9,999 sealed bids held the other sale for 19 to 36 ms in all six runs.

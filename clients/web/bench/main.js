@@ -9,6 +9,7 @@ import { timeNotices } from "./notices.js";
 import { timePages } from "./pages.js";
 import { timePhotographs } from "./photographs.js";
 import { Plan } from "./plan.js";
+import { timeEitherOr, timePlatforms } from "./platforms.js";
 import { timePreparing } from "./preparing.js";
 import { timeReading } from "./reading.js";
 import { timeRunning } from "./running.js";
@@ -35,6 +36,8 @@ const PARTS = [
   timeCorrecting,
   timeRostrumAids,
   timeSealedBook,
+  timePlatforms,
+  timeEitherOr,
   timeCatalogue,
   timePhotographs,
   timeCommands,

@@ -20,6 +20,7 @@ import { CHARGES } from "./charges.js";
 import { COMMISSIONS } from "./commissions.js";
 import { CONDITIONS } from "./conditions.js";
 import { AIDS } from "./aids.js";
+import { PLATFORMS } from "./platforms.js";
 import { SEALED } from "./sealed.js";
 import { CONFIRMATIONS } from "./confirmations.js";
 import { PHONES } from "./phones.js";
@@ -242,6 +243,7 @@ for (const group of [
   CORRECTIONS,
   COMMISSIONS,
   CONDITIONS,
+  PLATFORMS,
   SEALED,
   AIDS,
   CHARGES,

@@ -11,6 +11,7 @@ from pathlib import Path
 from .aids import use_the_aids
 from .bidders import run_bidders
 from .clerk import conduct, follow_owner, leave_and_decline, pause_often
+from .either_or import leave_either_or_bids
 from .in_time import Frozen
 from .judge import judge
 from .owners import takeovers_under
@@ -39,7 +40,7 @@ async def record(options: Options, slips: bool) -> None:
             *(loop.run_in_executor(pool, run_bidders, plan, i) for i in range(options.workers)),
             *(conduct(plan, sale, recorder) for sale in plan.sales if sale.terms["kind"] == "live"),
             *([correct_slips(plan), keep_a_sealed_book(plan)] if slips else []),
-            *([use_the_aids(plan)] if slips else []),
+            *([use_the_aids(plan), leave_either_or_bids(plan)] if slips else []),
         )
     staff.cancel()
     with suppress(asyncio.CancelledError):

@@ -6,9 +6,19 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from . import (
+    broadcasters,
+    conditions,
+    either_or,
+    ends,
+    fencing,
+    promises,
+    replay,
+    restore,
+    sickness,
+)
 from .aids import FILE as AIDS
 from .aids import aids_follow_the_rules
-from . import broadcasters, conditions, ends, fencing, promises, replay, restore, sickness
 from .figures import Phase, measure
 from .groups import groups_extend_together
 from .in_time import (
@@ -201,6 +211,12 @@ def judge(
     if (out / SEALED).exists():
         lots = json.loads((out / SEALED).read_text())
         verdict["6 sealed books follow the rules"] = list(sealed_books_follow_the_rules(lots))
+    if (out / either_or.FILE).exists():
+        rounds = json.loads((out / either_or.FILE).read_text())
+        verdict["6 either/or buys one"] = list(either_or.either_or_buys_one(rounds))
+        verdict["4 platforms buy and name once"] = list(
+            either_or.platforms_buy_and_name_once(rounds)
+        )
     if (out / WATCHES).exists():
         steps = json.loads((out / WATCHES).read_text())
         verdict["6 watch lists are kept"] = list(watch_lists_are_kept(steps))

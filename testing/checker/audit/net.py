@@ -101,7 +101,9 @@ class Http:
         written: Written | None = None,
     ) -> tuple[int, str]:
         """Returns the status and body, or NO_ANSWER and the reason."""
-        content = b"" if body is None else json.dumps(body).encode()
+        content = (
+            body if isinstance(body, bytes) else b"" if body is None else json.dumps(body).encode()
+        )
         headers = {"Content-Type": "application/json", "Content-Length": str(len(content))}
         if token:
             headers["Authorization"] = f"Bearer {token}"

@@ -52,7 +52,15 @@ export function lotCard(room, lot) {
     setText(clock, text);
     setText(
       standing,
-      mine === "unknown" ? "" : mine === "lost" ? "not won" : mine === "held" ? "sealed" : mine,
+      mine === "unknown"
+        ? ""
+        : mine === "lost"
+          ? "not won"
+          : mine === "held"
+            ? state.ends_at
+              ? "waiting"
+              : "sealed"
+            : mine,
     );
     clock.dataset.tone = mine === "lost" ? "plain" : tone;
     standing.dataset.tone = mine;

@@ -19,12 +19,14 @@ const DROPPED = {
   own_lot: "The lot was offered again, and a seller may not bid on it.",
   too_low: "The lot was offered again at a higher opening price.",
   already_leading: "You already lead with a higher one.",
+  either_or: "You asked for either this lot or another, and you have the other.",
 };
 
-/** Why a sealed bid was not played when its lot opened. @type {Record<string, string>} */
+/** Why a sealed or waiting bid was not played. @type {Record<string, string>} */
 const UNPLAYED = {
-  not_approved: "When the lot opened, you were not approved to bid.",
-  over_limit: "When the lot opened, it would have taken you over your spending limit.",
+  too_low: "When its turn came, it was under the ask.",
+  not_approved: "When its turn came, you were not approved to bid.",
+  over_limit: "When its turn came, it would have taken you over your spending limit.",
   own_lot: "A seller may not bid on their own lot.",
 };
 
@@ -220,7 +222,7 @@ export class News {
           ? "You have been outbid. Another bid of the same amount came first."
           : "You have been outbid.";
       case "held":
-        return `Your maximum of ${money.each(stream.board.held(lot) ?? 0, state)} is sealed until the lot opens.`;
+        return `Your maximum of ${money.each(stream.board.held(lot) ?? 0, state)} ${state.ends_at ? "waits while you lead another of your either/or lots" : "is sealed until the lot opens"}.`;
       case "reopened":
         return "The auctioneer has reopened this lot, and you are not leading.";
       case "won":

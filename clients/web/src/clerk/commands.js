@@ -327,7 +327,8 @@ export class Commands {
     if (code === "stale_version") return CHANGED;
     if (code === "block_occupied")
       return `Lot ${this.#board.number(this.#board.current ?? "")} is still on the block`;
-    if (code === "buyer_needed" && paddle) return `The leading bid is not paddle ${paddle}'s`;
+    if (code === "buyer_needed" && paddle && !message.includes("whose paddles"))
+      return `The leading bid is not paddle ${paddle}'s`;
     const isSplit = action === "bid" && (code === "too_low" || code === "off_increment");
     if (isSplit && amount > (price ?? 0))
       return `${message}. To take ${this.#money.short(amount)}, first set the ask to it with A`;

@@ -18,7 +18,15 @@ import {
   staffSignOut,
   untilAnswered,
 } from "../common/page.js";
-import { channel, count, estimate, headline, lotNumber, progress } from "../common/words.js";
+import {
+  aboutBid,
+  channel,
+  count,
+  estimate,
+  headline,
+  lotNumber,
+  progress,
+} from "../common/words.js";
 import { Book } from "./book.js";
 import { noteEarlyKeys } from "./early-keys.js";
 import { Pauses } from "./pauses.js";
@@ -148,7 +156,8 @@ boot(async (http) => {
     if (state.price === null && !debt(entry)?.buyer) return "No bids yet";
     if (entry.version !== state.version) return "…";
     const id = buyerOf(entry);
-    if (!id) return entry.leader_source === "telephone" ? "No paddle" : ROOM;
+    if (!id)
+      return ["telephone", "platform"].includes(entry.leader_source ?? "") ? "No paddle" : ROOM;
     return known?.bidder === id ? `Paddle ${known.paddle} · ${known.name ?? id}` : id;
   };
 
@@ -180,7 +189,7 @@ boot(async (http) => {
     setText(
       left,
       spare
-        ? [`Book ${money.each(line.maximum, state)}`, line.source].filter(Boolean).join(" · ")
+        ? [`Book ${money.each(line.maximum, state)}`, aboutBid(line)].filter(Boolean).join(" · ")
         : "",
     );
     reserve.hidden = Boolean(pauses.signedOut);

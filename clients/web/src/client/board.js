@@ -119,11 +119,13 @@ export class Board {
   }
 
   /**
-   * This bidder's maximum in the lot's sealed book, until the lot opens.
+   * This bidder's maximum in the lot's sealed book until the lot opens, or their either/or bid that waits.
    * @param {string} lot
    */
   held(lot) {
-    return this.#lots.get(lot)?.status === "upcoming" ? this.#held.get(lot) : undefined;
+    const state = this.#lots.get(lot);
+    const waits = state?.status === "open" && state.ends_at && !this.#words.get(lot)?.leads;
+    return waits || state?.status === "upcoming" ? this.#held.get(lot) : undefined;
   }
 
   /** The lots on which this bidder has a saved bid. */

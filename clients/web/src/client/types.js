@@ -34,7 +34,8 @@
  * @property {string} [notice]
  * @property {string} [notice_at]
  * @property {number} [step] The clerk's.
- * @property {"internet" | "floor" | "telephone" | "commission"} [leader_source]
+ * @property {"internet" | "floor" | "telephone" | "commission" | "platform"} [leader_source]
+ * @property {string} [leader_platform] Its title.
  * @property {string} [tax_code]
  * @property {string[]} [charges] The codes of the sale's charges that it names.
  * @property {string} [closing_group] The name of the lots with which it extends.
@@ -61,6 +62,7 @@
  * @property {number} tax_bps
  * @property {{code: string, hammer_bps: number, premium_bps: number}[]} tax_codes
  * @property {Charge[]} [charges]
+ * @property {{code: string, title: string, first_paddle: number, last_paddle: number}[]} [platforms]
  * @property {{code: string, exempt_from: string[]}[]} [buyer_classes]
  * @property {number} [default_limit]
  * @property {number} [first_online_paddle]
@@ -104,7 +106,7 @@
  *
  * @typedef {{code: string, title: string, every_lot: boolean, sources: string[],
  *   replaces_premium: boolean, tiers: {from: number, bps: number}[], threshold?: number,
- *   flat?: number, minimum?: number, cap?: number, tax_bps?: number}} Charge
+ *   flat?: number, minimum?: number, cap?: number, tax_bps?: number, platforms?: string[]}} Charge
  * @typedef {{code: string, title: string, amount: number}} ChargeLine
  * @typedef {{hammer: number, premium: number, tax: number, total: number,
  *   lines?: ChargeLine[]}} Amounts With lines, `premium` is all of them but the tax.

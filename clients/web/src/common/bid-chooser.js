@@ -8,7 +8,7 @@ import { explain, fill, h } from "./dom.js";
 /**
  * An accepted bid, or with no source, an ask.
  * @typedef {{sequence: number, version?: number, amount?: number, kind?: string, source?: string,
- *   bidder?: string, price?: number, step?: number}} Move
+ *   bidder?: string, price?: number, step?: number, platform?: string}} Move
  */
 
 const MOST_LISTED = 1000;
@@ -36,10 +36,10 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
    * @param {Move} move
    * @param {string} value
    */
-  const option = ({ amount, kind, source, bidder, step }, value, more = "") => {
+  const option = ({ amount, kind, source, platform, bidder, step }, value, more = "") => {
     const figure = (kind === "max" ? "Maximum " : "") + (amount ? money.each(amount, state) : "");
     const words = source
-      ? `${figure}, ${source}, ${bidder ?? "no paddle"}`
+      ? `${figure}, ${platform ?? source}, ${bidder ?? "no paddle"}`
       : `The ${step === undefined ? "ask" : "change of step, to an ask"} of ${figure}`;
     const element = h("option", { value }, words + more);
     if (bidder && !paddles.has(bidder) && paddles.size < MOST_NAMED) {
@@ -69,7 +69,10 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
   };
   /** @param {Move} move */
   const mayBeTheSlip = ({ source, version = 0 }) =>
-    version <= state.version && source !== "internet" && !(atRostrum && source === "commission");
+    version <= state.version &&
+    source !== "internet" &&
+    source !== "platform" &&
+    !(atRostrum && source === "commission");
   /**
    * Returns whether it chose the lot's last move, which made what the screen showed.
    * @param {{events: Move[]}} page

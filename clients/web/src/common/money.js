@@ -97,7 +97,9 @@ export class Money {
       .filter(
         ({ code, every_lot }) => (every_lot || named.includes(code)) && !exempt.includes(code),
       )
-      .filter(({ sources }) => !sources.length || sources.includes("internet"))
+      .filter(
+        ({ sources, platforms }) => !(sources.length || platforms) || sources.includes("internet"),
+      )
       .filter(({ threshold = 0 }) => price >= threshold)
       .map((charge) => ({ ...charge, amount: amountOf(charge, price) }));
     const own = due.findLast((charge) => charge.replaces_premium)?.amount ?? byTiers(tiers, price);

@@ -3,6 +3,7 @@
 /** The interface's fields, as the forms call them. @type {Record<string, string>} */
 const FIELDS = {
   bidding_opens_at: "the opening of bidding",
+  "charges.platforms": "a charge's “Only for bids from”, beside the four sources,",
   closing_group: "the closing group",
   default_limit: "the spending limit",
   ends_at: "the end",
@@ -12,6 +13,11 @@ const FIELDS = {
   "increments.step": "an increment",
   low_estimate: "the low estimate",
   new_lot: "the new number",
+  either_or: "an either/or group",
+  plus_one: "plus one",
+  "platforms.code": "a platform's code",
+  "platforms.first_paddle": "a platform's first paddle",
+  "platforms.last_paddle": "a platform's last paddle",
   "premium.bps": "the buyer's premium",
   "premium.from": "the start of a tier of the premium",
   soft_close_ms: "the soft close",

@@ -20,6 +20,7 @@ const CHANNELS = {
   floor: "In the room",
   telephone: "Telephone",
   commission: "On the book",
+  platform: "Another platform",
 };
 
 /**
@@ -28,7 +29,9 @@ const CHANNELS = {
  * @param {LotState & Details} [entry]
  */
 export function channel(state, entry) {
-  return entry?.leader_source && entry.bids === state.bids ? CHANNELS[entry.leader_source] : "";
+  return entry?.leader_source && entry.bids === state.bids
+    ? (entry.leader_platform ?? CHANNELS[entry.leader_source])
+    : "";
 }
 
 /**
@@ -201,4 +204,14 @@ export function instant(time, timeZone) {
     });
   instants.set(timeZone, format);
   return format.format(new Date(time));
+}
+
+/**
+ * Where a bid came from, and what its client asked of it.
+ * @param {{source?: string, platform?: string, either_or?: string, plus_one?: boolean}} bid
+ */
+export function aboutBid({ source, platform, either_or, plus_one }) {
+  return [platform ?? source, plus_one && "plus one", either_or && `either/or “${either_or}”`]
+    .filter(Boolean)
+    .join(", ");
 }

@@ -5,6 +5,7 @@ import { signInOf } from "../common/page.js";
 import { Resender } from "../common/resender.js";
 import { Clash, mayBeSaved, newestRevision, saveFields } from "../common/revisions.js";
 import { searchable, smallButton, tiles } from "./parts.js";
+import { eitherOrGroups } from "./either-or.js";
 import { revoke } from "./revoke.js";
 
 /** @import { Registration } from "../client/types.js" */
@@ -27,7 +28,11 @@ export async function biddersView(desk) {
   /** @param {Registration} bidder */
   const row = (bidder) => [
     bidder.paddle,
-    [bidder.name ?? bidder.bidder, h("div", { class: "quiet" }, bidder.email)],
+    [
+      bidder.name ?? bidder.bidder,
+      h("div", { class: "quiet" }, bidder.email),
+      ...eitherOrGroups(desk, bidder),
+    ],
     [
       badge(STATUSES[admission(bidder)] ?? "Barred", admission(bidder)),
       bidder.accepted_conditions &&

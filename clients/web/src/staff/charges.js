@@ -28,7 +28,7 @@ const CHARGE = {
   sources: [
     "Only for bids from",
     () => h("input", {}),
-    "Any of internet, floor, telephone, commission.",
+    "Any of internet, floor, telephone, commission and the platforms' codes.",
   ],
 };
 
@@ -37,6 +37,18 @@ const BUYER_CLASS = {
   code: ["Class", code, "In small letters, such as export."],
   exempt: ["Exempt from", () => h("input", {}), "Any of tax, premium and the charges' codes."],
 };
+
+const paddle = () => h("input", { type: "number", min: 1, required: true });
+
+/** @type {Record<string, Column>} */
+const PLATFORM = {
+  title: ["Platform", () => h("input", { required: true, maxlength: 60 })],
+  code: ["Its code", code, "In small letters, such as marketplace."],
+  first_paddle: ["First paddle", paddle, "Nobody else gets one in its range."],
+  last_paddle: ["Last paddle", paddle],
+};
+
+const SOURCES = ["internet", "floor", "telephone", "commission"];
 
 /**
  * A list of like rows, which the form of terms reads and sets as it does a single box.
@@ -88,15 +100,16 @@ function rowsEditor(noun, columns) {
 }
 
 export const chargesEditor = () => rowsEditor("charge", CHARGE);
+export const platformsEditor = () => rowsEditor("platform", PLATFORM);
 export const classesEditor = () => rowsEditor("buyer class", BUYER_CLASS);
 
 /**
- * A sale's charges and classes as the editors show them.
+ * A sale's charges, classes and platforms as the editors show them.
  * @param {Sale} sale
  * @param {(amount: number) => string} plain
  * @param {(tiers: Sale["premium"]) => string} tiers
  */
-export function chargesAsText({ charges = [], buyer_classes = [] }, plain, tiers) {
+export function chargesAsText({ charges = [], buyer_classes = [], platforms = [] }, plain, tiers) {
   const rows = charges.map((charge) => ({
     title: charge.title,
     code: charge.code,
@@ -105,13 +118,17 @@ export function chargesAsText({ charges = [], buyer_classes = [] }, plain, tiers
     tiers: tiers(charge.tiers),
     ...Object.fromEntries(AMOUNTS.map((name) => [name, charge[name] ? plain(charge[name]) : ""])),
     tax: charge.tax_bps ? `${charge.tax_bps / 100}` : "",
-    sources: charge.sources.join(", "),
+    sources: [...charge.sources, ...(charge.platforms ?? [])].join(", "),
   }));
   const classes = buyer_classes.map(({ code, exempt_from }) => ({
     code,
     exempt: exempt_from.join(", "),
   }));
-  return { charges: JSON.stringify(rows), buyer_classes: JSON.stringify(classes) };
+  return {
+    charges: JSON.stringify(rows),
+    buyer_classes: JSON.stringify(classes),
+    platforms: JSON.stringify(platforms),
+  };
 }
 
 /** @param {string} text */
@@ -127,6 +144,7 @@ const words = (text) =>
  * @param {(text: string) => Sale["premium"]} tiers
  */
 export function readCharge(row, amount, tiers) {
+  const platforms = words(row.sources).filter((word) => !SOURCES.includes(word));
   return {
     title: row.title,
     code: row.code,
@@ -137,11 +155,17 @@ export function readCharge(row, amount, tiers) {
       AMOUNTS.filter((name) => row[name]).map((name) => [name, amount(row[name])]),
     ),
     tax_bps: row.tax ? parsePercent(row.tax) : 0,
-    sources: words(row.sources),
+    sources: words(row.sources).filter((word) => SOURCES.includes(word)),
+    platforms: platforms.length ? platforms : undefined,
   };
 }
 
 /** @param {Row} row */
 export function readBuyerClass({ code, exempt }) {
   return { code, exempt_from: words(exempt) };
+}
+
+/** @param {Row} row */
+export function readPlatform({ title, code, first_paddle, last_paddle }) {
+  return { title, code, first_paddle: Number(first_paddle), last_paddle: Number(last_paddle) };
 }

@@ -46,6 +46,15 @@ export function listImporter(desk, title, noun, route) {
 }
 
 /**
+ * @param {Desk} desk
+ * @param {string} platform its name
+ * @param {string} route
+ */
+export function resultsImporter(desk, platform, route) {
+  return importer(desk, `Results from ${platform}`, "result", route, [], () => ({}));
+}
+
+/**
  * A file is always checked by a dry run first, and imported only as it was checked.
  * @param {Desk} desk
  * @param {string} title
@@ -86,7 +95,7 @@ function importer(desk, title, noun, route, fields, options) {
       " Bids are for each piece, times the Quantity column",
     ),
   );
-  const check = h("button", {}, `Check ${title.toLowerCase()}`);
+  const check = h("button", {}, `Check ${title[0].toLowerCase()}${title.slice(1)}`);
   const meter = progressMeter(http, api, noun);
   const report = h("div", { class: "stack", role: "status" });
 
@@ -119,9 +128,13 @@ function importer(desk, title, noun, route, fields, options) {
     h(
       "p",
       { class: "note", "data-tone": toneOf(answer) },
-      answer.refused ? bidsOutcome(answer) : outcome(answer, noun),
+      noun === "result"
+        ? resultsOutcome(answer)
+        : answer.refused
+          ? bidsOutcome(answer)
+          : outcome(answer, noun),
     ),
-    answer.refused?.length > 0 && refusedBids(desk, answer.refused),
+    answer.refused?.length > 0 && refusedBids(desk, answer.refused, noun),
     answer.preview && preview(answer.preview),
     answer.updated > 0 &&
       answer.dry_run &&
@@ -286,6 +299,12 @@ function outcome(answer, noun) {
   return `${start}: ${made} new, ${changed} changed, ${same} unchanged.${able}${barred}${nameless}`;
 }
 
+/** @param {{rows: number, accepted: number, unchanged?: number, dry_run: boolean}} answer */
+function resultsOutcome({ rows, accepted, unchanged = 0, dry_run }) {
+  const start = dry_run ? "Nothing is saved yet. The file would name" : "Named";
+  return `${start} the buyer of ${count(accepted - unchanged, "lot")}: ${unchanged.toLocaleString()} named already, ${(rows - accepted).toLocaleString()} refused.`;
+}
+
 /** @param {{rows: number, accepted: number, dry_run: boolean}} answer */
 function bidsOutcome({ rows, accepted, dry_run }) {
   const refused = (rows - accepted).toLocaleString();
@@ -299,8 +318,9 @@ function bidsOutcome({ rows, accepted, dry_run }) {
 /**
  * @param {Desk} desk
  * @param {{row: number, lot: string, bidder: string, amount: number, detail: string}[]} bids
+ * @param {string} noun
  */
-function refusedBids({ money }, bids) {
+function refusedBids({ money }, bids, noun) {
   const rows = bids.map(({ row, lot, bidder, amount, detail }) => [
     row,
     lot,
@@ -308,7 +328,7 @@ function refusedBids({ money }, bids) {
     money.short(amount),
     explain(detail),
   ]);
-  return table("Refused bids", ["Row", "Lot", "Bidder", ">Amount", "Why"], rows);
+  return table(`Refused ${noun}s`, ["Row", "Lot", "Bidder", ">Amount", "Why"], rows);
 }
 
 /** @param {{row: number, about: string, text: string}[]} lines */

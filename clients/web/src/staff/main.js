@@ -17,6 +17,7 @@ import { invoicesView, invoiceView } from "./invoices.js";
 import { lotsView, resultsView } from "./lots.js";
 import { smallButton } from "./parts.js";
 import { photographsView } from "./photographs.js";
+import { platformsView } from "./platforms.js";
 import { deleteDraft, retention } from "./retention.js";
 import { revoke } from "./revoke.js";
 import { runningOrderView } from "./running-order.js";
@@ -49,6 +50,7 @@ const TABS = {
   book: ["Book", bookView],
   calls: ["Calls", callsView],
   order: ["Order", runningOrderView],
+  platforms: ["Platforms", platformsView],
   results: ["Results", resultsView],
   invoices: ["Invoices", invoicesView],
   history: ["History", historyView],
@@ -77,7 +79,10 @@ function saleHeading(desk, tab, { eyebrow, title }) {
   const draft = sale.visibility === "draft";
   const live = sale.kind === "live";
   const tools = draft
-    ? [may("admin") && smallButton("Publish", () => publish(desk)), may("admin") && smallButton("Delete", () => deleteDraft(desk))]
+    ? [
+        may("admin") && smallButton("Publish", () => publish(desk)),
+        may("admin") && smallButton("Delete", () => deleteDraft(desk)),
+      ]
     : [
         h("a", { href: page }, "Bidders' page"),
         // The console shares this tab's sign-in.
@@ -93,7 +98,7 @@ function saleHeading(desk, tab, { eyebrow, title }) {
   const tabs = Object.entries(TABS)
     .filter(([name]) => may("clerk") || !["import", "book", "calls", "order"].includes(name))
     .filter(([name]) => live || !["calls", "order"].includes(name))
-    .filter(([name]) => may("admin") || name !== "photographs")
+    .filter(([name]) => may("admin") || !["photographs", "platforms"].includes(name))
     .map(([name, [label]]) =>
       h("a", { href: `${home}/${name}`, "aria-current": name === tab && "page" }, label),
     );
@@ -172,7 +177,8 @@ boot(async (http) => {
     h("a", { href: "#/cluster" }, "Cluster"),
     me.role === "admin" && smallButton("Invite", () => invite(http)),
     me.role === "admin" && smallButton("Revoke", () => revoke(http)),
-    me.role === "admin" && smallButton("Retention", () => retention(http).catch((error) => alert(explain(error)))),
+    me.role === "admin" &&
+      smallButton("Retention", () => retention(http).catch((error) => alert(explain(error)))),
     staffSignOut(me),
   ];
   fill(document.body, masthead(me.house, ...tools), main);

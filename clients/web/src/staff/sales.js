@@ -19,8 +19,10 @@ import {
   chargesAsText,
   chargesEditor,
   classesEditor,
+  platformsEditor,
   readBuyerClass,
   readCharge,
+  readPlatform,
 } from "./charges.js";
 import { listing, smallButton } from "./parts.js";
 
@@ -39,7 +41,7 @@ const TERMS = [
   "first_online_paddle",
   "book",
   ...["soft_close_ms", "fair_warning_ms", "increments", "premium", "tax_bps", "tax_codes"],
-  ...["charges", "buyer_classes"],
+  ...["charges", "buyer_classes", "platforms"],
   ...["max_keys_per_bidder", "visibility", "bidding_opens_at", "starts_at", "venue"],
 ];
 const VISIBILITIES = {
@@ -326,7 +328,7 @@ function termsForm(sale, verb, save, first) {
       from,
       bps: parsePercent(value),
     }));
-  const [charges, classes] = [chargesEditor(), classesEditor()];
+  const [charges, classes, platforms] = [chargesEditor(), classesEditor(), platformsEditor()];
   /** @param {number} digits of the currency */
   const readCharges = (digits) =>
     charges.rows().map((row) =>
@@ -364,6 +366,7 @@ function termsForm(sale, verb, save, first) {
     premium: [premium, (digits) => readTiers(premium.value, digits)],
     charges: [charges, (digits) => ifAny(readCharges(digits))],
     buyer_classes: [classes, () => ifAny(classes.rows().map(readBuyerClass))],
+    platforms: [platforms, () => ifAny(platforms.rows().map(readPlatform))],
     increments: [increments, readIncrements],
   };
   const typed = () => new Map(Object.entries(terms).map(([name, [{ value }]]) => [name, value]));
@@ -448,6 +451,7 @@ function termsForm(sale, verb, save, first) {
     h("div", { class: "fields" }, fields),
     charges.element,
     classes.element,
+    platforms.element,
     h("div", {}, h("button", { class: "primary" }, verb)),
   ];
   return (sale ? form : finalForm)(() => save(put), parts);

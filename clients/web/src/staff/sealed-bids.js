@@ -1,7 +1,7 @@
 import { path } from "../client/http.js";
 import { ask, h, table } from "../common/dom.js";
 import { Resender } from "../common/resender.js";
-import { lotNumber } from "../common/words.js";
+import { aboutBid, lotNumber } from "../common/words.js";
 import { aliases, listing, smallButton } from "./parts.js";
 
 /** @import { LotState } from "../client/types.js" */
@@ -14,9 +14,9 @@ import { aliases, listing, smallButton } from "./parts.js";
  * @param {LotState} lot
  * @param {() => Promise<void>} changed
  */
-export function sealedBids({ http, money, api }, lot, changed) {
+export function sealedBids({ http, money, api, sale }, lot, changed) {
   const target = api + path`/lots/${lot.lot}/sealed-bids`;
-  const title = `Sealed bids on lot ${lotNumber(lot)}`;
+  const title = `${sale.kind === "timed" ? "Waiting" : "Sealed"} bids on lot ${lotNumber(lot)}`;
   /** @param {SealedBid} bid */
   const cancel = ({ bidder, name, amount }) => {
     const resender = new Resender(http);
@@ -28,7 +28,7 @@ export function sealedBids({ http, money, api }, lot, changed) {
   /** @param {SealedBid} bid */
   const row = (bid) => [
     [bid.name ?? bid.bidder, aliases(bid)],
-    bid.source,
+    aboutBid(bid),
     money.each(bid.amount, lot),
     smallButton("Cancel bid", () => cancel(bid)),
   ];
@@ -41,7 +41,7 @@ export function sealedBids({ http, money, api }, lot, changed) {
     http,
     target,
     name: "bids",
-    none: `Lot ${lotNumber(lot)} has no sealed bid.`,
+    none: `Lot ${lotNumber(lot)} has no such bid.`,
     draw,
   });
 }

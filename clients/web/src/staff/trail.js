@@ -1,6 +1,6 @@
 import { path } from "../client/http.js";
 import { badge, h, table } from "../common/dom.js";
-import { countdown, instant, when } from "../common/words.js";
+import { aboutBid, countdown, instant, when } from "../common/words.js";
 import { aliases } from "./parts.js";
 
 /** @import { Desk } from "./main.js" */
@@ -70,14 +70,14 @@ function particulars({ sale, money }, event) {
   const result = event.code ?? event.standing ?? (event.type === "closed" ? event.status : "");
   const moved = sale.kind === "timed" && event.shift_ms;
   const notes = [
-    event.source,
+    aboutBid(event),
     event.conditions_version && `version ${event.conditions_version}`,
     event.carried_from && !event.code && "carried over",
     event.override && "override",
     event.step !== undefined &&
       (event.step ? `by a step of ${money.short(event.step)}` : "by the usual steps"),
     event.message !== undefined && (event.message ? `“${event.message}”` : "taken down"),
-    event.was_held && "from the sealed book",
+    event.was_held && (sale.kind === "timed" ? "had waited" : "from the sealed book"),
     moved && `open lots end ${duration(moved)} later`,
     result.replaceAll("_", " "),
     event.with_lot && `${isRenumbering(event) ? "now" : "with"} lot ${event.with_lot}`,
@@ -129,10 +129,14 @@ function valueInWords({ sale, money }, field, value) {
       each.every_lot && "every lot",
       each.replaces_premium && "as the premium",
       ...each.sources,
+      ...(each.platforms ?? []),
     ];
     return `${each.title} (${parts.filter(Boolean).join(", ")})`;
   };
   if (["charges", "buyer_classes"].includes(field)) return value.map(charge).join(", ");
+  /** @param {any} each */
+  const platform = (each) => `${each.title} (paddles ${each.first_paddle} to ${each.last_paddle})`;
+  if (field === "platforms") return value.map(platform).join(", ");
   if (Array.isArray(value)) return value.map(band).join(", ");
   if (AMOUNTS.includes(field)) return money.short(value);
   if (field.endsWith("_at")) return when(value, sale.time_zone);

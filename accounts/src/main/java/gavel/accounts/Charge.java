@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import gavel.protocol.NamedValue;
 import gavel.protocol.Outcomes;
+import gavel.protocol.PlatformIds;
 import gavel.protocol.auction.ChargeLine;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
@@ -46,7 +47,8 @@ import tools.jackson.databind.node.ObjectNode;
   "consignor",
   "quantity",
   "lines",
-  "metadata"
+  "metadata",
+  "platform"
 })
 record Charge(
     String id,
@@ -67,7 +69,8 @@ record Charge(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String consignor,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer quantity,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Line> lines,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<NamedValue> metadata) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<NamedValue> metadata,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String platform) {
   /** The premium is the sum of all of these but the tax. */
   @JsonPropertyOrder({"code", "title", "amount"})
   record Line(String code, String title, long amount) {
@@ -84,6 +87,7 @@ record Charge(
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
   static Charge of(Settlement settlement) {
+    String platform = PlatformIds.platform(settlement.getBuyer());
     return new Charge(
         settlement.getId(),
         settlement.getAdjusts().isEmpty() ? null : settlement.getAdjusts(),
@@ -107,7 +111,8 @@ record Charge(
         settlement.getLinesCount() == 0
             ? null
             : settlement.getLinesList().stream().map(Line::of).toList(),
-        settlement.getMetadataCount() == 0 ? null : NamedValue.of(settlement.getMetadataList()));
+        settlement.getMetadataCount() == 0 ? null : NamedValue.of(settlement.getMetadataList()),
+        platform.isEmpty() ? null : platform);
   }
 
   /**
@@ -139,11 +144,11 @@ record Charge(
     }
   }
 
-  /** Every member must be there but the consignor, the quantity, the lines and the metadata. */
+  /** Every member must be there but those that are left out when null. */
   static Charge read(String body) {
     JsonNode members = AccountsJson.MAPPER.readTree(body);
     if (members instanceof ObjectNode object) {
-      Stream.of("consignor", "quantity", "lines", "metadata")
+      Stream.of("consignor", "quantity", "lines", "metadata", "platform")
           .filter(it -> !object.has(it))
           .forEach(object::putNull);
     }

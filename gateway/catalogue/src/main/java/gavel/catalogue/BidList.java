@@ -9,6 +9,7 @@ import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.SaleView;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
@@ -25,8 +26,13 @@ public final class BidList {
           "Amount, Bid, Bid Amount, Maximum, Maximum Bid, Max Bid, Max, Commission Bid, Absentee Bid");
   private static final Field KIND = Field.of("kind", OPTIONAL, "Kind");
   private static final Field SOURCE = Field.of("source", OPTIONAL, "Source, Bid Type");
+  private static final Field PLUS_ONE = Field.of("plus_one", OPTIONAL, "Plus One, Plus 1");
+  private static final Field EITHER_OR =
+      Field.of("either_or", OPTIONAL, "Either/Or, Either/Or Group, Or Group");
+  private static final Field BUY = Field.of("buy", OPTIONAL, "Lots To Buy");
   private static final List<Field> FIELDS =
-      List.of(LOT, BIDDER, PADDLE, AMOUNT, KIND, SOURCE, Amounts.CURRENCY);
+      List.of(
+          LOT, BIDDER, PADDLE, AMOUNT, KIND, SOURCE, PLUS_ONE, EITHER_OR, BUY, Amounts.CURRENCY);
 
   /** A heading whose sign or remark is all that tells it from a plain Bidder. */
   private static final Pattern NUMBERED =
@@ -97,8 +103,27 @@ public final class BidList {
     table.value(row, AMOUNT, cell -> bid.setAmount(amounts.read(cell)));
     table.value(row, KIND, cell -> bid.setKind(kind(cell)));
     table.value(row, SOURCE, cell -> bid.setTelephone(isTelephone(cell)));
+    table.value(row, PLUS_ONE, cell -> bid.setPlusOne(BidderList.isYes(cell)));
+    table.value(row, EITHER_OR, cell -> bid.setEitherOr(group(cell)));
+    table.value(row, BUY, cell -> bid.setBuy(count(cell)));
     amounts.requireOurCurrency(row);
     return bid.build();
+  }
+
+  /** A column of ticks would make one group of all a client's lots, or two of its yes and no. */
+  private static String group(SheetCell cell) throws Unreadable {
+    if (cell.word().matches("yes|y|no|n|true|false|x|or")) {
+      throw new Unreadable(
+          "may be a yes or no; give the bids of one group the same name, such as A, and leave the others empty");
+    }
+    return Placeholders.saysNone(cell) ? "" : cell.text().toLowerCase(Locale.ROOT);
+  }
+
+  private static int count(SheetCell cell) throws Unreadable {
+    if (!cell.bare().matches("[1-9][0-9]?")) {
+      throw new Unreadable("is not a number of lots");
+    }
+    return Integer.parseInt(cell.bare());
   }
 
   private static BidKind kind(SheetCell cell) throws Unreadable {

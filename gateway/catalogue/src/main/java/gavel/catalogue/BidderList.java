@@ -25,13 +25,12 @@ public final class BidderList {
           REQUIRED,
           "Bidder, Bidder ID, ID, Username, User ID, Client ID, Client No, Client Number,"
               + " Customer ID, Customer No, Customer Number, Account, Account No, Account Number");
-  private static final Field NAME =
+  static final Field NAME =
       Field.of("name", OPTIONAL, "Name, Full Name, Bidder Name, Client Name, Customer Name");
-  private static final Field FIRST_NAME =
+  static final Field FIRST_NAME =
       Field.of("first_name", OPTIONAL, "First Name, Forename, Given Name");
-  private static final Field LAST_NAME =
-      Field.of("last_name", OPTIONAL, "Last Name, Surname, Family Name");
-  private static final Field EMAIL = Field.of("email", OPTIONAL, "Email, Email Address");
+  static final Field LAST_NAME = Field.of("last_name", OPTIONAL, "Last Name, Surname, Family Name");
+  static final Field EMAIL = Field.of("email", OPTIONAL, "Email, Email Address");
   static final Field PADDLE =
       Field.of("paddle", OPTIONAL, "Paddle, Paddle No, Paddle Number, PaddleNum");
   private static final Field STATUS =
@@ -122,11 +121,15 @@ public final class BidderList {
         .allMatch(word -> word.isEmpty() || YES.contains(word) || NO.contains(word));
   }
 
+  /** From the column of whole names, or else from those of first and last names. */
+  static String name(Table table, Row row, Field whole) {
+    return table.has(whole)
+        ? table.line(row, whole)
+        : (table.line(row, FIRST_NAME) + " " + table.line(row, LAST_NAME)).strip();
+  }
+
   private BidderSpec bidder(Row row) {
-    String name =
-        table.has(NAME)
-            ? table.line(row, NAME)
-            : (table.line(row, FIRST_NAME) + " " + table.line(row, LAST_NAME)).strip();
+    String name = name(table, row, NAME);
     BidderSpec.Builder bidder =
         BidderSpec.newBuilder()
             .setBidder(ids.of(row))
@@ -228,7 +231,7 @@ public final class BidderList {
     };
   }
 
-  private static boolean isYes(SheetCell cell) throws Unreadable {
+  static boolean isYes(SheetCell cell) throws Unreadable {
     if (!YES.contains(cell.word()) && !NO.contains(cell.word())) {
       throw new Unreadable("is not yes or no");
     }

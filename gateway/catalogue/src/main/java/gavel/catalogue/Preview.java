@@ -9,6 +9,7 @@ import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Change;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.PlatformResults;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.SaleView;
 import java.math.BigDecimal;
@@ -168,9 +169,28 @@ public final class Preview<T> {
                     bid.getBidder().isEmpty()
                         ? "paddle " + bid.getPaddle()
                         : "bidder " + bid.getBidder(),
-                    bid.getKind() == BidKind.MAX ? "a maximum" : "an exact bid"),
+                    bid.getKind() == BidKind.MAX
+                        ? "a maximum" + instructions(bid)
+                        : "an exact bid"),
         List.of(amount("amount", ClientBid::getAmount, sale)));
     return bids.lines;
+  }
+
+  static List<Line> ofResults(Preview<PlatformResults.Row> results, SaleView sale) {
+    results.showRows(
+        row ->
+            "lot %s, buyer %s, %s"
+                .formatted(
+                    row.getLot(),
+                    row.getBuyer(),
+                    row.getName().isEmpty() ? "no name" : Faults.quote(row.getName())),
+        List.of(amount("hammer", PlatformResults.Row::getHammer, sale)));
+    return results.lines;
+  }
+
+  private static String instructions(ClientBid bid) {
+    return (bid.getPlusOne() ? " plus one" : "")
+        + (bid.getEitherOr().isEmpty() ? "" : ", either/or " + Faults.quote(bid.getEitherOr()));
   }
 
   private static String describe(BidderSpec bidder) {

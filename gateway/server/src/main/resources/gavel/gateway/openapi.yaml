@@ -37,8 +37,8 @@ paths:
     post:
       operationId: bid
       tags: [Bidding]
-      summary: Place a bid, or as a clerk enter a client's
-      security: [bearer: [bidder], bearer: [clerk]]
+      summary: Place a bid, or enter a client's as a clerk, or relay one as a platform
+      security: [bearer: [bidder], bearer: [clerk], bearer: [platform]]
       parameters:
         - $ref: "#/components/parameters/bid_key"
         - $ref: "#/components/parameters/based_on"
@@ -60,7 +60,13 @@ paths:
           schema: {type: integer, format: int64, minimum: 1, maximum: 999999999999999999}
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/Bid"}}}
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Bid"}
+            examples:
+              bidder: {value: {amount: 20000, kind: max}}
+              platform: {value: {amount: 70000, paddle: 5017}}
+              either_or: {value: {paddle: 101, source: commission, amount: 50000, either_or: chairs, plus_one: true}}
       responses:
         "201":
           description: Saved. A retry gets the same bytes.
@@ -303,6 +309,60 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/PlacedBids"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/platforms/{platform}/results:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - {name: platform, in: path, required: true, schema: {type: string}, example: marketplace}
+    post:
+      operationId: importPlatformResults
+      tags: [Bidding]
+      summary: Name the buyers of a platform's lots, from CSV, TSV or xlsx
+      description: Each row that agrees with the sale makes one adjustment, which changes no amount. Any other is listed as refused.
+      security: [bearer: [admin], bearer: [platform]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
+        - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/map"
+        - $ref: "#/components/parameters/skip"
+        - $ref: "#/components/parameters/skip_unknown"
+        - $ref: "#/components/parameters/encoding"
+        - $ref: "#/components/parameters/sheet"
+        - $ref: "#/components/parameters/decimal"
+        - $ref: "#/components/parameters/dates"
+        - $ref: "#/components/parameters/hidden"
+        - $ref: "#/components/parameters/edits"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/first_close"
+        - $ref: "#/components/parameters/gap"
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}, example: "Lot,Hammer,Buyer,Name\n1,220,88214,Ada Byron\n"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/PlacedBids"}
+              example: {rows: 1, accepted: 1, refused: [], dry_run: false, ignored_columns: []}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/bidders/{bidder}/either-or/{group}:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/bidder"
+      - {name: group, in: path, required: true, schema: {type: string}, example: chairs}
+    delete:
+      operationId: endEitherOr
+      tags: [Bidding]
+      summary: Let a client buy any of a group's lots, and cancel their bids that those lots hold
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Registration"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/book:
     parameters:
@@ -2164,9 +2224,12 @@ components:
       properties:
         amount: {$ref: "#/components/schemas/Money"}
         kind: {$ref: "#/components/schemas/BidKind"}
-        bidder: {type: string, description: "This and the next three are for a clerk, who names the client by id or by paddle."}
+        bidder: {type: string, description: "This and the next six are for a clerk, who names the client by id or by paddle. A platform may give one of its paddles."}
         paddle: {type: integer, format: int64}
         source: {enum: [commission, telephone], description: A commission bid is a maximum unless it has a kind.}
+        plus_one: {type: boolean, description: The maximum goes one increment further rather than lose to an equal bid.}
+        either_or: {type: string, description: "Puts the lot in the client's group of this name, even if the bid is refused."}
+        buy: {type: integer, format: int32, minimum: 1, maximum: 19, description: How many of the group's lots the client will buy. 1 for a new group by default.}
         reason: {type: string}
         abandon: {type: boolean, description: "Places nothing. The key gets its answer if it has one, and else the final refusal abandoned."}
     Receipt:
@@ -2292,7 +2355,8 @@ components:
         notice: {type: string, maxLength: 1000}
         notice_at: {type: string, format: date-time}
         step: {$ref: "#/components/schemas/Money", description: "The clerk's step, while the lot has one."}
-        leader_source: {enum: [internet, floor, telephone, commission], description: "In a live sale, where the bid came from that took the lead. The public gets none until the lot opens, and floor for a commission."}
+        leader_platform: {type: string, description: The title of the platform that the leader is bidding through.}
+        leader_source: {enum: [internet, floor, telephone, commission, platform], description: "In a live sale, where the bid came from that took the lead. The public gets none until the lot opens, and floor for a commission."}
         closing_group: {type: string, description: An extension of any lot with this name extends all that are open.}
         tax_code: {type: string}
         charges: {type: array, items: {type: string}, description: "The codes of the sale's charges that this lot bears, beside those for every lot."}
@@ -2376,7 +2440,7 @@ components:
         bidder_details_days: {type: [integer, "null"]}
         revision: {type: integer}
         in_force_from: {type: [string, "null"], format: date-time, description: Nothing is deleted before this.}
-    EventType: {enum: [bid_accepted, bid_refused, bid_held, bid_cancelled, closed, lot_created, lot_changed, lot_deleted, opened, put_back, call_booked, call_cancelled, announced, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, sale_deleted, paused, resumed, bidder_changed, conditions_accepted, charges_released]}
+    EventType: {enum: [bid_accepted, bid_refused, bid_held, bid_cancelled, closed, lot_created, lot_changed, lot_deleted, opened, put_back, call_booked, call_cancelled, announced, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_checked, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, sale_deleted, paused, resumed, bidder_changed, conditions_accepted, either_or_ended, charges_released]}
     Event:
       type: object
       required: [type, sequence, at]
@@ -2414,7 +2478,10 @@ components:
         key: {type: string}
         amount: {type: integer, format: int64}
         kind: {$ref: "#/components/schemas/BidKind"}
-        source: {enum: [internet, floor, telephone, commission]}
+        source: {enum: [internet, floor, telephone, commission, platform]}
+        platform: {type: string}
+        either_or: {type: string}
+        plus_one: {type: boolean}
         standing: {enum: [leading, outbid]}
         version: {type: integer, format: int64}
         status: {$ref: "#/components/schemas/LotStatus"}
@@ -2588,6 +2655,7 @@ components:
         tax_codes: {type: array, items: {$ref: "#/components/schemas/TaxCode"}}
         charges: {type: array, maxItems: 12, items: {$ref: "#/components/schemas/Charge"}}
         buyer_classes: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/BuyerClass"}}
+        platforms: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/Platform"}}
         default_limit: {type: integer, format: int64}
         first_online_paddle: {type: integer, format: int64, minimum: 1, maximum: 99999999, description: "Bidders who register themselves are numbered from here, and not among the room's paddles."}
         max_keys_per_bidder: {type: integer, format: int64}
@@ -2657,7 +2725,8 @@ components:
         code: {type: string, pattern: "^[a-z0-9_-]{1,32}$"}
         title: {type: string, maxLength: 60}
         every_lot: {type: boolean, description: Or else it applies only to the lots that name it.}
-        sources: {type: array, items: {enum: [internet, floor, telephone, commission]}, description: "If there are any, the buyer's bid must have come from one of them."}
+        sources: {type: array, items: {enum: [internet, floor, telephone, commission]}, description: "If there are any of these or of platforms, the buyer's bid must have come from one of them."}
+        platforms: {type: array, items: {type: string}}
         replaces_premium: {type: boolean, description: "It is charged and taxed as the premium. If several apply, the last counts."}
         threshold: {type: integer, format: int64, description: It does not apply to a lower hammer price.}
         tiers: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/PremiumTier"}}
@@ -2665,6 +2734,16 @@ components:
         minimum: {type: integer, format: int64}
         cap: {$ref: "#/components/schemas/Money"}
         tax_bps: {type: integer, format: int64}
+    Platform:
+      type: object
+      required: [code, title, first_paddle, last_paddle]
+      additionalProperties: false
+      properties:
+        code: {type: string, pattern: "^[a-z0-9_-]{1,32}$"}
+        title: {type: string, maxLength: 60}
+        first_paddle: {type: integer, format: int32}
+        last_paddle: {type: integer, format: int32}
+      examples: [{code: marketplace, title: The Marketplace, first_paddle: 5000, last_paddle: 5999}]
     BuyerClass:
       type: object
       required: [code]
@@ -2767,6 +2846,7 @@ components:
         outcome: {$ref: "#/components/schemas/LotStatus"}
         closed_at: {$ref: "#/components/schemas/Time"}
         adjustments: {type: array, items: {$ref: "#/components/schemas/Adjustment"}}
+        platform: {type: string, description: The buyer's.}
         consignor: {type: string}
         metadata: {$ref: "#/components/schemas/NamedValues"}
         quantity: {type: integer, format: int32, description: "If the lot is priced by the piece. The amounts are for all of them."}
@@ -2783,6 +2863,7 @@ components:
         at: {$ref: "#/components/schemas/Time"}
         by: {type: string}
         reason: {type: string}
+        platform: {type: string}
         premium_stated: {type: boolean, description: "Whether staff stated the premium, in place of what the terms give. Left out of a cancellation, and of an adjustment from before 0.6.0 or from a recovery."}
         tax_stated: {type: boolean, description: Likewise for the tax.}
     Adjust:
@@ -2929,6 +3010,16 @@ components:
         consignor: {type: string}
         buyer_class: {type: string}
         committed: {type: integer, format: int64, description: "Left out for a viewer, as the limit is, until all of the sale's lots have closed."}
+        either_or:
+          type: array
+          items:
+            type: object
+            required: [name, buy, lots]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              buy: {type: integer, format: int32}
+              lots: {type: array, items: {type: string}, description: The first offering of each.}
         accepted_conditions: {type: integer, format: int64, description: The last version of the conditions of sale that they accepted.}
         registered_at: {type: [string, "null"], format: date-time}
     BidderFields:
@@ -2982,6 +3073,7 @@ components:
       properties:
         rows: {type: integer, format: int64}
         accepted: {type: integer, format: int64}
+        unchanged: {type: integer, format: int64, description: "Of a platform's results, how many accepted rows had been applied already."}
         refused: {type: array, items: {$ref: "#/components/schemas/RefusedBid"}}
         dry_run: {type: boolean, description: "A dry run checks each bid against the sale as it stands, and not against the file's other bids."}
         ignored_columns: {type: array, items: {type: string}}
@@ -3002,17 +3094,19 @@ components:
     BookLine:
       type: object
       allOf: [{$ref: "#/components/schemas/PublicState"}]
-      required: [maximum]
       unevaluatedProperties: false
       properties:
-        maximum: {type: integer, format: int64, description: How far the leader can still go.}
+        maximum: {type: integer, format: int64, description: How far the leader can still go. Left out if a timed lot has only waiting bids.}
+        sealed_bids: {type: integer, format: int64, description: "How many bids are sealed, or wait in a timed sale. In a live sale, the maximum, leader and source are then those of the highest bid."}
         calls: {type: array, items: {$ref: "#/components/schemas/Call"}}
-        sealed_bids: {type: integer, format: int64, description: "How many bids are sealed. The maximum, leader and source are then those of the highest bid."}
         reserve: {$ref: "#/components/schemas/Money"}
         leader: {$ref: "#/components/schemas/Id"}
         paddle: {type: integer, format: int64}
         name: {type: string}
-        source: {enum: [internet, floor, telephone, commission], description: Left out once 50 other bids have followed the leading one.}
+        source: {enum: [internet, floor, telephone, commission, platform], description: Left out once 50 other bids have followed the leading one.}
+        platform: {type: string}
+        either_or: {type: string}
+        plus_one: {type: boolean}
     Pause:
       type: object
       additionalProperties: false
@@ -3143,12 +3237,13 @@ components:
         watching: {type: boolean}
     TokenRequest:
       type: object
-      description: Either bidder, or staff and role. With sale, the token is for that sale alone.
+      description: One of bidder, platform, or staff and role. With sale, the token is for that sale alone.
       additionalProperties: false
       properties:
         bidder: {$ref: "#/components/schemas/Id"}
         staff: {$ref: "#/components/schemas/Id"}
         role: {enum: [viewer, clerk, admin]}
+        platform: {type: string, description: Its code. The token is that platform's key.}
         sale: {$ref: "#/components/schemas/Id"}
         expires_in_s: {type: integer, format: int64}
     HouseSettings:
@@ -3306,11 +3401,12 @@ components:
         next: {type: [string, "null"]}
     RevocationRequest:
       type: object
-      description: One of bidder, staff and everyone, in the caller's house.
+      description: One of bidder, staff, platform and everyone, in the caller's house.
       additionalProperties: false
       properties:
         bidder: {$ref: "#/components/schemas/Id"}
         staff: {$ref: "#/components/schemas/Id"}
+        platform: {type: string}
         everyone: {type: boolean, description: "If true, ends all the house's tokens and links so far, the caller's too, and clears its earlier revocations."}
         exact_id: {$ref: "#/components/schemas/ExactId"}
     Revocation:
@@ -3320,6 +3416,7 @@ components:
       properties:
         bidder: {$ref: "#/components/schemas/Id"}
         staff: {$ref: "#/components/schemas/Id"}
+        platform: {type: string}
         everyone: {type: boolean, description: "True, in place of bidder and staff, if it ended all the house's tokens."}
         by: {type: string, description: "Absent if a gateway recorded it by itself."}
         at: {$ref: "#/components/schemas/Time"}
@@ -3430,7 +3527,7 @@ components:
         from_provider: {type: boolean, description: Present only for an identity provider's token.}
         house: {type: string}
         name: {type: string}
-        role: {enum: [bidder, viewer, clerk, admin]}
+        role: {enum: [bidder, platform, viewer, clerk, admin]}
         sale: {type: [string, "null"]}
         expires_at: {$ref: "#/components/schemas/Time"}
     Owner:

@@ -8,6 +8,7 @@ import gavel.auction.bidding.EndOfSale;
 import gavel.auction.bidding.OnCommission;
 import gavel.auction.bidding.OnlineBids;
 import gavel.auction.bidding.Outcome;
+import gavel.auction.bidding.WaitingBids;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Drafts;
 import gavel.auction.catalogue.Installer;
@@ -71,6 +72,7 @@ final class Commands {
   private final OpenEnds openEnds;
   private final Sales sales;
   private final Descriptions descriptions;
+  private final WaitingBids waitingBids;
   private final BidRequest request = new BidRequest();
 
   Commands(
@@ -89,6 +91,7 @@ final class Commands {
     var onCommission = new OnCommission(workingSet, bidding, registry);
     onlineBids = new OnlineBids(workingSet, bidding, registry);
     sales = new Sales(workingSet);
+    waitingBids = new WaitingBids(workingSet, timers, bidding, registry);
     revisions = new Revisions(workingSet);
     answers = new Answers(workingSet);
     staging = new Staging(workingSet, catalogue, registry);
@@ -135,7 +138,7 @@ final class Commands {
       return new Decided(
           deleted == null ? createSale(command, description) : afterDeletion(deleted, command));
     }
-    if (sale.isDraft() && !description.isStaffs()) {
+    if (sale.isDraft() && (!description.isStaffs() || description.role() == Role.ANONYMOUS)) {
       return new Decided(Access.noSuchSale(sale.id));
     }
     if (!Access.isOfHouse(command.getActor(), sale)) {
@@ -208,6 +211,7 @@ final class Commands {
 
   /** Call after an entry's last command. */
   void endEntry() {
+    waitingBids.place(workingSet.salesInEntry());
     workingSet.salesInEntry().forEach(staging::recheck);
   }
 

@@ -13,6 +13,8 @@ import gavel.auction.bidding.Clerk;
 import gavel.auction.bidding.Corrections;
 import gavel.auction.bidding.EndOfSale;
 import gavel.auction.bidding.OnCommission;
+import gavel.auction.bidding.PlatformBuyers;
+import gavel.auction.bidding.WaitingBids;
 import gavel.auction.bidding.WatchLists;
 import gavel.auction.catalogue.Announcements;
 import gavel.auction.catalogue.CatalogueEdits;
@@ -75,6 +77,8 @@ final class Descriptions {
   private final Releases releases;
   private final CallBookings callBookings;
   private final Adjustments adjustments;
+  private final PlatformBuyers platformBuyers;
+  private final WaitingBids waitingBids;
 
   Descriptions(
       WorkingSet workingSet,
@@ -105,6 +109,8 @@ final class Descriptions {
     callBookings = new CallBookings(workingSet, bidding, registry);
     releases = new Releases(workingSet, timers, settlements);
     adjustments = new Adjustments(workingSet, registry, settlements);
+    platformBuyers = new PlatformBuyers(workingSet, registry, settlements);
+    waitingBids = new WaitingBids(workingSet, timers, bidding, registry);
   }
 
   /** It reads no record. The switch has no default, so a command that it lacks does not compile. */
@@ -225,13 +231,15 @@ final class Descriptions {
               .mayClose()
               .runOn(workingSet, command.getRostrum().getLot(), clerk::act);
       case CLIENT_BID ->
-          describe(CLERK, Stage.PUBLISHED, Awaits.BIDS, Revision.READS_LOTS)
+          describe(orPlatform(CLERK, command), Stage.PUBLISHED, Awaits.BIDS, Revision.READS_LOTS)
               .lot(command.getClientBid().getLot())
               .passImport(sale -> prepareForClient(sale, command.getClientBid()))
               .runOrWait(onCommission::one);
       case CANCEL_CLIENT_BID ->
           describe(CLERK, Stage.PUBLISHED, Awaits.NO_END, Revision.NONE)
               .runOn(workingSet, command.getCancelClientBid().getLot(), cancellations::byStaff);
+      case END_EITHER_OR ->
+          describe(CLERK, Stage.PUBLISHED, Awaits.NO_END, Revision.NONE).run(waitingBids::end);
       case CLIENT_BIDS ->
           describe(CLERK, Stage.PUBLISHED, Awaits.BIDS, Revision.READS_LOTS)
               .lots(command.getClientBids().getBidsList().stream().map(ClientBid::getLot).toList())
@@ -288,6 +296,10 @@ final class Descriptions {
             .dated(features().datesStaffCommands())
             .runOn(workingSet, lot, corrections::lowerMaximum);
       }
+      case PLATFORM_RESULTS ->
+          describe(orPlatform(ADMIN, command), Stage.PUBLISHED, Awaits.NO_END, Revision.NONE)
+              .dryRun(command.getPlatformResults().getDryRun())
+              .run(platformBuyers::name);
       case ADJUST ->
           describe(ADMIN, Stage.ANY, Awaits.NO_END, Revision.WRITES_LOTS)
               .mayClose()
@@ -298,6 +310,11 @@ final class Descriptions {
   private static Description.Builder describe(
       Role role, Stage stage, Awaits awaits, Revision revision) {
     return new Description.Builder(role, stage, awaits, revision);
+  }
+
+  /** A platform's key has no role, and the command's rule says what it may do. */
+  private static Role orPlatform(Role role, Command command) {
+    return command.getActor().getPlatform().isEmpty() ? role : Role.ANONYMOUS;
   }
 
   private static Description decidedElsewhere(Role role, boolean takesRoom) {

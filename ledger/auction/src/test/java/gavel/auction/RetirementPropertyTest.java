@@ -21,11 +21,15 @@ import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Bid;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.EndEitherOr;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.FeedEvent;
+import gavel.protocol.auction.OtherPlatform;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.PastUnit;
+import gavel.protocol.auction.PlatformResults;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
@@ -168,7 +172,17 @@ class RetirementPropertyTest {
     void run() {
       send(OwnerCommands.upgrade());
       for (String sale : SALES) {
-        send(staff(sale).setPutSale(Saleroom.terms().setSoftCloseMs(0)));
+        send(
+            staff(sale)
+                .setPutSale(
+                    Saleroom.terms()
+                        .setSoftCloseMs(0)
+                        .addPlatforms(
+                            OtherPlatform.newBuilder()
+                                .setCode("mart")
+                                .setTitle("Mart")
+                                .setFirstPaddle(50)
+                                .setLastPaddle(59))));
       }
       SALES.forEach(sale -> sell(sale, 600));
       deliver();
@@ -332,6 +346,17 @@ class RetirementPropertyTest {
       for (int i = 0; i < bids; i++) {
         bid(sale, "" + random.nextInt(first, last + 1));
       }
+      var left =
+          ClientBid.newBuilder()
+              .setLot("" + last)
+              .setKind(BidKind.MAX)
+              .setAmount(Saleroom.pounds(5_000));
+      send(
+          staff(sale)
+              .setClientBid(
+                  random.nextBoolean()
+                      ? left.setPaddle(50).setKind(BidKind.EXACT)
+                      : left.setBidder("A").setEitherOr("g")));
       now += SECOND;
       log(List.of(), List.of());
       send(OwnerCommands.closeDue(100));
@@ -360,6 +385,10 @@ class RetirementPropertyTest {
         adjust.setBidder("A").setHammer(1 + random.nextInt(90_000));
       }
       send(staff(sale).setAdjust(adjust));
+      var results = PlatformResults.newBuilder().setPlatform("mart");
+      results.addRowsBuilder().setLot(lotOf(sale)).setBuyer("x").setHammer(Saleroom.pounds(5_000));
+      send(staff(sale).setPlatformResults(results));
+      send(staff(sale).setEndEitherOr(EndEitherOr.newBuilder().setBidder("A").setName("g")));
     }
 
     private void deliver() {

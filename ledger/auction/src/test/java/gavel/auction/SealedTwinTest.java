@@ -7,15 +7,20 @@ import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.PlatformIds;
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.CancelBid;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.EndEitherOr;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.PlatformResults;
 import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.RegistrationStatus;
@@ -29,17 +34,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.EdgeCasesMode;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
 /**
- * Random live sales with a sealed book, charges and the rostrum's aids must go exactly as the
- * twin's do.
+ * Random live sales with a sealed book, charges, a platform, either/or bids and the rostrum's aids
+ * must go exactly as the twin's do.
  */
 class SealedTwinTest {
-  private static final List<String> BIDDERS = List.of("A", "B", "C", "D");
+  private static final String RELAYED = PlatformIds.ofPaddle("mart", 5001);
+  private static final List<String> BIDDERS = List.of("A", "B", "C", "D", RELAYED);
 
   @Property(tries = 150, edgeCases = EdgeCasesMode.NONE, shrinking = ShrinkingMode.OFF)
   void theMachineAgreesWithItsTwin(@ForAll Random random) {
@@ -79,6 +86,7 @@ class SealedTwinTest {
           case 1 -> strike(id);
           case 2, 3 -> cancel(id, bidder);
           case 4 -> admit(bidder);
+          case 7 -> endEitherOr(random.nextBoolean() ? bidder : "A");
           case 6 -> saveTerms();
           case 5 -> {
             room.now += 3_000;
@@ -108,6 +116,12 @@ class SealedTwinTest {
               .setTaxBps(2_000);
       terms.addIncrementsBuilder().setStep(10);
       terms
+          .addPlatformsBuilder()
+          .setCode("mart")
+          .setTitle("Mart")
+          .setFirstPaddle(5000)
+          .setLastPaddle(5999);
+      terms
           .addChargesBuilder()
           .setCode("least")
           .setTitle("Premium")
@@ -130,6 +144,7 @@ class SealedTwinTest {
           .setTitle("Online")
           .setEveryLot(true)
           .addSources(BidSource.INTERNET)
+          .addPlatforms("mart")
           .setFlat(fee)
           .setTaxBps(2_000);
       terms.addBuyerClassesBuilder().setCode("trade").addExemptFrom("tax").addExemptFrom("online");
@@ -185,7 +200,37 @@ class SealedTwinTest {
                           .setBidder(bidder)
                           .setAmount(amount)
                           .setKind(BidKind.MAX));
-      twin.basis = new Twin.Basis(command.hasBid(), twin.person(bidder).trade, fee);
+      boolean relayed = bidder.equals(RELAYED);
+      boolean instructed = command.hasClientBid() && !relayed;
+      boolean plusOne = instructed && random.nextBoolean();
+      if (relayed) {
+        command
+            .setActor(
+                Saleroom.actor("platform:mart", Actor.Role.ANONYMOUS).toBuilder()
+                    .setPlatform("mart"))
+            .setClientBid(
+                ClientBid.newBuilder()
+                    .setLot(id)
+                    .setPaddle(5001)
+                    .setAmount(amount)
+                    .setKind(BidKind.MAX));
+      } else if (instructed) {
+        command
+            .getClientBidBuilder()
+            .setPlusOne(plusOne)
+            .setEitherOr(random.nextBoolean() ? "g" : "");
+      }
+      Set<String> group = twin.person(bidder).eitherOr;
+      if (!command.getClientBid().getEitherOr().isEmpty()
+          && group.add(Twin.number(id))
+          && item(id).leader.equals(bidder)
+          && twin.hasAnother(item(id), bidder)) {
+        group.remove(Twin.number(id));
+        assertThat(code(sendTwice(command))).isEqualTo("either_or");
+        return;
+      }
+      twin.basis =
+          new Twin.Basis(!instructed, twin.person(bidder).trade, fee, plusOne ? amount : 0);
       Twin.Item lot = item(id);
       String due =
           lot.sealed
@@ -195,6 +240,34 @@ class SealedTwinTest {
       String standing = result.getReceipt().getLeading() ? "leading" : "outbid";
       String receipt = result.getReceipt().getPrice() == 0 ? "held" : standing;
       assertThat(result.hasRefusal() ? code(result) : receipt).isEqualTo(due);
+    }
+
+    private void endEitherOr(String bidder) {
+      Set<String> group = twin.person(bidder).eitherOr;
+      Result result =
+          sendTwice(
+              room.staff().setEndEitherOr(EndEitherOr.newBuilder().setBidder(bidder).setName("g")));
+      assertThat(code(result)).isEqualTo(group.isEmpty() ? "no_such_group" : "");
+      queue.stream()
+          .filter(id -> group.contains(Twin.number(id)))
+          .forEach(id -> item(id).held.remove(bidder));
+      group.clear();
+    }
+
+    /** Only a lot that the platform won changes hands, once, and for the same total. */
+    private void nameBuyer(String id, Twin.Item lot) {
+      Amounts before = room.settlement(id).getAmounts();
+      var results = PlatformResults.newBuilder().setPlatform("mart");
+      results.addRowsBuilder().setLot(Twin.number(id)).setHammer(lot.hammer).setBuyer("x");
+      if (lot.buyer.equals(RELAYED)) {
+        twin.adjust(lot, PlatformIds.ofBuyer("mart", "x"), lot.hammer);
+      }
+      for (int i = 0; i < 2; i++) {
+        accepted(sendTwice(room.staff().setPlatformResults(results)));
+      }
+      assertThat(room.settlement(id))
+          .extracting(it -> it.getBuyer(), it -> it.getAmounts(), it -> it.getAdjustmentsCount())
+          .containsExactly(lot.buyer, before, lot.buyer.startsWith("platform") ? 1 : 0);
     }
 
     private void cancel(String id, String bidder) {
@@ -244,6 +317,7 @@ class SealedTwinTest {
       assertThat(room.settlement(id).getAmounts().getHammer()).isEqualTo(lot.hammer);
       assertThat(room.settlement(id).getAmounts().getTotal())
           .isEqualTo(lot.buyer.isEmpty() ? 0 : twin.total(lot, fee));
+      nameBuyer(id, lot);
       queue.removeFirst();
     }
 

@@ -28,6 +28,7 @@ final class Twin {
     long end;
     long price;
     long maximum;
+    long plusOneAt;
     long bids;
     long version = 1;
     String leader = "";
@@ -87,7 +88,11 @@ final class Twin {
   record Step(long size, int afterBids, long price) {}
 
   /** What a bid is charged by: where it came from, its bidder's class, and the online fee then. */
-  record Basis(boolean online, boolean trade, long fee) {}
+  record Basis(boolean online, boolean trade, long fee, long plusOneAt) {
+    Basis(boolean online, boolean trade, long fee) {
+      this(online, trade, fee, 0);
+    }
+  }
 
   /** What staff have decided about a bidder, and what the bidder watches. */
   static final class Person {
@@ -97,6 +102,9 @@ final class Twin {
     @Nullable Long limit;
     String consignor = "";
     final Set<String> watching = new TreeSet<>();
+
+    /** The numbers of lots of which they buy only one. */
+    final Set<String> eitherOr = new TreeSet<>();
   }
 
   final Map<String, Item> lots = new TreeMap<>();
@@ -147,6 +155,43 @@ final class Twin {
     }
     long limit = Objects.requireNonNullElse(person.limit, defaultLimit);
     return committed(bidder, lot) + amount * lot.pieces > limit ? "over_limit" : "";
+  }
+
+  static String number(String id) {
+    return id.replace("-R", "");
+  }
+
+  /** Whether the lot is one of the bidder's either/or lots, and they lead or own another. */
+  boolean hasAnother(Item lot, String bidder) {
+    Set<String> group = person(bidder).eitherOr;
+    List<Item> items =
+        lots.entrySet().stream()
+            .filter(it -> group.contains(number(it.getKey())))
+            .map(Map.Entry::getValue)
+            .toList();
+    return items.contains(lot)
+        && items.stream()
+            .anyMatch(
+                it ->
+                    !it.equals(lot)
+                        && bidder.equals(it.status == LotStatus.OPEN ? it.leader : it.buyer));
+  }
+
+  /** What a bid comes to against the leader's maximum. If both are plus one, that rises too. */
+  private long plusOne(Item lot, String bidder, long amount, Basis on, long maximum) {
+    long next = Math.min(next(amount), next(lot, amount));
+    if (on.plusOneAt() != amount
+        || next < ask(lot)
+        || amount != maximum
+        || bidder.equals(lot.leader)
+        || !objection(lot, bidder, next).isEmpty()) {
+      return amount;
+    }
+    reduce(lot, maximum);
+    if (lot.plusOneAt == maximum && objection(lot, lot.leader, next).isEmpty()) {
+      lot.maximum = next;
+    }
+    return next;
   }
 
   /**
@@ -212,9 +257,14 @@ final class Twin {
     if (!objection.isEmpty()) {
       return objection;
     }
+    if (hasAnother(lot, bidder)) {
+      return "either_or";
+    }
     if (!byStaff && conditions != 0 && person(bidder).accepted != conditions) {
       return "conditions_not_accepted";
     }
+    long left = amount;
+    amount = plusOne(lot, bidder, amount, basis, allowed(lot));
     boolean valid = step > 0 || amount == lot.opening || LADDER.contains(amount);
     long price = lot.price;
     String leader = lot.leader;
@@ -239,7 +289,7 @@ final class Twin {
       lot.price = exact ? amount : least;
       lot.maximum = amount;
       lot.leader = bidder;
-      lot.ledOnline = basis.online();
+      lot.ledOnline = basis.online() && !bidder.startsWith("platform:");
     } else {
       reduce(lot, allowed(lot));
       lot.price = Math.min(lot.maximum, next(lot, amount));
@@ -253,7 +303,10 @@ final class Twin {
       lot.bids++;
       lot.version++;
     }
-    lot.placed.add(new Placed(bidder, amount, exact, lot.price, basis));
+    if (lot.leader.equals(bidder)) {
+      lot.plusOneAt = basis.plusOneAt();
+    }
+    lot.placed.add(new Placed(bidder, left, exact, lot.price, basis));
     return lot.leader.equals(bidder) ? "leading" : "outbid";
   }
 
@@ -286,7 +339,8 @@ final class Twin {
                   && objection(lot, bid.getKey(), amount).equals("over_limit")) {
                 amount--;
               }
-              if (objection(lot, bid.getKey(), amount).isEmpty()) {
+              if (objection(lot, bid.getKey(), amount).isEmpty()
+                  && !hasAnother(lot, bid.getKey())) {
                 replay(
                     lot,
                     new Placed(
@@ -393,15 +447,20 @@ final class Twin {
         amount = step > 0 ? amount - 1 : Objects.requireNonNull(LADDER.lower(amount));
       }
       boolean useful = amount == bid.amount() || amount >= least;
-      if (useful && objection(lot, bid.bidder(), amount).isEmpty()) {
+      if (useful
+          && !hasAnother(lot, bid.bidder())
+          && objection(lot, bid.bidder(), amount).isEmpty()) {
         replay(lot, bid.as(amount, exact, 0));
       }
     }
     carrySteps(old, lot, old.placed.size());
   }
 
-  private void replay(Item lot, Placed bid) {
+  private void replay(Item lot, Placed left) {
     long price = lot.price;
+    Placed bid =
+        left.as(
+            plusOne(lot, left.bidder(), left.amount(), left.basis(), lot.maximum), left.exact(), 0);
     if (bid.amount() <= lot.maximum && !bid.bidder().equals(lot.leader)) {
       lot.price = Math.clamp(next(lot, bid.amount()), price, lot.maximum);
     } else {
@@ -410,12 +469,16 @@ final class Twin {
       } else if (!bid.bidder().equals(lot.leader)) {
         lot.price = price == 0 ? lot.opening : Math.min(bid.amount(), next(lot, lot.maximum));
       }
-      lot.ledOnline = bid.bidder().equals(lot.leader) ? lot.ledOnline : bid.basis().online();
+      lot.ledOnline =
+          bid.bidder().equals(lot.leader)
+              ? lot.ledOnline
+              : bid.basis().online() && !bid.bidder().startsWith("platform:");
       lot.leader = bid.bidder();
       lot.maximum = bid.amount();
+      lot.plusOneAt = bid.basis().plusOneAt();
     }
     stepEight(lot);
-    lot.placed.add(bid.as(bid.amount(), bid.exact(), lot.price));
+    lot.placed.add(left.as(left.amount(), left.exact(), lot.price));
     if (lot.price != price) {
       lot.bids++;
       lot.version++;

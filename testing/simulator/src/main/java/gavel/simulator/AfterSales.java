@@ -67,7 +67,7 @@ final class AfterSales {
             .toList();
     List<String> booked =
         receiver.export().stream()
-            .filter(it -> !it.getAdjusts().isEmpty())
+            .filter(it -> !it.getAdjusts().isEmpty() && !it.getBuyer().equals(OtherPlatforms.BUYER))
             .map(it -> it.getId() + " " + it.getBuyer() + " " + it.getTotal())
             .sorted()
             .toList();

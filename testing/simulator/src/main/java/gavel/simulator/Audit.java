@@ -125,7 +125,7 @@ final class Audit {
     }
   }
 
-  private static boolean matches(Event event, Result answer) {
+  static boolean matches(Event event, Result answer) {
     if (!answer.hasReceipt()) {
       return event.getType() == Event.Type.BID_REFUSED
           && event.getCode().equals(answer.getRefusal().getCode())
@@ -188,7 +188,7 @@ final class Audit {
   /** In a sale that has lines, a lot bears the fee only if its winning bid was made online. */
   private static void checkLines(Settlement settlement, List<Event> events) {
     Event winning = events.stream().filter(Event::getLeading).toList().getLast();
-    boolean due = winning.getSource() == BidSource.INTERNET;
+    boolean due = winning.getSource() == BidSource.INTERNET || !winning.getPlatform().isEmpty();
     Check.ONE_SETTLEMENT.require(
         settlement.getPremium() == settlement.getHammer() / 4 + (due ? Staff.ONLINE_FEE : 0),
         () -> settlement + " is not what " + winning + " comes to");

@@ -38,6 +38,8 @@ enum Check {
   LINKED_LOTS,
   /** A sealed bid moves nothing, and is cancelled, carried or played exactly once. */
   SEALED_BOOK,
+  /** A client buys only one lot of an either/or group. */
+  EITHER_OR,
   /** An import shows whole or not at all, and as its sender was told. */
   ALL_OR_NONE,
   /** Promise 6: a shard's replicas end with the same bytes. */

@@ -125,6 +125,9 @@ final class SealedBooks {
         Check.SEALED_BOOK.require(
             !opened && bid != null && bid.getAmount() == event.getAmount(),
             () -> lot + " had no bid for " + event);
+      } else if (event.getWasHeld() && event.getEndsAt() != 0) {
+        Event waiting = book.remove(event.getBidder());
+        requireSame(lot, waiting == null ? List.of() : List.of(waiting), List.of(event));
       } else if (event.getWasHeld() && event.getCarriedFrom() == 0) {
         played.add(event);
       }

@@ -55,6 +55,8 @@ final class Simulation {
   private final SaleLives saleLives;
   private final Commissions commissions;
   private final SealedBooks sealedBooks;
+  private final EitherOrClients eitherOrClients;
+  private final OtherPlatforms platforms;
   private final House house;
   private final AfterSales afterSales;
   private @Nullable SimStore store;
@@ -75,6 +77,8 @@ final class Simulation {
     lastCalls = new LastCalls(world, clients, evidence, staff, slips);
     saleLives = new SaleLives(world, clients, evidence, staff);
     commissions = new Commissions(world, clients, evidence, staff);
+    eitherOrClients = new EitherOrClients(world, clients, evidence, staff);
+    platforms = new OtherPlatforms(world, clients, evidence, staff);
     afterSales = new AfterSales(world, clients, evidence, staff);
     sealedBooks = new SealedBooks(world, clients, evidence, staff, bidders);
     house = new House(world, cluster, clients, staff);
@@ -160,6 +164,8 @@ final class Simulation {
     }
     if (staff.seals) {
       duringStorm(SLIP_GAP_MILLIS / 4, sealedBooks::leaveOrCancel);
+      duringStorm(SLIP_GAP_MILLIS / 2, eitherOrClients::leaveOrEnd);
+      duringStorm(SLIP_GAP_MILLIS / 4, platforms::bidOrReport);
     }
     SimStore archive = store;
     if (archive != null) {
@@ -256,6 +262,8 @@ final class Simulation {
     slips.check(audit.histories());
     commissions.check(audit.histories());
     sealedBooks.check(audit.histories());
+    eitherOrClients.check(audit.histories());
+    platforms.check(audit.histories());
     house.catchUp();
     await(house::isIdle, () -> "a feed was not read to its end");
     house.checkFeeds(audit.histories());
@@ -265,6 +273,7 @@ final class Simulation {
         () -> cluster.receiver.adjustments() >= afterSales.count(),
         () -> "an adjustment was not booked");
     afterSales.check(cluster.receiver);
+    platforms.check(cluster.receiver);
     Check.ONE_SETTLEMENT.require(
         cluster.receiver.bookings() == staff.lots().size(), () -> "a booking has no lot");
 

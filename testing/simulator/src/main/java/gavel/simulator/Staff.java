@@ -30,7 +30,9 @@ final class Staff {
   /** Whether some lots are of the kinds that need format 4. */
   boolean variesLots;
 
-  /** Whether live sales have a sealed book, and all sales a fee for buying online. */
+  /**
+   * Whether live sales have a sealed book, and all sales a platform and a fee for buying online.
+   */
   boolean seals;
 
   private final World world;
@@ -78,7 +80,9 @@ final class Staff {
     }
     if (seals) {
       terms
+          .addPlatforms(OtherPlatforms.MART)
           .addChargesBuilder()
+          .addPlatforms(OtherPlatforms.MART.getCode())
           .setCode("online")
           .setTitle("Online fee")
           .setEveryLot(true)

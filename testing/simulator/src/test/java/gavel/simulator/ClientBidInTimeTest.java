@@ -7,6 +7,7 @@ import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.state.Wait;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.routing.Intake;
 import gavel.routing.Outcome;
@@ -34,6 +35,27 @@ class ClientBidInTimeTest extends ClosingLot {
     assertThat(inTime).singleElement().matches(Result::hasReceipt);
     assertThat(lot.getBids()).isOne();
     assertThat(lot.getEndsAt()).isEqualTo(end - 1 + Math.max(1, softClose));
+  }
+
+  @Test
+  void soDoesAnotherPlatforms() {
+    open(0);
+    clients.query(
+        Messages.query(Query.Kind.SALE, LOT),
+        sale ->
+            clients.staff(
+                LOT.sale(),
+                Command.newBuilder()
+                    .setPutSale(
+                        sale.getSale().getTerms().toBuilder().addPlatforms(OtherPlatforms.MART)),
+                Staff::requireAccepted));
+    freeze(List.of(process(owner())), -240, 20);
+    var bid = Command.newBuilder().setActor(OtherPlatforms.KEY).setSale(LOT.sale());
+    bid.getClientBidBuilder().setLot(LOT.id()).setPaddle(5).setAmount(100);
+    List<Result> inTime = sendAt(-150, bid);
+
+    assertThat(closed().getView().getLeader()).isEqualTo("platform:mart:paddle:5");
+    assertThat(inTime).singleElement().matches(Result::hasReceipt);
   }
 
   @Test
@@ -114,6 +136,10 @@ class ClientBidInTimeTest extends ClosingLot {
 
     var command = Command.newBuilder().setActor(Messages.STAFF).setSale(LOT.sale());
     command.getClientBidBuilder().setLot(LOT.id()).setBidder("ada").setAmount(100);
+    return sendAt(fromEnd, command);
+  }
+
+  private List<Result> sendAt(long fromEnd, Command.Builder command) {
     ByteString bid = command.setKey(clients.newKey()).build().toByteString();
     List<Result> answers = new ArrayList<>();
     Gateway gateway = cluster.gateways.getFirst();

@@ -210,7 +210,7 @@ public final class Api implements AutoCloseable {
 
     /** Whether a request bears a good token of a member of staff. */
     public boolean isStaff(HttpRequest head) {
-      return hasToken(head, role -> role != Role.BIDDER);
+      return hasToken(head, Role::isStaff);
     }
 
     public boolean isBidder(HttpRequest head) {
@@ -219,7 +219,9 @@ public final class Api implements AutoCloseable {
 
     /** Whether it is a bid or a registration that would be routed at once, as one command. */
     public boolean isBiddersCommand(HttpRequest head) {
-      return isBidder(head) && (isBid(head) || isRegistration(head));
+      return isBid(head)
+          ? hasToken(head, role -> !role.isStaff())
+          : isRegistration(head) && isBidder(head);
     }
 
     /** Whether a later bid's answer may depend on this write, as it cannot on a viewer's. */

@@ -3,7 +3,6 @@ package gavel.gateway.api;
 import com.google.protobuf.ByteString;
 import gavel.auction.state.BidRequest;
 import gavel.gateway.auth.KeyWait;
-import gavel.gateway.auth.Role;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.RenderedAnswer;
@@ -257,7 +256,7 @@ final class ApiCall {
   }
 
   private boolean isStaff() {
-    return request.caller().role() != Role.BIDDER;
+    return request.caller().role().isStaff();
   }
 
   /** Commits a command, and replies with its refusal or else with what {@code render} makes. */

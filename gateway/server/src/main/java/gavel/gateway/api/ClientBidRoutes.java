@@ -19,6 +19,7 @@ import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.BookLine;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.EndEitherOr;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
@@ -30,6 +31,8 @@ import java.util.function.Consumer;
 final class ClientBidRoutes {
   private static final List<BidSource> SOURCES = List.of(BidSource.COMMISSION, BidSource.TELEPHONE);
 
+  private static final int BIDS_A_PART = 100;
+
   private ClientBidRoutes() {}
 
   static void one(ApiCall call) {
@@ -39,7 +42,8 @@ final class ClientBidRoutes {
       throw new Problem(
           403, "forbidden", "staff bid only for a client; give a bidder or a paddle, and a source");
     }
-    fields.only("bidder", "paddle", "amount", "kind", "source", "reason");
+    fields.only(
+        "bidder", "paddle", "amount", "kind", "source", "plus_one", "either_or", "buy", "reason");
     boolean telephone = fields.choice("source", SOURCES) == BidSource.TELEPHONE;
     List<BidKind> kinds = List.of(BidKind.EXACT, BidKind.MAX);
     var bid =
@@ -49,9 +53,15 @@ final class ClientBidRoutes {
             .setPaddle(BidderJson.paddle(fields))
             .setAmount(fields.money("amount"))
             .setKind(fields.optionalChoice("kind", telephone ? kinds : kinds.reversed()))
+            .setPlusOne(fields.flag("plus_one"))
+            .setEitherOr(fields.optionalId("either_or"))
+            .setBuy((int) fields.optionalNumber("buy", 1, Integer.MAX_VALUE, 0))
             .setTelephone(telephone);
-    Command.Builder command = request.command(fields).setClientBid(bid);
-    Command.Seen seen = seen(LotRoutes.withConditions(request, new BidRequest()));
+    place(call, request.command(fields).setClientBid(bid));
+  }
+
+  static void place(ApiCall call, Command.Builder command) {
+    Command.Seen seen = seen(LotRoutes.withConditions(call.request(), new BidRequest()));
     if (!seen.equals(Command.Seen.getDefaultInstance())) {
       command.setClientSaw(seen);
     }
@@ -94,11 +104,7 @@ final class ClientBidRoutes {
           .getClientBidsBuilder()
           .setDryRun(request.flag("dry_run"))
           .setReading(listing.readingFor(sale));
-      ByteString whole = request.readBy(sale, command).toByteString();
-      return () ->
-          call.sendBidFile(
-              whole,
-              call.then(answer -> call.reply(ImportAnswers.ofBids(listing, Bids.result(answer)))));
+      return inParts(call, sale, listing, request.readBy(sale, command))::send;
     } catch (BadFile bad) {
       if (request.key() != null && placesFile(request)) {
         return recalling(call, sale, bad);
@@ -106,6 +112,26 @@ final class ClientBidRoutes {
       FullHttpResponse refusal = ImportAnswers.of(bad);
       return () -> call.reply(refusal);
     }
+  }
+
+  /** A sealed book has no end to race, and no earlier release has keys for its files. */
+  private static FileParts inParts(
+      ApiCall call, SaleView sale, Listing<ClientBid> listing, Command whole) {
+    List<ClientBid> bids = listing.items();
+    int size = sale.getTerms().getSealedBook() ? Math.min(BIDS_A_PART, bids.size()) : bids.size();
+    var parts = new FileParts(call, listing);
+    Command.Builder first = whole.toBuilder();
+    first.getClientBidsBuilder().setFirstPart(size < bids.size() ? size : 0);
+    parts.add(first);
+    for (int from = size; from < bids.size(); from += size) {
+      Command.Builder part = whole.toBuilder();
+      part.getClientBidsBuilder()
+          .clearBasis()
+          .clearBids()
+          .addAllBids(bids.subList(from, Math.min(bids.size(), from + size)));
+      parts.add(part);
+    }
+    return parts;
   }
 
   /** An earlier release may have placed a file that this one refuses, so its key is asked first. */
@@ -118,6 +144,14 @@ final class ClientBidRoutes {
           call.reply(unplaced ? ImportAnswers.of(bad) : ImportAnswers.ofPlaced(first, null));
         };
     return () -> call.send(recall, call.then(answer));
+  }
+
+  static void endEitherOr(ApiCall call) {
+    Request request = call.request();
+    var end = EndEitherOr.newBuilder().setBidder(request.id("bidder")).setName(request.id("group"));
+    call.command(
+        request.command().setEndEitherOr(end).build(),
+        result -> Responses.ok(out -> BidderJson.registration(out, result.getRegistration())));
   }
 
   static void book(ApiCall call) {
@@ -140,15 +174,16 @@ final class ClientBidRoutes {
 
   static void line(JsonWriter out, BookLine line) {
     LotJson.state(out, line.getView());
-    out.number("maximum", line.getMaximum())
+    out.numberIfAny("maximum", line.getMaximum())
         .numberIfAny("reserve", line.getReserve())
         .numberIfAny("sealed_bids", line.getSealedBids())
         .textIfAny("leader", line.getView().getLeader())
         .numberIfAny("paddle", line.getPaddle())
         .textIfAny("name", line.getName());
     if (line.hasSource()) {
-      out.word("source", line.getSource());
+      LotJson.source(out, line.getSource(), line.getPlatform());
     }
+    LotJson.instructions(out, line.getEitherOr(), line.getPlusOne());
     if (line.getCallsCount() > 0) {
       out.objects("calls", line.getCallsList(), RostrumAidRoutes::call);
     }

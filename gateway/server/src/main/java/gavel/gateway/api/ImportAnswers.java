@@ -70,6 +70,7 @@ final class ImportAnswers {
         out -> {
           out.number("rows", placed.getAccepted() + placed.getRefusedCount())
               .number("accepted", placed.getAccepted())
+              .numberIfAny("unchanged", placed.getUnchanged())
               .objects("refused", placed.getRefusedList(), ImportAnswers::refusedBid)
               .flag("dry_run", placed.getDryRun())
               .texts("ignored_columns", placed.getReading().getIgnoredColumnsList());

@@ -53,7 +53,7 @@ final class Request {
     Route found = Routes.find(request.method(), target);
     headers = request.headers();
     caller = found.role() == null ? null : bearer();
-    route = caller == null || caller.role() == Role.BIDDER ? found : Routes.forStaff(found);
+    route = caller == null ? found : Routes.forRole(found, caller.role());
     Role role = route.role();
     if (caller != null && role != null) {
       caller.require(role, route.segments().contains("{sale}") ? sale() : null);
@@ -90,7 +90,7 @@ final class Request {
     try {
       return route.segments().contains("{sale}")
           && headers.contains(HttpHeaderNames.AUTHORIZATION)
-          && (caller().role() == Role.BIDDER || route.equals(Routes.CLIENT_BID))
+          && (!caller().role().isStaff() || route.equals(Routes.CLIENT_BID))
           && caller().covers(sale());
     } catch (Problem _) {
       return false;

@@ -7,6 +7,7 @@ import gavel.gateway.json.MoneyJson;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.Times;
 import gavel.protocol.Outcomes;
+import gavel.protocol.PlatformIds;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.LotView;
@@ -64,7 +65,8 @@ final class ResultsExport {
         sale -> {
           var export = new ResultsExport(call, sale);
           String lines = ChargeLines.isItemised(sale.getTerms()) ? ",lines" : "";
-          export.parts.add((mark + HEADER + lines + "\r\n").getBytes(UTF_8));
+          String platform = sale.getTerms().getPlatformsCount() > 0 ? ",platform" : "";
+          export.parts.add((mark + HEADER + lines + platform + "\r\n").getBytes(UTF_8));
           export.readAfter("");
         });
   }
@@ -101,7 +103,8 @@ final class ResultsExport {
     try {
       for (LotEntry lot : page.getLotsList()) {
         CSVFormat.RFC4180.printRecord(
-            text, Stream.concat(Stream.of(row(lot)), lines(lot)).toArray());
+            text,
+            Stream.of(Stream.of(row(lot)), lines(lot), platform(lot)).flatMap(it -> it).toArray());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -151,6 +154,13 @@ final class ResultsExport {
                 lot.getSettlement().getAmounts().getLinesList().stream()
                     .map(line -> line.getCode() + " " + major(true, line.getAmount()))
                     .collect(Collectors.joining("; "))))
+        : Stream.empty();
+  }
+
+  /** Only a sale that lists platforms has this column. */
+  private Stream<String> platform(LotEntry lot) {
+    return sale.getTerms().getPlatformsCount() > 0
+        ? Stream.of(inert(PlatformIds.platform(lot.getSettlement().getBuyer())))
         : Stream.empty();
   }
 

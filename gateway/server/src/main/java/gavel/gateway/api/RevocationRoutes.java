@@ -4,6 +4,7 @@ import gavel.directory.RevocationRecords;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.JsonWriter;
 import gavel.gateway.json.Problem;
+import gavel.protocol.PlatformIds;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
@@ -24,13 +25,17 @@ final class RevocationRoutes {
 
   static void revoke(ApiCall call) {
     Request request = call.request();
-    Fields fields = request.fields().only("bidder", "staff", "everyone", "exact_id");
-    boolean staff = fields.has("staff");
+    Fields fields = request.fields().only("bidder", "staff", "platform", "everyone", "exact_id");
+    // A platform's key is named among staff's.
+    boolean staff = fields.has("staff") || fields.has("platform");
     boolean everyone = fields.flag("everyone");
-    if (Stream.of(fields.has("bidder"), staff, everyone).filter(given -> given).count() != 1) {
-      throw Problem.invalid("give either bidder or staff, or \"everyone\": true");
+    if (Stream.of(fields.has("bidder"), fields.has("staff"), fields.has("platform"), everyone)
+            .filter(given -> given)
+            .count()
+        != 1) {
+      throw Problem.invalid("give one of bidder, staff and platform, or \"everyone\": true");
     }
-    String name = everyone ? "" : fields.id(staff ? "staff" : "bidder");
+    String name = everyone ? "" : TokenRoutes.holder(fields);
     Ask.Builder ask = HouseChanges.about(name, request, fields);
     if (call.lane().tokens().revocations().isStale()) {
       // The question would wait for a link, and its author may have been revoked meanwhile.
@@ -118,6 +123,9 @@ final class RevocationRoutes {
   private static void revocation(JsonWriter out, Revocation revocation) {
     if (revocation.getEveryone()) {
       out.flag("everyone", true);
+    } else if (revocation.getStaff()
+        && !PlatformIds.platformOfKey(revocation.getName()).isEmpty()) {
+      out.text("platform", PlatformIds.platformOfKey(revocation.getName()));
     } else {
       out.text(revocation.getStaff() ? "staff" : "bidder", revocation.getName());
     }

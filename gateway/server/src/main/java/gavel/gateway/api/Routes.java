@@ -29,6 +29,10 @@ final class Routes {
   static final Route CLIENT_BID =
       Route.of(POST, LOT + "/bids", CLERK, ClientBidRoutes::one).conditional();
 
+  private static final Route PLATFORM_BID =
+      Route.of(POST, LOT + "/bids", Role.PLATFORM, PlatformRoutes::bid);
+  private static final Route PLATFORM_RESULTS = platformResults(ADMIN);
+
   /** Searched in order, so the busiest come first. */
   static final List<Route> ALL =
       List.of(
@@ -84,6 +88,9 @@ final class Routes {
               .conditional()
               .withLargeBody()
               .withQuery(ImportRoutes.QUERY),
+          PLATFORM_RESULTS,
+          Route.of(
+              DELETE, BIDDERS + "/{bidder}/either-or/{group}", CLERK, ClientBidRoutes::endEitherOr),
           Route.of(GET, SALE + "/book", CLERK, ClientBidRoutes::book).paged("from", "lot"),
           Route.of(GET, SALE + "/running-order", ANYONE, RostrumAidRoutes::runningOrder)
               .withQuery("limit"),
@@ -227,9 +234,19 @@ final class Routes {
         : new Problem(405, "method_not_allowed", "this path takes " + methods);
   }
 
-  /** What a route's path means when staff send it. */
-  static Route forStaff(Route route) {
-    return route.equals(BID) ? CLIENT_BID : route;
+  private static Route platformResults(Role role) {
+    return Route.of(POST, SALE + "/platforms/{platform}/results", role, PlatformRoutes::results)
+        .conditional()
+        .withLargeBody()
+        .withQuery(ImportRoutes.QUERY);
+  }
+
+  /** What a route's path means when one with this role sends it. */
+  static Route forRole(Route route, Role role) {
+    if (role != BIDDER && route.equals(BID)) {
+      return role == Role.PLATFORM ? PLATFORM_BID : CLIENT_BID;
+    }
+    return role == Role.PLATFORM && route.equals(PLATFORM_RESULTS) ? platformResults(role) : route;
   }
 
   /** The methods that a path takes, as in an Allow header. */

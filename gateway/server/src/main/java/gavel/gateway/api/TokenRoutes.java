@@ -10,6 +10,7 @@ import gavel.gateway.auth.SignInLink;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
+import gavel.protocol.PlatformIds;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Issuing tokens and sign-in links. */
 final class TokenRoutes {
@@ -33,14 +35,17 @@ final class TokenRoutes {
 
   static void issue(ApiCall call) {
     Caller issuer = call.request().caller();
-    Fields fields = call.request().fields().only("bidder", "staff", "role", "sale", "expires_in_s");
-    if (fields.has("bidder") == fields.has("staff") || fields.has("role") != fields.has("staff")) {
-      throw Problem.invalid("give either bidder, or staff and role");
+    Fields fields =
+        call.request().fields().only("bidder", "staff", "role", "platform", "sale", "expires_in_s");
+    if (Stream.of("bidder", "staff", "platform").filter(fields::has).count() != 1
+        || fields.has("role") != fields.has("staff")) {
+      throw Problem.invalid("give either bidder, or staff and role, or platform");
     }
     String sale = fields.has("sale") ? fields.id("sale") : null;
     boolean staff = fields.has("staff");
-    String name = fields.id(staff ? "staff" : "bidder");
-    Role role = staff ? fields.choice("role", STAFF_ROLES) : Role.BIDDER;
+    String name = holder(fields);
+    Role outsider = fields.has("platform") ? Role.PLATFORM : Role.BIDDER;
+    Role role = staff ? fields.choice("role", STAFF_ROLES) : outsider;
     // Otherwise a staff token could renew itself for ever.
     long expiresAt = Math.min(expiry(call, fields), staff ? issuer.expiresAt() : Long.MAX_VALUE);
     withLineage(
@@ -48,6 +53,17 @@ final class TokenRoutes {
         name,
         role,
         lineage -> reply(call, new Caller(issuer.house(), name, role, sale, expiresAt, lineage)));
+  }
+
+  /** The name of the bidder, member of staff or platform that the fields give. */
+  static String holder(Fields fields) {
+    if (!fields.has("platform")) {
+      return fields.id(fields.has("staff") ? "staff" : "bidder");
+    }
+    if (!PlatformIds.isCode(fields.id("platform"))) {
+      throw Problem.invalid("platform must be its code in the sale's terms, in small letters");
+    }
+    return PlatformIds.ofKey(fields.id("platform"));
   }
 
   /** Catches up first, or a revocation just made elsewhere would end the new token too. */

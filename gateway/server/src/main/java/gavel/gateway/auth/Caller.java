@@ -1,6 +1,7 @@
 package gavel.gateway.auth;
 
 import gavel.gateway.json.Problem;
+import gavel.protocol.PlatformIds;
 import gavel.protocol.auction.Actor;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,11 @@ public record Caller(
     return Actor.newBuilder()
         .setHouse(house)
         .setSubject(name)
+        .setPlatform(role == Role.PLATFORM ? PlatformIds.platformOfKey(name) : "")
         .setRole(
             switch (role) {
               case BIDDER -> Actor.Role.BIDDER;
+              case PLATFORM -> Actor.Role.ANONYMOUS;
               case VIEWER -> Actor.Role.VIEWER;
               case CLERK -> Actor.Role.CLERK;
               case ADMIN -> Actor.Role.ADMIN;

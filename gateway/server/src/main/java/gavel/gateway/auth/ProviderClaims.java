@@ -27,7 +27,7 @@ record ProviderClaims(IdentityProvider provider, JWTClaimsSet claims) {
       case String one -> one;
       case List<?> several ->
           Stream.of(Role.values())
-              .filter(role -> several.contains(role.label()))
+              .filter(role -> role.isStaff() && several.contains(role.label()))
               .max(Comparator.naturalOrder())
               .orElse(Role.BIDDER)
               .label();

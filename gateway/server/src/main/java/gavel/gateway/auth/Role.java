@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 public enum Role {
   /** Bids, registers and reads their own bids and invoice. */
   BIDDER,
+  /** Another platform's key: relays its bids, and sends its results. */
+  PLATFORM,
   /** Reads everything that staff can read, and changes nothing. */
   VIEWER,
   /** Also runs the rostrum, pauses sales and approves bidders. */
@@ -32,6 +34,10 @@ public enum Role {
 
   /** Staff roles include those below them, but no member of staff bids under a staff token. */
   public boolean includes(Role other) {
-    return other == BIDDER ? this == BIDDER : compareTo(other) >= 0;
+    return other.isStaff() ? compareTo(other) >= 0 : this == other;
+  }
+
+  public boolean isStaff() {
+    return compareTo(VIEWER) >= 0;
   }
 }

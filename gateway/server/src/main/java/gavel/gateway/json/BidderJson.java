@@ -32,6 +32,15 @@ public final class BidderJson {
     }
     out.time("registered_at", registration.getRegisteredAt())
         .numberIfAny("accepted_conditions", registration.getAcceptedConditions());
+    if (registration.getEitherOrsCount() > 0) {
+      out.objects(
+          "either_or",
+          registration.getEitherOrsList(),
+          (item, group) ->
+              item.text("name", group.getName())
+                  .number("buy", group.getBuy())
+                  .texts("lots", group.getLotsList()));
+    }
     if (registration.hasLimit()) {
       out.number("limit", registration.getLimit());
     }

@@ -37,6 +37,7 @@ final class ChargeJson {
         "title",
         "every_lot",
         "sources",
+        "platforms",
         "replaces_premium",
         "threshold",
         "tiers",
@@ -49,6 +50,7 @@ final class ChargeJson {
             .setCode(fields.id("code"))
             .setTitle(fields.text("title", Fields.MAX_LINE_CHARS))
             .setEveryLot(fields.flag("every_lot"))
+            .addAllPlatforms(codes(fields, "platforms"))
             .setReplacesPremium(fields.flag("replaces_premium"))
             .addAllTiers(SaleJson.tiers(fields, "tiers"))
             .setThreshold(fields.optionalNumber("threshold", 0, Fields.MAX_MONEY, 0))
@@ -86,6 +88,9 @@ final class ChargeJson {
         .numberIfAny("minimum", charge.getMinimum())
         .numberIfAny("cap", charge.getCap())
         .numberIfAny("tax_bps", charge.getTaxBps());
+    if (charge.getPlatformsCount() > 0) {
+      out.texts("platforms", charge.getPlatformsList());
+    }
   }
 
   static JsonWriter lines(JsonWriter out, List<ChargeLine> lines) {

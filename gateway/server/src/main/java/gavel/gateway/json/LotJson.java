@@ -3,6 +3,7 @@ package gavel.gateway.json;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.state.SizeLimits;
+import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.DroppedBid;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotEntry;
@@ -70,7 +71,9 @@ public final class LotJson {
       out.texts("charges", spec.getChargesList());
     }
     out.numberIfAny("step", entry.getStep());
-    if (entry.hasLeaderSource()) {
+    if (!entry.getLeaderPlatform().isEmpty()) {
+      out.text("leader_source", "platform").text("leader_platform", entry.getLeaderPlatform());
+    } else if (entry.hasLeaderSource()) {
       out.word("leader_source", entry.getLeaderSource());
     }
     if (entry.hasAdjustedHammer()) {
@@ -181,6 +184,23 @@ public final class LotJson {
         .setNotice(fields.optionalText("notice", Fields.MAX_PROSE_CHARS));
   }
 
+  /** Where a bid came from. */
+  public static void source(JsonWriter out, BidSource source, String platform) {
+    if (platform.isEmpty()) {
+      out.word("source", source);
+    } else {
+      out.text("source", "platform").text("platform", platform);
+    }
+  }
+
+  /** What a client asked of their maximum. */
+  public static void instructions(JsonWriter out, String eitherOr, boolean plusOne) {
+    out.textIfAny("either_or", eitherOr);
+    if (plusOne) {
+      out.flag("plus_one", true);
+    }
+  }
+
   public static void event(JsonWriter out, Event event) {
     out.word("type", event.getType())
         .number("sequence", event.getSequence())
@@ -194,8 +214,9 @@ public final class LotJson {
         || event.getType() == Event.Type.BID_REFUSED
         || event.getType() == Event.Type.BID_HELD
         || event.getType() == Event.Type.BID_DROPPED) {
-      out.word("kind", event.getKind()).word("source", event.getSource());
+      source(out.word("kind", event.getKind()), event.getSource(), event.getPlatform());
     }
+    instructions(out, event.getEitherOr(), event.getPlusOneAt() != 0);
     if (event.getType() == Event.Type.BID_ACCEPTED) {
       out.text("standing", event.getLeading() ? "leading" : "outbid");
     }

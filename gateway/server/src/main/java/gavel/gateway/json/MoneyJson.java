@@ -1,6 +1,7 @@
 package gavel.gateway.json;
 
 import gavel.protocol.Outcomes;
+import gavel.protocol.PlatformIds;
 import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.Invoice;
@@ -17,6 +18,7 @@ public final class MoneyJson {
     out.text("id", settlement.getId())
         .text("status", status(view.getSettled()))
         .textOrNull("buyer", settlement.getBuyer())
+        .textIfAny("platform", PlatformIds.platform(settlement.getBuyer()))
         .number("hammer", settlement.getHammer())
         .number("premium", settlement.getPremium())
         .number("tax", settlement.getTax())
@@ -36,6 +38,7 @@ public final class MoneyJson {
     amounts(out.text("id", adjustment.getId()), adjustment.getAmounts())
         .textIfAny("outcome", adjustment.getBuyer().isEmpty() ? Outcomes.CANCELLED : "")
         .textOrNull("buyer", adjustment.getBuyer())
+        .textIfAny("platform", PlatformIds.platform(adjustment.getBuyer()))
         .numberOrNull("paddle", adjustment.getPaddle())
         .time("at", adjustment.getAt())
         .text("by", adjustment.getBy())

@@ -37,6 +37,7 @@ public final class SaleJson {
         "tax_codes",
         "charges",
         "buyer_classes",
+        "platforms",
         "default_limit",
         "max_keys_per_bidder",
         "fair_warning_ms",
@@ -83,6 +84,7 @@ public final class SaleJson {
     }
     terms.addAllPremium(tiers(fields, "premium"));
     ChargeJson.read(fields, terms);
+    PlatformJson.read(fields, terms);
     for (Fields code : fields.objects("tax_codes", MAX_BANDS)) {
       code.only("code", "hammer_bps", "premium_bps");
       terms
@@ -194,6 +196,7 @@ public final class SaleJson {
                     .number("hammer_bps", code.getHammerBps())
                     .number("premium_bps", code.getPremiumBps()));
     ChargeJson.write(out, terms);
+    PlatformJson.write(out, terms);
     if (terms.hasVisibility()) {
       out.word("visibility", terms.getVisibility());
     }

@@ -2,6 +2,9 @@ package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +58,31 @@ class SealedBookApiTest extends ApiFixture {
     get(LOT + "/history", admin)
         .is(200, "events/1/type=bid_held", "events/4/type=bid_cancelled", "events/6/was_held=true");
     get(SALE + "/events", admin).is(200);
+  }
+
+  @Test
+  void aLongFileIsCheckedWholeAndPlacedOnceInItsOrder() {
+    List<Integer> clients = IntStream.range(0, 250).boxed().toList();
+    post(
+            SALE + "/bidders",
+            admin,
+            clients.stream().map(n -> "{'bidder':'c" + n + "'}").toList().toString())
+        .is(201);
+    String file =
+        "Lot,Bidder,Maximum\n"
+            + clients.stream()
+                .map(n -> "1,c" + n + (n == 120 ? ",1\n" : ",500\n"))
+                .collect(Collectors.joining());
+    String target = SALE + "/bids/import";
+    send("POST", target, admin, file + "9,c1,500\n").is(422, "errors/0/row=252");
+    send("POST", target + "?dry_run=true", admin, file).is(200, "accepted=249");
+    assertThat(get(SALE + "/book", admin).json().get("book")).isEmpty();
+    String first =
+        send("POST", target, admin, file, "Idempotency-Key", "f")
+            .is(200, "rows=250", "accepted=249", "refused/0/row=122")
+            .text();
+    assertThat(send("POST", target, admin, file, "Idempotency-Key", "f").text()).isEqualTo(first);
+    get(SALE + "/book", admin).is(200, "book/0/sealed_bids=249", "book/0/leader=c0");
   }
 
   @Test

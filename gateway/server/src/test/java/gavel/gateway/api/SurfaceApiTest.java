@@ -48,7 +48,7 @@ class SurfaceApiTest extends ApiFixture {
                   .map(OpenApi::resolve)
                   .filter(parameter -> parameter.get("in").asString().equals("query"))
                   .map(parameter -> parameter.get("name").asString()))
-          .containsExactlyInAnyOrderElementsOf(Routes.forStaff(route).query());
+          .containsExactlyInAnyOrderElementsOf(Routes.forRole(route, Role.ADMIN).query());
     }
   }
 

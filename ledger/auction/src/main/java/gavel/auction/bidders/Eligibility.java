@@ -5,6 +5,7 @@ import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.OwnBids;
+import gavel.auction.state.Platforms;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Spellings;
@@ -58,8 +59,11 @@ public final class Eligibility {
     return null;
   }
 
-  /** Whether the house has approved someone on whom the sale has yet to decide. */
+  /** Whether the house, or a platform, has approved someone on whom the sale has yet to decide. */
   public boolean isAdmittedByBidding(Sale sale, Bidder bidder) {
+    if (!bidder.isRegistered() && Platforms.paddleOf(sale, bidder.id) != 0) {
+      return true;
+    }
     return (!bidder.isRegistered() || bidder.state.getStatus() == RegistrationStatus.PENDING)
         && workingSet.houses.statusOf(sale, bidder) == HouseBidder.Status.APPROVED;
   }

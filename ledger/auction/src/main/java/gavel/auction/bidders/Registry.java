@@ -7,6 +7,7 @@ import gavel.auction.state.History;
 import gavel.auction.state.Houses;
 import gavel.auction.state.ImportRows;
 import gavel.auction.state.Keys;
+import gavel.auction.state.Platforms;
 import gavel.auction.state.Problems;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
@@ -16,6 +17,7 @@ import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.OtherPlatform;
 import gavel.protocol.auction.Register;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.RegistrationStatus;
@@ -43,8 +45,15 @@ public final class Registry {
     this.workingSet = workingSet;
   }
 
-  /** A registered bidder, by id or else by paddle. If both are given they must agree. */
+  /**
+   * A registered bidder, by id or else by paddle. If both are given they must agree. A platform's
+   * paddle needs no registration.
+   */
   public @Nullable Bidder find(Sale sale, String id, int paddle) {
+    String standIn = Platforms.standIn(sale, paddle);
+    if (!standIn.isEmpty()) {
+      return id.isEmpty() || id.equals(standIn) ? workingSet.bidder(sale, standIn) : null;
+    }
     String named = id.isEmpty() ? holder(sale, paddle) : id;
     if (!SizeLimits.isId(named)) {
       return null;
@@ -83,6 +92,7 @@ public final class Registry {
     if (bidder.isApproved()) {
       return;
     }
+    admitIfPlatforms(sale, bidder);
     boolean trusted = workingSet.houses.statusOf(sale, bidder) == HouseBidder.Status.APPROVED;
     boolean open = sale.terms().getRegistration() == SaleTerms.Admission.OPEN;
     if (!bidder.isRegistered() && (open || trusted)) {
@@ -92,13 +102,23 @@ public final class Registry {
     }
   }
 
+  /** A platform vets its own bidders. */
+  public void admitIfPlatforms(Sale sale, Bidder bidder) {
+    if (!bidder.isRegistered() && Platforms.paddleOf(sale, bidder.id) != 0) {
+      enrol(sale, bidder, RegistrationStatus.APPROVED, 0);
+    }
+  }
+
   /**
    * A buyer whose registration a restore may have lost. Unless it is open, staff must approve them.
    */
   public Bidder recover(Sale sale, String id, int paddle) {
     Bidder bidder = workingSet.bidder(sale, id);
     if (!bidder.isRegistered()) {
-      boolean free = isPaddle(paddle) && holder(sale, paddle).isEmpty();
+      boolean free =
+          isPaddle(paddle)
+              && holder(sale, paddle).isEmpty()
+              && Platforms.standIn(sale, paddle).isEmpty();
       boolean open =
           workingSet.shard.features().defersToBooks()
               && sale.terms().getRegistration() == SaleTerms.Admission.OPEN;
@@ -227,6 +247,14 @@ public final class Registry {
     if (paddle != 0) {
       problems.require(isPaddle(paddle), "paddle", "must be from 1 to " + SizeLimits.MAX_PADDLE);
       problems.require(firstPaddle, "paddle", "is listed twice");
+      OtherPlatform platform = Platforms.ofPaddle(sale.terms(), paddle);
+      int standsFor = Platforms.paddleOf(sale, spec.getBidder());
+      if (standsFor != 0 && standsFor != paddle) {
+        problems.conflict(Code.PADDLE_TAKEN, "paddle", "cannot change, since it is a platform's");
+      } else if (standsFor == 0 && platform != null) {
+        problems.conflict(
+            Code.PADDLE_TAKEN, "paddle", "is kept for " + Platforms.withRange(platform));
+      }
       String holder = holder(sale, paddle);
       if (!holder.isEmpty() && !holder.equals(spec.getBidder())) {
         problems.conflict(Code.PADDLE_TAKEN, "paddle", "belongs to " + SizeLimits.quote(holder));
@@ -350,7 +378,9 @@ public final class Registry {
     sale.state.setBidders(sale.state.getBidders() + 1);
     bidder.state.setNumber(sale.state.getBidders()).setRegisteredAt(workingSet.shard.now());
     setStatus(sale, bidder, status);
-    givePaddle(sale, bidder, paddle != 0 ? paddle : nextPaddle(sale));
+    int standsFor = Platforms.paddleOf(sale, bidder.id);
+    int given = standsFor != 0 ? standsFor : paddle;
+    givePaddle(sale, bidder, given != 0 ? given : nextPaddle(sale));
   }
 
   private int nextPaddle(Sale sale) {
@@ -372,7 +402,10 @@ public final class Registry {
     int last = paddle;
     while (true) {
       for (int i = 0; i < PADDLE_STRIDE; i++) {
-        if (holder(sale, ++last).isEmpty()) {
+        OtherPlatform platform = Platforms.ofPaddle(sale.terms(), ++last);
+        if (platform != null) {
+          last = platform.getLastPaddle();
+        } else if (holder(sale, last).isEmpty()) {
           return last;
         }
       }
@@ -437,7 +470,7 @@ public final class Registry {
     }
   }
 
-  private Result result(Sale sale, Bidder bidder, boolean created) {
+  public Result result(Sale sale, Bidder bidder, boolean created) {
     return Result.newBuilder()
         .setRegistration(registration(workingSet.houses, sale, bidder))
         .setCreated(created)
@@ -459,6 +492,7 @@ public final class Registry {
             .setCommitted(state.getCommitted())
             .setRegisteredAt(state.getRegisteredAt())
             .setAcceptedConditions(state.getAcceptedConditions())
+            .addAllEitherOrs(state.getEitherOrsList())
             .setHouseStatus(houses.statusOf(sale, bidder));
     long limit = bidder.limit(sale);
     return (limit == SizeLimits.MAX_COMMITTED ? registration : registration.setLimit(limit))

@@ -1,6 +1,7 @@
 package gavel.auction.bidding;
 
 import gavel.auction.bidders.Consent;
+import gavel.auction.bidders.EitherOrs;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidders.SaleConditions;
 import gavel.auction.catalogue.Revisions;
@@ -10,6 +11,7 @@ import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.OwnBids;
+import gavel.auction.state.Platforms;
 import gavel.auction.state.Rfc3339;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
@@ -34,6 +36,8 @@ public final class Bidding {
   private final Charges charges;
   private final Revisions revisions;
   private final SealedBook sealedBook;
+  private final EitherOrs eitherOrs;
+  private final PlusOne plusOne;
 
   /** Nearly every refusal in a storm. It has no words, and must not be changed. */
   private final Refusal.Builder underAsk = Code.TOO_LOW.refusal("");
@@ -44,6 +48,8 @@ public final class Bidding {
     charges = new Charges(workingSet);
     revisions = new Revisions(workingSet);
     sealedBook = new SealedBook(workingSet);
+    eitherOrs = new EitherOrs(workingSet);
+    plusOne = new PlusOne(workingSet);
   }
 
   /**
@@ -81,7 +87,7 @@ public final class Bidding {
     boolean leading = leads(bidder, lot);
     eligibility.upgrade(sale, lot);
     var refusal = check(sale, lot, bidder, event, consent);
-    if (refusal == null && bidder != null && lot.isSealed(sale)) {
+    if (refusal == null && bidder != null && isHeld(sale, lot, bidder, event)) {
       charges.note(sale, lot, bidder, event, consent);
       sealedBook.hold(sale, lot, bidder, event);
     } else if (refusal == null) {
@@ -89,15 +95,13 @@ public final class Bidding {
         eligibility.cutMaximum(sale, lot);
       }
       long price = lot.state.getPrice();
+      plusOne.decide(sale, lot, bidder, event);
       accept(sale, lot, bidder, event);
       eligibility.noteCheck(sale, lot);
       if (leading) {
         revisions.noteRaise(sale, lot, lot.state.getPrice() == price);
       }
-      if (sale.isTimed() && lot.state.getPrice() != price) {
-        long softClose = workingSet.shard.now() + sale.terms().getSoftCloseMs();
-        lot.state.setEndsAt(Math.max(lot.state.getEndsAt(), softClose));
-      }
+      leaveSoftClose(sale, lot, price);
       charges.note(sale, lot, bidder, event, consent);
       if (bidder != null) {
         OwnBids.remember(workingSet.records, sale, lot, bidder, event);
@@ -107,6 +111,37 @@ public final class Bidding {
     }
     event.setBidder(bidder == null ? "" : bidder.id);
     return refusal;
+  }
+
+  private void leaveSoftClose(Sale sale, Lot lot, long priceBefore) {
+    if (sale.isTimed() && lot.state.getPrice() != priceBefore) {
+      long softClose = workingSet.shard.now() + sale.terms().getSoftCloseMs();
+      lot.state.setEndsAt(Math.max(lot.state.getEndsAt(), softClose));
+    }
+  }
+
+  private boolean isHeld(Sale sale, Lot lot, Bidder bidder, Event.Builder bid) {
+    return lot.isSealed(sale) || waits(sale, lot, bidder, bid);
+  }
+
+  /** Whether it is an either/or bid whose client has no room for this lot just now. */
+  private boolean waits(Sale sale, Lot lot, Bidder bidder, Event.Builder bid) {
+    return !bid.getEitherOr().isEmpty()
+        && sale.isTimed()
+        && eitherOrs.check(sale, lot, bidder) != null;
+  }
+
+  /**
+   * Places a bid that has waited, as of now but under its own charges, unless it returns why not.
+   */
+  Refusal.@Nullable Builder placeWaiting(Sale sale, Lot lot, Bidder bidder, Event.Builder bid) {
+    if (!leads(bidder, lot)) {
+      if (bid.getAmount() < lot.ask(sale) && !plusOne.steps(sale, lot, bidder, bid)) {
+        return underAsk;
+      }
+      eligibility.cutMaximum(sale, lot);
+    }
+    return carry(sale, lot, bidder, bid);
   }
 
   /** Why a bid would be refused now, or null. It changes nothing. */
@@ -126,11 +161,20 @@ public final class Bidding {
                   .formatted(lot.pieces(), sale.money(SizeLimits.MAX_AMOUNT)));
     }
     if (refusal == null && bidder != null) {
-      refusal =
-          eligibility.checkNew(sale, lot, bidder, amount - (leading ? lot.state.getMaximum() : 0));
+      // A bid that waits takes the place of others in the limit, so it is weighed when it is
+      // placed.
+      long more =
+          waits(sale, lot, bidder, event) ? 0 : amount - (leading ? lot.state.getMaximum() : 0);
+      refusal = eligibility.checkNew(sale, lot, bidder, more);
+    }
+    if (refusal == null && bidder != null && !isHeld(sale, lot, bidder, event)) {
+      refusal = eitherOrs.check(sale, lot, bidder);
     }
     if (refusal == null && bidder != null && event.getSource() == BidSource.INTERNET) {
-      refusal = SaleConditions.checkAccepted(sale, bidder);
+      refusal =
+          Platforms.of(sale, bidder.id).isEmpty()
+              ? SaleConditions.checkAccepted(sale, bidder)
+              : Code.NOT_APPROVED.refusal("this bidder bids only through their platform");
     }
     // Or bids that cannot be placed would find the reserve by how they are refused.
     if (refusal == null && leading && workingSet.shard.features().hidesReserves()) {
@@ -138,10 +182,11 @@ public final class Bidding {
     }
     if (refusal == null && event.getOverride()) {
       refusal = checkOverride(sale, lot, bidder, amount);
-    } else if (refusal == null) {
+    } else if (refusal == null
+        && (lot.isSealed(sale) || !plusOne.steps(sale, lot, bidder, event))) {
       refusal = leading ? checkRaise(sale, lot, amount, kind) : checkAmount(sale, lot, amount);
     }
-    if (refusal == null && bidder != null && lot.isSealed(sale)) {
+    if (refusal == null && bidder != null && isHeld(sale, lot, bidder, event)) {
       refusal = sealedBook.checkRaise(sale, lot, bidder, amount);
     }
     if (refusal == null) {
@@ -170,6 +215,9 @@ public final class Bidding {
     }
     long more = event.getAmount() - held;
     var refusal = bidder == null ? null : eligibility.check(sale, lot, bidder, more);
+    if (refusal == null && bidder != null) {
+      refusal = eitherOrs.check(sale, lot, bidder);
+    }
     if (refusal != null) {
       return refusal;
     }
@@ -179,7 +227,15 @@ public final class Bidding {
     if (!lot.hasBids() && event.getAmount() < lot.ask(sale)) {
       return Code.TOO_LOW.refusal("the ask is " + sale.money(lot.ask(sale)));
     }
+    long price = lot.state.getPrice();
+    plusOne.decide(sale, lot, bidder, event);
     accept(sale, lot, bidder, event);
+    if (event.getWasHeld()) {
+      leaveSoftClose(sale, lot, price);
+      if (event.getLeading()) {
+        Charges.noteLead(lot, event);
+      }
+    }
     eligibility.noteCheck(sale, lot);
     if (bidder != null) {
       OwnBids.remember(workingSet.records, sale, lot, bidder, event);
@@ -344,6 +400,9 @@ public final class Bidding {
       return Code.ALREADY_LEADING.refusal("that bidder has the lead already");
     }
     MaximumCut cut = eligibility.dueCut(sale, lot);
+    if (PlusOne.leads(lot) && lot.state.getMaximum() == price) {
+      return Code.TOO_LOW.refusal("the leader's maximum is plus one, and so wins a tie");
+    }
     return (cut == null ? lot.state.getMaximum() : cut.getMaximum()) > price
         ? Code.TOO_LOW.refusal("the leader has left a higher maximum")
         : null;
@@ -377,6 +436,13 @@ public final class Bidding {
     long maximum = state.getMaximum();
     boolean led = leads(bidder, lot);
     lot.previousLeader = state.getLeader();
+    if (bid.getStepped() && amount == maximum && !led) {
+      amount = PlusOne.after(sale, lot, amount);
+      if (bid.getLeaderStepped() && !state.getLeader().isEmpty()) {
+        maximum = amount;
+        lead(sale, lot, workingSet.bidder(sale, state.getLeader()), maximum);
+      }
+    }
     boolean wins = amount > maximum || led || (amount == maximum && bid.getOverride());
     if (!wins) {
       state.setPrice(Math.max(before, Math.min(maximum, lot.after(sale, amount))));
@@ -393,6 +459,7 @@ public final class Bidding {
       if (!led) {
         noteSource(sale, lot, bid);
       }
+      state.setPlusOneAt(bid.getPlusOneAt());
     }
     lot.meetReserve();
     if (state.getPrice() != before || wins != led) {
@@ -404,7 +471,9 @@ public final class Bidding {
 
   private void noteSource(Sale sale, Lot lot, Event.Builder takesTheLead) {
     if (!sale.isTimed() && workingSet.shard.features().keepsLeaderSources()) {
-      lot.state.setLeaderSource(takesTheLead.getSource());
+      lot.state
+          .setLeaderSource(takesTheLead.getSource())
+          .setLeaderPlatform(takesTheLead.getPlatform());
     }
   }
 
@@ -421,7 +490,7 @@ public final class Bidding {
           .bidder(sale, lot.state.getLeader())
           .commit(sale, -lot.whole(lot.state.getMaximum()));
     }
-    lot.state.setLeader(bidder == null ? "" : bidder.id).setMaximum(maximum);
+    lot.state.setLeader(bidder == null ? "" : bidder.id).setMaximum(maximum).clearPlusOneAt();
     if (bidder != null) {
       bidder.commit(sale, lot.whole(maximum));
     }

@@ -10,7 +10,6 @@ import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.CancelBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
-import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.OwnBid;
 
@@ -46,22 +45,19 @@ public final class Cancellations {
     if (over != null) {
       return Code.result(over);
     }
-    if (!lot.isSealed(sale)) {
+    OwnBid own = book.own(sale, lot, bidder);
+    if (!lot.isSealed(sale) && own.getHeld() == 0) {
       return Code.NO_SEALED_BID.result(
           "a bid can be cancelled only in a sealed book, before its lot opens; staff can strike it");
     }
-    OwnBid own = book.own(sale, lot, bidder);
+
     if (own.getHeld() == 0) {
       return Code.NO_SEALED_BID.result("the bidder has no sealed bid on this lot");
     }
     if (own.getHeld() != cancel.getAmount()) {
       return Code.NO_SEALED_BID.result("the bidder's sealed bid is " + sale.money(own.getHeld()));
     }
-    // Or importing the book again would bring it back.
-    var lowerings = new OlderLowerings(workingSet, sale);
-    new BidCells(workingSet, sale, lot, bidder, lowerings, OnEdits.REFUSE_FILE).rememberStanding();
-    book.remove(sale, lot, own.getHeld(), own.getHeldAs());
-    var gone = book.drop(sale, lot, bidder, event.setAmount(own.getHeld()));
+    var gone = book.cancel(sale, lot, bidder, event);
     // An event's number would tell a bidder how many came before it.
     return Result.newBuilder().setCancelled(gone.toBuilder().clearSequence()).build();
   }

@@ -1,5 +1,6 @@
 package gavel.auction.bidding;
 
+import gavel.auction.bidders.EitherOrs;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidders.Registry;
 import gavel.auction.settlement.Charges;
@@ -10,6 +11,7 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Moves;
 import gavel.auction.state.OwnBids;
+import gavel.auction.state.Platforms;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timeline;
@@ -189,6 +191,9 @@ final class CarryOver {
       }
       long amount = keepsHammer() ? bid.getAmount() : uncut(bid);
       var barred = new Eligibility(workingSet).checkNew(sale, old, bidder, amount - held(bidder));
+      if (barred == null) {
+        barred = new EitherOrs(workingSet).check(sale, old, bidder);
+      }
       if (barred != null) {
         return barred;
       }
@@ -582,8 +587,11 @@ final class CarryOver {
       drop(lot, bid, WRONG_PADDLE);
     }
     var placed = bid.clone().setBidder(bidder == null ? "" : bidder.id);
-    if (placed.hasChargedAs() && !right.equals(first)) {
-      placed.getChargedAsBuilder().clearBuyerClass();
+    if (!right.equals(first)) {
+      placed.setPlatform(Platforms.of(sale, right)).clearEitherOr();
+      if (placed.hasChargedAs()) {
+        placed.getChargedAsBuilder().clearBuyerClass().setPlatform(placed.getPlatform());
+      }
     }
     Refusal.Builder refusal = null;
     if (progress.getOnlyRenames()) {
@@ -700,6 +708,7 @@ final class CarryOver {
             .setAmount(bid.getAmount())
             .setKind(bid.getKind())
             .setSource(bid.getSource())
+            .setPlatform(bid.getPlatform())
             .setCode(code));
     progress.setDropped(progress.getDropped() + 1);
     dropped.add(

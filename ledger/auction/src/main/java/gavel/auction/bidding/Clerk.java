@@ -1,6 +1,7 @@
 package gavel.auction.bidding;
 
 import gavel.auction.bidders.Consent;
+import gavel.auction.bidders.EitherOrs;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidders.Registry;
 import gavel.auction.settlement.Settlements;
@@ -9,6 +10,7 @@ import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Moves;
+import gavel.auction.state.Platforms;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
@@ -18,6 +20,7 @@ import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.OtherPlatform;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Rostrum;
@@ -203,6 +206,9 @@ public final class Clerk {
   private Refusal.@Nullable Builder bid(
       Sale sale, Lot lot, @Nullable Bidder bidder, Command command) {
     var event = bidEvent(Event.Type.BID_ACCEPTED, command);
+    if (bidder != null && !Platforms.of(sale, bidder.id).isEmpty()) {
+      event.setSource(BidSource.FLOOR).setPlatform(Platforms.of(sale, bidder.id));
+    }
     if (isAtThePrice(command.getRostrum())) {
       event.setAmount(lot.state.getPrice());
     }
@@ -262,10 +268,21 @@ public final class Clerk {
     String leader = lot.state.getLeader();
     if (leader.isEmpty()) {
       if (buyer == null) {
-        return Code.BUYER_NEEDED.refusal("the leading bid is the room's; name its paddle");
+        OtherPlatform platform =
+            Platforms.named(sale.terms(), lot.state.getChargedAs().getPlatform());
+        return Code.BUYER_NEEDED.refusal(
+            "the leading bid is %s; name its paddle"
+                .formatted(
+                    platform == null ? "the room's" : "from " + Platforms.withRange(platform)));
       }
       long price = lot.state.getPrice();
-      var refusal = eligibility.checkNew(sale, lot, buyer, price);
+      var refusal = Platforms.checkBuyer(sale, lot, buyer);
+      if (refusal == null) {
+        refusal = eligibility.checkNew(sale, lot, buyer, price);
+      }
+      if (refusal == null) {
+        refusal = new EitherOrs(workingSet).check(sale, lot, buyer);
+      }
       if (refusal != null) {
         return refusal;
       }

@@ -1,6 +1,7 @@
 package gavel.auction.bidding;
 
 import gavel.auction.bidders.Consent;
+import gavel.auction.bidders.EitherOrs;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidders.Registry;
 import gavel.auction.catalogue.Respellings;
@@ -10,6 +11,7 @@ import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Platforms;
 import gavel.auction.state.Problems;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
@@ -22,6 +24,7 @@ import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.ClientBids;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.OtherPlatform;
 import gavel.protocol.auction.PlacedBids;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Refusal;
@@ -31,8 +34,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bids that staff enter for their clients. Each is an ordinary bid, but its key is the clerk's, so
- * it uses none of the client's keys and none of the path that {@link OnlineBids} take.
+ * Bids that staff enter for their clients, or that another platform relays. Each is an ordinary
+ * bid, but its key is the clerk's, so it uses none of the client's keys and none of the path that
+ * {@link OnlineBids} take.
  */
 public final class OnCommission {
   private final WorkingSet workingSet;
@@ -60,12 +64,21 @@ public final class OnCommission {
     if (problems.any()) {
       return problems.refusal();
     }
+    String platform = command.getActor().getPlatform();
+    Result forbidden = platform.isEmpty() ? null : checkPlatforms(sale, platform, bid);
+    if (forbidden != null) {
+      return forbidden;
+    }
     Bidder client = client(sale, bid);
-    if (client == null) {
+    if (client == null && platform.isEmpty()) {
       return Code.noSuchBidder();
     }
-    Event.Builder event = event(bid, command);
-    var refusal =
+    Event.Builder event = event(sale, bid, client, command);
+    var refusal = client == null ? null : join(sale, lot, client, bid, false);
+    if (refusal != null) {
+      return Code.result(refusal);
+    }
+    refusal =
         place(
             sale, lot, client, event, Consent.ofClient(command, readAt, workingSet.shard), readAt);
     if (refusal != null) {
@@ -85,7 +98,11 @@ public final class OnCommission {
     var receipt =
         Receipt.newBuilder()
             .setReceipt(
-                sale.id + "-" + client.state.getNumber() + "-c" + sale.state.getClientReceipts())
+                sale.id
+                    + "-"
+                    + (client == null ? 0 : client.state.getNumber())
+                    + "-c"
+                    + sale.state.getClientReceipts())
             .setSale(sale.id)
             .setLot(lot.id())
             .setKey(command.getKey())
@@ -99,6 +116,37 @@ public final class OnCommission {
     return Result.newBuilder().setReceipt(receipt).build();
   }
 
+  /** A platform bids only with its own paddles. One that it leaves out is named at the hammer. */
+  private static @Nullable Result checkPlatforms(Sale sale, String code, ClientBid bid) {
+    OtherPlatform platform = Platforms.named(sale.terms(), code);
+    if (platform == null) {
+      return Platforms.unknown(code);
+    }
+    if (!bid.getBidder().isEmpty() || bid.getPlusOne() || !bid.getEitherOr().isEmpty()) {
+      return Code.FORBIDDEN.result("a platform's bid has only an amount, a kind and a paddle");
+    }
+    if (bid.getPaddle() == 0) {
+      return sale.isTimed() || bid.getKind() == BidKind.MAX
+          ? Code.INVALID.result("a maximum, or a bid in a timed sale, needs a paddle")
+          : null;
+    }
+    return platform.equals(Platforms.ofPaddle(sale.terms(), bid.getPaddle()))
+        ? null
+        : Code.FORBIDDEN.result("this key is for " + Platforms.withRange(platform));
+  }
+
+  /** The lot joins its group even if the bid is then refused, as one that is imported again is. */
+  private Refusal.@Nullable Builder join(
+      Sale sale, Lot lot, Bidder client, ClientBid bid, boolean dryRun) {
+    if (bid.getEitherOr().isEmpty()) {
+      return null;
+    }
+    if (!dryRun) {
+      registry.admitIfOpen(sale, client);
+    }
+    return new EitherOrs(workingSet).join(sale, lot, client, bid, dryRun);
+  }
+
   public Answer list(Sale sale, Command command, long readAt) {
     ClientBids given = command.getClientBids();
     if (given.getBidsCount() > SizeLimits.MAX_CLIENT_BIDS) {
@@ -106,11 +154,12 @@ public final class OnCommission {
           Code.TOO_LARGE.result("a list may have " + SizeLimits.MAX_CLIENT_BIDS + " bids"));
     }
     List<ClientBid> rows = new Respellings(workingSet).asStored(sale, given);
-    ClientBids list = given.toBuilder().clearBids().addAllBids(rows).build();
-    Problems problems = check(sale, list);
+    Problems problems = check(sale, given.toBuilder().clearBids().addAllBids(rows).build());
     if (problems.any()) {
       return new Decided(problems.refusal());
     }
+    int part = given.getFirstPart() > 0 ? Math.min(given.getFirstPart(), rows.size()) : rows.size();
+    ClientBids list = given.toBuilder().clearBids().addAllBids(rows.subList(0, part)).build();
     if (workingSet.shard.features().boundsWork()
         && workingSet.groups.extendTooMuch(
             sale, list.getBidsList().stream().map(ClientBid::getLot).toList())) {
@@ -126,7 +175,11 @@ public final class OnCommission {
     for (ClientBid bid : list.getBidsList()) {
       Lot lot = lotOfRow(sale, workingSet.lot(sale, bid.getLot()));
       Bidder client = Objects.requireNonNull(client(sale, bid));
-      var refusal = row(sale, lot, client, event(bid, command), list, lowerings, readAt);
+      var refusal = join(sale, lot, client, bid, list.getDryRun());
+      if (refusal == null) {
+        refusal =
+            row(sale, lot, client, event(sale, bid, client, command), list, lowerings, readAt);
+      }
       if (refusal == null) {
         placed.setAccepted(placed.getAccepted() + 1);
       } else {
@@ -219,6 +272,7 @@ public final class OnCommission {
 
   private Problems check(Sale sale, ClientBids list) {
     List<ClientBid> bids = list.getBidsList();
+    var respellings = new Respellings(workingSet);
     var problems = new Problems();
     for (int i = 0; i < bids.size(); i++) {
       ClientBid bid = bids.get(i);
@@ -231,7 +285,7 @@ public final class OnCommission {
           bid.getBidder().isEmpty() || bid.getPaddle() == 0
               ? "is not registered for the sale"
               : "is not registered with that paddle");
-      new Respellings(workingSet).bid(sale, bid, problems);
+      respellings.bid(sale, bid, problems);
     }
     if (list.getBasis() != AmountBasis.AS_PRICED) {
       checkBasis(sale, list, problems);
@@ -242,6 +296,18 @@ public final class OnCommission {
   private static void checkForm(ClientBid bid, Problems problems) {
     problems.amount("amount", bid.getAmount());
     problems.require(bid.getKind() != BidKind.UNRECOGNIZED, "kind", "is unknown");
+    boolean maximum = bid.getKind() == BidKind.MAX;
+    problems.require(maximum || !bid.getPlusOne(), "plus_one", "goes only with a maximum");
+    if (bid.getEitherOr().isEmpty()) {
+      problems.require(bid.getBuy() == 0, "buy", "goes only with either_or");
+    } else {
+      problems.require(maximum, "either_or", "goes only with a maximum");
+      problems.require(SizeLimits.isId(bid.getEitherOr()), "either_or", SizeLimits.ID_RULE);
+      problems.require(
+          bid.getBuy() >= 0 && bid.getBuy() < EitherOrs.MAX_LOTS,
+          "buy",
+          "must be under " + EitherOrs.MAX_LOTS);
+    }
   }
 
   private @Nullable Bidder client(Sale sale, ClientBid bid) {
@@ -249,8 +315,15 @@ public final class OnCommission {
   }
 
   private Refusal.@Nullable Builder place(
-      Sale sale, Lot lot, Bidder client, Event.Builder bid, Consent consent, long readAt) {
-    registry.admitIfOpen(sale, client);
+      Sale sale,
+      Lot lot,
+      @Nullable Bidder client,
+      Event.Builder bid,
+      Consent consent,
+      long readAt) {
+    if (client != null) {
+      registry.admitIfOpen(sale, client);
+    }
     long dated = workingSet.shard.features().datesClientBids() ? readAt : Long.MAX_VALUE;
     return bidding.place(sale, lot, client, bid, consent, dated);
   }
@@ -264,10 +337,17 @@ public final class OnCommission {
     return Bidding.worded(sale, lot, bidding.check(sale, lot, checked, bid, Consent.PRESENT));
   }
 
-  private static Event.Builder event(ClientBid bid, Command command) {
+  private static Event.Builder event(
+      Sale sale, ClientBid bid, @Nullable Bidder client, Command command) {
+    String platform =
+        client == null ? command.getActor().getPlatform() : Platforms.of(sale, client.id);
+    BidSource source = bid.getTelephone() ? BidSource.TELEPHONE : BidSource.COMMISSION;
     return History.byStaff(Event.Type.BID_ACCEPTED, command)
         .setAmount(bid.getAmount())
         .setKind(bid.getKind())
-        .setSource(bid.getTelephone() ? BidSource.TELEPHONE : BidSource.COMMISSION);
+        .setEitherOr(bid.getEitherOr())
+        .setPlusOneAt(bid.getPlusOne() ? bid.getAmount() : 0)
+        .setPlatform(platform)
+        .setSource(platform.isEmpty() ? source : BidSource.FLOOR);
   }
 }

@@ -10,6 +10,7 @@ import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.DroppedBid;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.store.OwnBid;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,39 @@ final class SealedBook {
   OwnBid own(Sale sale, Lot lot, Bidder bidder) {
     OwnBid own = OwnBids.find(workingSet.records, sale, lot, bidder);
     return own == null ? OwnBid.getDefaultInstance() : own;
+  }
+
+  /** The bidder's bid in the book, if they have one. */
+  @Nullable Event find(Sale sale, Lot lot, Bidder bidder) {
+    OwnBid own = own(sale, lot, bidder);
+    return own.getHeld() == 0
+        ? null
+        : workingSet.records.get(
+            HeldBids.key(sale, lot, own.getHeld(), own.getHeldAs()), Event.parser());
+  }
+
+  static Event.Builder toPlay(Event held) {
+    return held.toBuilder().clearCarriedFrom().clearReason().setWasHeld(true);
+  }
+
+  static Event.Builder dropped(Event held, String code) {
+    return Event.newBuilder()
+        .setType(Event.Type.BID_DROPPED)
+        .setWasHeld(true)
+        .setAmount(held.getAmount())
+        .setSource(held.getSource())
+        .setPlatform(held.getPlatform())
+        .setCode(code);
+  }
+
+  /** The bidder must have a bid in the book. */
+  DroppedBid cancel(Sale sale, Lot lot, Bidder bidder, Event.Builder event) {
+    OwnBid own = own(sale, lot, bidder);
+    // Or importing the book again would bring it back.
+    var lowerings = new OlderLowerings(workingSet, sale);
+    new BidCells(workingSet, sale, lot, bidder, lowerings, OnEdits.REFUSE_FILE).rememberStanding();
+    remove(sale, lot, own.getHeld(), own.getHeldAs());
+    return drop(sale, lot, bidder, event.setAmount(own.getHeld()));
   }
 
   /** A bid that came late must not lower one that was made after it. */

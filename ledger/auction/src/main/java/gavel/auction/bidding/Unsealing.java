@@ -1,7 +1,6 @@
 package gavel.auction.bidding;
 
 import gavel.auction.bidders.Eligibility;
-import gavel.auction.settlement.Charges;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.HeldBids;
@@ -40,7 +39,9 @@ final class Unsealing {
 
   /** Takes the next step. The two lots are the same at an opening. */
   void advance(Lot from, Lot to) {
-    if (!to.isSealed(sale)) {
+    // Either/or bids go on waiting in a timed sale.
+    boolean opens = !to.isSealed(sale) && !sale.isTimed();
+    if (opens) {
       new Eligibility(workingSet).cutMaximum(sale, to);
     }
     for (Event held :
@@ -48,7 +49,7 @@ final class Unsealing {
       progress.setLastHeld(held);
       book.remove(sale, from, held.getAmount(), held.getSequence());
       Bidder bidder = workingSet.bidder(sale, held.getBidder());
-      if (!to.isSealed(sale)) {
+      if (opens) {
         play(to, bidder, held);
       } else if (held.getAmount() < to.state.getOpening()) {
         drop(to, bidder, held, Code.TOO_LOW.word());
@@ -56,21 +57,20 @@ final class Unsealing {
         var again = held.toBuilder().setCarriedFrom(held.getSequence());
         book.hold(sale, to, bidder, again);
         workingSet.history.add(sale, to, again);
+        bidder.noteFreed();
         countKept();
       }
     }
   }
 
   private void play(Lot lot, Bidder bidder, Event held) {
-    var bid = held.toBuilder().clearCarriedFrom().clearReason().setWasHeld(true);
+    var bid = SealedBook.toPlay(held);
     var refusal = bidding.carry(sale, lot, bidder, bid);
     if (refusal != null) {
       drop(lot, bidder, held, refusal.getCode());
       return;
     }
-    if (bid.getLeading()) {
-      Charges.noteLead(lot, bid);
-    }
+
     countKept();
   }
 
@@ -79,13 +79,7 @@ final class Unsealing {
   }
 
   private void drop(Lot lot, Bidder bidder, Event held, String code) {
-    var why =
-        Event.newBuilder()
-            .setType(Event.Type.BID_DROPPED)
-            .setWasHeld(true)
-            .setAmount(held.getAmount())
-            .setSource(held.getSource())
-            .setCode(code);
+    var why = SealedBook.dropped(held, code);
     LotEntry.Carried.Builder counts = progress.getReplayedBuilder();
     counts.setDropped(counts.getDropped() + 1).addDroppedBids(book.drop(sale, lot, bidder, why));
     if (counts.getDroppedBidsCount() > CarryOver.MAX_LISTED) {

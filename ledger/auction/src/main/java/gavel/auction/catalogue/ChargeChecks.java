@@ -34,7 +34,7 @@ final class ChargeChecks {
     Set<String> codes = new HashSet<>(List.of(ChargeLines.PREMIUM, ChargeLines.TAX));
     long rates = 0;
     for (Charge charge : terms.getChargesList()) {
-      problems.require(CODE.matcher(charge.getCode()).matches(), "charges.code", CODE_RULE);
+      checkCode("charges.code", charge.getCode(), problems);
       problems.require(
           codes.add(charge.getCode()), "charges.code", "is listed twice, or is premium or tax");
       check(charge, problems);
@@ -47,7 +47,7 @@ final class ChargeChecks {
         terms.getBuyerClassesCount() <= MAX_CLASSES, "buyer_classes", "may list " + MAX_CLASSES);
     Set<String> classes = new HashSet<>();
     for (BuyerClass each : terms.getBuyerClassesList()) {
-      problems.require(CODE.matcher(each.getCode()).matches(), "buyer_classes.code", CODE_RULE);
+      checkCode("buyer_classes.code", each.getCode(), problems);
       problems.require(classes.add(each.getCode()), "buyer_classes.code", "is listed twice");
       problems.require(
           namesOnce(each.getExemptFromList(), codes),
@@ -56,11 +56,19 @@ final class ChargeChecks {
     }
   }
 
-  private static void check(Charge charge, Problems problems) {
+  static void checkCode(String field, String code, Problems problems) {
+    problems.require(CODE.matcher(code).matches(), field, CODE_RULE);
+  }
+
+  static void checkTitle(String field, String title, Problems problems) {
     problems.require(
-        !charge.getTitle().isBlank() && SizeLimits.fits(charge.getTitle(), MAX_TITLE),
-        "charges.title",
+        !title.isBlank() && SizeLimits.fits(title, MAX_TITLE),
+        field,
         "must have 1 to " + MAX_TITLE + " characters");
+  }
+
+  private static void check(Charge charge, Problems problems) {
+    checkTitle("charges.title", charge.getTitle(), problems);
     var tiers = charge.getTiersList();
     Sales.checkBands("charges.tiers", tiers.stream().map(it -> it.getFrom()).toList(), problems);
     problems.require(tiers.size() <= MAX_TIERS, "charges.tiers", "may list " + MAX_TIERS);
@@ -114,7 +122,7 @@ final class ChargeChecks {
         "may name only the codes of the sale's charges, each once");
   }
 
-  private static <T> boolean namesOnce(List<T> named, Set<T> known) {
+  static <T> boolean namesOnce(List<T> named, Set<T> known) {
     return known.containsAll(named) && new HashSet<>(named).size() == named.size();
   }
 

@@ -21,7 +21,9 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,9 @@ public final class Respellings {
   private static final int MAX_ALIKE = 8;
 
   private final WorkingSet workingSet;
+
+  /** Lots that an earlier bid of the list has named. Looking for a twin takes several scans. */
+  private final Set<String> withoutTwin = new HashSet<>();
 
   public Respellings(WorkingSet workingSet) {
     this.workingSet = workingSet;
@@ -197,14 +202,18 @@ public final class Respellings {
 
   /** Refuses a client's bid whose lot or bidder may be another that the sale has, respelt. */
   public void bid(Sale sale, ClientBid bid, Problems problems) {
-    if (bid.getLotAsNumber() && SizeLimits.isId(bid.getLot())) {
+    if (bid.getLotAsNumber()
+        && SizeLimits.isId(bid.getLot())
+        && !withoutTwin.contains(bid.getLot())) {
       List<LotRecord> alike = new ArrayList<>();
       spellings(unguarded(bid.getLot())).forEach(spelling -> findAlike(sale, spelling, alike));
       alike.stream()
           .map(LotRecord::getLot)
           .filter(id -> !id.equals(bid.getLot()))
           .findFirst()
-          .ifPresent(twin -> refuseReference("lot", twin, bid.getLot(), problems));
+          .ifPresentOrElse(
+              twin -> refuseReference("lot", twin, bid.getLot(), problems),
+              () -> withoutTwin.add(bid.getLot()));
     }
     // A paddle says which of them is meant.
     if (bid.getBidderAsNumber() && bid.getPaddle() == 0) {

@@ -113,6 +113,11 @@ public final class Revisions {
     }
   }
 
+  /** Numbers a write to one lot, for a command that may leave others that it names alone. */
+  public void noteWrite(Sale sale, Lot lot) {
+    stamp(sale, lot, next(sale));
+  }
+
   /** Numbers a leader's raise, which may change no version. */
   public void noteRaise(Sale sale, Lot lot, boolean unseen) {
     if (workingSet.shard.features().guardsRaises()) {

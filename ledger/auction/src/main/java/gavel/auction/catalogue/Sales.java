@@ -73,6 +73,7 @@ public final class Sales {
     SaleTerms terms = withDefaults(command.getPutSale(), sale.terms());
     Problems problems = check(terms);
     ChargeChecks.checkKept(sale, terms, problems);
+    PlatformChecks.checkKept(workingSet.records, sale, terms, problems);
     checkFixed(sale, terms, problems);
     checkOpening(sale, terms, problems);
     if (command.getGuardsLimits()) {
@@ -190,6 +191,7 @@ public final class Sales {
 
     problems.require(terms.getTaxCodesCount() <= MAX_BANDS, "tax_codes", "has too many entries");
     ChargeChecks.check(terms, problems);
+    PlatformChecks.check(terms, problems);
     Set<String> codes = new HashSet<>();
     for (var code : terms.getTaxCodesList()) {
       problems.require(SizeLimits.isId(code.getCode()), "tax_codes.code", SizeLimits.ID_RULE);

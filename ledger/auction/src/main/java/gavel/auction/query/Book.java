@@ -127,8 +127,8 @@ final class Book {
       Event highest =
           HeldBids.after(workingSet.records, sale, lot, Event.getDefaultInstance(), 1).getFirst();
       line.setSealedBids(lot.state.getHeldBids());
-      if (highest.getAmount() > line.getMaximum()) {
-        line.setMaximum(highest.getAmount()).setSource(highest.getSource());
+      if (highest.getAmount() > line.getMaximum() && !sale.isTimed()) {
+        describe(line.setMaximum(highest.getAmount()), highest);
         return named(sale, line, highest.getBidder());
       }
     }
@@ -140,12 +140,19 @@ final class Book {
           MAX_MOVES_READ,
           move -> {
             if (move.getLeading()) {
-              line.setSource(move.getSource());
+              describe(line, move);
             }
             return !move.getLeading() && move.getPreviousMove() != 0;
           });
     }
     return named(sale, line, leader);
+  }
+
+  private static void describe(BookLine.Builder line, Event bid) {
+    line.setSource(bid.getSource())
+        .setPlatform(bid.getPlatform())
+        .setEitherOr(bid.getEitherOr())
+        .setPlusOne(bid.getPlusOneAt() == line.getMaximum());
   }
 
   private BookLine named(Sale sale, BookLine.Builder line, String id) {

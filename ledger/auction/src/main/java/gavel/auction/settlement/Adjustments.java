@@ -1,5 +1,6 @@
 package gavel.auction.settlement;
 
+import gavel.auction.bidders.EitherOrs;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidders.Registry;
 import gavel.auction.state.Bidder;
@@ -32,6 +33,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Adjustments {
   private static final int MAX_ADJUSTMENTS = 100;
+  private static final Result TOO_MANY =
+      Code.TOO_LARGE.result("a lot may have " + MAX_ADJUSTMENTS + " adjustments");
+  private static final Result OWN_LOT = Code.OWN_LOT.result("a seller may not buy their own lot");
+  private static final Result TOO_MUCH =
+      Code.OVER_LIMIT.result("the buyer's invoice would be too large");
 
   private final WorkingSet workingSet;
   private final Registry registry;
@@ -65,7 +71,7 @@ public final class Adjustments {
       return refusal;
     }
     if (nextNumber(lot) > MAX_ADJUSTMENTS) {
-      return Code.TOO_LARGE.result("a lot may have " + MAX_ADJUSTMENTS + " adjustments");
+      return TOO_MANY;
     }
     SettlementView before = settlements.view(lot);
     Bidder buyer =
@@ -77,12 +83,16 @@ public final class Adjustments {
     }
     if (!buyer.id.equals(before.getBuyer())
         && (eligibility.sells(sale, lot, buyer) || eligibility.maySell(sale, lot, buyer))) {
-      return Code.OWN_LOT.result("a seller may not buy their own lot");
+      return OWN_LOT;
+    }
+    var unwanted = new EitherOrs(workingSet).check(sale, lot, buyer);
+    if (unwanted != null && !buyer.id.equals(before.getBuyer())) {
+      return Code.result(unwanted);
     }
     long hammer = adjust.getHammer() == 0 ? before.getAmounts().getHammer() : adjust.getHammer();
     // The purchase is a fact, so the buyer's own limit does not stand in its way.
     if (buyer.state.getCommitted() + hammer > SizeLimits.MAX_COMMITTED) {
-      return Code.OVER_LIMIT.result("the buyer's invoice would be too large");
+      return TOO_MUCH;
     }
     ChargeTerms terms = terms(sale, lot);
     var given = adjust.toBuilder().setHammer(hammer);
@@ -109,6 +119,7 @@ public final class Adjustments {
     } else if (terms != null && lot.isCancelled() && workingSet.shard.features().datesCharges()) {
       lot.state.setAfterSaleCharges(terms);
     }
+    registry.admitIfPlatforms(sale, buyer);
     var correction = draft(lot);
     Settlements.charge(correction, buyer, amounts);
     record(sale, lot, correction, command);
@@ -116,6 +127,32 @@ public final class Adjustments {
       noteStated(lot, adjust, keepsPremium);
     }
     return answer(lot);
+  }
+
+  /** Why a sold lot's charge cannot go to this buyer as it stands, or null. It changes nothing. */
+  public @Nullable Result checkMove(Sale sale, Lot lot, Bidder buyer) {
+    if (nextNumber(lot) > MAX_ADJUSTMENTS) {
+      return TOO_MANY;
+    }
+    if (eligibility.sells(sale, lot, buyer)) {
+      return OWN_LOT;
+    }
+    if (buyer.state.getCommitted() + settlements.view(lot).getAmounts().getHammer()
+        > SizeLimits.MAX_COMMITTED) {
+      return TOO_MUCH;
+    }
+    var unwanted = new EitherOrs(workingSet).check(sale, lot, buyer);
+    return unwanted != null
+        ? Code.result(unwanted)
+        : new ChargedIn(workingSet, sale, lot, "").refusal();
+  }
+
+  /** Gives a sold lot to another buyer at the very same amounts. */
+  public void move(Sale sale, Lot lot, Bidder buyer, Command command) {
+    new ChargedIn(workingSet, sale, lot, "").record();
+    var correction = draft(lot);
+    Settlements.charge(correction, buyer, settlements.view(lot).getAmounts());
+    record(sale, lot, correction, command);
   }
 
   private static void noteStated(Lot lot, Adjust adjust, boolean keepsPremium) {

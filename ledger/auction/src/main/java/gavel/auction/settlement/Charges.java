@@ -11,6 +11,7 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.Money;
 import gavel.auction.state.Moves;
 import gavel.auction.state.OwnBids;
+import gavel.auction.state.Platforms;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Search;
 import gavel.auction.state.WorkingSet;
@@ -164,7 +165,11 @@ public final class Charges {
     return (buyerClass.isEmpty() && bid.getSource() == BidSource.INTERNET)
             || !workingSet.shard.features().itemisesCharges()
         ? ORDINARY
-        : ChargedAs.newBuilder().setBuyerClass(buyerClass).setSource(bid.getSource()).build();
+        : ChargedAs.newBuilder()
+            .setBuyerClass(buyerClass)
+            .setSource(bid.getSource())
+            .setPlatform(bid.getPlatform())
+            .build();
   }
 
   /** For an adjustment: the buyer's class as it is now, and the source of any bid of theirs. */
@@ -179,7 +184,9 @@ public final class Charges {
               ? ChargedAs.newBuilder().setWithoutBid(true)
               : bid.getChargedAs().toBuilder();
     }
-    return as.setBuyerClass(buyer.state.getBuyerClass()).build();
+    return as.setBuyerClass(buyer.state.getBuyerClass())
+        .setPlatform(Platforms.of(sale, buyer.id))
+        .build();
   }
 
   /** Keeps those of the bid from the old lot that leads its re-offer. */

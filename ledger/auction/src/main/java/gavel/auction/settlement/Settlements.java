@@ -7,6 +7,7 @@ import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Money;
+import gavel.auction.state.Platforms;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timers;
@@ -73,6 +74,11 @@ public final class Settlements {
     }
     if (outcome == LotStatus.SOLD) {
       Bidder buyer = workingSet.bidder(sale, lot.state.getLeader());
+      String platform = Platforms.of(sale, buyer.id);
+      if (!platform.isEmpty()) {
+        // The clerk may have taken its bid as a hand's.
+        lot.state.getChargedAsBuilder().setPlatform(platform);
+      }
       charge(settlement, buyer, charges.dueAtClose(sale, lot, buyer));
     }
     recordClose(sale, lot, pendingSettlements.add(sale, settlement), event);

@@ -13,7 +13,9 @@ public final class Access {
   /** Staff roles include the ones below them. Staff are not bidders. */
   public static boolean hasRole(Actor actor, Role needed) {
     Role role = actor.getRole();
-    if (role == Role.UNRECOGNIZED || !SizeLimits.isId(actor.getSubject())) {
+    if (role == Role.UNRECOGNIZED
+        || (!actor.getPlatform().isEmpty() && needed != Role.ANONYMOUS)
+        || !SizeLimits.isId(actor.getSubject())) {
       return false;
     }
     return needed == Role.BIDDER ? role == Role.BIDDER : role.getNumber() >= needed.getNumber();

@@ -3,6 +3,7 @@ package gavel.auction.state;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.house.HouseBidder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A bidder in one sale, in memory. One who is not registered has only a count of keys. */
@@ -69,5 +70,17 @@ public final class Bidder extends Cached {
   public void commit(Sale sale, long more) {
     state.setCommitted(state.getCommitted() + more);
     sale.tallied(this);
+    if (more < 0) {
+      noteFreed();
+    }
+  }
+
+  /** Has any either/or bids that wait for this client looked at, at the end of the entry. */
+  public void noteFreed() {
+    List<String> freed =
+        state.getEitherOrsCount() > 0 && sale.isTimed() ? sale.state.getFreedClientsList() : null;
+    if (freed != null && (freed.isEmpty() || !freed.getLast().equals(id))) {
+      sale.state.addFreedClients(id);
+    }
   }
 }

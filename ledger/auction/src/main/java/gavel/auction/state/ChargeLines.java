@@ -112,9 +112,11 @@ public final class ChargeLines {
 
   private static boolean applies(ChargeTerms terms, Charge charge, ChargedAs buyer, long hammer) {
     boolean byItsSource =
-        !buyer.getWithoutBid() && charge.getSourcesList().contains(buyer.getSource());
+        buyer.getPlatform().isEmpty()
+            ? !buyer.getWithoutBid() && charge.getSourcesList().contains(buyer.getSource())
+            : charge.getPlatformsList().contains(buyer.getPlatform());
     return hammer >= charge.getThreshold()
-        && (charge.getSourcesCount() == 0 || byItsSource)
+        && (charge.getSourcesCount() + charge.getPlatformsCount() == 0 || byItsSource)
         && !isExempt(terms, buyer, charge.getCode());
   }
 

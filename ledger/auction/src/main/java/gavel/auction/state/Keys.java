@@ -474,7 +474,7 @@ public final class Keys {
   }
 
   /** The number that follows this prefix in a whole key. */
-  long numberIn(byte[] key) {
+  public long numberIn(byte[] key) {
     return ByteBuffer.wrap(key).getLong(length) ^ Long.MIN_VALUE;
   }
 

@@ -36,6 +36,11 @@ public final class OwnBids {
     if (replaced != null) {
       cutAmounts(replaced).limit(MAX_CUTS).forEach(next::addCutBefore);
     }
+    // An either/or bid goes on waiting beside its client's own.
+    OwnBid waiting = lot.hasHeldBids() && sale.isTimed() ? find(records, sale, lot, bidder) : null;
+    if (waiting != null) {
+      next.setHeld(waiting.getHeld()).setHeldAs(waiting.getHeldAs());
+    }
     bidder.state.setLastBid(next);
     sale.tallied(bidder);
   }

@@ -35,7 +35,9 @@ public final class Strikes {
             && isPastAHeldEnd(workingSet, sale, bid, Long.MAX_VALUE));
   }
 
-  /** A bid uses its bidder's limit, and frees or uses that of the lot's leader. */
+  /**
+   * A bid uses its bidder's limit or either/or group, and frees or uses those of the lot's leader.
+   */
   private static boolean turnsOnALimit(WorkingSet workingSet, Sale sale, BidRequest bid) {
     StrikeRecord strike = workingSet.records.get(Keys.strike(sale.id), StrikeRecord.parser());
     if (!strike.getReplaysTheRoom()) {
@@ -55,7 +57,7 @@ public final class Strikes {
     }
     Bidder bidder = workingSet.bidder(sale, id);
     Lot old = workingSet.lot(sale, sale.state.getStriking(0));
-    return bidder.limit(sale) != SizeLimits.MAX_COMMITTED
+    return (bidder.limit(sale) != SizeLimits.MAX_COMMITTED || bidder.state.getEitherOrsCount() > 0)
         && (OwnBids.exists(workingSet.records, sale, old, bidder)
             || strike.getRightBiddersList().contains(id));
   }

@@ -87,6 +87,11 @@ public final class Timers {
     reindex(sale, 0);
   }
 
+  /** Has the owner log another entry for the sale at once. */
+  public void wakeSoon(Sale sale) {
+    wakeAt(sale, shard.previousHeard(sale));
+  }
+
   /**
    * Handles up to {@code max} timers, closing the lots whose time was up at the previous entry.
    * That entry is committed, so no gap recorded later can give them their time back.

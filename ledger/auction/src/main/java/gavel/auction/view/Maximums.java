@@ -102,7 +102,9 @@ public final class Maximums {
 
   /** The key goes too, since a client may have made it from the amount. */
   static Event.Builder withheld(Event.Builder event) {
-    return tellsAMaximum(event) ? event.clearAmount().clearUncutAmount().clearKey() : event;
+    return tellsAMaximum(event)
+        ? event.clearAmount().clearUncutAmount().clearPlusOneAt().clearKey()
+        : event;
   }
 
   static boolean tellsAMaximum(EventOrBuilder event) {

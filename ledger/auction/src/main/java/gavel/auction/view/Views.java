@@ -5,6 +5,7 @@ import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Editions;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Platforms;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Strikes;
 import gavel.auction.state.WorkingSet;
@@ -14,6 +15,7 @@ import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.OtherPlatform;
 import gavel.protocol.auction.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +125,8 @@ public final class Views {
     if (lot.state.hasLeaderSource() && (staff || !lot.is(LotStatus.UPCOMING))) {
       // To know that the leader is on the book is to know that they may go higher.
       entry.setLeaderSource(staff || source != BidSource.COMMISSION ? source : BidSource.FLOOR);
+      OtherPlatform platform = Platforms.named(sale.terms(), lot.state.getLeaderPlatform());
+      entry.setLeaderPlatform(platform == null ? "" : platform.getTitle());
     }
     return entry.setNoticeAt(lot.state.getNoticeAt()).setStep(lot.state.getClerkStep());
   }

@@ -1,0 +1,89 @@
+package gavel.catalogue;
+
+import static gavel.catalogue.Field.Use.OPTIONAL;
+import static gavel.catalogue.Field.Use.REQUIRED;
+
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.PlatformResults;
+import gavel.protocol.auction.SaleView;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Reads another platform's results: the lots that its users won, and who they are. */
+public final class ResultList {
+  private static final int MAX_ROWS = 10_000;
+  private static final Field LOT = Catalogue.LOT;
+  private static final Field HAMMER =
+      Field.of(
+          "hammer", REQUIRED, "Hammer, Hammer Price, Sale Price, Sold For, Winning Bid, Price");
+  private static final Field BUYER =
+      new Field(
+          "buyer",
+          REQUIRED,
+          Stream.concat(Stream.of("Buyer", "Buyer ID"), BidderList.BIDDER.headings().stream())
+              .toList());
+  private static final Field NAME =
+      new Field(
+          "name",
+          OPTIONAL,
+          Stream.concat(BidderList.NAME.headings().stream(), Stream.of("Buyer Name")).toList());
+  private static final List<Field> FIELDS =
+      List.of(
+          LOT,
+          HAMMER,
+          BUYER,
+          NAME,
+          BidderList.FIRST_NAME,
+          BidderList.LAST_NAME,
+          BidderList.EMAIL,
+          BidderList.PADDLE,
+          Amounts.CURRENCY);
+
+  private final Table table;
+  private final Amounts amounts;
+  private final Ids lots;
+  private final Ids buyers;
+
+  private ResultList(Table table, SaleView sale, Hints hints) {
+    this.table = table;
+    amounts = new Amounts(table, List.of(HAMMER), sale, hints);
+    lots = new Ids(table, LOT, amounts, /* lots= */ true);
+    buyers = new Ids(table, BUYER, amounts, /* lots= */ false);
+    if (table.has(NAME)) {
+      table.columns().ignore(BidderList.FIRST_NAME, BidderList.LAST_NAME);
+    }
+  }
+
+  public static Listing<PlatformResults.Row> read(byte[] file, SaleView sale, Hints hints)
+      throws BadFile {
+    Table table = Table.read(file, hints, new Headings(FIELDS, List.of(), hints.columns()));
+    if (table.rows().size() > MAX_ROWS) {
+      throw new BadFile(
+          table.rows().get(MAX_ROWS).number(),
+          "a file may have " + MAX_ROWS + " results; split it here");
+    }
+    table.refuseDataAbove(LOT, _ -> true);
+    var list = new ResultList(table, sale, hints);
+    List<PlatformResults.Row> results = table.rows().stream().map(list::result).toList();
+    return new Listing<>(
+        table,
+        table.rows(),
+        results,
+        Command.newBuilder(),
+        (read, _) -> Preview.ofResults(read, sale));
+  }
+
+  private PlatformResults.Row result(Row row) {
+    var result =
+        PlatformResults.Row.newBuilder()
+            .setRow(row.number())
+            .setLot(lots.of(row))
+            .setBuyer(buyers.reference(row))
+            .setName(BidderList.name(table, row, NAME))
+            .setEmail(table.text(row, BidderList.EMAIL));
+    table.value(row, HAMMER, cell -> result.setHammer(amounts.read(cell)));
+    table.value(row, BidderList.PADDLE, cell -> result.setPaddle(BidderList.paddle(cell)));
+    amounts.requireOurCurrency(row);
+    return result.build();
+  }
+}

@@ -1,0 +1,67 @@
+package gavel.auction.bidding;
+
+import gavel.auction.bidders.Eligibility;
+import gavel.auction.state.Bidder;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
+import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.MaximumCut;
+import org.jspecify.annotations.Nullable;
+
+/** A maximum that goes one increment further rather than lose to an equal bid. */
+final class PlusOne {
+  private final WorkingSet workingSet;
+  private final Eligibility eligibility;
+
+  PlusOne(WorkingSet workingSet) {
+    this.workingSet = workingSet;
+    eligibility = new Eligibility(workingSet);
+  }
+
+  /**
+   * The client knew only the sale's increments, so a clerk's step may lessen theirs but not add to
+   * it.
+   */
+  static long after(Sale sale, Lot lot, long amount) {
+    return Math.min(lot.after(sale, amount), sale.increments().next(amount));
+  }
+
+  /** Whether a bid equals the leader's maximum, and its bidder may take the extra increment. */
+  boolean steps(Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder bid) {
+    long amount = bid.getAmount();
+    if (bid.getPlusOneAt() != amount
+        || bidder == null
+        || bidder.id.equals(lot.state.getLeader())
+        || !lot.hasBids()) {
+      return false;
+    }
+    MaximumCut cut = eligibility.dueCut(sale, lot);
+    long next = after(sale, lot, amount);
+    return amount == (cut == null ? lot.state.getMaximum() : cut.getMaximum())
+        && next >= lot.ask(sale)
+        && SizeLimits.fitsWhole(next, lot.pieces())
+        && eligibility.check(sale, lot, bidder, next) == null;
+  }
+
+  /** Notes in a bid who takes an extra increment, so that a paddle's correction repeats that. */
+  void decide(Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder bid) {
+    if (bid.getPlusOneAt() != 0) {
+      boolean steps = bid.getAmount() == lot.state.getMaximum() && steps(sale, lot, bidder, bid);
+      long more = after(sale, lot, bid.getAmount()) - bid.getAmount();
+      bid.setStepped(steps)
+          .setLeaderStepped(
+              steps
+                  && leads(lot)
+                  && eligibility.check(
+                          sale, lot, workingSet.bidder(sale, lot.state.getLeader()), more)
+                      == null);
+    }
+  }
+
+  /** Whether the leader's maximum still has its extra increment. */
+  static boolean leads(Lot lot) {
+    return lot.hasBids() && lot.state.getPlusOneAt() == lot.state.getMaximum();
+  }
+}

@@ -1,0 +1,115 @@
+package gavel.simulator;
+
+import gavel.protocol.PlatformIds;
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.OtherPlatform;
+import gavel.protocol.auction.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** A platform that relays bids under its paddles, and sends its results again and again. */
+final class OtherPlatforms {
+  static final OtherPlatform MART =
+      OtherPlatform.newBuilder()
+          .setCode("mart")
+          .setTitle("Mart")
+          .setFirstPaddle(5)
+          .setLastPaddle(7)
+          .build();
+  static final Actor KEY =
+      Messages.actor(PlatformIds.ofKey("mart"), Actor.Role.ANONYMOUS).toBuilder()
+          .setPlatform("mart")
+          .build();
+  static final String BUYER = PlatformIds.ofBuyer("mart", "ada");
+
+  private record Relayed(Lot lot, String key, Result answer) {}
+
+  private final World world;
+  private final Clients clients;
+  private final Evidence evidence;
+  private final Staff staff;
+  private final List<Relayed> relayed = new ArrayList<>();
+  private final List<Lot> named = new ArrayList<>();
+
+  OtherPlatforms(World world, Clients clients, Evidence evidence, Staff staff) {
+    this.world = world;
+    this.clients = clients;
+    this.evidence = evidence;
+    this.staff = staff;
+  }
+
+  void bidOrReport() {
+    Lot lot = staff.lots().isEmpty() ? null : world.pick(staff.lots());
+    LotView view = lot == null ? null : evidence.newestView(lot);
+    if (lot == null || view == null) {
+      return;
+    }
+    var command = Command.newBuilder().setActor(KEY).setSale(lot.sale()).setKey(clients.newKey());
+    if (view.getStatus() == LotStatus.SOLD) {
+      var results = command.getPlatformResultsBuilder().setPlatform(MART.getCode());
+      results
+          .addRowsBuilder()
+          .setLot(lot.id())
+          .setBuyer("ada")
+          .setHammer(view.getPrice() * Math.max(1, view.getQuantity()));
+      clients.insist(
+          command.build(),
+          answer -> {
+            if (answer.getPlaced().getAccepted() > answer.getPlaced().getUnchanged()) {
+              named.add(lot);
+            }
+          });
+      return;
+    }
+    command
+        .getClientBidBuilder()
+        .setLot(lot.id())
+        .setKind(world.chance(0.5) ? BidKind.MAX : BidKind.EXACT)
+        .setPaddle(world.between(MART.getFirstPaddle(), MART.getLastPaddle()))
+        .setAmount(view.getAsk() + (long) Staff.INCREMENT * world.between(0, 10));
+    clients.insist(
+        command.build(), answer -> relayed.add(new Relayed(lot, command.getKey(), answer)));
+  }
+
+  void check(Map<Lot, List<Event>> histories) {
+    for (Relayed bid : relayed) {
+      List<Event> events =
+          Objects.requireNonNull(histories.get(bid.lot())).stream()
+              .filter(it -> it.getKey().equals(bid.key()))
+              .toList();
+      // A sale that began as a draft lists no platform.
+      Check.RECEIPT_KEPT.require(
+          !bid.lot().sale().startsWith("draft")
+              ? events.size() == 1
+                  && Audit.matches(events.getFirst(), bid.answer())
+                  && events.getFirst().getPlatform().equals(MART.getCode())
+              : events.isEmpty() && bid.answer().getRefusal().getCode().equals("forbidden"),
+          () -> bid + ", but the history has " + events);
+    }
+    List<Lot> adjusted = new ArrayList<>();
+    histories.forEach(
+        (lot, events) ->
+            events.stream()
+                .filter(it -> it.getBidder().equals(BUYER))
+                .forEach(_ -> adjusted.add(lot)));
+    Check.ONE_SETTLEMENT.require(
+        adjusted.size() == named.size() && Set.copyOf(adjusted).size() == adjusted.size(),
+        () -> "a platform named the buyers of " + named + ", but the histories have " + adjusted);
+  }
+
+  /** The books must have each of those adjustments once. */
+  void check(Receiver receiver) {
+    long booked = receiver.export().stream().filter(it -> it.getBuyer().equals(BUYER)).count();
+    Check.ONE_SETTLEMENT.require(
+        booked == named.size(),
+        () -> "a platform named the buyers of " + named + ", but the books have " + booked);
+  }
+}
