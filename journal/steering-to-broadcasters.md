@@ -34,6 +34,8 @@ The test found two faults in the first design, which moved 2.6 million pages of 
 
 ## Measuring a machine
 
+[A later measure and rule](sharing-by-speed.md) replaced those of this section.
+
 | Measure | Verdict |
 |---|---|
 | A loop on the processor | On four real machines it ran from 34 to 89 million turns a second, with no visible relation to their storms. It sees no network |

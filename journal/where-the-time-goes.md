@@ -69,6 +69,7 @@ Over half of a ledger node's computing was its optimising compiler. A stamp beca
 
 All had 14,000 pages. **My wrong guess was that stolen time explains the usual tail.** Nearly every machine loses 0.2 to 0.35 of a core, which is its quota, and at equal losses they differ twofold.
 Over 151 broadcasters' storms, stolen time before or in a storm explained nothing once their measured speeds were known, and each 1,000 bids cost 3%. A host that takes a whole core is rarer and far worse, and came in two storms of twelve.
+[Sharing by speed](sharing-by-speed.md) has what followed.
 
 ### Every storm on those machines
 

@@ -17,29 +17,14 @@ import java.util.TreeMap;
  * share. See journal/steering-to-broadcasters.md.
  */
 final class Broadcasters {
-  /** Until any has measured itself. */
-  private static final double USUAL_SPEED = 10_000;
-
-  /** A machine gets less if even its best sample is slower than the median by this factor. */
-  private static final double NOISE = 1.15;
-
-  /** From this factor on, that counts in full. */
-  private static final double CERTAIN = 1.35;
-
-  /**
-   * It gets more only as far as its worst sample is faster than the median by this factor. Speeds
-   * change by the minute, and one machine with too many pages sets everybody's worst time.
-   */
-  private static final double CAUTION = 1.4;
-
   /** Pages are moved off one that is this many times as full as the pool. */
-  private static final double OVERFULL = 1.1;
+  private static final double OVERFULL = 1.07;
 
   /** Nobody is moved from a broadcaster that is less full, for its laps take under 100 ms. */
   private static final double COMFORTABLE = 0.5;
 
   /** The rest of its places are left for a dead neighbour's pages. */
-  private static final double STEERED_PLACES = 0.85;
+  private static final double STEERED_PLACES = 0.9;
 
   private static final int MOST_EXPLAINED = 20;
   private static final int LEVELLING_ROUNDS = 4;
@@ -146,10 +131,11 @@ final class Broadcasters {
             > open.stream().filter(Known::isSound).count();
     List<Known> listed =
         open.stream().filter(it -> it.isSound() || (isGeneral && it.isDoubtful())).toList();
-    double usual = usualSpeed(listed);
+    Shares shares = new Shares(listed.stream().map(Known::health).toList());
     Map<String, Member> byUrl = new TreeMap<>();
     listed.forEach(
-        it -> byUrl.merge(it.offer.getBroadcasterUrl(), member(it, usual, now), Broadcasters::sum));
+        it ->
+            byUrl.merge(it.offer.getBroadcasterUrl(), member(it, shares, now), Broadcasters::sum));
     allowed.clear();
     if (!listed.isEmpty()) {
       limitToPlaces(byUrl);
@@ -207,33 +193,11 @@ final class Broadcasters {
     }
   }
 
-  /** The median. */
-  private static double usualSpeed(List<Known> listed) {
-    double[] speeds =
-        listed.stream()
-            .mapToDouble(it -> it.health().getSpeed())
-            .filter(speed -> speed > 0)
-            .sorted()
-            .toArray();
-    int count = speeds.length;
-    return count == 0 ? USUAL_SPEED : Math.sqrt(speeds[count / 2] * speeds[(count - 1) / 2]);
-  }
-
-  /** Its share, where a usual machine's is 1. */
-  private static double share(BroadcasterHealth health, double usual) {
-    if (health.getSpeed() == 0) {
-      return 1;
-    }
-    double slower = Math.log(usual / health.getFastest());
-    double trust = Math.clamp((slower - Math.log(NOISE)) / Math.log(CERTAIN / NOISE), 0, 1);
-    return Math.exp(-trust * slower) * Math.max(1, health.getSlowest() / usual / CAUTION);
-  }
-
-  private static Member member(Known known, double usual, long now) {
+  private static Member member(Known known, Shares shares, long now) {
     int places = Math.max(1, known.offer.getPlaces());
     return Member.newBuilder()
         .setUrl(known.offer.getBroadcasterUrl())
-        .setCapacity(Math.clamp(Math.round(usual * share(known.health(), usual)), 1, 2 * places))
+        .setCapacity(Math.clamp(Math.round(shares.capacity(known.health())), 1, 2 * places))
         .setClients(known.offer.getClients())
         .setMost((int) Math.ceil(STEERED_PLACES * places))
         .setAgeMs((int) (now - known.heardAt))

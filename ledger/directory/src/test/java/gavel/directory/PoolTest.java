@@ -121,6 +121,29 @@ class PoolTest {
     assertThat(sum(world.broadcasters, it -> it.movedAway)).isLessThan(10_000);
   }
 
+  /** Its host takes a core at times, so its best sample is as good as any other machine's. */
+  @Test
+  void anErraticMachineIsJudgedByItsUsualSpeed() {
+    var world = evening();
+    Caster starved = world.broadcasters.getFirst();
+    starved.speed /= 3;
+    starved.noise = 6;
+    arrive(world, 40, 7_500, () -> world.arrive("hot"));
+    world.run(30_000);
+    assertThat(starved.clients).isLessThan(300_000 / 22 / 2);
+  }
+
+  @Test
+  void machinesThatDifferByLittleStillGetEqualLaps() {
+    var world = evening();
+    world.broadcasters.forEach(it -> it.speed = 10_000 + 200 * it.number);
+    arrive(world, 40, 6_500, () -> world.arrive("hot"));
+    world.run(30_000);
+    List<Caster> all = world.broadcasters;
+    double even = 200 * sum(all, it -> it.clients) / sum(all, it -> it.speed);
+    assertThat(most(all, Caster::lapMillis)).isLessThan(1.12 * even);
+  }
+
   @Test
   void aHitchAtMostOfThePoolDoesNotSendTheCrowdToTheRest() {
     var world = evening();

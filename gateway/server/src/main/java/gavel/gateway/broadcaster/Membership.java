@@ -36,8 +36,9 @@ final class Membership {
       lanes.forEach(lane -> lane.loop.execute(lane.fanout.drill::start));
     }
     BroadcasterHealth.Builder health = first.router.health().setCalm(isCalm);
-    Speed speed = lanes.stream().map(lane -> lane.fanout.speed()).reduce(Speed::plus).orElseThrow();
-    health.setSpeed(speed.median()).setSlowest(speed.slowest()).setFastest(speed.fastest());
+    Speed speed =
+        lanes.stream().map(lane -> lane.fanout.drill.speed()).reduce(Speed::plus).orElseThrow();
+    health.setSpeed(speed.mean()).setSlowest(speed.slowest()).setFastest(speed.fastest());
     shared.pool.speed.set(health.getSpeed());
     shared.pool.fit.set(health.getUnfitMs() == 0 ? 1 : 0);
     return Offers.of(first.api, shared.draining, shared.sockets.get(), health.getSpeed())

@@ -1,70 +1,125 @@
 package gavel.gateway.fanout;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.IntSummaryStatistics;
+
 /**
- * Measures a lane before its first storm. It sweeps beats round its own pages, lap after lap, until
- * {@link SweepRate} has a sample. That meets what a storm meets: the sealing, the network, the
- * pacer, and a host's quota. See journal/steering-to-broadcasters.md.
+ * A short load test of a lane. It sweeps beats round its own pages, lap after lap, and times that
+ * by the clock. So it meets what a storm meets: the sealing, the network, the pacer, and what the
+ * host takes. Storms themselves differ too much to compare machines by. See
+ * journal/sharing-by-speed.md.
  */
 public final class Drill {
-  /** A machine is measured this often while its audience is new, and then seldom. */
-  private static final long SOON_MILLIS = 1_500;
+  /** A shorter one mostly measures the allowance that a host gives after a rest. */
+  private static final long NANOS = 750_000_000;
 
-  private static final long SELDOM_MILLIS = 30_000;
+  /** A machine is measured this often while its audience or its speed is new, and then seldom. */
+  private static final long SOON_MILLIS = 2_500;
 
-  /** An audience that has changed by this factor is new. */
-  private static final double CHANGE = 1.2;
+  private static final long SELDOM_MILLIS = 20_000;
+
+  private static final int SAMPLES_KEPT = 4;
+
+  /** One sample says nothing of its own error. */
+  private static final int LEAST_SAMPLES = 2;
+
+  /** An audience or a speed that has changed by this factor is new. */
+  private static final double CHANGE = 1.3;
+
+  /** A much smaller audience fitted the caches, so its samples flatter the machine. */
+  private static final int OUTGROWN = 2;
 
   /** More pages coming and going in a second make a machine seem slow, and so lose it more. */
   private static final int MOST_TURNOVER = 100;
 
-  /** However few its pages see their screens, a drill ends. */
-  private static final int MOST_LAPS = 20;
+  /** Each lap wakes every phone, and a machine whose laps are this quick has room anyway. */
+  private static final int MOST_LAPS = 8;
+
+  private record Sample(int speed, int audience) {}
+
+  /** The lane's clock and counts at one moment. */
+  private record Mark(long nanos, long beats, long turnover) {}
 
   private final Fanout lane;
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private volatile Speed speed = Speed.UNKNOWN;
   private long lastAt = Long.MIN_VALUE / 2;
-  private long lookedAt;
-  private long changesSeen;
+  private Mark looked = new Mark(0, 0, 0);
+  private long beats;
   private int audience;
   private int owed;
-  private int lapsLeft;
-  private long samplesBefore;
 
   Drill(Fanout lane) {
     this.lane = lane;
   }
 
+  /** For any thread. */
+  public Speed speed() {
+    return speed;
+  }
+
   /** Call on any one lane, about once a second while all are calm. */
   public boolean isDue() {
-    long now = lane.loop.millis();
-    boolean isSettled =
-        1000 * (lane.seats.changes() - changesSeen) <= MOST_TURNOVER * (now - lookedAt);
-    changesSeen = lane.seats.changes();
-    lookedAt = now;
+    boolean isSettled = isSettledSince(looked);
+    looked = mark();
     int seated = lane.seats.count();
-    if (seated > CHANGE * audience || audience > CHANGE * seated) {
+    if (differ(seated, audience)) {
       audience = seated;
-      owed = SweepRate.SAMPLES_KEPT;
+      owed = SAMPLES_KEPT;
     }
     return isSettled
         && seated >= LapRate.CROWD
-        && now - lastAt >= (owed > 0 ? SOON_MILLIS : SELDOM_MILLIS);
+        && lane.loop.millis() - lastAt >= (owed > 0 ? SOON_MILLIS : SELDOM_MILLIS);
   }
 
   /** Call on every lane at once, since they share the machine. */
   public void start() {
     lastAt = lane.loop.millis();
-    owed = Math.max(0, owed - 1);
-    lapsLeft = MOST_LAPS;
-    samplesBefore = lane.sweeper.rate.samples();
-    lap();
+    lap(mark(), MOST_LAPS);
   }
 
-  private void lap() {
-    boolean goesOn =
-        lapsLeft-- > 0 && lane.sweeper.rate.samples() == samplesBefore && !lane.calm.isStorming();
-    if (goesOn) {
-      lane.seats.forEach(Screen::beatNow);
-      lane.sweeper.timeUntilCaughtUp(this::lap);
+  private void lap(Mark began, int lapsLeft) {
+    if (lane.calm.isStorming()) {
+      return;
     }
+    if (lapsLeft > 0 && lane.loop.nanos() - began.nanos() < NANOS) {
+      lane.seats.forEach(screen -> beats += screen.beatNow() ? 1 : 0);
+      lane.sweeper.timeUntilCaughtUp(() -> lap(began, lapsLeft - 1));
+    } else if (isSettledSince(began)) {
+      Mark ended = mark();
+      long nanos = Math.max(1, ended.nanos() - began.nanos());
+      keep((int) (SweepRate.GOOD_LAP_NANOS * (ended.beats() - began.beats()) / nanos));
+    }
+  }
+
+  private void keep(int measured) {
+    int seated = lane.seats.count();
+    owed = owed == 0 && differ(measured, speed.mean()) ? SAMPLES_KEPT - 1 : Math.max(0, owed - 1);
+    samples.removeIf(sample -> OUTGROWN * sample.audience() < seated);
+    samples.add(new Sample(Math.max(1, measured), seated));
+    if (samples.size() > SAMPLES_KEPT) {
+      samples.remove();
+    }
+    IntSummaryStatistics all = samples.stream().mapToInt(Sample::speed).summaryStatistics();
+    speed =
+        samples.size() < LEAST_SAMPLES
+            ? Speed.UNKNOWN
+            : new Speed(all.getMin(), (int) all.getAverage(), all.getMax());
+  }
+
+  private boolean isSettledSince(Mark then) {
+    Mark now = mark();
+    // A few pages come and go however short the time.
+    double seconds = Math.max(1, (now.nanos() - then.nanos()) / 1e9);
+    return now.turnover() - then.turnover() <= MOST_TURNOVER * seconds;
+  }
+
+  private Mark mark() {
+    return new Mark(lane.loop.nanos(), beats, lane.seats.changes());
+  }
+
+  private static boolean differ(int one, int other) {
+    return one > CHANGE * other || other > CHANGE * one;
   }
 }

@@ -104,13 +104,8 @@ public final class Fanout {
 
   /** How many it could if it had nothing else to do. For any thread. */
   public int offer() {
-    int measured = speed().median();
+    int measured = sweeper.rate.median();
     return measured == 0 ? USUAL_SPEED : measured;
-  }
-
-  /** The same, as far as it has been measured. */
-  public Speed speed() {
-    return sweeper.rate.speed();
   }
 
   /**

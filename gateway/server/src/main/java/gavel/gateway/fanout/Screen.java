@@ -180,12 +180,10 @@ public final class Screen extends Recipient {
     return owed;
   }
 
-  /** Has a beat sent in its turn, if the client watches. */
-  void beatNow() {
-    if (watches.anyVisible()) {
-      quietRounds = Beats.QUIET_ROUNDS;
-      plan(Priority.IN_ORDER);
-    }
+  /** Has a beat sent in its turn, and says so, if the client watches. */
+  boolean beatNow() {
+    quietRounds = watches.anyVisible() ? Beats.QUIET_ROUNDS : quietRounds;
+    return beat();
   }
 
   void hurryBeat() {

@@ -12,15 +12,14 @@ final class SweepRate {
   /** A gateway can carry as many watchers as it writes to in this time. */
   static final double GOOD_LAP_NANOS = 200e6;
 
-  static final int SAMPLES_KEPT = 7;
-
+  private static final int SAMPLES_KEPT = 7;
   private static final int LEAST_SAMPLES = 5;
 
   /** Long enough to meet a host's quota, which is counted in tenths of a second. */
   private static final long NANOS_A_SAMPLE = 250_000_000;
 
   private final int[] kept = new int[SAMPLES_KEPT];
-  private volatile Speed speed = Speed.UNKNOWN;
+  private volatile int median;
   private long samples;
   private long writes;
   private long nanos;
@@ -40,16 +39,12 @@ final class SweepRate {
     if (samples >= LEAST_SAMPLES) {
       int[] sorted = Arrays.copyOf(kept, (int) Math.min(samples, SAMPLES_KEPT));
       Arrays.sort(sorted);
-      speed = new Speed(sorted[0], sorted[sorted.length / 2], sorted[sorted.length - 1]);
+      median = sorted[sorted.length / 2];
     }
   }
 
-  long samples() {
-    return samples;
-  }
-
-  /** For any thread. */
-  Speed speed() {
-    return speed;
+  /** The watchers that are written to in 200 ms, or 0 until measured. For any thread. */
+  int median() {
+    return median;
   }
 }

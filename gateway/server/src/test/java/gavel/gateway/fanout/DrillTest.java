@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 
 /** A lane with 2,000 pages on one lot measures itself, and knows when it has no time for that. */
 class DrillTest {
+  private static final long STOLEN_NANOS = 3_000_000;
+
   private final SeededLane lane = new SeededLane(1);
   private final FakeSockets sockets = new FakeSockets();
   private final Fanout fanout = lane.fanout(sockets, new ClientMemory(1 << 30));
@@ -31,8 +33,14 @@ class DrillTest {
   }
 
   private int drillFor(int seconds) {
+    return drillFor(seconds, () -> {});
+  }
+
+  private int drillFor(int seconds, Runnable meanwhile) {
     int drills = 0;
-    for (long end = lane.millis() + 1000L * seconds; lane.millis() < end; lane.run(500, () -> {})) {
+    for (long end = lane.millis() + 1000L * seconds;
+        lane.millis() < end;
+        lane.run(500, meanwhile)) {
       if (fanout.drill.isDue()) {
         fanout.drill.start();
         drills++;
@@ -45,16 +53,50 @@ class DrillTest {
     return fanout.calm.outlook(lane.serverTime());
   }
 
-  @Test
-  void findsItsSpeedWithNoBidAndAStormCorrectsIt() {
-    assertThat(fanout.speed().median()).isZero();
-    drillFor(20);
-    assertThat(fanout.speed().median()).isBetween(9_500, 10_500);
-    assertThat(drillFor(60)).as("once it is known").isEqualTo(2);
+  private int speed() {
+    return fanout.drill.speed().mean();
+  }
 
+  @Test
+  void findsItsSpeedWithNoBidAndThenSeldomLooks() {
+    assertThat(speed()).isZero();
+    drillFor(20);
+    assertThat(speed()).isBetween(9_500, 10_500);
+    assertThat(drillFor(60)).isEqualTo(3);
+  }
+
+  @Test
+  void oneSlowDrillIsSoonFollowedUp() {
+    drillFor(20);
     nanosAWrite *= 3;
-    lane.run(2_000, () -> lane.bid(0));
-    assertThat(fanout.speed().median()).isBetween(3_200, 3_500);
+    drillFor(25);
+    assertThat(speed()).isBetween(3_200, 3_500);
+  }
+
+  /** As when a host takes the machine away, or its network's work takes the cores. */
+  @Test
+  void timeOutsideTheSweepCounts() {
+    drillFor(20, () -> lane.spend(STOLEN_NANOS));
+    assertThat(speed()).isBetween(3_500, 6_000);
+  }
+
+  @Test
+  void aStormIsNoMeasureOfTheMachine() {
+    drillFor(20);
+    nanosAWrite *= 3;
+    fanout.drill.start();
+    lane.run(3_000, () -> lane.bid(0));
+    lane.run(1_000, () -> {});
+    assertThat(speed()).isBetween(9_500, 10_500);
+  }
+
+  @Test
+  void forgetsWhatItMeasuredWithAFewPages() {
+    drillFor(20);
+    admit(3_000);
+    nanosAWrite *= 2;
+    drillFor(5);
+    assertThat(speed()).isBetween(4_700, 5_300);
   }
 
   @Test

@@ -15,7 +15,7 @@ class SweepRateTest {
     for (int slice = 0; slice < 10_000; slice++) {
       rate.swept(40, 40 * nanosAWrite);
     }
-    assertThat(rate.speed().median()).isBetween(watchers * 98 / 100, watchers * 102 / 100);
+    assertThat(rate.median()).isBetween(watchers * 98 / 100, watchers * 102 / 100);
   }
 
   @Test
@@ -23,8 +23,8 @@ class SweepRateTest {
     for (int sample = 0; sample < 4; sample++) {
       rate.swept(25_000, 250_000_000);
     }
-    assertThat(rate.speed().median()).as("too few samples").isZero();
+    assertThat(rate.median()).as("too few samples").isZero();
     rate.swept(20_000, 60_000_000_000L);
-    assertThat(rate.speed().median()).isEqualTo(20_000);
+    assertThat(rate.median()).isEqualTo(20_000);
   }
 }
