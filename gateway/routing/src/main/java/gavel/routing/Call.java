@@ -63,6 +63,9 @@ final class Call {
 
   boolean caughtUp;
 
+  /** Whether it is a query that may wait for others, in {@link ReadBatches}. */
+  boolean isBatched;
+
   long serial;
 
   /** When its request was read. The lane's timeout runs from then. */

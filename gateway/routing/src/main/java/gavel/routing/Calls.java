@@ -37,6 +37,7 @@ final class Calls implements Locator.Listener {
   private final Locator locator;
   private final Watermarks watermarks;
   private final BidBatches batches;
+  private final ReadBatches reads;
   private final BulkWindow bulk = new BulkWindow();
   final Rechecks rechecks = new Rechecks(this::permitted, this::revoked);
 
@@ -60,6 +61,7 @@ final class Calls implements Locator.Listener {
     this.ledgers = ledgers;
     this.shards = shards;
     batches = watermarks.batches;
+    reads = new ReadBatches(loop);
     tickedAt = loop.millis();
     this.locator = new Locator(loop, ledgers, this);
   }
@@ -377,6 +379,10 @@ final class Calls implements Locator.Listener {
     }
     // It must not overtake its caller's bids.
     batches.send(shard);
+    if (call.isBatched && owner.peerFormat() >= ReadBatches.FORMAT) {
+      reads.add(call, shard, owner);
+      return;
+    }
     Request.Builder request =
         call.request().setId(call.requestId()).setShard(shard.id).setRoute(shard.route);
     if (call.isBid) {

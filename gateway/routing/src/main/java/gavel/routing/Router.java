@@ -282,7 +282,9 @@ public final class Router {
 
   /** Yields a Query's Result, confirmed by a quorum. */
   public void query(String sale, ByteString query, Consumer<Outcome<ByteString>> done) {
-    calls.start(new Call(Call.Kind.QUERY, sale, query, to(done)), permit);
+    var call = new Call(Call.Kind.QUERY, sale, query, to(done));
+    call.isBatched = cell.byInvitation() && ReadBatches.takes(query);
+    calls.start(call, permit);
   }
 
   /** Holds a bid that anyone may have sent, unless its sale turns out not to exist. */

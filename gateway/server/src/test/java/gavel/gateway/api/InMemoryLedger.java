@@ -257,6 +257,7 @@ final class InMemoryLedger implements Loop, Network {
             : result;
       }
       case BIDS -> throw new AssertionError("its heartbeats name no format that has flat bids");
+      case QUERIES -> throw new AssertionError("only a broadcaster sends batches");
       case QUERY -> {
         queries++;
         yield machine.query(request.getQuery());

@@ -127,6 +127,10 @@ public final class GatewayRequests {
       case QUERY, BODY_NOT_SET ->
           awaitingPacks(
               again -> query(replica, owner, request.getQuery(), again), answer, PACK_LOOKS);
+      case QUERIES -> {
+        queries(gateway, replica, owner, request);
+        return request.getQueries().getIdsCount();
+      }
       case WATCH ->
           awaitingPacks(again -> watch(owner, request, gateway, again), answer, PACK_LOOKS);
     }
@@ -269,6 +273,10 @@ public final class GatewayRequests {
     if (request.hasBids()) {
       return SentBids.read(request.getBids(), (id, _, _, _) -> action.accept(id));
     }
+    if (request.hasQueries()) {
+      request.getQueries().getIdsList().forEach(action::accept);
+      return request.getQueries().getIdsCount();
+    }
     action.accept(request.getId());
     return 1;
   }
@@ -299,7 +307,7 @@ public final class GatewayRequests {
   }
 
   private void query(Replica replica, AuctionOwner owner, ByteString bytes, Completion answer) {
-    Query query = parseOrBlank(bytes);
+    Query query = Queries.parseOrBlank(bytes);
     var reader =
         ConfirmedReads.Reader.of(query.getSale(), query.getActor(), AuctionMachine.isList(query));
     StateMachine machine = replica.state().machine();
@@ -328,12 +336,24 @@ public final class GatewayRequests {
             });
   }
 
-  private static Query parseOrBlank(ByteString bytes) {
-    try {
-      return Query.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException _) {
-      return Query.getDefaultInstance();
-    }
+  private void queries(
+      Publisher.Gateway gateway, Replica replica, AuctionOwner owner, Request request) {
+    BatchedReads.read(
+        request.getQueries(),
+        owner.proposer(),
+        replica.state().machine(),
+        (id, bytes) ->
+            awaitingPacks(
+                again -> query(replica, owner, bytes, again),
+                alone(gateway, owner, id),
+                PACK_LOOKS),
+        (status, answers) -> {
+          if (status == Status.OK) {
+            confirm(gateway, owner, Reply.newBuilder().setAnswers(answers));
+          } else {
+            forEachId(request, id -> alone(gateway, owner, id).fail(status));
+          }
+        });
   }
 
   /** Only a watch that is confirmed takes up room. That a lot is missing is said even with none. */
