@@ -40,6 +40,8 @@ enum Check {
   SEALED_BOOK,
   /** A client buys only one lot of an either/or group. */
   EITHER_OR,
+  /** Steps, calls, messages and running orders are as the clerk was told. */
+  ROSTRUM_AIDS,
   /** An import shows whole or not at all, and as its sender was told. */
   ALL_OR_NONE,
   /** Promise 6: a shard's replicas end with the same bytes. */

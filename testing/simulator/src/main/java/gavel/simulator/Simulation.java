@@ -166,6 +166,7 @@ final class Simulation {
       duringStorm(SLIP_GAP_MILLIS / 4, sealedBooks::leaveOrCancel);
       duringStorm(SLIP_GAP_MILLIS / 2, eitherOrClients::leaveOrEnd);
       duringStorm(SLIP_GAP_MILLIS / 4, platforms::bidOrReport);
+      duringStorm(SLIP_GAP_MILLIS / 4, new RostrumAids(world, clients, evidence, staff)::takeAStep);
     }
     SimStore archive = store;
     if (archive != null) {
@@ -264,6 +265,7 @@ final class Simulation {
     sealedBooks.check(audit.histories());
     eitherOrClients.check(audit.histories());
     platforms.check(audit.histories());
+    audit.histories().forEach(RostrumAids::check);
     house.catchUp();
     await(house::isIdle, () -> "a feed was not read to its end");
     house.checkFeeds(audit.histories());

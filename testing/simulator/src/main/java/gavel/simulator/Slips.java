@@ -98,7 +98,9 @@ final class Slips {
               Objects.requireNonNull(histories.get(lot)).stream()
                   .filter(
                       event ->
-                          event.getCarriedFrom() != 0 && event.getType() != Event.Type.BID_HELD)
+                          event.getCarriedFrom() != 0
+                              && event.getType() != Event.Type.BID_HELD
+                              && !event.hasStep())
                   .toList();
           Check.RECEIPT_KEPT.require(
               bids.size() == carried.size(), () -> lot + " has " + carried + " for " + bids);
