@@ -62,6 +62,11 @@ final class BidShortcut extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Whether the next input begins a request, which would be handled at once. */
+  boolean isClear() {
+    return betweenRequests && begun.length == 0 && connection.isIdle();
+  }
+
   private boolean takes(ByteBuf input) {
     int length = begun.length + input.readableBytes();
     if (length > PlainPosts.MOST_BYTES) {

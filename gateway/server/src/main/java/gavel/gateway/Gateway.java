@@ -387,6 +387,7 @@ public final class Gateway implements AutoCloseable {
     }
     channel
         .pipeline()
+        .addLast("errand", http.errand)
         .addLast("shortcut", http.shortcut)
         .addLast("codec", new HttpServerCodec(HttpHeads.limits(), HttpConnection.MAX_EARLY_PARTS))
         .addLast("http", http);

@@ -62,6 +62,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private static final ByteBuf POST = Unpooled.wrappedBuffer("POST ".getBytes(US_ASCII));
 
   final Inlet inlet;
+  final Errand errand;
   final BidShortcut shortcut;
   final RequestMemory memory;
   final ServerHello hello = new ServerHello();
@@ -114,9 +115,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     held = new HeldBody(lane, channel);
     memory = new RequestMemory(lane.memory);
     inlet = new Inlet(lane.scheduler(), this);
-    timer = new CloseTimer(lane, channel, place, () -> inlet.isBehind() && !closing);
+    errand = new Errand(this, lane.scheduler());
+    timer = new CloseTimer(lane, channel, place, this::isOwedATurn);
     overtaking = new Overtaking(lane.api(), early);
     shortcut = new BidShortcut(this, lane.plainPosts);
+  }
+
+  private boolean isOwedATurn() {
+    return (inlet.isBehind() || errand.heldBytes() > 0) && !closing;
   }
 
   @Override
@@ -165,6 +171,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     timer.cancel();
     early.clear();
     if (channel.isActive()) {
+      channel.pipeline().remove(errand);
       channel.pipeline().remove(shortcut);
     }
   }
@@ -202,7 +209,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   /** Refuses a client that would make the gateway hold more than it has room for. */
   private void weigh() {
-    int bytes = inlet.heldBytes() + early.heapBytes() + Math.min(body.capacity(), SMALL_BYTES);
+    int bytes = inlet.heldBytes() + errand.heldBytes() + early.heapBytes() + Math.min(body.capacity(), SMALL_BYTES);
     if (removed || memory.weigh(current, bytes, place.isPersonal())) {
       return;
     }

@@ -50,6 +50,9 @@ public final class InputScheduler implements Pressure {
   /** Pings rank below all else. No close waits for them, and the sweep gets as long again. */
   private static final long CHATTER_NANOS_A_TURN = 1_000_000;
 
+  /** Errands get so long while no input that holds closes is waiting, and else half of it. */
+  private static final long ERRANDS_NANOS_A_TURN = 8_000_000;
+
   private static final long SHUT_TURN_NANOS = 5_000_000;
 
   private static final int NEWCOMERS_A_TURN = 4;
@@ -73,6 +76,7 @@ public final class InputScheduler implements Pressure {
   final Function<Channel, SocketTimes> socketTimes;
 
   private final Map<Rank, Line<Inlet>> lines = new EnumMap<>(Rank.class);
+  private final Line<Runnable> errands = new Line<>(Runnable::run);
   private final Queue<Reminder> reminders = new ArrayDeque<>();
   private final Queue<Inlet> chatter = new ArrayDeque<>();
   private final SequencedMap<Channel, Runnable> newcomers = new LinkedHashMap<>();
@@ -119,6 +123,26 @@ public final class InputScheduler implements Pressure {
     newcomers.put(newcomer, admit);
     newcomer.closeFuture().addListener(_ -> newcomers.remove(newcomer));
     plan();
+  }
+
+  /** Whether a request that moves no end should be {@linkplain #putOffErrand put off}. */
+  public boolean errandsMustWait() {
+    return !errands.isEmpty() || holdsCloses();
+  }
+
+  /** Returns the date of the input in hand, for which no close waits. */
+  public Intake.Deferral putOffErrand(Inlet from, Runnable errand) {
+    errands.add(errand, from.share(), loop.millis());
+    plan();
+    Intake.Connection outer = intake.swapConnection(from);
+    Intake.Deferral date = intake.defer(null);
+    intake.swapConnection(outer);
+    date.release();
+    return date;
+  }
+
+  private boolean holdsCloses() {
+    return !line(Rank.BIDDERS).isEmpty() || !line(Rank.ARRIVALS).isEmpty();
   }
 
   /** Whether input of this rank may be handled as it is read. */
@@ -179,10 +203,12 @@ public final class InputScheduler implements Pressure {
     boolean isShut = shut.getAsBoolean();
     if (!isShut) {
       lines.forEach(this::serve);
+      lowerRanksNanos += errands.serve(loop, ERRANDS_NANOS_A_TURN / (holdsCloses() ? 2 : 1));
       serveChatter();
       admitNewcomers();
     }
     planned = !reminders.isEmpty() || !chatter.isEmpty() || !newcomers.isEmpty();
+    planned |= !errands.isEmpty();
     for (Line<Inlet> line : lines.values()) {
       planned |= !line.isEmpty();
     }
@@ -210,7 +236,7 @@ public final class InputScheduler implements Pressure {
   private void admitNewcomers() {
     if (line(Rank.HELLOS).isEmpty()
         && (!full.getAsBoolean() || turns % TURNS_AN_ENTRY_WHEN_FULL == 0)) {
-      int most = line(Rank.ARRIVALS).isEmpty() ? NEWCOMERS_A_TURN : ASSURED_NEWCOMERS_A_TURN;
+      int most = line(Rank.ARRIVALS).isEmpty() && errands.isEmpty() ? NEWCOMERS_A_TURN : ASSURED_NEWCOMERS_A_TURN;
       for (int i = 0; i < most && !newcomers.isEmpty(); i++) {
         (i == 0 ? newcomers.pollFirstEntry() : newcomers.pollLastEntry()).getValue().run();
       }
