@@ -79,6 +79,7 @@ def parse_step(text: str, tool: Path) -> argparse.Namespace:
     each[storm].add_argument("--lead", type=int, default=60)
     each[storm].add_argument("--seconds", type=float, default=3)
     each[storm].add_argument("--kill", type=lambda hosts: hosts.split(","), default=[])
+    each[storm].add_argument("--silently", action="store_true")
     each[storm].add_argument("--profile", type=lambda hosts: hosts.split(","), default=[])
     each[storm].add_argument("--sick", type=sicknesses, default={})
     each[storm].add_argument("--avoid-sick", action="store_true")

@@ -5,6 +5,7 @@ import gzip
 import io
 import json
 import re
+import signal
 import subprocess
 import threading
 import zipfile
@@ -128,13 +129,14 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
             barrier.meet()
             if host in args.kill:
                 counters.sleep_until(start - offset + args.seconds / 2)
-                machine.kill()
+                machine.signal(signal.SIGSTOP if args.silently else signal.SIGKILL)
             for load in loads:
                 load.play(barrier)
             barrier.meet()
         finally:
             cured.set()
     if host in args.kill:
+        machine.kill()
         machine.start()
         machine.await_ready()
     barrier.meet()
