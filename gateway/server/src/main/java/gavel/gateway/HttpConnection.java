@@ -209,7 +209,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   /** Refuses a client that would make the gateway hold more than it has room for. */
   private void weigh() {
-    int bytes = inlet.heldBytes() + errand.heldBytes() + early.heapBytes() + Math.min(body.capacity(), SMALL_BYTES);
+    int bytes =
+        inlet.heldBytes()
+            + errand.heldBytes()
+            + early.heapBytes()
+            + Math.min(body.capacity(), SMALL_BYTES);
     if (removed || memory.weigh(current, bytes, place.isPersonal())) {
       return;
     }

@@ -236,7 +236,10 @@ public final class InputScheduler implements Pressure {
   private void admitNewcomers() {
     if (line(Rank.HELLOS).isEmpty()
         && (!full.getAsBoolean() || turns % TURNS_AN_ENTRY_WHEN_FULL == 0)) {
-      int most = line(Rank.ARRIVALS).isEmpty() && errands.isEmpty() ? NEWCOMERS_A_TURN : ASSURED_NEWCOMERS_A_TURN;
+      int most =
+          line(Rank.ARRIVALS).isEmpty() && errands.isEmpty()
+              ? NEWCOMERS_A_TURN
+              : ASSURED_NEWCOMERS_A_TURN;
       for (int i = 0; i < most && !newcomers.isEmpty(); i++) {
         (i == 0 ? newcomers.pollFirstEntry() : newcomers.pollLastEntry()).getValue().run();
       }
