@@ -134,7 +134,11 @@ class InvitationTest extends ClosingLot {
   @ValueSource(booleans = {true, false})
   void oneThatHasLongBeenSilentDelaysNoClose(boolean isKilled) {
     attendAt(-6000, LOT.sale());
-    at(-3900, () -> assertThat(broadcaster().invites(LOT.sale())).isTrue());
+    // Its last word names bids that it holds.
+    at(-4600, () -> slow(50));
+    for (long time = -4400; time < -3800; time += 40) {
+      invitedBidAt(time);
+    }
     SimProcess process = broadcaster().process;
     at(-3800, isKilled ? () -> process.kill(false) : process::pause);
     assertClosesOnTime();

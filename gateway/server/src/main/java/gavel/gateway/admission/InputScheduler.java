@@ -1,5 +1,6 @@
 package gavel.gateway.admission;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.routing.Intake;
 import gavel.transport.SocketTimes;
@@ -50,7 +51,6 @@ public final class InputScheduler implements Pressure {
   /** Pings rank below all else. No close waits for them, and the sweep gets as long again. */
   private static final long CHATTER_NANOS_A_TURN = 1_000_000;
 
-  /** Errands get so long while no input that holds closes is waiting, and else half of it. */
   private static final long ERRANDS_NANOS_A_TURN = 8_000_000;
 
   private static final long SHUT_TURN_NANOS = 5_000_000;
@@ -86,6 +86,7 @@ public final class InputScheduler implements Pressure {
   private long turns;
   private long lowerRanksNanos;
   private long chatterNanos;
+  private long errandsSince;
   private long crowdUntil = Long.MIN_VALUE;
   private boolean planned;
 
@@ -132,6 +133,7 @@ public final class InputScheduler implements Pressure {
 
   /** Returns the date of the input in hand, for which no close waits. */
   public Intake.Deferral putOffErrand(Inlet from, Runnable errand) {
+    errandsSince = errands.isEmpty() ? loop.millis() : errandsSince;
     errands.add(errand, from.share(), loop.millis());
     plan();
     Intake.Connection outer = intake.swapConnection(from);
@@ -203,7 +205,7 @@ public final class InputScheduler implements Pressure {
     boolean isShut = shut.getAsBoolean();
     if (!isShut) {
       lines.forEach(this::serve);
-      lowerRanksNanos += errands.serve(loop, ERRANDS_NANOS_A_TURN / (holdsCloses() ? 2 : 1));
+      lowerRanksNanos += errands.serve(loop, errandsNanos());
       serveChatter();
       admitNewcomers();
     }
@@ -219,6 +221,14 @@ public final class InputScheduler implements Pressure {
 
   private void serve(Rank rank, Line<Inlet> line) {
     count(rank, line.serve(loop, rank.nanosATurn));
+  }
+
+  /** A flood's first requests are all glanced at before many are served, but none starves. */
+  private long errandsNanos() {
+    if (!holdsCloses()) {
+      return ERRANDS_NANOS_A_TURN;
+    }
+    return ERRANDS_NANOS_A_TURN / (loop.millis() - errandsSince < Deadlines.TURN ? 16 : 2);
   }
 
   private void serveChatter() {

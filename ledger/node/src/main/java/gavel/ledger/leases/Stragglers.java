@@ -72,7 +72,7 @@ final class Stragglers {
   void awaitHeldBids(LaneReport lane, boolean isLeased, ShardWatermark watermark) {
     for (var bid : lane.unanswered().entrySet()) {
       boolean isCovered = isLeased && bid.getValue() + Deadlines.SLACK >= watermark.everySale();
-      if (!isCovered && !lane.hasDied()) {
+      if (!isCovered && !isGone(lane)) {
         answered.merge(bid.getKey(), bid.getValue(), Math::min);
       }
     }
@@ -95,9 +95,13 @@ final class Stragglers {
 
   private boolean mayHaveBids(TrackedLane lane) {
     Stage stage = lane.report.stage();
-    long bidders = lane.report.onlySales() == null ? Deadlines.LAST_WORD : Deadlines.DESERTED;
     return (stage == Stage.WAY_IN || stage == Stage.ASIDE)
-        && !lane.report.hasDied()
-        && lane.isHeardWithin(bidders, reviewedAt);
+        && !isGone(lane.report)
+        && lane.isHeardWithin(Deadlines.LAST_WORD, reviewedAt);
+  }
+
+  private boolean isGone(LaneReport lane) {
+    return lane.hasDied()
+        || (lane.onlySales() != null && reviewedAt - lane.heardAt() >= Deadlines.DESERTED);
   }
 }
