@@ -169,10 +169,7 @@ final class ArchiveJudgement {
               loader.loadPacks(shard.getShard(), shard.getSource(), state);
             }
             var auction = (AuctionMachine) state.machine();
-            Map<String, Long> settled = new TreeMap<>();
-            for (String sale : auction.houses("", Integer.MAX_VALUE).keySet()) {
-              settled.put(sale, auction.settledLots(sale));
-            }
+            Map<String, Long> settled = auction.listings().settledLots();
             workspace.await(workspace.keyspaces()::makeDurable);
             workspace.keyspaces().discard(state.keyspace());
             workspace.keyspaces().discardPacks(shard.getShard());

@@ -169,9 +169,14 @@ final class ArchiveRestore {
       throws IOException, InterruptedException {
     List<NodeRecord> nodes = destination.emptyNodes();
     ReceiversWord word = askReceiver();
+    // Nodes that are out of reach, or have another secret, can answer only through the store.
+    boolean mayRun = !options.takeOver && !lineage.isSealed(cluster);
+    String call = mayRun ? lineage.call(cluster, new SecureRandom()) : "";
+    long answeredBy = System.nanoTime() + Duration.ofMillis(2 * Deadlines.ARCHIVE_WAIT).toNanos();
     Holdings before = holdings(cluster);
-    if (!options.takeOver && !lineage.isSealed(cluster)) {
-      requireSilent(cluster, before);
+    if (mayRun) {
+      Thread.sleep(Duration.ofNanos(answeredBy - System.nanoTime()));
+      requireSilent(cluster, call, before);
     }
     var judgement = new ArchiveJudgement(options, store, before, word);
     judgement.requireAccepted();
@@ -188,7 +193,10 @@ final class ArchiveRestore {
     EpochLimit.check(plan(before, books, nodes, lastEpoch).getEpoch());
     judgement.trial();
     lineage.seal(cluster, last);
-    Holdings sealed = holdings(cluster);
+    Holdings sealed;
+    try (var scratch = new ScratchDatabase()) {
+      sealed = before.again(scratch.workspaces().open());
+    }
     if (books == null && sealed.needsBookings()) {
       throw new CommandFailure("the cluster changed its archive as it was sealed; restore again");
     }
@@ -201,11 +209,8 @@ final class ArchiveRestore {
     return lineage.claim(plan, last);
   }
 
-  private void requireSilent(String cluster, Holdings holdings)
+  private void requireSilent(String cluster, String call, Holdings holdings)
       throws IOException, InterruptedException {
-    // Nodes that are out of reach, or have another secret, can answer only through the store.
-    String call = lineage.call(cluster, new SecureRandom());
-    Thread.sleep(2 * Deadlines.ARCHIVE_WAIT);
     if (lineage.isAnswered(cluster, call)) {
       throw new CommandFailure(
           "cluster %s still runs with this archive, and a restore would shut it out for good; stop its nodes, or to rehearse, use a copy of the archive"

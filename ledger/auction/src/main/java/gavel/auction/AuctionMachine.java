@@ -48,10 +48,8 @@ import gavel.protocol.auction.Settlement;
 import gavel.protocol.bids.FlatBid;
 import gavel.protocol.disk.Batch;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -453,13 +451,6 @@ public final class AuctionMachine implements StateMachine {
     return shard.state.hasBooksGiven() ? shard.state.getBooksGiven() : null;
   }
 
-  /** The houses of up to {@code max} sales, by the sales' ids, from after this one. */
-  public SequencedMap<String, String> houses(String after, int max) {
-    SequencedMap<String, String> houses = new LinkedHashMap<>();
-    workingSet.listings.after(after, max).forEach(it -> houses.put(it.getSale(), it.getHouse()));
-    return houses;
-  }
-
   /** {@link OwnerCommands#booked}, or what spares a retired sale its revival. */
   public ByteString commandFor(Settlement booking) {
     return past().isRetired(booking.getSale()) && !needsRevival(booking)
@@ -522,9 +513,9 @@ public final class AuctionMachine implements StateMachine {
   /** At least this many of the sale's lots have been booked by the accounts system. */
   public long settledLots(String saleId) {
     Sale sale = workingSet.findUnfoldedSale(saleId);
-    long settled = sale == null ? 0 : sale.closedLots() - sale.state.getUnsettled();
+    long settled = sale == null ? 0 : Listings.settledLots(sale.state);
     workingSet.trim();
-    return Math.max(0, settled);
+    return settled;
   }
 
   /** Settlements up to this may be delivered once this state is archived. It never falls. */

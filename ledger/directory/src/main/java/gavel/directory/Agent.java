@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class Agent {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
   private static final long TICK_MILLIS = 125;
+  private static final long COPY_REST_NANOS = 2_000_000;
   private static final int TICKS_PER_PULL = 2;
   private static final long HAND_OVER_MILLIS = 3000;
 
@@ -50,6 +51,7 @@ public final class Agent {
   private final DirectoryClient client;
   private final SaleLocator locator;
   private final Copier copier;
+  private boolean copying;
   private final RevocationSpread spread;
   private final TargetCache targets;
   private final Mover mover;
@@ -130,6 +132,14 @@ public final class Agent {
     loop.every(TICK_MILLIS, this::tick);
   }
 
+  /** After a restore the copy lacks every sale, and a page a tick would take a minute. */
+  private void copyOn() {
+    copying = copier.readLocal();
+    if (copying) {
+      loop.schedule(COPY_REST_NANOS, this::copyOn);
+    }
+  }
+
   private void tick() {
     NodeStatus status = status();
     if (status.getReplicasList().stream().anyMatch(replica -> replica.getFormat() == format)) {
@@ -144,7 +154,9 @@ public final class Agent {
             .findFirst()
             .orElse(ReplicaStatus.getDefaultInstance());
     client.observe(directory.getLeader());
-    copier.readLocal();
+    if (!copying) {
+      copyOn();
+    }
     copier.sweep();
     shares.count();
     oldDiskCheck.tick(status);

@@ -75,12 +75,10 @@ final class Copier {
     return facts.getMore();
   }
 
-  /** Copies one page from this node's own replica, if it has one. */
-  void readLocal() {
+  /** Copies one page from this node's own replica, if it has one. Returns whether more follow. */
+  boolean readLocal() {
     ByteString page = host.readLocal(copy.request().toByteString());
-    if (page != null) {
-      merge(page);
-    }
+    return page != null && merge(page);
   }
 
   /** Deletes a little of what the copy held before its present epoch. */

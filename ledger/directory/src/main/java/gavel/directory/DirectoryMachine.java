@@ -23,9 +23,12 @@ import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.ShardRecord.State;
 import gavel.protocol.disk.Batch;
 import gavel.protocol.house.HouseChange;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * The state machine of shard 0. Its owner decides from reports that may be late, so each change is
@@ -59,6 +62,7 @@ public final class DirectoryMachine implements StateMachine {
         case MEMBERSHIP -> membership(change.getMembership());
         case ABANDON -> abandon(change.getAbandon());
         case PLACE -> place(change.getPlace());
+        case PLACE_ALL -> placeAll(change.getPlaceAll().getSalesList());
         case RELIST -> change.getRelist().getSalesList().forEach(this::relist);
         case CLAIM -> claim(change.getClaim());
         case EPOCH -> records.enterEpoch(change.getEpoch());
@@ -282,18 +286,28 @@ public final class DirectoryMachine implements StateMachine {
   }
 
   private void place(SalePlacement sale) {
-    ShardRecord shard = records.shard(sale.getShard());
-    if (records.sale(sale.getSale()) == null
-        && sale.getShard() != Shards.DIRECTORY
-        && shard != null
-        && shard.getState() == State.FORMED) {
-      boolean sole = shard.getSales() == 0 || shard.getSoleHouse().equals(sale.getHouse());
-      write(
-          shard.toBuilder()
-              .setSales(shard.getSales() + 1)
-              .setSoleHouse(sole && sale.getClaimantsCount() == 0 ? sale.getHouse() : ""));
-      records.write(Fact.newBuilder().setSale(sale));
+    placeAll(List.of(sale));
+  }
+
+  /** The sales must be distinct. Each shard's record is written once. */
+  private void placeAll(List<SalePlacement> sales) {
+    Map<Integer, ShardRecord.Builder> counted = new TreeMap<>();
+    List<SalePlacement> placed = new ArrayList<>();
+    for (SalePlacement sale : sales) {
+      ShardRecord known = records.shard(sale.getShard());
+      if (records.sale(sale.getSale()) == null
+          && sale.getShard() != Shards.DIRECTORY
+          && known != null
+          && known.getState() == State.FORMED) {
+        var shard = counted.computeIfAbsent(sale.getShard(), _ -> known.toBuilder());
+        boolean sole = shard.getSales() == 0 || shard.getSoleHouse().equals(sale.getHouse());
+        shard.setSales(shard.getSales() + 1);
+        shard.setSoleHouse(sole && sale.getClaimantsCount() == 0 ? sale.getHouse() : "");
+        placed.add(sale);
+      }
     }
+    counted.values().forEach(this::write);
+    placed.forEach(sale -> records.write(Fact.newBuilder().setSale(sale)));
   }
 
   /** It takes a new revision even if nothing else changes, so no earlier word can follow it. */

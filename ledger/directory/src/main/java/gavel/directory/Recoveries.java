@@ -7,10 +7,13 @@ import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Revocation;
+import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -29,6 +32,7 @@ public final class Recoveries {
   private static final Duration ELECTION = Duration.ofMillis(500);
 
   private static final int UNSEEN_RECOVERIES = 12;
+  private static final int SALES_A_CHANGE = 1000;
 
   private Recoveries() {}
 
@@ -128,8 +132,27 @@ public final class Recoveries {
                       Change.Membership.newBuilder().setShard(id).setIndex(1).addAllVoters(voters))
                   .build());
     }
-    SaleLists.afresh(facts).stream().flatMap(Recoveries::carried).forEach(changes::add);
+    var sales = new LinkedHashMap<String, SalePlacement>();
+    for (Fact fact : SaleLists.afresh(facts)) {
+      if (!fact.hasSale() || sales.size() == SALES_A_CHANGE) {
+        place(sales.values(), changes);
+      }
+      if (fact.hasSale()) {
+        sales.putIfAbsent(fact.getSale().getSale(), fact.getSale());
+      }
+      carried(fact).forEach(changes::add);
+    }
+    place(sales.values(), changes);
     return changes;
+  }
+
+  /** Empties {@code sales} into one change. */
+  private static void place(Collection<SalePlacement> sales, List<Change> changes) {
+    if (!sales.isEmpty()) {
+      var all = Change.Placements.newBuilder().addAllSales(sales);
+      changes.add(Change.newBuilder().setPlaceAll(all).build());
+      sales.clear();
+    }
   }
 
   /** It has no default, so a new kind of fact does not compile until a restore provides for it. */
@@ -138,7 +161,8 @@ public final class Recoveries {
     return switch (fact.getBodyCase()) {
       // The new cluster has its own.
       case POLICY, NODE, SHARD -> Stream.empty();
-      case SALE -> Stream.of(change.setPlace(fact.getSale()).build());
+      // These go many at a time.
+      case SALE -> Stream.empty();
       case IDS -> Stream.of(change.setClaimIds(fact.getIds()).build());
       case HOME -> Stream.of(change.setRestoreHome(fact.getHome()).build());
       case REVOCATION -> Stream.of(change.setRevoke(fact.getRevocation()).build());

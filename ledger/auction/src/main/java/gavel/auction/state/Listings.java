@@ -1,15 +1,20 @@
 package gavel.auction.state;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.auction.store.SaleState;
 import gavel.protocol.auction.store.SaleStateOrBuilder;
 import gavel.protocol.directory.SalePlacement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the directory's lists need to know of a shard's sales. It is kept only in memory. */
@@ -29,6 +34,46 @@ public final class Listings {
         Keys.sale(after),
         (key, _) -> ids.add(Keys.sales().textIn(key)) && ids.size() < max);
     return ids.stream().map(id -> Objects.requireNonNull(of(id))).toList();
+  }
+
+  /** Gives every sale's id and house. These three scan, since a look-up costs ten times as much. */
+  public void forEachHouse(BiConsumer<String, String> each) {
+    forEach(Keys.sales(), SaleRecord.parser(), (id, sale) -> each.accept(id, sale.getHouse()));
+  }
+
+  /** By sale, at least how many of its lots the accounts system has booked. */
+  public Map<String, Long> settledLots() {
+    Map<String, Long> counts = new HashMap<>();
+    forEach(Keys.saleStates(), SaleState.parser(), (id, it) -> counts.put(id, settledLots(it)));
+    return counts;
+  }
+
+  /** The sales that a recovery has paused, and others that have not retired. */
+  public List<String> unretired() {
+    List<String> ids = new ArrayList<>();
+    forEach(
+        Keys.saleStates(),
+        SaleState.parser(),
+        (id, state) -> {
+          if (!state.getRetired()) {
+            ids.add(id);
+          }
+        });
+    return ids;
+  }
+
+  public static long settledLots(SaleStateOrBuilder state) {
+    return Math.max(0, Sale.closedLots(state) - state.getUnsettled());
+  }
+
+  private <T> void forEach(Keys table, Parser<T> parser, BiConsumer<String, T> each) {
+    workingSet.records.scan(
+        table,
+        ByteString.copyFrom(table.bytes()),
+        (key, value) -> {
+          each.accept(table.textIn(key), Records.parse(value, parser));
+          return true;
+        });
   }
 
   /** It reads past the cache, so that checking every sale does not push hot ones out. */

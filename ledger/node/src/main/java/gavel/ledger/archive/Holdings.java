@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** What the archive has of one cluster, up to a time, as of one look. */
 public final class Holdings {
@@ -34,6 +35,7 @@ public final class Holdings {
   private final long until;
   private final NavigableMap<Integer, RestorePlan.Source> sources = new TreeMap<>();
   private List<Fact> facts = List.of();
+  private RestorePlan.@Nullable Source factsFrom;
 
   /** By shard, its first run that is too late for the time. */
   private final Map<Integer, RestorePlan.Source> tooLate = new TreeMap<>();
@@ -47,6 +49,25 @@ public final class Holdings {
   /** {@code until} is 0 for all that there is. It blocks, and writes nothing to the store. */
   public Holdings(ObjectStore store, Workspace workspace, String cluster, long until)
       throws IOException {
+    this(store, workspace, cluster, until, null);
+  }
+
+  /** A later look. It loads the directory again only if that has changed. */
+  public Holdings again(Workspace workspace) throws IOException {
+    return new Holdings(store, workspace, cluster, until, this);
+  }
+
+  private Holdings(
+      ObjectStore store,
+      Workspace workspace,
+      String cluster,
+      long until,
+      @Nullable Holdings earlier)
+      throws IOException {
+    if (earlier != null) {
+      facts = earlier.facts;
+      factsFrom = earlier.factsFrom;
+    }
     this.store = store;
     this.lineage = new ClusterLineage(store);
     this.cluster = cluster;
@@ -110,8 +131,12 @@ public final class Holdings {
       }
     }
     RestorePlan.Source directory = sources.get(Shards.DIRECTORY);
-    if (directory != null && directory.getCluster().equals(id)) {
+    if (directory == null) {
+      facts = List.of();
+      factsFrom = null;
+    } else if (!directory.equals(factsFrom)) {
       facts = new ShardLoader(store, workspace).facts(directory);
+      factsFrom = directory;
     }
     List<Integer> abandoned =
         Recoveries.shards(facts).stream()

@@ -104,7 +104,7 @@ public final class VouchEnd {
   }
 
   private void release() {
-    for (String sale : auction().houses("", Integer.MAX_VALUE).keySet()) {
+    for (String sale : auction().listings().unretired()) {
       owner.enqueue(OwnerCommands.reconciled(sale), (_, _) -> {});
     }
     owner.enqueue(OwnerCommands.booksRead(Epoch.of(owner.fencingToken())), (_, _) -> {});

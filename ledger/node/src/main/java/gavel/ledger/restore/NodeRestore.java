@@ -68,8 +68,8 @@ public final class NodeRestore {
     LoadReport.Builder report = LoadReport.newBuilder();
     SalePlacement.Builder sale = SalePlacement.newBuilder().setShard(shard.getShard());
     auction
-        .houses("", Integer.MAX_VALUE)
-        .forEach((id, house) -> report.addSales(sale.setSale(id).setHouse(house)));
+        .listings()
+        .forEachHouse((id, house) -> report.addSales(sale.setSale(id).setHouse(house)));
     for (var house : auction.houses().all().entrySet()) {
       long revision = house.getValue().getRevision();
       if (revision > plan.getHouseRevisionsOrDefault(house.getKey(), 0)) {

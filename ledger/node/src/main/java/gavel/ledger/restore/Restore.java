@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
 import gavel.auction.state.Cache;
+import gavel.auction.state.Listings;
 import gavel.auction.state.Work;
 import gavel.consensus.SavedState;
 import gavel.directory.DirectoryMachine;
@@ -48,7 +49,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 
 /**
  * Turns the states of a lost cluster's shards into the disk of one node of a new cluster. From a
@@ -153,13 +153,12 @@ public final class Restore {
     return cluster.voters().apply(shard).contains(node);
   }
 
-  private void forEachOwnSale(BiConsumer<String, ShardState> action) {
-    bySale.forEach(
-        (sale, shard) -> {
-          if (votesIn(shard)) {
-            action.accept(sale, state(shard));
-          }
-        });
+  private List<ShardState> ownShards() {
+    return homes.stream().filter(this::votesIn).map(this::state).toList();
+  }
+
+  private static Listings listings(ShardState state) {
+    return ((AuctionMachine) state.machine()).listings();
   }
 
   /**
@@ -230,13 +229,12 @@ public final class Restore {
    * Once every booking is reconciled, ends the pause of each sale that has nothing left to sell.
    */
   public void releaseFinishedSales(Runnable breathe) {
-    forEachOwnSale(
-        (sale, state) -> {
-          if (!((AuctionMachine) state.machine()).past().isRetired(sale)) {
-            apply(state, OwnerCommands.reconciled(sale));
-            breathe.run();
-          }
-        });
+    for (ShardState state : ownShards()) {
+      for (String sale : listings(state).unretired()) {
+        apply(state, OwnerCommands.reconciled(sale));
+        breathe.run();
+      }
+    }
   }
 
   /** With books to confirm, every shard is held until they are known to be whole. */
@@ -247,7 +245,7 @@ public final class Restore {
             .map(this::hold)
             .orElse(List.of(OwnerCommands.booksRead(epoch)))
             .toArray(ByteString[]::new);
-    homes.stream().filter(this::votesIn).forEach(shard -> apply(state(shard), commands));
+    ownShards().forEach(state -> apply(state, commands));
   }
 
   private void setLostAddressesAside(BooksGiven given) {
@@ -281,8 +279,7 @@ public final class Restore {
   /** How many lots of each sale are known to have been booked. */
   public Map<String, Long> settledLots() {
     Map<String, Long> counts = new TreeMap<>();
-    forEachOwnSale(
-        (sale, state) -> counts.put(sale, ((AuctionMachine) state.machine()).settledLots(sale)));
+    ownShards().forEach(state -> counts.putAll(listings(state).settledLots()));
     return counts;
   }
 
