@@ -49,6 +49,27 @@ A reader gets `events_deleted` for each run that it would have had. A cursor tha
 A period counts from the last event before a sale first retired. Counting from the latest would let any late bid keep a sale for good.
 Giving up a lost pack is the same deletion. A lost block takes all its sales, since none could be revived without it. The owner lists nothing as lost until every member and the store have answered a whole search.
 
+## Measured
+
+[The manual](../docs/past-sales.md#figures) has the table. The machine's load was near 40, and an empty cluster took twice as long as in [the earlier runs](past-sales.md), so compare within a table. The three sizes differ in shape, and no run had 10 million lots.
+
+| At 500,000 sales and 100 million lots, **extrapolated** | Aim | Here |
+|---|---|---|
+| A ledger's state | 2 GB | 0.15 to 0.7 GB. Requests may borrow 256 MB more |
+| The first read of 1,000 lots | 1 s | 0.67 s among 3,000 sales. Among 100,000 it took 1.67 s while a build filled the same cores, and was not repeated |
+| Bids after a restore | 60 s | **Missed:** about 80 s, with three nodes' work on three cores |
+| A restart | 1.25 times a new cluster's | **Missed:** 1.47 times at 100,000. It was not profiled |
+
+**A restore** spent 45% of its samples in RocksDB's look-ups, five for each sale. It now scans instead, writes a shard's record once for 1,000 sales, keeps the directory that it loaded before the seal if that is unchanged, and loads it while it waits for the old cluster to answer.
+With 200,000 sales on two cores the command went from 87 s to 53 s, one run each. A node's copy of the directory also took a page of 1,000 each tick, which is 62 s for 500,000, and now does not pause. These were not timed apart.
+Of the samples left, a quarter rebuild the directory on every node and a sixth more write that. Keeping its rows as they are is the next step.
+
+A restored cluster copied about 15,000 packs to its own folder in its first minute, and is not ready until it has them all. Its three replicas may each copy the same ones.
+
+**Resident memory** under `testing/soak`, for 53 minutes on one shared core, before these changes: the largest ledger held 321 MB at minute 20, 367 at 31, 413 at 42 and 461 at 53. No promise was broken. [Its budgets fill in about an hour](resident-memory.md), so this does not show it level.
+
+The storm on an old cluster was not run. Lease reviews were left alone: they pass over sales that are about to close or are owed a gap, and never past ones.
+
 ## What I got wrong
 
 - **Dropped packs came back after a restart.** The drop was not durable, and replaying the log made them again. Nor would RocksDB have freed the room, since deletions are too small to start a compaction. A round now flushes and compacts what it dropped.
@@ -58,6 +79,7 @@ Giving up a lost pack is the same deletion. A lost block takes all its sales, si
 
 `ColdStoreTest` has a case for most rows above, and one with random kills, lost disks and faults of the store. Two planted bugs show that it notices. One simulator seed in eight has a cold store.
 In `RetirementPropertyTest` packs turn cold at random, and half of the runs end by erasing and deleting a house's sales beside the twin. `testing/recovery-drills/cold_store.py` follows the manual on real processes.
+It first also expected a 503 for a page that it had read before. The owner rightly gave that from memory, so the check was removed.
 
 ## What remains
 

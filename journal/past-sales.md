@@ -55,7 +55,21 @@ One remains. If a replica is still copying and both others lose their disks, a v
 
 ## What it gained
 
-[The manual](../docs/past-sales.md#figures) has the table. These are straight lines through its sizes, and so **extrapolated:**
+Each sale had 100 lots, and all processes shared four cores of a busy machine. Each figure is one run.
+
+| Past sales | None | 10,000 | 30,000 | 100,000 | 10,000, not retired |
+|---|---|---|---|---|---|
+| An emptied ledger votes in every shard, s | 1.6 | 1.8 | 2.5 | 3.0 | 7.9 |
+| It has everything, s | 4.3 | 11 | 28 | 86 | 11 |
+| A running sale takes a bid after a restore, s | 12 | 14 | 21 | 38 | 25 |
+| A restart, s | 1.5 | 1.4 | 1.9 | 2.3 | 1.7 |
+| Resident memory 20 s later, MB | 172 | 158 | 160 | 170 | 167 |
+| Idle CPU then, % of a core | 7.6 | 5.4 | 6.7 | 7.1 | 6.2 |
+| A ledger's state, MB | 0 | 160 | 483 | 1,617 | 172 |
+| The first read of 1,000 results, s | | 0.06 | 0.11 | 0.17 | 0.16 |
+| The first adjustment in that sale, s | | 0.17 | 0.22 | 0.19 | 0.08 |
+
+These are straight lines through its sizes, and so **extrapolated:**
 
 | At 500,000 sales | Aim | Here |
 |---|---|---|

@@ -68,7 +68,6 @@ def drill(site: Site) -> None:
     wait_cold(site)
     shutil.rmtree(archive)
     archive.mkdir()
-    expect("a read with the store lost", outcome(site.call("GET", LOT)), "recovering")
     site.operate("archive", "--renew", "--despite-missing-sales")
     time.sleep(10)
     expect("a plain renewal", site.operate("archive", "--renew", check=False), "")
