@@ -38,14 +38,19 @@ class Server(ThreadingHTTPServer):
         self.files: dict[str, bytes] = {}
         self.lock = threading.Lock()
 
-    def attend(self, name: str, host: str, brought: Any) -> dict[str, Any]:
+    def attend(self, name: str, host: str, brought: Any, shared: bool) -> dict[str, Any]:
         with self.lock:
             meeting = self.meetings[name]
             meeting.brought[host] = brought
             self.complete_meetings()
         meeting.complete.wait(PATIENCE_SECONDS)
         with self.lock:
-            return {"at": meeting.at, "absent": sorted(self.hosts - meeting.brought.keys())}
+            absent = sorted(self.hosts - meeting.brought.keys())
+            return {
+                "at": meeting.at,
+                "absent": absent,
+                "brought": meeting.brought if shared else {},
+            }
 
     def leave(self, host: str) -> None:
         """The others go on without a machine that is lost, and the results name it."""
@@ -76,8 +81,8 @@ class Handler(BaseHTTPRequestHandler):
             self.server.leave(self.host)
 
     def do_POST(self) -> None:
-        self.host, brought = json.loads(self.body())
-        self.answer(json.dumps(self.server.attend(self.path, self.host, brought)).encode())
+        self.host, brought, shared = json.loads(self.body())
+        self.answer(json.dumps(self.server.attend(self.path, self.host, brought, shared)).encode())
 
     def do_PUT(self) -> None:
         self.server.files[self.path] = self.body()
@@ -125,14 +130,20 @@ class Barrier:
         self.connection.request(method, path, body)
         return self.connection.getresponse().read()
 
-    def meet(self, brought: Any = None) -> Meeting:
-        """Waits for every machine. Only the one that reports learns what the others brought."""
+    def meet(self, brought: Any = None, shared: bool = False) -> Meeting:
+        """Waits for every machine. Unless shared, what they bring goes only to the reporter."""
         self.meetings += 1
         name = f"/{self.meetings}"
-        answer = json.loads(self.call("POST", name, json.dumps([self.host, brought]).encode()))
+        answer = json.loads(
+            self.call("POST", name, json.dumps([self.host, brought, shared]).encode())
+        )
         if answer["absent"]:
             raise SystemExit(f"gave up waiting for {', '.join(answer['absent'])}")
-        return self.server.meetings[name] if self.server else Meeting(at=answer["at"])
+        return (
+            self.server.meetings[name]
+            if self.server
+            else Meeting(answer["brought"], at=answer["at"])
+        )
 
     def clock_offset(self) -> float:
         """The seconds to add to this machine's clock to get the reporting machine's."""

@@ -33,6 +33,7 @@ class Evening:
 class Layout:
     def __init__(self, file: Path, host: str):
         described = json.loads(file.read_text())
+        self.file = file
         self.host = host
         self.accounts: str = described["accounts"]
         self.cells = [Cell(**cell) for cell in described["cells"]]

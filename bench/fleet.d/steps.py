@@ -13,6 +13,7 @@ from floor import floor
 from layout import Layout
 from machine import READY_SECONDS, Machine
 from sickness import SICKNESSES
+from spares import spare
 from storm import storm
 
 SHARDS_A_LEDGER = 4
@@ -68,7 +69,7 @@ def parse_step(text: str, tool: Path) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="a step")
     parser.set_defaults(text=text, tool=tool)
     steps = parser.add_subparsers(required=True)
-    each = {run: steps.add_parser(run.__name__) for run in (clocks, up, storm, down, floor)}
+    each = {run: steps.add_parser(run.__name__) for run in (clocks, up, storm, down, floor, spare)}
     for run, step in each.items():
         step.set_defaults(run=run)
     each[up].add_argument("--broadcasters", type=int, default=0)
@@ -84,6 +85,7 @@ def parse_step(text: str, tool: Path) -> argparse.Namespace:
     each[storm].add_argument("--sick", type=sicknesses, default={})
     each[storm].add_argument("--avoid-sick", action="store_true")
     each[storm].add_argument("load", nargs=argparse.REMAINDER)
+    each[spare].add_argument("count", type=int)
     each[floor].add_argument("--watchers", type=int, default=12_500)
     each[floor].add_argument("--threads", type=int, default=2)
     each[floor].add_argument("--bytes", type=int, default=100)
