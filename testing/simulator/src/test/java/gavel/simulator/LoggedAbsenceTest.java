@@ -310,14 +310,13 @@ class LoggedAbsenceTest {
     trio.assertGoesOnSoon();
   }
 
-  /** The store takes no fence, and nothing of the new history. */
+  /** The store takes no fence, no release, and nothing of the new history. */
   @Test
   void nodesThatAVouchGaveUpDoNotProveEachOther() {
     var trio = new Trio(0);
     Runnable cBack = trio.cutOff(trio.c);
     trio.run(SOON_MILLIS);
-    trio.sale.store.unwritable =
-        name -> !name.contains("/absences/") && !name.contains("/unbound-");
+    trio.sale.store.unwritable = name -> !name.contains("/claim-") && !name.contains("/unbound-");
     List<Machine> lost = List.of(trio.a, trio.b);
     List<Machine.Snapshot> frozen = lost.stream().map(Machine::snapshot).toList();
     lost.forEach(machine -> machine.seeds = List.of(trio.c.name));
