@@ -2,6 +2,7 @@ package gavel.gateway.broadcaster;
 
 import gavel.gateway.fanout.Bursts;
 import gavel.gateway.fanout.WriteBuffer;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,16 @@ final class Buffers implements WriteBuffer {
   /** Records on their way to a socket. Whoever adds some sends them and clears it. */
   final Bytes sealed = new Bytes();
 
-  /** The frames of the writes that have ended, and then of the one in hand. */
-  private final Bytes frames = new Bytes();
+  /**
+   * The frames of the writes that have ended, and then of the one in hand. They gather on the heap,
+   * since under the quick compiler each copy out of it is a call into the JVM.
+   */
+  private byte[] frames = new byte[MOST_BYTES];
+
+  private int end;
+
+  /** The same, where native code can read them. */
+  private final Bytes plain = new Bytes();
 
   private final @Nullable ClientSocket[] sockets = new ClientSocket[MOST_WRITES];
 
@@ -33,42 +42,48 @@ final class Buffers implements WriteBuffer {
   private int writes;
 
   void begin() {
-    frames.truncate(framesAt[writes]);
+    end = framesAt[writes];
   }
 
   @Override
   public void add(byte[] frame) {
-    frames.add(frame);
+    if (end + frame.length > frames.length) {
+      frames = Arrays.copyOf(frames, 2 * (end + frame.length));
+    }
+    System.arraycopy(frame, 0, frames, end, frame.length);
+    end += frame.length;
   }
 
   @Override
   public int size() {
-    return frames.size() - framesAt[writes];
+    return end - framesAt[writes];
   }
 
   /** Ends the write in hand, which is for this socket. */
   void end(ClientSocket socket) {
     sockets[writes] = socket;
-    framesAt[++writes] = frames.size();
-    if (writes == MOST_WRITES || frames.size() > MOST_BYTES) {
+    framesAt[++writes] = end;
+    if (writes == MOST_WRITES || end > MOST_BYTES) {
       flush();
     }
   }
 
   @Override
   public void flush() {
+    plain.add(frames, framesAt[writes]);
     for (int i = 0; i < writes; i++) {
       socket(i).prefetch();
     }
     for (int i = 0; i < writes; i++) {
-      socket(i).seal(frames, framesAt[i], framesAt[i + 1]);
+      socket(i).seal(plain, framesAt[i], framesAt[i + 1]);
       recordsAt[i + 1] = sealed.size();
     }
     for (int i = 0; i < writes; i++) {
       socket(i).transmit(sealed, recordsAt[i], recordsAt[i + 1]);
     }
     writes = 0;
-    frames.clear();
+    end = 0;
+    plain.clear();
     sealed.clear();
   }
 

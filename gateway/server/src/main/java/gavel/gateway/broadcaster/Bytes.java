@@ -39,9 +39,13 @@ final class Bytes {
   }
 
   void add(byte[] bytes) {
-    reserve(bytes.length);
-    buffer.put(size, bytes);
-    size += bytes.length;
+    add(bytes, bytes.length);
+  }
+
+  void add(byte[] bytes, int count) {
+    reserve(count);
+    buffer.put(size, bytes, 0, count);
+    size += count;
   }
 
   /** A new array with {@code prefix}, and then this range. */
@@ -60,10 +64,6 @@ final class Bytes {
 
   byte[] copy() {
     return copyAfter(new byte[0], 0, size);
-  }
-
-  void truncate(int bytes) {
-    size = bytes;
   }
 
   void clear() {

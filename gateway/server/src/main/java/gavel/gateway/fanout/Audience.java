@@ -1,32 +1,31 @@
 package gavel.gateway.fanout;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** The watches that wait for the same news of one feed: objects, and the seats of plain ones. */
 final class Audience {
   private final Fanout lane;
-  private final Feed feed;
 
   /** In the order in which they were last written. */
   private final List<Watch> watches = new ArrayList<>();
 
-  private final BitSet seats = new BitSet(0);
-  private int seated;
+  private final SeatSet seats = new SeatSet();
+
+  /** Those that have been woken, until their screens are written and look here. */
+  private final SeatSet woken = new SeatSet();
 
   /** The seat that has waited longest. Waking from there keeps the order of a lap. */
   private int firstSeat;
 
   private int chargedBytes;
 
-  Audience(Fanout lane, Feed feed) {
+  Audience(Fanout lane) {
     this.lane = lane;
-    this.feed = feed;
   }
 
   int size() {
-    return watches.size() + seated;
+    return watches.size() + seats.size();
   }
 
   void add(Watch watch) {
@@ -48,20 +47,24 @@ final class Audience {
   }
 
   void add(int seat) {
-    if (seated++ == 0) {
+    if (seats.size() == 0) {
       firstSeat = seat;
     }
-    seats.set(seat);
-    if (seats.size() / Byte.SIZE != chargedBytes) {
-      charge(seats.size() / Byte.SIZE);
+    seats.add(seat);
+    // The woken can grow as large.
+    if (2 * Long.BYTES * seats.wordCount() != chargedBytes) {
+      charge(2 * Long.BYTES * seats.wordCount());
     }
   }
 
-  void remove(int seat) {
-    if (seats.get(seat)) {
-      seats.clear(seat);
-      seated--;
-    }
+  /** Returns whether the seat had been woken. */
+  boolean remove(int seat) {
+    return !seats.remove(seat) && takeWoken(seat);
+  }
+
+  /** Returns whether the seat had been woken, in which case it is now its screen's to tell. */
+  boolean takeWoken(int seat) {
+    return woken.remove(seat);
   }
 
   /** Makes them all due. */
@@ -71,14 +74,24 @@ final class Audience {
       watch.screen.due(watch, priority);
     }
     watches.clear();
-    for (int seat = firstSeat; seated > 0; seated--, seat++) {
-      seat = seats.nextSetBit(seat);
-      seat = seat < 0 ? seats.nextSetBit(0) : seat;
-      Screen screen = lane.seats.at(seat);
-      screen.plain.due(feed);
-      screen.plan(priority);
+    if (seats.size() > 0) {
+      int first = firstSeat >> 6;
+      long fromFirst = -1L << firstSeat;
+      wake(first, seats.word(first) & fromFirst, priority);
+      for (int n = 1; n < seats.wordCount(); n++) {
+        int index = (first + n) % seats.wordCount();
+        wake(index, seats.word(index), priority);
+      }
+      wake(first, seats.word(first) & ~fromFirst, priority);
+      seats.clear();
     }
-    seats.clear();
+  }
+
+  private void wake(int index, long word, Priority priority) {
+    if (word != 0) {
+      woken.addAll(index, word, Long.bitCount(word));
+      lane.seats.stir(index, word, priority);
+    }
   }
 
   /** Call when its feed ends. */

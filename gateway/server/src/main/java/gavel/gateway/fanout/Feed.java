@@ -45,6 +45,7 @@ public final class Feed implements Watcher {
   private final boolean followsLot;
   private final Runnable afterGap = this::ask;
   private final Runnable afterRest = this::rested;
+  private final Runnable afterClose = this::wakeForClose;
 
   private @Nullable LotView view;
 
@@ -87,9 +88,9 @@ public final class Feed implements Watcher {
     this.lane = lane;
     this.topic = topic;
     followsLot = !followsSale() && !followsEditions();
-    onlookers = new Audience(lane, this);
-    unconfirmed = new Audience(lane, this);
-    urgent = new Audience(lane, this);
+    onlookers = new Audience(lane);
+    unconfirmed = new Audience(lane);
+    urgent = new Audience(lane);
     renderings = new Renderings(lane, this);
     askedAt = lane.loop.nanos() - NANOS_BETWEEN_CONFIRMATIONS;
     charge(0);
@@ -234,14 +235,26 @@ public final class Feed implements Watcher {
       leader = next.getLeader();
       lane.onNewLeader.accept(topic, next);
     }
-    if (isClosed(next)) {
-      // A small audience need not wait behind another lot's crowd to hear of a close.
-      onlookers.wake(watches <= SMALL_AUDIENCE ? Priority.FIRST : Priority.IN_ORDER);
+    if (watches <= SMALL_AUDIENCE) {
+      // It need not wait behind another lot's crowd.
+      onlookers.wake(isClosed(next) ? Priority.FIRST : Priority.BESIDE_CROWDS);
+    } else if (isClosed(next)) {
+      afterReceipts(afterClose);
     } else if (canWait) {
       lane.movedClocks.postponed();
     } else if (!resting) {
-      wakeOnlookers();
+      resting = true;
+      afterReceipts(afterRest);
     }
+  }
+
+  /** Queueing a crowd takes milliseconds, so this turn's receipts and notices are written first. */
+  private void afterReceipts(Runnable wake) {
+    lane.loop.schedule(0, wake);
+  }
+
+  private void wakeForClose() {
+    onlookers.wake(Priority.IN_ORDER);
   }
 
   private void wakeOnlookers() {

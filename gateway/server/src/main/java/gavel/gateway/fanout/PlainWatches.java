@@ -61,6 +61,16 @@ final class PlainWatches {
     return used == -1;
   }
 
+  /** Makes those due that their feeds have woken. */
+  void collectWoken() {
+    for (int slot = 0; slot < feeds.length; slot++) {
+      Feed feed = feeds[slot];
+      if (feed != null && audience(feed, slot).takeWoken(screen.seat)) {
+        due |= 1L << slot;
+      }
+    }
+  }
+
   boolean anyDue() {
     return due != 0;
   }
@@ -128,36 +138,30 @@ final class PlainWatches {
       watch.shown = states - ((int) states - told[2 * slot + 1]);
     }
     watch.firstConfirmation = watch.confirmation;
-    boolean wasDue = (due & 1L << slot) != 0;
-    remove(slot);
-    return wasDue;
+    return remove(slot);
   }
 
-  void remove(int slot) {
-    Feed feed = feed(slot);
-    (isUnanswered(slot) ? feed.unconfirmed : feed.onlookers).remove(screen.seat);
+  /** Returns whether it was due. */
+  boolean remove(int slot) {
+    boolean wasDue = audience(feed(slot), slot).remove(screen.seat) || (due & 1L << slot) != 0;
     feeds[slot] = null;
     used &= ~(1L << slot);
     due &= ~(1L << slot);
     answered(slot);
-  }
-
-  /** Call when the feed has let go of the screen's seat. */
-  void due(Feed feed) {
-    due |= 1L << slotOf(feed);
+    return wasDue;
   }
 
   /** Makes those due that lack their feed's newest state, and returns whether there were any. */
   boolean unparkOutdated() {
-    long before = due;
+    boolean any = false;
     for (long left = used & ~due & ~unanswered; left != 0; left &= left - 1) {
       int slot = Long.numberOfTrailingZeros(left);
       if (told[2 * slot + 1] != (int) feed(slot).states()) {
-        feed(slot).onlookers.remove(screen.seat);
+        any |= !feed(slot).onlookers.remove(screen.seat);
         due |= 1L << slot;
       }
     }
-    return due != before;
+    return any;
   }
 
   Feed firstDue() {
@@ -212,6 +216,10 @@ final class PlainWatches {
 
   private Feed feed(int slot) {
     return Objects.requireNonNull(feeds[slot]);
+  }
+
+  private Audience audience(Feed feed, int slot) {
+    return isUnanswered(slot) ? feed.unconfirmed : feed.onlookers;
   }
 
   private long[] asked() {

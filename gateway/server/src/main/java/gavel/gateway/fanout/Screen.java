@@ -256,6 +256,9 @@ public final class Screen extends Recipient {
     if (refusals != null && refusals.tell(buffer, queued + BYTES_A_WRITE)) {
       refusals = null;
     }
+    if (seat != Seats.NONE && lane.seats.settle(seat)) {
+      plain.collectWoken();
+    }
     catchUp(queued + BYTES_A_WRITE);
     if (dueCount > 0 || refusals != null) {
       plan(Priority.IN_ORDER);

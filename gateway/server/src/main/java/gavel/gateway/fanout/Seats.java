@@ -27,6 +27,9 @@ final class Seats {
 
   private @Nullable Screen[] screens = new Screen[ROW];
 
+  /** Those whose screens wait to be written, and must then look for their woken watches. */
+  private final SeatSet stirred = new SeatSet();
+
   private int count;
   private long changes;
 
@@ -55,6 +58,29 @@ final class Seats {
     rowsWithRoom.get(at(seat).group).set(row, taken[row] != 0);
     rowsInUse.set(row, taken[row] != 0);
     screens[seat] = null;
+    stirred.remove(seat);
+  }
+
+  /**
+   * Has the screens in one word of seats written. Those that wait already are not touched for an
+   * update, so a page with many busy lots is found once a lap. See journal/many-warm-lots.md.
+   */
+  void stir(int index, long word, Priority priority) {
+    long fresh = word & ~stirred.word(index);
+    if (fresh != 0) {
+      stirred.addAll(index, fresh, Long.bitCount(fresh));
+    }
+    long left = priority == Priority.UPDATE ? fresh : word;
+    for (int seat = index << 6; left != 0; left >>>= 1, seat++) {
+      if ((left & 1) != 0) {
+        at(seat).plan(priority);
+      }
+    }
+  }
+
+  /** Returns whether the seat was stirred, which it no longer is. */
+  boolean settle(int seat) {
+    return stirred.remove(seat);
   }
 
   int count() {

@@ -83,6 +83,39 @@ class PlainWatchesTest {
   }
 
   @Test
+  void aReceiptIsWrittenBeforeItsLotsCrowdIsQueued() {
+    IntStream.range(0, LapRate.CROWD).forEach(_ -> join(1, _ -> {}));
+    List<Boolean> behind = new ArrayList<>();
+    Screen bidder = join(0, _ -> behind.add(fanout.isBehind()));
+    lane.run(1_000, () -> {});
+    behind.clear();
+
+    lane.execute(
+        () -> {
+          bidder.send(Frames.ping(), Priority.FIRST);
+          lane.bidAtOnce(0);
+        });
+    lane.run(100, () -> {});
+
+    assertThat(behind).containsExactly(false);
+  }
+
+  @Test
+  void aWatchThatBecomesAnObjectWhileItWaitsIsStillTold() {
+    List<byte[]> frames = new ArrayList<>();
+    Screen screen = join(LOTS, frames::addAll);
+    lane.run(100, () -> {});
+    frames.clear();
+
+    IntStream.range(0, LOTS).forEach(lane::bidAtOnce);
+    screen.watches.get(Topics.of(SeededLane.SALE, "1"));
+    lane.run(100, () -> {});
+
+    assertThat(objectsMade).isPositive();
+    assertThat(frames).hasSize(LOTS);
+  }
+
+  @Test
   void aLapWritesEachAddressInRunsAndSeatsAreUsedAgain() {
     int machines = 4;
     List<Screen> screens = new ArrayList<>();

@@ -86,6 +86,11 @@ final class SeededLane implements Loop, Upstream, Pressure {
     }
   }
 
+  void bidAtOnce(int lot) {
+    versions[lot]++;
+    deliver(lot, state(lot));
+  }
+
   void setReachable(boolean now) {
     reachable = now;
     for (int lot = 0; lot < LOTS; lot++) {
