@@ -92,6 +92,6 @@ The bare loop has only the first row and the tunnel. No other row is over about 
 
 **On separate machines the larger cost looks like the tunnel's wake-ups.** Before these changes a broadcaster's machine switched threads 60,000 times for 120,000 writes, and the bare loop's 50,000 times for 275,000.
 Fitting their other time to those two counts gives about 20 µs a switch and 7 a packet, which roughly predicts the unpaced runs too. So over a quarter of a broadcaster's machine goes on waking the tunnel for a few packets at a time.
-The bare loop escapes that by keeping the tunnel behind, and that queue is [what receipts cannot afford](broadcasters-on-separate-machines.md#longer-bursts-are-a-trade). This is a fit to two points, and no experiment has confirmed it.
+The bare loop escapes that by keeping the tunnel behind, and that queue is [what receipts cannot afford](broadcasters-on-separate-machines.md#longer-bursts-are-a-trade). This is a fit to two points, and [experiments did not bear it out](ways-to-send.md).
 
 A crowd that moves to the next lot took 348 ms in one run of `lot-to-lot`, with the load tool's pages. Their joins were a sixth of the lane, and half of that was parsing. Nothing was changed for it.
