@@ -73,17 +73,23 @@ class Run:
         text += f" hot-lot --watchers {self.plan['pages'][own]} --sales {step.sales}"
         text += f" --rush {rush} --calm {calm} --bids {step.bids if own else step.crowd_bids}"
         figures = self.fleet(text)
+        # The others' next step may remove their nodes.
+        if figures:
+            self.record_status(figures)
         is_judge = host == evenings[own].judge
         closes = self.barrier.meet(verdict.closes(self.machine, sick) if is_judge else []).brought
         if not figures:
             return {}
-        asked = time.monotonic()
-        status = self.machine.status()
-        figures["status_s"] = round(time.monotonic() - asked, 1)
-        (self.machine.out / f"status-{figures['start']}.json").write_text(json.dumps(status))
         all_closes = [close for each in closes.values() for close in each]
         (self.machine.out / f"closes-{figures['start']}.json").write_text(json.dumps(all_closes))
         return {"verdict": verdict.of(figures, all_closes, self.machine, sick)} | figures
+
+    def record_status(self, figures: Figures) -> None:
+        asked = time.monotonic()
+        with suppress(subprocess.CalledProcessError):
+            status = json.dumps(self.machine.status())
+            figures["status_s"] = round(time.monotonic() - asked, 1)
+            (self.machine.out / f"status-{figures['start']}.json").write_text(status)
 
     def gather(self, step: argparse.Namespace) -> Figures:
         """Packs every host's --out into one file on the accounts machine."""
@@ -135,7 +141,7 @@ def parse_step(text: str) -> argparse.Namespace:
     for run, step in each.items():
         step.set_defaults(run=run)
     storm = each[Run.storm]
-    storm.add_argument("--lead", type=int, default=50)
+    storm.add_argument("--lead", type=int, default=45)
     storm.add_argument("--others-rush", type=int, default=50)
     storm.add_argument("--rush", type=int, default=20)
     storm.add_argument("--calm", type=int, default=25)

@@ -18,8 +18,8 @@ SICK_SHARE = 0.02
 class Machines:
     """Numbers them in the order in which they are asked for."""
 
-    def __init__(self, prefix: str):
-        self.names = (f"{prefix}{number}" for number in count())
+    def __init__(self, prefix: str, swaps: dict[str, str]):
+        self.names = (swaps.get(f"{prefix}{n}", f"{prefix}{n}") for n in count())
 
     def hosts(self, role: str, wanted: int, each: int = 1) -> list[str]:
         """Hosts that follow each other are on different machines."""
@@ -55,7 +55,7 @@ def sicken(
 def plan(args: argparse.Namespace) -> dict[str, Any]:
     crowd = (args.crowd or args.pages // 3) if args.evenings > 1 else args.pages
     pages = [crowd] + [(args.pages - crowd) // (args.evenings - 1) for _ in range(1, args.evenings)]
-    machines = Machines(args.prefix)
+    machines = Machines(args.prefix, dict(args.swap))
     [accounts] = machines.hosts("accounts receiver", 1)
     ledgers = machines.hosts("ledger nodes", args.cells * LEDGERS_A_CELL, args.ledgers_each)
     gateways = machines.hosts("gateways", args.cells * args.gateways, args.gateways_each)
@@ -64,7 +64,8 @@ def plan(args: argparse.Namespace) -> dict[str, Any]:
     )
     bidding = [args.crowd_bidders] + [args.bidders] * (args.evenings - 1)
     bidders = iter(machines.hosts("parts of bidders", sum(bidding)))
-    watching = [math.ceil(each / args.pages_each) for each in pages]
+    most = [args.crowd_pages_each] + [args.pages_each] * (args.evenings - 1)
+    watching = [math.ceil(all / each) for all, each in zip(pages, most)]
     watchers = iter(machines.hosts("parts of watchers", sum(watching), args.watchers_each))
     cells = [
         {"ledgers": own[0], "gateways": own[1] + own[2]}
@@ -86,6 +87,9 @@ def plan(args: argparse.Namespace) -> dict[str, Any]:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/ten-evenings plan", description=__doc__)
     parser.add_argument("--prefix", default="m", help="of the machines' names, which count from 0")
+    parser.add_argument(
+        "--swap", nargs=2, action="append", default=[], metavar=("DEAD", "SPARE"), help="repeatable"
+    )
     for name, default, meaning in (
         ("pages", 3_000_000, "in all. A third come to the first evening's lot"),
         ("crowd", 0, "how many come to that lot, if not a third"),
@@ -96,6 +100,7 @@ def main() -> None:
         ("bidders", 1, "parts that play an evening's bidders"),
         ("crowd-bidders", 8, "the same for the first evening, which also plays the overload"),
         ("pages-each", 12_500, "at most, in a part that plays watchers"),
+        ("crowd-pages-each", 10_000, "the same for the first evening, whose pages come faster"),
         ("ledgers-each", 1, "on a machine"),
         ("gateways-each", 1, "on a machine"),
         ("broadcasters-each", 1, "on a machine"),

@@ -14,7 +14,14 @@ from machine import Machine
 Close = dict[str, Any]
 
 EACH = ("bid_to_screen_p50_ms", "bid_to_screen_p99_ms", "receipt_p99_ms", "rush_current_p99_ms")
-EACH_TOO = ("rush_all_current_ms", "watchers_cut_off", "send_lag_p99_ms", "worker_stall_max_ms")
+EACH_TOO = (
+    "rush_all_current_ms",
+    "rush_list_p99_ms",
+    "watchers_cut_off",
+    "send_lag_p99_ms",
+    "worker_stall_max_ms",
+)
+ROLES = ("ledgers", "gateways", "broadcasters", "bidders", "watchers")
 SUMS = ("violations", "unanswered", "rush_never_current", "bid_to_screen_pairs_never")
 
 
@@ -73,6 +80,7 @@ def of(
         "sick_cells": sorted(sick_cells, key=str),
         "closes_in_healthy_cells": lateness([c for c in closes if c["cell"] not in sick_cells]),
         "closes_in_sick_cells": lateness([c for c in closes if c["cell"] in sick_cells]),
+        "most_dropped_per_s": {role: figures[role]["dropped_per_s"][-1] for role in ROLES},
         "pages_a_broadcaster": figures["broadcasters"].get("streams"),
         "pages_a_gateway": figures["gateways"].get("streams"),
     }

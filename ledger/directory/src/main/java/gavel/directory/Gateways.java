@@ -97,7 +97,9 @@ final class Gateways {
 
   /** A guest that is near serves a bidder better than a far gateway of the sale's own cell. */
   private Targets.Builder targets(Steer steer) {
-    List<Lending.Gateway> open = open(steer.getCell());
+    boolean hasPool = poolIn(steer.getRegion()).pool().getMembersCount() > 0;
+    List<Lending.Gateway> open =
+        open(steer.getCell()).stream().map(it -> hasPool ? it.besideBroadcasters() : it).toList();
     List<Lending.Gateway> near =
         open.stream().filter(it -> it.offer().getRegion().equals(steer.getRegion())).toList();
     Targets.Builder targets =

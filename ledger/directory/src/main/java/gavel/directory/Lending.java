@@ -48,6 +48,15 @@ final class Lending {
       return present() + coming;
     }
 
+    /**
+     * With the pages on broadcasters, its clients are mostly idle connections, which slow no price.
+     * Its cell then borrows only as it fills half of its places, since every guest delays closes.
+     */
+    Gateway besideBroadcasters() {
+      int capacity = Math.max(offer.getCapacity(), (int) (offer.getPlaces() / 2 / LIGHT));
+      return new Gateway(offer.toBuilder().setCapacity(capacity).build(), coming);
+    }
+
     /** How many more would fill it to this share. It may be negative. */
     long roomUpTo(double fill) {
       return Math.min(Math.round(fill * offer.getCapacity()), most()) - expected();

@@ -35,6 +35,9 @@ final class Workers implements AutoCloseable {
   /** All of them shake hands in the same second. */
   private static final int NEWCOMERS_A_WORKER = 1_600;
 
+  /** A page's arrival takes its worker 1.6 to 3 ms. */
+  private static final int ARRIVALS_A_SECOND_A_WORKER = 150;
+
   private static final int BIDS_A_SECOND_A_WORKER = 25_000;
   private static final int BIDS_A_WORKER = 1_000_000;
 
@@ -75,6 +78,10 @@ final class Workers implements AutoCloseable {
         workload.plan().clients().arePages() ? WATCHING_PAGES_A_WORKER : WATCHERS_A_WORKER;
     if (workload.plan().arrivals().redials()) {
       watchersEach = NEWCOMERS_A_WORKER;
+    }
+    long rush = workload.plan().arrivals().rush().micros();
+    if (rush > 0) {
+      watchersEach = Math.clamp(ARRIVALS_A_SECOND_A_WORKER * rush / 1_000_000, 1_000, watchersEach);
     }
     int rate =
         workload.bidsOnPages() && tls ? HANDSHAKES_A_SECOND_A_WORKER : BIDS_A_SECOND_A_WORKER;

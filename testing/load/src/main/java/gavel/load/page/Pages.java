@@ -102,7 +102,7 @@ public final class Pages {
   /** A page cannot start without a list, so one that gets none is loaded again elsewhere. */
   private void askForList(
       Page.Visit visit, Browser browser, int gateway, int attempt, Runnable then) {
-    http.send(
+    http.sendInTurn(
         gateway,
         browser.get(gateway, "/v1/gateways?sale=" + visit.sale().id()),
         (status, body) -> {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** HTTP requests over kept-alive connections that all of a worker's clients share. */
 public final class HttpPool {
   private static final int MOST_IDLE_A_GATEWAY = 100;
+  private static final int MOST_IN_TURN = 8;
   private static final long TIMEOUT_MICROS = 8_000_000;
 
   /** Told once how a request ended. */
@@ -19,10 +20,14 @@ public final class HttpPool {
 
   private final Network network;
   private final List<Deque<Slot>> idle;
+  private final List<Deque<Runnable>> waiting;
+  private final int[] inTurn;
 
   public HttpPool(Network network) {
     this.network = network;
     idle = Stream.<Deque<Slot>>generate(ArrayDeque::new).limit(network.gateways().size()).toList();
+    waiting = Stream.<Deque<Runnable>>generate(ArrayDeque::new).limit(idle.size()).toList();
+    inTurn = new int[idle.size()];
   }
 
   /** Opens a connection, which the next request to this gateway will take. */
@@ -35,6 +40,28 @@ public final class HttpPool {
       connect(gateway);
     }
     idle.get(gateway).removeLast().send(request, callback);
+  }
+
+  /**
+   * Sends over a few connections, as a balancer does. With one for each late request, a worker that
+   * fell behind would spend its time on handshakes, and fall further.
+   */
+  public void sendInTurn(int gateway, String request, Callback callback) {
+    if (inTurn[gateway] == MOST_IN_TURN) {
+      waiting.get(gateway).add(() -> sendInTurn(gateway, request, callback));
+      return;
+    }
+    inTurn[gateway]++;
+    send(
+        gateway,
+        request,
+        (status, body) -> {
+          inTurn[gateway]--;
+          if (!waiting.get(gateway).isEmpty()) {
+            network.reactor().at(network.reactor().now(), waiting.get(gateway).remove());
+          }
+          callback.ended(status, body);
+        });
   }
 
   private final class Slot implements HttpSocket.Listener {

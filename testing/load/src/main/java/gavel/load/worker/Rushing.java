@@ -18,6 +18,7 @@ import java.util.List;
 final class Rushing {
   private static final long NOT_YET = Long.MIN_VALUE;
   private static final int STEP_MILLIS = 10;
+  private static final int LEAST_TOKENS_AT_ONCE = 16;
 
   /** One page's coming. */
   final class Arrival {
@@ -79,7 +80,7 @@ final class Rushing {
 
   /** Each gateway issues as many as it can, so a sick one delays few. */
   void getTokens(int gateways) {
-    for (int i = 0; i < Pages.JOINING_AT_ONCE; i++) {
+    for (int i = 0; i < Math.max(gateways, LEAST_TOKENS_AT_ONCE); i++) {
       askForToken(i % gateways);
     }
   }
