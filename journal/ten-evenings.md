@@ -1,4 +1,6 @@
-# Ten evenings on 500 machines
+# Ten evenings
+
+The runs on 500 machines had no broadcasters. [Later trials](#with-broadcasters-on-111-machines) had.
 
 **Question.** Do ten evenings hold at full size, with 2% of the cluster's machines sick throughout, within 1.5 times one evening's bid-to-screen p99?
 [A rehearsal on 260 machines](separate-machines.md#ten-cells-on-260-machines) had passed, but its gateways were nearly empty.
@@ -62,3 +64,72 @@ I then waited ten minutes without looking, and the budget had room for one run.
 
 **Question,** written before the machines were borrowed. Do ten cells, 30 gateways and one pool of 220 broadcasters hold together, when 50,000 pages a second come to one lot and 2% of each kind are sick?
 One machine cannot say: 31 processes on four cores starved each other, and the owner's cost depends on a real network. The trial keeps every process of the full size and the rate of arrivals, and has a fifth of the pages.
+
+The build had [batched reads](a-crowds-own-reads.md). Both trials used `bench/ten-evenings`, TLS and no archive, and cost 211 core-hours. One machine was dead from the start, and took four minutes and a quarter of that cost to find and leave out.
+**No storm broke a promise, and no sick broadcaster had a page at any sample. Every aim for time was missed or not shown.**
+
+### Every process, on shared machines: a collapse
+
+Eight broadcasters or four gateways shared each eight-core machine. 400,000 of 580,000 pages came to one lot at 50,000 a second. The cluster of 280 nodes formed in 23 s.
+
+A fifth of the pages never got in, receipts took tens of seconds, and 2,298 bids were unanswered after a minute. The median broadcasters' machine dropped 10,800 packets a second at its network device, with two cores idle.
+**My wrong guess was that a machine's network grows with its cores.** It is a tunnel, and carried little more for eight broadcasters than it later did for one. A broadcaster with fewer pages only laps them more often, so a fifth of the pages is no less traffic.
+The trial therefore says nothing of times. It did show these:
+
+- The hot lot's owner was not the limit. With 220 lanes, its thread ran for 42 to 66% of the time through the rush and the storm, but pages came at only about 20,000 a second. So 50,000 has not been seen on real machines.
+- With the bidders connected and no crowd, the directory's owner kept 0.56 of a core busy, and the other ledger nodes 0.2 to 0.6. `gavel status` took 5 s, beside a frozen node.
+- Overload does not pass by itself. Pages whose packets were lost took their streams for silent and dialled again, ten times each, and their reads went to gateways. Some were still not current a minute later.
+
+### A sixth of the size, with a machine for each node
+
+Three cells had two gateways each, and one pool of 45 broadcasters, on four- and eight-core machines. 200,000 of 490,000 pages came to one lot in 12 s, which for each broadcaster is 1.6 times the rate of the full size.
+One ledger node, one gateway and one broadcaster were sick. Each row is one storm, and gives the crowd's evening first.
+
+| ms | Aim | Three storms of 20,000 bids | Then 200,000 on the first lot |
+|---|---|---|---|
+| All current, after the last was due | 10,000 | **28,700;** 930; 920 | **10,200;** 260; 230 |
+| Bid-to-screen p50 | | 456; 214; 204 | 281; 185; 177 |
+| Its p99 | 900, or 1.5 times [one evening](where-the-time-goes.md) | 4,850; 2,505; 1,081 | 2,116; 3,310; 789 |
+| Receipt p99 | 200 | 1,054; 779; 786 | 11,575; **6,795; 6,869** |
+| Closes in the healthy cell: p50, p99 | 200 | 50, 355 | 27, **2,208** |
+| Closes in the two sick cells | | 139, 792 | 94, 2,317 |
+| Errors, beside lost connections and overtaken copies | 0 | 233 `outcome_unknown` | 141 |
+
+All three hot lots of the first storm were in the cell of the stuttering gateway. Its errors were not traced to machines. The second and third evenings of the overload were in cells with a crashing gateway and a stuttering ledger node.
+
+| First storm, the crowd's lot, ms | Half of the broadcasters | 90% | The last |
+|---|---|---|---|
+| Tap to the owner's stamp, p99 | 126 | 147 | 147 |
+| Stamp to receipt | 327 | 367 | 367 |
+| Stamp to a broadcaster's first screen | 358 | 400 | 444 |
+| From that to each screen | 4,325 | 5,218 | 6,328 |
+| End to the first screen | 82 | 132 | 198 |
+
+| % of their cores during the bids | Computing | System calls | Network | Disk | Stolen | Idle | The busiest thread runs |
+|---|---|---|---|---|---|---|---|
+| Broadcasters, the first 90% | 9 | 6 | 28 | 0 | 12 | 46 | 85 |
+| Ledger nodes | 37 | 5 | 13 | 2 | 10 | 34 | 63 |
+| Gateways | 17 | 3 | 15 | 0 | 9 | 55 | 55 |
+
+A lap of 11,600 pages at the bare loop's 70,000 writes a second takes 170 ms, so the second and third evenings' medians are near the limit, and the tails are not.
+
+| Why the last were last | Evidence | Done |
+|---|---|---|
+| **Screens: the readers' machines** | By the tool's worker, the crowd's p99 was 914 ms at the median and 8,221 at worst. Eight of 40 such machines resent over 2,000 packets a second, and six dropped some. These broadcasters had spare cores, and wrote more than two-core ones do | Nothing. The verdict now shows dropped packets |
+| **The rush: the tool's workers** | Each took 520 pages a second, and a page costs it 1.6 ms on a quick core, two fifths of that in TLS. The wait for a list was 19 s of the 27 at p99, while no gateway passed 1.6 cores. At 240 a second all were current within a second | A worker takes 150 a second, and asks for lists on at most eight connections to a gateway, as a balancer would |
+| **The crowd's receipts: its owner's host** | It took 1.5 of the four cores, and the compiler 0.7, in the cluster's first storm | Nothing |
+| **The overload reached other cells through their gateways** | Its 2,000 bidders dialled 228,000 times for their copies. Their cell had borrowed every gateway, for 3,000 to 8,000 idle connections on each, and its crashing gateway was a guest in the healthy cell | Beside broadcasters, a cell borrows only when half of its places are taken |
+
+None of those changes has run on real machines. A copy still goes on to the page's own gateway, of any cell, after the listed ones. So I expect that other cells will still notice such an overload.
+
+### Hundreds of watermarks
+
+An owner asked every lane that had a lease for an early watermark, before each end in the shard. So a small sale beside a crowd had 220 broadcasters asked every 28 ms, though none could hold its bid.
+It now asks a broadcaster only if one of its sales is due, or a hammer waits. That is counted in `InvitationTest`, and was not timed. The crowd's own lot must still wait for the slowest of all its broadcasters.
+
+With 240 lanes, closing a lot of their sale every 100 ms took the owner's thread from 25% to 34% of a core (`CLOSES=50` in `experiments/many-links`, one run each on a busy machine). I had expected the reviews to fill it, and left them alone.
+No relay was built, since the owner had room with 220 lanes.
+
+### What still grows
+
+`gavel restart` takes gateways and broadcasters one at a time, so its time grows with the pool. `gavel status --cell` still asks every ledger node. A sale's spread over broadcasters was not narrowed.

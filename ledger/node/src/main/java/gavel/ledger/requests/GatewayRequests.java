@@ -201,7 +201,7 @@ public final class GatewayRequests {
   }
 
   /** Hands an owner the commands of one message. */
-  private final class Submitter {
+  private static final class Submitter {
     private final AuctionOwner owner;
     private final long lane;
     private final long roundTripMillis;
