@@ -53,7 +53,7 @@ final class Lending {
      * Its cell then borrows only as it fills half of its places, since every guest delays closes.
      */
     Gateway besideBroadcasters() {
-      int capacity = Math.max(offer.getCapacity(), (int) (offer.getPlaces() / 2 / LIGHT));
+      int capacity = Math.max(offer.getCapacity(), (int) (offer.getPlaces() / 2.0 / LIGHT));
       return new Gateway(offer.toBuilder().setCapacity(capacity).build(), coming);
     }
 
