@@ -73,6 +73,12 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Broadcasters at which pages open their streams.")
   private List<URI> broadcasters = List.of();
 
+  @Option(
+      names = "--near",
+      paramLabel = "N",
+      description = "Load pages only from the first N gateways, as in one region. Default: all.")
+  private @Nullable Integer near;
+
   @Option(names = "--accounts", paramLabel = "URL", description = "Their accounts receiver.")
   private @Nullable URI accounts;
 
@@ -148,13 +154,16 @@ public final class LoadCommand implements Callable<Integer> {
         "--only goes with --part, and is bidders or watchers");
     PlanOptions.require(!merge || out != null, "--merge needs --out, the folder of traces");
     PlanOptions.require(timers >= 0 && patience > 0, "--timers or --patience is too small");
+    PlanOptions.require(near == null || near > 0, "--near must be at least 1");
     Plan plan = traffic.plan(startAt, fault);
     Path folder = out != null ? out : dir.resolve("load").resolve(plan.run());
     Console console = new Console(spec.commandLine().getOut(), spec.commandLine().getErr(), json);
     try (Run run =
         new Run(
             plan,
-            target().withBroadcasters(broadcasters),
+            target()
+                .withBroadcasters(broadcasters)
+                .withNear(near == null ? Integer.MAX_VALUE : near),
             !noSteering,
             folder,
             Duration.ofSeconds(patience),

@@ -20,9 +20,15 @@ import java.util.stream.Stream;
  *
  * @param broadcasters where pages open their streams, if not at the gateways
  * @param trusted PEM certificates to trust for HTTPS; if empty, the system's are
+ * @param near how many of the first gateways serve pages, which know the rest as a last resort
  */
 public record Target(
-    List<URI> gateways, List<URI> broadcasters, String staffToken, URI accounts, String trusted) {
+    List<URI> gateways,
+    List<URI> broadcasters,
+    String staffToken,
+    URI accounts,
+    String trusted,
+    int near) {
   public Target {
     String scheme = "https".equals(gateways.getFirst().getScheme()) ? "https" : "http";
     for (URI gateway : Stream.concat(gateways.stream(), broadcasters.stream()).toList()) {
@@ -34,11 +40,16 @@ public record Target(
   }
 
   public Target(List<URI> gateways, String staffToken, URI accounts, String trusted) {
-    this(gateways, List.of(), staffToken, accounts, trusted);
+    this(gateways, List.of(), staffToken, accounts, trusted, gateways.size());
   }
 
   public Target withBroadcasters(List<URI> urls) {
-    return new Target(gateways, urls, staffToken, accounts, trusted);
+    return new Target(gateways, urls, staffToken, accounts, trusted, near);
+  }
+
+  public Target withNear(int count) {
+    return new Target(
+        gateways, broadcasters, staffToken, accounts, trusted, Math.min(count, gateways.size()));
   }
 
   public boolean secure() {

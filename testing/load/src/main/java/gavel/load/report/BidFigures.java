@@ -9,6 +9,7 @@ import gavel.load.trace.Trace.Placed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -36,9 +37,9 @@ final class BidFigures {
   private long lastAcceptance;
   private long lastAnswer;
 
-  BidFigures(Recording recording, Timeline timeline) {
+  BidFigures(Recording recording, Iterable<Placed> bids, Timeline timeline) {
     this.timeline = timeline;
-    for (Placed placed : recording.bids()) {
+    for (Placed placed : bids) {
       boolean measured = recording.workload().lots().get(placed.bid().lot()).measured();
       for (Request request : placed.requests()) {
         countErrors(request);
@@ -147,6 +148,19 @@ final class BidFigures {
     figures.micros("slowest_error", slowestError);
     figures.millis("send_lag_p99", lag.millis(99));
     figures.millis("send_lag_max", lag.millis(100));
+  }
+
+  /** For a {@link BidderTable}. */
+  String row() {
+    return String.format(
+        Locale.ROOT,
+        "%d,%d,%.1f,%.1f,%.1f,%d",
+        requests,
+        errors.values().stream().mapToInt(count -> count).sum(),
+        answers.millis(50),
+        answers.millis(99),
+        answers.millis(100),
+        longestGap(waits) / 1000);
   }
 
   int unanswered() {

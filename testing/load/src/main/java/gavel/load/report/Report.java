@@ -21,7 +21,7 @@ public record Report(Verdict verdict, Figures figures, Timeline timeline, int un
     figures.put("tls", tls);
     figures.put("seed", plan.seed());
     figures.put("watchers", plan.watchers());
-    BidFigures bids = new BidFigures(recording, timeline);
+    BidFigures bids = new BidFigures(recording, recording.bids(), timeline);
     bids.addCounts(figures);
     ScreenFigures.add(figures, recording, verdict.replays(), timeline);
     bids.addTimes(figures);

@@ -57,6 +57,7 @@ final class Bidders implements Crowd {
   private long start;
   private int nextDue;
   private int ended;
+  private final int near;
   private int dialled;
   private int joined;
 
@@ -64,6 +65,7 @@ final class Bidders implements Crowd {
       throws IOException, InterruptedException {
     this.workload = workload;
     this.reactor = reactor;
+    this.near = assignment.target().near();
     this.anySpeed = assignment.anySpeed();
     Trace.Share share = assignment.share();
     this.network =
@@ -125,7 +127,7 @@ final class Bidders implements Crowd {
             noticed(bidder, standing, lot, version);
           }
         };
-    int home = network.random().nextInt(network.gateways().size());
+    int home = network.random().nextInt(near);
     Page page = pages.add(Workload.bidderName(bidder), lots, home, 0, listener);
     ownPages.add(page);
     senders.put(bidder, new Sender.OnPage(page));

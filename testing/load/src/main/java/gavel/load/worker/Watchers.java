@@ -84,7 +84,7 @@ final class Watchers implements Crowd {
     for (int i = 0; i < size; i++) {
       // The golden ratio spreads every audience and cohort evenly over those gateways.
       double place = (share.index() + i * 0.6180339887498949 % 1) / share.count();
-      int gateway = (int) (place * network.gateways().size());
+      int gateway = (int) (place * assignment.target().near());
       watchers.add(new Watcher(share.index() + i * share.count(), gateway));
     }
     if (workload.plan().arrivals().redials()) {

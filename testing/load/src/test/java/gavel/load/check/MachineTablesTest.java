@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.load.plan.Cohort;
 import gavel.load.plan.Target;
+import gavel.load.report.BidderTable;
 import gavel.load.report.MachineTables;
 import gavel.load.trace.Trace.Moves;
 import java.io.IOException;
@@ -16,6 +17,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MachineTablesTest {
   @Test
+  void eachWorkerHasARowForItsBidders(@TempDir Path folder) throws IOException {
+    SampleRun run = new SampleRun();
+    int requests = run.bids.stream().mapToInt(bid -> bid.requests().size()).sum();
+
+    BidderTable.write(run.recording(), folder.resolve("bidders.csv"));
+
+    assertThat(Files.readAllLines(folder.resolve("bidders.csv")))
+        .hasSize(2)
+        .last()
+        .asString()
+        .startsWith("bidders-0," + requests + ",0,");
+  }
+
+  @Test
   void eachServerIsTimedByItsOwnWatchers(@TempDir Path folder) throws IOException {
     SampleRun run = new SampleRun();
     // The lot ends at 3,000 ms, and version 5 is its close.
@@ -25,7 +40,8 @@ class MachineTablesTest {
     run.moves.add(new Moves(0, Cohort.STEADY, 1, 0, slow));
     URI gateway = URI.create("http://g:1");
     Target target =
-        new Target(List.of(gateway), List.of(URI.create("http://b:1")), "", gateway, "");
+        new Target(List.of(gateway), "", gateway, "")
+            .withBroadcasters(List.of(URI.create("http://b:1")));
 
     MachineTables.write(run.recording(), run.verdict().replays(), target, folder);
 
