@@ -46,8 +46,7 @@ In the simulator, with round trips of 80 (London to New York), 200 and 280 ms (L
 I expected the second replica at home to make commits quicker. It cannot, since a majority of five still needs another region. Five gain only when one node is lost, and cost two thirds more disks and twice the traffic between regions.
 The number is the whole cluster's, so every cell in one region would pay too. **The default stays three,** and a house that names one region survives a zone, at a twentieth of the latency.
 
-**A miss:** a close should be within one longest round trip and 100 ms, which is 380 ms. A shard that spans regions takes 508, since after the watermark it commits the bids that came with it, then the end's finality, then the close.
-Logging the close in the entry that makes the end final would save one commit, but the rule that an owner proposes a close only after that entry is what stops a cut-off owner closing ahead of a gap.
+These closes and failovers have [since been shortened](real-links.md).
 
 ## Plans that are not built
 

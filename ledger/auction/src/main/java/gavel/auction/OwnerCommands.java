@@ -40,10 +40,7 @@ public final class OwnerCommands {
     return command(withLaterRules(format).setUpgrade(format));
   }
 
-  /**
-   * Closes up to {@code max} lots whose ends were final at the previous entry. Propose it once
-   * {@link AuctionMachine#heard} has reached {@link AuctionMachine#nextDeadline}.
-   */
+  /** Closes up to {@code max} lots whose ends were final at the previous entry. */
   public static ByteString closeDue(int max) {
     return command(OwnerCommand.newBuilder().setCloseDue(max));
   }

@@ -23,6 +23,8 @@ final class Candidate implements RoleState {
   private final Map<String, Long> pledges = new HashMap<>();
   // Others who stand in this same term.
   private final Set<String> rivals = new HashSet<>();
+  // The last index of each voter whose whole log is in this one.
+  private final Map<String, Long> logEnds = new HashMap<>();
   private long deadline;
   private long nextAsk;
   private boolean hasYielded;
@@ -135,6 +137,10 @@ final class Candidate implements RoleState {
       if (!reply.getGranted() || reply.getAskedTerm() != state.term()) {
         return;
       }
+      if (reply.hasLast()
+          && state.log.holds(reply.getLast().getIndex(), reply.getLast().getTerm())) {
+        logEnds.put(from, reply.getLast().getIndex());
+      }
       if (reply.getPreVote() == preVote) {
         count(from);
       } else if (!lateVotes.isEmpty()) {
@@ -169,7 +175,7 @@ final class Candidate implements RoleState {
   private void countLate(String voter) {
     lateVotes.add(voter);
     if (isQuorum(lateVotes)) {
-      state.become(new Leader(state, false));
+      state.become(new Leader(state, false, logEnds));
     }
   }
 
@@ -179,7 +185,7 @@ final class Candidate implements RoleState {
    */
   private void advance() {
     if (!preVote) {
-      state.become(new Leader(state, byTransfer));
+      state.become(new Leader(state, byTransfer, logEnds));
     } else if (hasYielded || state.favourites() == 0) {
       state.become(new Candidate(state, false, false));
     } else if (ticksWithQuorum

@@ -43,12 +43,14 @@ final class Leader implements RoleState {
   private @Nullable String leaving;
   private String nominee = "";
 
-  Leader(RaftState state, boolean byTransfer) {
+  /** Takes the last indexes of the voters' logs that are known to be a part of its own. */
+  Leader(RaftState state, boolean byTransfer, Map<String, Long> logEnds) {
     this.state = state;
     this.byTransfer = byTransfer;
     log = state.log;
     electedAt = state.now();
     firstIndex = log.lastIndex() + 1;
+    logEnds.forEach((voter, end) -> peers.put(voter, new Peer(state, voter, end + 1)));
   }
 
   @Override

@@ -352,7 +352,8 @@ final class RaftState {
         VoteReply.newBuilder()
             .setPreVote(request.getPreVote())
             .setGranted(granted)
-            .setAskedTerm(message.getTerm());
+            .setAskedTerm(message.getTerm())
+            .setLast(log.last());
     send(from, replyTo(message).setVoteReply(reply));
     if (!granted) {
       roleState.receive(from, message);

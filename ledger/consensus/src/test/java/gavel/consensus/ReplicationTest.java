@@ -69,6 +69,21 @@ class ReplicationTest {
   }
 
   @Test
+  void aNewLeaderCatchesItsVoterUpWithoutProbing() {
+    group.cut("A", "C");
+    long index = group.propose("A", "bid");
+    group.machine("A").crash();
+    group.delayed =
+        packet ->
+            packet.message().hasAppendReply() && !packet.message().getAppendReply().getAccepted();
+
+    group.await(() -> group.leaders().equals("B"));
+
+    assertThat(group.network).isEmpty();
+    assertThat(group.raft("B").commitIndex()).isGreaterThan(index);
+  }
+
+  @Test
   void appendsArePipelinedUpToTheLimit() {
     group.delayed = packet -> packet.to().equals("C");
     for (int i = 0; i < 10; i++) {

@@ -6,6 +6,7 @@ import static gavel.simulator.Geography.NEW_YORK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.ports.Deadlines;
 import gavel.protocol.auction.Result;
 import gavel.simulator.WorldSale.Attempt;
 import java.util.ArrayList;
@@ -50,6 +51,20 @@ class DistanceTest {
     sale.keepBidding();
     sale.runToTheEnd();
     assertThat(sale.lateness()).allMatch(late -> late <= Geography.LONGEST_MILLIS + 100);
+  }
+
+  /** The shard's time is 40 ms behind, since it goes by a clock in New York. */
+  @Test
+  void aQuorumAcrossRegionsCostsAReceiptOneCommitAndACloseTwo() {
+    long commit = 100;
+    var sale = new WorldSale(1, Geography.REGIONS, 3);
+    sale.keepStorming();
+    sale.runToTheEnd();
+    assertThat(sale.attempts)
+        .filteredOn(it -> it.region().equals(LONDON))
+        .allMatch(it -> it.answeredAt() - it.sentAt() <= commit + 10);
+    long watermark = Geography.LONGEST_MILLIS - Deadlines.SLACK + 30;
+    assertThat(sale.lateness()).allMatch(late -> late <= 40 + watermark + 2 * commit);
   }
 
   @Test

@@ -91,6 +91,12 @@ final class WorldSale {
     world.after(world.between(50, 150), this::keepBidding);
   }
 
+  /** Bids about 300 times a second in all. */
+  void keepStorming() {
+    bid(Geography.REGIONS.get((int) world.between(0, 2)), HOT, _ -> {});
+    world.after(world.between(1, 5), this::keepStorming);
+  }
+
   void bid(String region, Lot lot, Consumer<Result> done) {
     String key = staff.newKey();
     var bid = Command.newBuilder().setActor(Messages.actor(key, Actor.Role.BIDDER));

@@ -93,8 +93,8 @@ public final class Timers {
   }
 
   /**
-   * Handles up to {@code max} timers, closing the lots whose time was up at the previous entry.
-   * That entry is committed, so no gap recorded later can give them their time back.
+   * Handles up to {@code max} timers, closing the lots whose time was up at the previous entry. No
+   * gap that is recorded after that entry can give them their time back.
    *
    * @param installation takes a step of a sale's import if one is due, which fills the batch
    * @param longCommand likewise takes a step of a command that needs several entries

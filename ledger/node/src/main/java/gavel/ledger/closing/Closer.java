@@ -11,8 +11,8 @@ import gavel.ports.Loop;
 import gavel.protocol.wire.Reply;
 
 /**
- * An owner's timer. It proposes a close only after an entry that makes the lot's end final has
- * committed, so an owner that is cut off can never log a close ahead of the gap's record.
+ * An owner's timer. It proposes a close straight after the entry that makes the lot's end final, so
+ * that one wait for a quorum serves both. No gap that is logged later moves that end.
  */
 public final class Closer {
   /** Few enough that a backlog of closes shares the log, and the loop, with bids. */
@@ -63,14 +63,14 @@ public final class Closer {
   public boolean drive(SaleTimes lastHeard) {
     long deadline = auction.nextDeadline();
     long now = clock.now();
-    if (deadline <= now && auction.isAnyDueBy(auction.heard())) {
+    if (deadline <= now && (auction.isAnyDueBy(auction.heard()) || auction.isAnyDueBy(lastHeard))) {
       if (closing < (backlog ? BATCHES_IN_FLIGHT : 1)) {
         closing++;
         proposer.enqueue(
             OwnerCommands.closeDue(CLOSES_PER_ENTRY), (status, _) -> closed(status, deadline));
       }
     } else if (deadline <= now && auction.isAnyDueBy(finality.through(now))) {
-      return !auction.isAnyDueBy(lastHeard);
+      return true;
     } else {
       // The watermarks are asked for first, and the close follows on time.
       long next = auction.nextDeadlineAfter(now);

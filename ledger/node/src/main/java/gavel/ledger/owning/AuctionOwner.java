@@ -250,7 +250,12 @@ public final class AuctionOwner implements Owner {
       tickWanted |= undecided.wantsEntry(lastHeard);
       proposer.askToConfirmReads();
     }
+    SaleTimes heardBefore = lastHeard;
     proposer.propose(tickWanted, this::beginEntry);
+    if (tickWanted && !lastHeard.equals(heardBefore)) {
+      // A close may now follow.
+      proposer.wake();
+    }
     credits.review();
     overdueClose.review(established);
   }

@@ -5,6 +5,7 @@ import gavel.consensus.Raft;
 import gavel.consensus.RaftRole;
 import gavel.ledger.clocks.ShardClock;
 import gavel.ports.Deadlines;
+import gavel.ports.Distance;
 import gavel.ports.Loop;
 import gavel.ports.Results;
 import gavel.protocol.disk.Batch;
@@ -27,6 +28,9 @@ public final class Proposer {
   private static final int PIPELINE = 3;
 
   private static final int MAX_IN_FLIGHT = 32;
+
+  /** It leaves room for jitter. */
+  private static final int BATCHES_A_ROUND_TRIP = MAX_IN_FLIGHT * 5 / 8;
 
   /** The most by which a command's stamp follows its arrival, gaps apart. */
   private static final long STAMP_SLACK_MILLIS = 20;
@@ -63,6 +67,8 @@ public final class Proposer {
   private long lastStamp;
   private int batchesInFlight;
   private boolean deposed;
+  private Distance quorum = Distance.NONE;
+  private boolean alarmSet;
 
   /** Begins the term that {@code raft} leads. {@code wake} asks for a turn. */
   public Proposer(int shard, Raft raft, ShardClock clock, Runnable wake, Proposers node) {
@@ -98,6 +104,10 @@ public final class Proposer {
   /** For commands that an owner has held back, and lets go within a turn. */
   public CommandQueue queue() {
     return waiting;
+  }
+
+  public void setDistanceToQuorum(Distance distance) {
+    quorum = distance;
   }
 
   /** Asks for a turn. */
@@ -203,7 +213,29 @@ public final class Proposer {
     if (node.inFlightLimit().isSpent()) {
       return inFlight.isEmpty();
     }
-    return batchesInFlight < (waiting.hasFullBatch() ? MAX_IN_FLIGHT : PIPELINE);
+    return batchesInFlight < (waiting.hasFullBatch() || isPaced() ? MAX_IN_FLIGHT : PIPELINE);
+  }
+
+  /**
+   * Whether a far quorum's pipeline may take another batch. They are spread over the round trip,
+   * and stop once a commit is overdue.
+   */
+  private boolean isPaced() {
+    Proposal last = inFlight.peekLast();
+    if (last == null || !quorum.isFar() || hasAwaitedCommitFor(quorum.lag())) {
+      return false;
+    }
+    long wait = last.at() + quorum.millis() / BATCHES_A_ROUND_TRIP - loop.millis();
+    if (wait > 0 && !alarmSet) {
+      alarmSet = true;
+      loop.schedule(
+          wait * 1_000_000,
+          () -> {
+            alarmSet = false;
+            wake();
+          });
+    }
+    return wait <= 0;
   }
 
   /**

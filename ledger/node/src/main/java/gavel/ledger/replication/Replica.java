@@ -219,6 +219,9 @@ public final class Replica {
             : 0;
     int withGrace = (services.electionMillis() + grace) / Ticker.TICK_MILLIS;
     Distance quorum = services.distances().toQuorum(raft.membership().getVotersList());
+    if (owner != null) {
+      owner.proposer().setDistanceToQuorum(quorum);
+    }
     // A leader waits for answers, which a packet that is lost either way holds up.
     long distance = raft.role() == RaftRole.LEADER ? 2 * quorum.silence() : quorum.millis();
     raft.setElectionTicks(Math.max(electionTicks, withGrace) + (int) distance / Ticker.TICK_MILLIS);
