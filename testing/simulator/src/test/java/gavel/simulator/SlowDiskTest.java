@@ -155,8 +155,24 @@ class SlowDiskTest {
     // Shards may then be handed over to even out the owners.
     sale.world.run(20L * syncMillis);
     List<Long> tokens = sale.tokens();
+    long most = mostOwned(left);
     sale.world.run(20_000);
+    long handedOver = most - mostOwned(left);
+    if (handedOver > 0) {
+      // That waits for about 10 s, however quick the disks are. Each takes one term.
+      assertThat(sum(sale.tokens()) - sum(tokens)).isEqualTo(handedOver * left.size());
+      tokens = sale.tokens();
+      sale.world.run(20_000);
+    }
     assertThat(sale.tokens()).isEqualTo(tokens);
+  }
+
+  private static long sum(List<Long> tokens) {
+    return tokens.stream().mapToLong(token -> token).sum();
+  }
+
+  private static long mostOwned(List<Machine> machines) {
+    return machines.stream().mapToLong(machine -> owned(List.of(machine))).max().orElseThrow();
   }
 
   /** No commit is then quick enough for the gateway that is waiting for it. */
