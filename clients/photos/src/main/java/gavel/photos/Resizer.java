@@ -7,16 +7,21 @@ import java.awt.Color;
 import java.awt.Graphics2D;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
+import javax.imageio.IIOImage;
 import javax.imageio.ImageIO;
 import javax.imageio.ImageReadParam;
 import javax.imageio.ImageReader;
+import javax.imageio.ImageWriteParam;
+import javax.imageio.ImageWriter;
 import javax.imageio.stream.FileImageInputStream;
+import javax.imageio.stream.MemoryCacheImageOutputStream;
 import net.coobird.thumbnailator.Thumbnails;
 import net.coobird.thumbnailator.util.exif.ExifFilterUtils;
 import net.coobird.thumbnailator.util.exif.Orientation;
@@ -28,7 +33,7 @@ public final class Resizer {
   /** Four usual photographs. A larger one waits for more of this, or has it all. */
   private static final int PIXELS_AT_ONCE = 52_000_000;
 
-  private static final double QUALITY = 0.85;
+  private static final float QUALITY = 0.85f;
 
   /** The decoder only warns of these, and fills the rest with grey. */
   private static final Pattern CUT_SHORT = Pattern.compile("(?i)truncated|premature end");
@@ -51,12 +56,13 @@ public final class Resizer {
       }
       ImageReader reader = readers.next();
       try {
-        reader.setInput(in, true, true);
+        reader.setInput(in, true, !Colours.needsMetadata(reader));
         return copies(file, reader);
       } catch (BadPhotograph clear) {
         throw clear;
       } catch (IOException | ImageProcessingException | RuntimeException e) {
-        throw damaged(String.valueOf(e.getMessage()));
+        throw damaged(
+            e instanceof EOFException ? "it is cut short" : String.valueOf(e.getMessage()));
       } catch (OutOfMemoryError _) {
         // A header can ask a decoder for any amount, and only the heap's limit stops that.
         throw new BadPhotograph("needs too much memory; export it as JPEG");
@@ -77,17 +83,11 @@ public final class Resizer {
     int share = (int) Math.min(pixels, PIXELS_AT_ONCE);
     room.acquireUninterruptibly(share);
     try {
-      BufferedImage image = upright(opaque(fit(decode(reader), sides.getFirst())), file);
+      BufferedImage image = upright(largest(decode(reader)), file);
       List<byte[]> copies = new ArrayList<>();
       for (int side : sides) {
         image = fit(image, side);
-        var jpeg = new ByteArrayOutputStream();
-        Thumbnails.of(image)
-            .scale(1)
-            .outputFormat("jpg")
-            .outputQuality(QUALITY)
-            .toOutputStream(jpeg);
-        copies.add(jpeg.toByteArray());
+        copies.add(encode(image));
       }
       return copies;
     } finally {
@@ -96,18 +96,38 @@ public final class Resizer {
   }
 
   /** Of a very large picture it skips pixels, but keeps half as many again as the largest copy. */
-  private BufferedImage decode(ImageReader reader) throws IOException {
+  private Colours decode(ImageReader reader) throws IOException {
     int longer = Math.max(reader.getWidth(0), reader.getHeight(0));
     int step = Math.max(1, longer / (sides.getFirst() * 3 / 2));
     ImageReadParam how = reader.getDefaultReadParam();
     how.setSourceSubsampling(step, step, 0, 0);
     List<String> warnings = new ArrayList<>();
     reader.addIIOReadWarningListener((_, warning) -> warnings.add(warning));
-    BufferedImage image = reader.read(0, how);
+    Colours decoded = Colours.read(reader, how);
     if (warnings.stream().anyMatch(CUT_SHORT.asPredicate())) {
       throw damaged("it is cut short");
     }
-    return image;
+    return decoded;
+  }
+
+  private BufferedImage largest(Colours decoded) throws IOException {
+    return decoded.toSrgb(opaque(fit(decoded.samples(), sides.getFirst())));
+  }
+
+  /** Thumbnailator would first copy it into a layout that the encoder reads slowly. */
+  private static byte[] encode(BufferedImage image) throws IOException {
+    ImageWriter writer = ImageIO.getImageWritersByFormatName("jpg").next();
+    ImageWriteParam how = writer.getDefaultWriteParam();
+    how.setCompressionMode(ImageWriteParam.MODE_EXPLICIT);
+    how.setCompressionQuality(QUALITY);
+    var jpeg = new ByteArrayOutputStream();
+    try (var out = new MemoryCacheImageOutputStream(jpeg)) {
+      writer.setOutput(out);
+      writer.write(null, new IIOImage(image, null, null), how);
+    } finally {
+      writer.dispose();
+    }
+    return jpeg.toByteArray();
   }
 
   private static BufferedImage fit(BufferedImage image, int side) throws IOException {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.awt.Color;
+import java.awt.color.ColorSpace;
+import java.awt.color.ICC_ColorSpace;
+import java.awt.color.ICC_Profile;
 import java.awt.image.BufferedImage;
 import java.awt.image.DataBuffer;
 import java.awt.image.DataBufferByte;
@@ -17,8 +20,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32;
+import java.util.zip.DeflaterOutputStream;
 import javax.imageio.IIOImage;
 import javax.imageio.ImageIO;
+import javax.imageio.ImageTypeSpecifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,13 +141,83 @@ class ResizerTest {
         .isBetween(96, 104);
   }
 
+  @Test
+  void greyWithTransparencyStaysAsLight() throws IOException {
+    var type = ImageTypeSpecifier.createGrayscale(8, DataBuffer.TYPE_BYTE, false, false);
+    BufferedImage grey = type.createBufferedImage(400, 200);
+    fill(grey, 100, 255);
+    assertThat(colourOf(encode(grey, "png")).getRed()).isBetween(96, 104);
+  }
+
+  /** In linear light, 128 and 13 are sRGB's 188 and 64. */
   @ParameterizedTest
-  @ValueSource(strings = {"jpg", "png"})
+  @ValueSource(strings = {"jpg", "png", "tiff"})
+  void aColourProfileIsApplied(String format) throws IOException {
+    byte[] profile = ICC_Profile.getInstance(ColorSpace.CS_LINEAR_RGB).getData();
+    ColorSpace space =
+        format.equals("tiff")
+            ? new ICC_ColorSpace(ICC_Profile.getInstance(profile))
+            : ColorSpace.getInstance(ColorSpace.CS_sRGB);
+    BufferedImage image =
+        ImageTypeSpecifier.createInterleaved(
+                space, new int[] {0, 1, 2}, DataBuffer.TYPE_BYTE, false, false)
+            .createBufferedImage(400, 200);
+    fill(image, 128, 13, 13);
+    byte[] file = encode(image, format);
+    if (format.equals("jpg")) {
+      byte[] name = "ICC_PROFILE\0\1\1".getBytes(ISO_8859_1);
+      var segment = ByteBuffer.allocate(name.length + profile.length).put(name).put(profile);
+      file = withSegment(file, 0xFFE2, segment.array());
+    } else if (format.equals("png")) {
+      file = withProfileChunk(file, profile);
+    }
+    Color colour = colourOf(file);
+    assertThat(colour.getRed()).isBetween(183, 193);
+    assertThat(colour.getBlue()).isBetween(56, 72);
+  }
+
+  @Test
+  void aBrokenProfileIsIgnored() throws IOException {
+    byte[] png = withProfileChunk(picture("png", 400, 200), new byte[300]);
+    assertRed(decode(copies(png).getFirst()), 9, 9);
+  }
+
+  private Color colourOf(byte[] file) throws IOException {
+    return new Color(decode(copies(file).getFirst()).getRGB(9, 9));
+  }
+
+  private static void fill(BufferedImage image, int... samples) {
+    for (int i = 0; i < image.getWidth() * image.getHeight(); i++) {
+      image.getRaster().setPixel(i % image.getWidth(), i / image.getWidth(), samples);
+    }
+  }
+
+  private static byte[] withProfileChunk(byte[] png, byte[] profile) throws IOException {
+    var chunk = new ByteArrayOutputStream();
+    chunk.write("iCCPname\0\0".getBytes(ISO_8859_1));
+    try (var deflated = new DeflaterOutputStream(chunk)) {
+      deflated.write(profile);
+    }
+    var crc = new CRC32();
+    crc.update(chunk.toByteArray());
+    int header = 33;
+    return ByteBuffer.allocate(png.length + 8 + chunk.size())
+        .put(png, 0, header)
+        .putInt(chunk.size() - 4)
+        .put(chunk.toByteArray())
+        .putInt((int) crc.getValue())
+        .put(png, header, png.length - header)
+        .array();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jpg", "png", "bmp"})
   void aFileThatIsCutShortIsRefused(String format) throws IOException {
     byte[] whole = picture(format, 1600, 800);
     assertThatThrownBy(() -> copies(Arrays.copyOf(whole, whole.length * 2 / 3)))
         .isInstanceOf(BadPhotograph.class)
-        .hasMessageContaining("is damaged");
+        .hasMessageContaining("is damaged")
+        .hasMessageNotContaining("null");
   }
 
   @Test
