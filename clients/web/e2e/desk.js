@@ -13,7 +13,10 @@ export async function desk({ cluster, browser }, place) {
   await page.goto(`${cluster.gateways[0]}/staff#token=${cluster.staff.token}`);
   await sees(page, "h2", "Sales");
   // Going to the same view would draw it again, and replace a form that the test has begun.
-  if (place) await page.goto(`${cluster.gateways[0]}/staff#/${place}`);
+  if (!place) return page;
+  await page.goto(`${cluster.gateways[0]}/staff#/${place}`);
+  // The list of sales stays until the next view has been read, and its form has the terms' labels.
+  await page.getByRole("heading", { name: "Sales", exact: true }).waitFor({ state: "detached" });
   return page;
 }
 
