@@ -8,9 +8,11 @@ import { advance, HANG_MS, linger } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 
-const PHONE = { width: 390, height: 844 };
+export const PHONE = { width: 390, height: 844 };
 const LAPTOP = { width: 1280, height: 800 };
 const DOUBLE_TAP_MS = 1000;
+/** Pages try each domain for a cookie, and Firefox reports those that it refuses as errors. */
+const REFUSED_COOKIE = /^Cookie .* rejected for invalid domain/;
 
 /** Axe yields between rules. Yielding only to microtasks, it scans a page that cannot change. */
 const AXE = `((setTimeout) => { ${axe.source} })(
@@ -22,11 +24,29 @@ function askForNoSteering() {
   window.fetch = (url, init) => fetch(`${url}`.replace(/(v1\/gateways)\?.*/, "$1"), init);
 }
 
-/** Starts the browser that CHROMIUM names, or else the `chromium` on the path. */
-export async function startBrowser() {
-  const executablePath =
-    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({ executablePath });
+/** @param {string} program */
+function onPath(program) {
+  return execFileSync("which", [program], { encoding: "utf8" }).trim();
+}
+
+/** @type {Record<string, () => Promise<any>>} */
+const LAUNCHERS = {
+  chromium: () => chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath("chromium") }),
+  // This channel drives an unpatched Firefox by WebDriver BiDi. Later Playwrights send it a command
+  // that Firefox ESR 153 lacks.
+  firefox: async () =>
+    (await import("playwright-for-firefox")).firefox.launch({
+      channel: "moz-firefox",
+      executablePath: process.env.FIREFOX ?? onPath("firefox-esr"),
+      // Keeps its own services from calling out.
+      firefoxUserPrefs: { "network.dns.disabled": true },
+    }),
+};
+
+/** @param {string} usual the browser to start, unless GAVEL_BROWSER names another */
+export async function startBrowser(usual = "chromium") {
+  /** @type {import("playwright-core").Browser} */
+  const browser = await LAUNCHERS[process.env.GAVEL_BROWSER ?? usual]();
   /** @type {string[]} */
   const faults = [];
   return {
@@ -44,7 +64,7 @@ export async function startBrowser() {
       if (!steered) await context.addInitScript(askForNoSteering);
       const page = await context.newPage();
       await routeStreamCalls(page);
-      page.on("pageerror", (error) => faults.push(`${error.stack}`));
+      page.on("pageerror", ({ stack = "" }) => REFUSED_COOKIE.test(stack) || faults.push(stack));
       page.on(
         "console",
         (line) => line.text().includes("Content Security Policy") && faults.push(line.text()),
@@ -92,7 +112,10 @@ export async function fits(page, name) {
   for (const [size, viewport] of Object.entries({ phone: PHONE, laptop: LAPTOP })) {
     await page.setViewportSize(viewport);
     if (process.env.SHOTS)
-      await page.screenshot({ path: join(process.env.SHOTS, `${name}-${size}.png`) });
+      await page.screenshot({
+        path: join(process.env.SHOTS, `${name}-${size}.png`),
+        caret: "initial",
+      });
     const width = await page.evaluate(() => document.documentElement.scrollWidth);
     assert.ok(width <= viewport.width, `${name} scrolls sideways on a ${size}`);
     assert.deepEqual(await barriers(page), [], `${name} on a ${size}`);

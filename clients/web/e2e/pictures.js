@@ -1,7 +1,7 @@
 /** @import { Page } from "playwright-core" */
 
 /**
- * A grainy JPEG of a vase, which compresses about as a camera's file does.
+ * A grainy JPEG of a vase, which compresses about as a phone's file does, and has its profile.
  * @param {Page} page
  * @param {number} width
  * @param {number} height
@@ -10,7 +10,9 @@ export async function photograph(page, width, height, hue = 210) {
   const address = await page.evaluate(
     ([width, height, hue]) => {
       const canvas = Object.assign(document.createElement("canvas"), { width, height });
-      const pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+      const pen = /** @type {CanvasRenderingContext2D} */ (
+        canvas.getContext("2d", { colorSpace: "display-p3" })
+      );
       pen.fillStyle = "#d8d2c4";
       pen.fillRect(0, 0, width, height);
       pen.fillStyle = `hsl(${hue} 55% 35%)`;

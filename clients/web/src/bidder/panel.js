@@ -6,6 +6,7 @@ import {
   headline,
   isSealed,
   lotNumber,
+  occasion,
   progress,
   readersTime,
   whole,
@@ -187,7 +188,9 @@ export class Panel {
     setText(this.#standing, doubtful ? `When last heard: ${standing}` : standing);
     this.#standing.dataset.tone = (!doubtful && stream.board.standing(state.lot)) || "plain";
     const end = !isClosed(state.status) && !state.paused_at && state.ends_at;
-    setText(this.#end, end ? `Due to close on ${readersTime(end)}` : "");
+    // On a phone, the list that has the sale's date is out of sight.
+    const when = state.status === "upcoming" && sale.starts_at ? `Sale: ${occasion(sale)}` : "";
+    setText(this.#end, end ? `Due to close on ${readersTime(end)}` : when);
     this.#drawControls(state, owed);
     this.#drawLink(state);
     this.#bids.draw(state);

@@ -25,5 +25,9 @@ export function signUpForm({ http, sale }, method) {
     sent.textContent = `Check the mail at ${body.email}. Each link works once, within ${expires_in_s / 60} minutes. If none comes, check the address, and ask again in five minutes.`;
   };
   const button = h("button", { class: "primary" }, "Email me a sign-in link");
-  return finalForm(send, [field("Email", email), button, sent]);
+  return finalForm(send, [
+    field("Email", email, "To bid, sign in. You need no password."),
+    button,
+    sent,
+  ]);
 }
