@@ -157,6 +157,19 @@ class CatalogueApiTest extends ApiFixture {
   }
 
   @Test
+  void aRaiseStaysUnseenAfterTheLotHasChanged() {
+    post(LOT + "/edit", admin, "{'reserve':500000}").is(200);
+    bid("ada", "a", "{'amount':300000,'kind':'max'}").is(201);
+    String before = get(LOT + "/public-bids", NOBODY).is(200, "bids/1=").text();
+    rostrum("open").is(200);
+    bid("ada", "b", "{'amount':320000,'kind':'max'}").is(201);
+    assertThat(get(LOT + "/public-bids", NOBODY).text()).isEqualTo(before);
+    post(LOT + "/reserve", admin, "{'reserve':200000,'reason':'Seller'}").is(200, "price=200000");
+    bid("ada", "c", "{'amount':400000,'kind':'max'}").is(201);
+    assertThat(get(LOT + "/public-bids", NOBODY).text()).isEqualTo(before);
+  }
+
+  @Test
   void aSealedBookShowsNothingAndThenOnlyThePriceAtWhichItOpened() {
     put(SALE, admin, TERMS.formatted(",'book':'sealed'")).is(200);
     post(LOT + "/edit", admin, "{'reserve':380000}").is(200);

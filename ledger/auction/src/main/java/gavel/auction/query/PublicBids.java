@@ -30,6 +30,8 @@ final class PublicBids {
             move -> {
               if (move.getType() == Event.Type.BID_ACCEPTED && move.getVersion() != 0) {
                 add(bids, move);
+              } else if (isLowering(move) && endsInRaise(bids, move)) {
+                bids.removeLast();
               }
               return bids.size() <= MOST;
             });
@@ -47,11 +49,25 @@ final class PublicBids {
   private static void add(List<Event> newer, Event bid) {
     if (newer.isEmpty()) {
       newer.add(bid);
-    } else if (newer.getLast().getVersion() == bid.getVersion() && !isPlayed(newer.getLast())) {
+    } else if (endsInRaise(newer, bid)) {
       newer.set(newer.size() - 1, bid);
     } else if (!isPlayed(bid) || !isPlayed(newer.getLast())) {
       newer.add(bid);
     }
+  }
+
+  /** Only a raise or a room's tie leaves the price. Versions also move, as when a lot opens. */
+  private static boolean endsInRaise(List<Event> newer, Event before) {
+    return !newer.isEmpty()
+        && newer.getLast().getPrice() == before.getPrice()
+        && !newer.getLast().getOverride()
+        && !isPlayed(newer.getLast());
+  }
+
+  /** These move the price with no bid. */
+  private static boolean isLowering(Event move) {
+    return move.getType() == Event.Type.RESERVE_LOWERED
+        || move.getType() == Event.Type.MAXIMUM_LOWERED;
   }
 
   private static boolean isPlayed(Event bid) {
