@@ -8,6 +8,7 @@ from pathlib import Path
 
 from . import (
     broadcasters,
+    catalogue,
     conditions,
     either_or,
     ends,
@@ -223,6 +224,9 @@ def judge(
     if (out / conditions.FILE).exists():
         record = json.loads((out / conditions.FILE).read_text())
         verdict["6 conditions bind"] = list(conditions.conditions_bind(record))
+    if (out / catalogue.FILE).exists():
+        steps = json.loads((out / catalogue.FILE).read_text())
+        verdict["6 amendments are kept"] = list(catalogue.amendments_are_kept(steps))
     for name, sentences in sorted(verdict.items()):
         print(f"{len(sentences):6} violations of: {name}")
         for sentence in sentences[:EXAMPLES]:

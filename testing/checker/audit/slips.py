@@ -11,6 +11,7 @@ import random
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
+from .catalogue import Cataloguer
 from .conditions import Reader
 from .net import Http
 from .record import NO_ANSWER, Json
@@ -34,6 +35,7 @@ class Clerk:
         self.gateways = itertools.cycle([Http(url) for url in plan.options.gateways])
         self.watches: list[Json] = []
         self.reader = Reader(plan, self.staff, self.twice)
+        self.cataloguer = Cataloguer(plan, self.staff, self.twice)
 
     async def offer(self, lot: str) -> list[Json]:
         spec = {"title": f"Lot {lot}", "opening": OPENING}
@@ -44,6 +46,7 @@ class Clerk:
             if self.chance.random() < 0.2:
                 await self.watch(steps[-1]["after"])
                 await self.reader.step()
+                await self.cataloguer.step()
             await asyncio.sleep(0.05)
         last = steps[-1]["after"]
         if last["status"] != "withdrawn":
@@ -130,11 +133,13 @@ async def correct_slips(plan: Plan) -> None:
     terms = COMMON_TERMS | {"kind": "live", "increments": [{"from": 0, "step": STEP}]}
     lots = [await clerk.publish(terms)]
     await clerk.reader.open()
+    await clerk.cataloguer.open()
     await asyncio.sleep(plan.start - options.clock.now())
     while options.clock.now() < plan.start + options.seconds:
         lots.append(await clerk.offer(str(len(lots) + 1)))
     lots[0].append(await clerk.end())
     await clerk.reader.save()
+    clerk.cataloguer.save()
     (options.out / FILE).write_text(json.dumps(lots))
     (options.out / WATCHES).write_text(json.dumps(clerk.watches))
 

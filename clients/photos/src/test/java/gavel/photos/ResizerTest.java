@@ -211,7 +211,7 @@ class ResizerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"jpg", "png", "bmp"})
+  @ValueSource(strings = {"jpg", "png", "tiff"})
   void aFileThatIsCutShortIsRefused(String format) throws IOException {
     byte[] whole = picture(format, 1600, 800);
     assertThatThrownBy(() -> copies(Arrays.copyOf(whole, whole.length * 2 / 3)))

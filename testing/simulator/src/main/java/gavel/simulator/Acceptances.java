@@ -4,6 +4,9 @@ import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Bid;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotFilter;
+import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.PutConditions;
 import gavel.protocol.auction.Query;
@@ -11,19 +14,25 @@ import gavel.protocol.auction.Register;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Resume;
 import gavel.protocol.house.Profile;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A sale whose conditions keep changing, and a bidder who accepts them, bids, and stops or resumes
- * notices. They take one step at a time, so every answer is known beforehand.
+ * A sale whose conditions and catalogue keep changing, and a bidder who accepts them, bids, filters
+ * the lots, and stops or resumes notices. They take one step at a time, so every answer is known
+ * beforehand.
  */
 final class Acceptances {
   private static final Actor BIDDER = Messages.actor("reader", Actor.Role.BIDDER);
   private static final Lot LOT = new Lot("conditions", "1");
+  private static final int FIRST_PADDLE = 5000;
 
   private final World world;
   private final Clients clients;
+  private final LotSpec.Builder lot =
+      LotSpec.newBuilder().setLot(LOT.id()).setTitle("Jug").setOpening(Staff.INCREMENT);
   private boolean busy = true;
+  private boolean hasBid;
   private int version;
   private int accepted;
   private long maximum;
@@ -31,11 +40,11 @@ final class Acceptances {
   Acceptances(World world, Clients clients) {
     this.world = world;
     this.clients = clients;
-    var lot = LotSpec.newBuilder().setLot(LOT.id()).setTitle("Jug").setOpening(Staff.INCREMENT);
     lot.addAttributes("Maker: Leach").addMetadata("Stock: S-1").setNotice("Chipped");
+    var terms = PlainSale.terms(LOT.sale(), true).setVenue("King Street").setStartsAt(1);
     clients.staff(
         LOT.sale(),
-        Command.newBuilder().setPutSale(PlainSale.terms(LOT.sale(), true)),
+        Command.newBuilder().setPutSale(terms.setFirstOnlinePaddle(FIRST_PADDLE)),
         _ -> clients.staff(LOT.sale(), Command.newBuilder().setPutLot(lot), _ -> revise()));
   }
 
@@ -44,10 +53,12 @@ final class Acceptances {
       return;
     }
     busy = true;
-    switch (world.between(0, 5)) {
+    switch (world.between(0, 7)) {
       case 0 -> revise();
       case 1, 2 -> accept(Math.max(1, version - world.between(0, 1)));
       case 3 -> chooseNotices(world.chance(0.5));
+      case 4 -> amend();
+      case 5 -> readBids();
       default -> bid();
     }
   }
@@ -71,6 +82,7 @@ final class Acceptances {
             finish(
                 named == version
                     ? answer.getRegistration().getAcceptedConditions() == version
+                        && answer.getRegistration().getPaddle() == FIRST_PADDLE
                     : answer.getRefusal().getCode().equals("conditions_changed"),
                 answer));
   }
@@ -87,8 +99,43 @@ final class Acceptances {
             var resume = Command.newBuilder().setResume(Resume.getDefaultInstance());
             clients.staff(LOT.sale(), resume, _ -> bid());
           } else {
+            hasBid |= code.isEmpty();
             finish(code.equals(accepted == version ? "" : "conditions_not_accepted"), answer);
           }
+        });
+  }
+
+  /** As an edit or an upload does. Only a fresh index can find the lot by its new estimate. */
+  private void amend() {
+    long estimate = lot.getLowEstimate() + 2 * Staff.INCREMENT;
+    lot.setLowEstimate(estimate).setNotice("Now " + estimate);
+    if (lot.getImagesCount() < 3) {
+      lot.addImages("1_" + estimate + ".jpg");
+    }
+    var filter = LotFilter.newBuilder().addAttributes("Maker: Leach").setMinEstimate(estimate);
+    clients.staff(
+        LOT.sale(),
+        Command.newBuilder().setPutLot(lot),
+        _ ->
+            clients.query(
+                Messages.query(Query.Kind.FILTERED_LOTS, LOT).setFilter(filter),
+                read -> finish(showsTheLot(read.getLots()), read)));
+  }
+
+  private boolean showsTheLot(LotPage page) {
+    return page.getLotsCount() == 1
+        && page.getLots(0).getSpec().getNotice().equals(lot.getNotice())
+        && page.getLots(0).getSpec().getImagesList().equals(lot.getImagesList());
+  }
+
+  /** A lone bidder's raises show nowhere. */
+  private void readBids() {
+    clients.query(
+        Messages.query(Query.Kind.PUBLIC_BIDS, LOT),
+        read -> {
+          List<Long> prices =
+              read.getHistory().getEventsList().stream().map(Event::getPrice).toList();
+          finish(prices.equals(hasBid ? List.of(lot.getOpening()) : List.of()), read);
         });
   }
 
