@@ -82,7 +82,7 @@ So pages lose nothing, and a flood that declares nothing makes other houses' clo
 
 ## What remains
 
-- Anyone can stay unbound, and always could. Such a flood gets only its share of a lane, but holds every close.
+- Anyone can stay unbound, and always could. Such a flood gets only its share of a lane, but holds every close, unless it is made of [errands](errands.md).
 - A lane that is starved as a whole still holds every close. With the whole cluster and the one bidder's flood on two shared cores, one run had closes 5.6 s late, three moved ends and errors.
 - The plain storm has not been timed against these changes.
 - A gateway's memory and a ledger's room for watches still trust any token.
