@@ -1,7 +1,84 @@
 # A serving machine dies in a storm
 
 **Problem.** When one of 22 broadcasters was killed at a storm's peak [on separate machines](broadcasters-on-separate-machines.md#300000-pages), its pages were current again after 3.5 s at p99, against an aim of 1.5.
-Everyone's prices were 2 s late, closes 1.3 s, and most survivors reported themselves unfit. We had put all that down to the handshakes.
+Everyone's prices were 2 s late and closes 1.3 s, and most survivors reported themselves unfit.
 
-**Most of it was the gap.** The dead broadcaster's lease expires after 1.5 s, and the gap moves every end in its sales. Each page watches 48 lots, so each survivor woke 600,000 watches in one turn, and then sent 47 whole states to every page.
-`MovedClocks` now spreads that news over up to 15 s, for lots that end later still.
+The rig is one survivor under [`bench/throttled`](../bench/throttled.d/README.md), with TLS, and a second broadcaster whose pages all come to it:
+
+    SMALL=broadcaster DIES=KILL bench/throttled hot-lot --watchers 13650 --bids 1400 --seconds 5 --bidders 84 --no-steering --redials --not-before TIME
+
+## Why the survivors fell ill
+
+**My wrong guess was the handshakes.** The first trial had eight ways to make redials cheaper, three runs each, and all 24 collapsed alike: 7,800 to 28,000 pages were cut off where 1,300 had been killed, and 19 runs revoked a lease.
+Even pages with a standby stream did. Every run's first stall came 2 s after the kill, and none at the kill.
+
+The dead broadcaster's lease expires after 1.5 s. Its gap [moves every end](../docs/rules.md#gaps) in the sale, and a page watches 48 lots. So the survivor woke 600,000 watches, in turns of up to 330 ms.
+It then sent each page 47 whole states, since a page that joined with `same` has no base for an update. The pacer counts writes and not bytes. The real survivors' profile has the same `Audience.wake` at its top. Any pause or resumption of a large sale did this too.
+
+| Option | Verdict |
+|---|---|
+| Move only the near ends | It changes a rule, and lots would lose their spacing |
+| One message that says "all moved by so much" | The least work, but each client would have to repeat the rules for versions |
+| Give `same` references, so that updates are short | It saves the bytes and not the wakes, and a pause is more than an update can carry |
+| Send one lot in each lap | 47 writes for a page, in place of one |
+| **Wake nobody, and visit the pages in a slow round** (`MovedClocks`) | No client changes. A round takes 15 s in a storm, and about 4 s when idle |
+
+Only a change of the clock waits, and only for a lot that is upcoming or shows over 20 s. Staff, programs that have not joined, leaders and small audiences are told at once.
+The price is that a far lot's countdown is a little early meanwhile, and its pause shows late.
+
+## Where the rest goes
+
+| Step | Time |
+|---|---|
+| Noticing | None for a killed process, whose sockets are reset |
+| Backing off | Up to 200 ms, but the survivors are busy from the first dial, so it adds nothing to the p99 |
+| The lists | Nothing. A page has its spares, and they are drawn evenly |
+| The survivor's queue | All the rest |
+
+In a profile of the lane, a redial was about a third TLS, a tenth each its token, its join and upgrade, and its read of the bidder's list, and the rest system calls and first states. No part is worth much alone.
+And arrivals got only 4 ms in each 7, since the sweep's shortest slice is 3. So two things changed:
+
+- **A small crowd goes ahead of the sweep** (`Rush`). The work is the same either way, and sharing the lane triples the others' lap, so letting the crowd in first costs them no more. It gained them time.
+- **A page with no bid puts its read off** by 5 to 10 s, if it lost its stream in a storm.
+
+These runs had **twice a survivor's share,** 1,300 pages onto 13,000, at a quota of one core. Four rigs ran side by side on 32 cores. The host stole much in the first two rounds, and little in the third.
+
+| Each adds to the one before | Current again, p99, s | Bid-to-screen p99, s | Dials a page, in the third |
+|---|---|---|---|
+| Before, in the earlier trial | 17.1, 20.6, 20.9 | 15.2, 18.8, 18.8 | |
+| Moved clocks are spread | 6.3, 17.7, 4.7 | 4.2, 8.7, 2.7 | 3.0 |
+| The read is put off | 6.2, 6.8, 4.6 | 3.5, 4.6, 2.4 | 3.0 |
+| **The rush** | 5.7, 7.5, 3.2 | 2.6, 3.0, 1.4 | 2.4 |
+| A standby stream | 1.1, 0.9, 0.9 | 1.1, 1.6, 0.5 | 0.3 |
+
+SHARE
+
+## The standby stream
+
+Each page keeps a second, signed-in stream at its next broadcaster, and joins there when it loses the first. It is [built](../experiments/standby) for the pages and the load tool, and is over three times as quick. **It lost on files.**
+
+- 13,650 pages and as many standbys need 27,300, and a process on those machines may open 20,000. There is room for four pages in ten, which would leave about three quarters of the work, and no files for the redials of the rest.
+- A page takes about 8 kB, half of it TLS, so standbys would add some 60 to 100 MB, beside the kernel's sockets. That is arithmetic: the rig opened only the doomed pages' standbys.
+- Every arrival would cost two handshakes, and the arrivals before a close are themselves a limit.
+
+It is the design to take up where a broadcaster has under 9,000 pages, or twice the files.
+
+## A machine that goes silent
+
+A page waits 3 s before it dials, so the aim is **missed** by at least that. Its bids are not held up, since a tap finds the silence in 300 ms and goes through a gateway. No shorter wait was built, for these reasons:
+
+- Laps of 800 ms occur with no fault, and 1.4 s during a rush. A wait under about 2 s would send the survivors' own pages away, which is [the old collapse](admitting-a-crowd.md#the-collapse).
+- Pinging first costs more than a lap, and every page would ping as each storm ends.
+- Only the ledgers know sooner, and they can tell a page only over a second stream.
+
+## Closes
+
+The 1.3 s was the wait for [a lane with no lease](stragglers.md), which went on for 10 s after the death. A broadcaster's pages leave after 3 s of silence, its bids time out after 2.3 s, and its gap has already covered them.
+So no close now waits for one that has been silent for 3.5 s. Promise 7 never covered it, since it holds no lease. What is given up is a program's bid, lying in the socket of a broadcaster that has been frozen for so long and wakes within 1.3 s of the end.
+
+The first fix forgot the bids that its last watermark named, and 4 of the 12 runs above still had the late close.
+
+## Still open
+
+- **A short outage of the ledgers floods in the same way.** Each page is sent 48 `stale`s and then 48 whole states, and those cannot be put off, because a page with a stale lot looks for another gateway. With the ledgers frozen for 2.5 s, one run on a busy machine revoked the broadcaster's lease and cut off 528 of 7,000 pages. It needs one message for a whole sale.
+- **A close in `lot-to-lot`** was 1.6 s late on separate machines, and 1.8 s in one of five local runs. The joins after a close are not the cause: they took 73 µs each, and 8% of the lane. I suspected a waiting bid that holds its own watermark, and could not show it.
