@@ -9,7 +9,7 @@ The rig is one survivor under [`bench/throttled`](../bench/throttled.d/README.md
 
 ## Why the survivors fell ill
 
-**My wrong guess was the handshakes.** The first trial had eight ways to make redials cheaper, three runs each, and all 24 collapsed alike: 7,800 to 28,000 pages were cut off where 1,300 had been killed, and 19 runs revoked a lease.
+**My wrong guess was the handshakes.** The first trial had eight variants of the redial, three runs each, and all 24 collapsed alike: 7,800 to 28,000 pages were cut off where 1,300 had been killed, and 21 runs revoked some lease.
 Even pages with a standby stream did. Every run's first stall came 2 s after the kill, and none at the kill.
 
 The dead broadcaster's lease expires after 1.5 s. Its gap [moves every end](../docs/rules.md#gaps) in the sale, and a page watches 48 lots. So the survivor woke 600,000 watches, in turns of up to 330 ms.
@@ -51,7 +51,20 @@ These runs had **twice a survivor's share,** 1,300 pages onto 13,000, at a quota
 | **The rush** | 5.7, 7.5, 3.2 | 2.6, 3.0, 1.4 | 2.4 |
 | A standby stream | 1.1, 0.9, 0.9 | 1.1, 1.6, 0.5 | 0.3 |
 
-SHARE
+### As it stands
+
+These are one survivor's true share, on 32 cores of which the host took a tenth. No run had a violation, or revoked the survivor's lease. The rig's second and third dials all come to the one survivor, so they never find a quicker one.
+
+| Case | Quota | Pages | Current again, p99, s | Bid-to-screen p99, s | Receipt p99, ms | Latest close, ms |
+|---|---|---|---|---|---|---|
+| **One of 22 is killed** | 1 | 650 to 740 | 1.66, 1.78, 2.02 | 0.88, 0.89, 1.02 | 105, 152, 176 | 35, 39, 50 |
+| With slices of 24 ms in the rush, not 12 | 1 | 660 to 720 | 1.38, 1.65, 1.59 | 1.09, 1.32, 1.17 | 152, 164, 158 | 57, 32, 58 |
+| As built, at a real machine's quota | 1.45 | 620 | 1.06 | 0.59 | 73 | 34 |
+| It goes silent | 1 | 630 | 4.52, from its last word | 1.85 | 94 | 30 |
+| A third are killed, with the spare half | 1.45 | 4,550 onto 9,100 | 9.1, 8.4; all in 13.4, 12.7 | 3.6, 3.5 | 266, 218 | 24, 13 |
+
+So 1.5 s is met in one run at the larger quota, and **missed** at the smaller. A third's 8 s is **missed,** and its 15 s met. The load tool stalled for up to 0.47 s in those two runs, and its pages dialled over three times each.
+The longer slice was not kept: it gains one page in 22 a quarter of a second, and costs all the others as much.
 
 ## The standby stream
 
@@ -76,9 +89,11 @@ A page waits 3 s before it dials, so the aim is **missed** by at least that. Its
 The 1.3 s was the wait for [a lane with no lease](stragglers.md), which went on for 10 s after the death. A broadcaster's pages leave after 3 s of silence, its bids time out after 2.3 s, and its gap has already covered them.
 So no close now waits for one that has been silent for 3.5 s. Promise 7 never covered it, since it holds no lease. What is given up is a program's bid, lying in the socket of a broadcaster that has been frozen for so long and wakes within 1.3 s of the end.
 
-The first fix forgot the bids that its last watermark named, and 4 of the 12 runs above still had the late close.
+The first fix forgot the bids that its last watermark named, and 5 of the 12 runs above still had the late close.
 
 ## Still open
 
 - **A short outage of the ledgers floods in the same way.** Each page is sent 48 `stale`s and then 48 whole states, and those cannot be put off, because a page with a stale lot looks for another gateway. With the ledgers frozen for 2.5 s, one run on a busy machine revoked the broadcaster's lease and cut off 528 of 7,000 pages. It needs one message for a whole sale.
+- **Restarting every node is far from its aims** of 3 s to a receipt, 10 s to current pages, and no error over 3 s. It was measured and not mended: `GAVEL_CORES=2 GATEWAYS=2 bench/storm hot-lot --watchers 12500 --bids 2000 --fault restart --timers 2000000`, once, on eleven cores of that host and without TLS.
+  The first receipt came 10.1 s after the start, the slowest error took 3.6 s, and pages were current 20 s after the kill at the median and 30 s at p99. On four cores, 6 to 8 s passed between the ledgers' listening and the gateways', which wait for leases from owners that are replaying their logs. The pages' tail ended with the backlog of 9,000 closes.
 - **A close in `lot-to-lot`** was 1.6 s late on separate machines, and 1.8 s in one of five local runs. The joins after a close are not the cause: they took 73 µs each, and 8% of the lane. I suspected a waiting bid that holds its own watermark, and could not show it.
