@@ -45,4 +45,11 @@ It found two faults, and a restore from a backup was known to be a third. All ar
 - **A restored shard was dealt to any cell,** since one outside its home could be repaired anywhere. Now it gains members only in its home, is drawn to a cell that can hold it there, and takes no cell until it has arrived.
   If that region has no nodes it waits, and the status says for which. Using other nodes meanwhile would send the data wherever nodes happened to start first.
 
-Not tried: a cell that is cut off from the store too, a lost cell that has a region, and five replicas.
+A second separately run test tried those mends once each, on `gavel up --regions`, and searched the disks in the same way.
+
+- While the cluster formed, a sale that must survive a region got 503, and then a shard with a voter in each region. That cell has only three nodes, so no shard was in mid-move.
+- London's ledgers were killed, and replaced by empty ones that named Hong Kong. `gavel vouch --lost-cell` gave nothing up, all three stopped and said why, and no disk had the sale.
+- A backup was restored onto one London node. The London sale was copied only to London, and the spanning shards were in their own cell within two minutes. The status showed each home.
+- **Not mended:** before London's cell had any shard, its home got 409 `no_place_at_home`, where a 503 would have been truer.
+
+Not tried: a cell that is cut off from the store too, a wrong region while the directory is down, and five replicas.

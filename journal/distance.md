@@ -72,7 +72,7 @@ Closes were at most 224 and 257 ms late, and receipts' p99 was 432 and 323 ms. E
 
 With one replica in each region and London frozen, New York's bids were decided again in 1.9 s and Hong Kong's in up to 2.8 s, and none of 1,005 receipts was lost. That too is one starved run.
 
-The relay has no congestion window, and nothing was run on real long links.
+The relay has no congestion window. [Real links](real-links.md) were measured later.
 
 The simulator has the same three regions (`Geography`), and the faults `DISTANCE`, `REGION_CUT`, `REGION_FLAPS` and `REGION_LOST`.
 Its check that a gateway knows the time to 100 ms now allows half a round trip more between regions, which no gateway can measure.

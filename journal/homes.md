@@ -50,11 +50,13 @@ These closes and failovers have [since been shortened](real-links.md).
 
 ## Plans that are not built
 
-**An update crosses an ocean once.** A gateway's lanes each watch at the owner. Let one lane of each process hold the far watch and hand updates to the others, and then let a ledger node of the gateway's region relay them:
-`RelayedLink` already carries a link through a node, and `distance_ms` tells a lane when that pays. Watermarks and bids must keep their own links, since [the owner relies on their order](distance.md#late-closes).
-A far page's first state can come from the lane's copy, marked unconfirmed until the confirmation that is already in flight returns.
+Relaying updates within a region [would gain little](real-links.md#an-update-crosses-an-ocean-once).
 
-**A shard changes cell.** Add a wanted cell to its record. `DirectoryMachine.move` then allows members of either cell, `Placement.gather` brings one replica over at a time as it does for a shard that predates cells, and the cell changes when the last has.
-The new cell's gateways must hold leases before the owner moves, and the old ones become guests. `Residence.holds` says which cells a shard may go to, and `ShardRecord.home` what it owes its sales.
-`gavel drain --cell` sets a wanted cell for each shard, and refuses if a home leaves none. A changed home does so for the house's shards, skipping sales with a `SalePlacement.home` of their own.
-That works only where houses that share a shard have homes that meet, so keeping homes apart in the first place, in `Residence.fit`, should come with it.
+**A shard changes cell.** It needs no wanted cell. Let a move clear the shard's cell, as the directory's does. `Cells.of` then draws it to a cell that can hold its home, `Placement.gather` brings the rest, and the cell is recorded when the last has come.
+It should leave only if all its members are draining, or its cell cannot hold its home, and never because nodes are lost. `gavel drain --cell` drains all the cell's nodes, unless some shard would have nowhere to go. Reading the code showed five traps:
+
+- A lane keeps links only to its own cell and to shards in use. One that holds a lease must also link to the shard's new replicas, or the new owner takes it for silent and moves every end.
+- The owner's replica must go last, or a far move costs several hand-overs across an ocean.
+- `ShardRecord.home` is the meet of all its sales' homes, and cannot be taken apart. A changed home can replace it only if the record says that one house's home is all that binds it.
+- A shard that is on its way to a new home must admit no sale by where its replicas still are, or the meet of the two homes is empty, which reads as no home.
+- With no archive, old disks of the former cell wait only for that cell. The directory's owner calls them if they were drained, but not after a change of home.
