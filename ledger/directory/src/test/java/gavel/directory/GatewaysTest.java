@@ -7,7 +7,6 @@ import gavel.protocol.directory.Targets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Cells a to d have three gateways each, of 9,000 clients. */
@@ -66,23 +65,6 @@ class GatewaysTest {
 
     offers.values().forEach(offer -> offer.setClients(offer.getClients() / 2));
     assertThat(weights("b")).containsOnlyKeys("b1", "b2", "b3");
-  }
-
-  @Test
-  void besideBroadcastersACellBorrowsOnlyForWantOfPlaces() {
-    IntUnaryOperator listed =
-        clients -> {
-          offers.forEach(
-              (name, offer) ->
-                  offer.setPlaces(19_000).setClients(name.startsWith("b") ? clients : 0));
-          var open =
-              offers.values().stream()
-                  .map(it -> new Lending.Gateway(it.build(), 0).besideBroadcasters());
-          return Lending.targets("b", open.toList()).getTargetsCount();
-        };
-    assertThat(listed.applyAsInt(8000)).isEqualTo(3);
-    assertThat(weights("b")).as("without them").hasSizeGreaterThan(3);
-    assertThat(listed.applyAsInt(12_000)).isGreaterThan(3);
   }
 
   @Test

@@ -22,6 +22,14 @@ class PoolTest {
           Sickness.FLAPS_SLOWLY,
           Sickness.CRASHES_SLOWLY);
 
+  @ParameterizedTest
+  @CsvSource({"0, 8000, 2", "2, 8000, 1", "2, 12000, 2"})
+  void besideAPoolACellBorrowsOnlyForWantOfPlaces(int broadcasters, int clients, int listed) {
+    var world = new PoolWorld(3, 1, broadcasters);
+    world.run(10_000);
+    assertThat(world.listedForACellWith(clients)).isEqualTo(listed);
+  }
+
   /** The first has 1,000 nodes. In the last, a tenth of the gateways are asked by the million. */
   @ParameterizedTest
   @CsvSource({"880, 80", "260, 80", "260, 8"})

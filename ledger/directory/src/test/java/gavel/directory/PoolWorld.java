@@ -97,6 +97,25 @@ final class PoolWorld {
     return broadcasters.get(Integer.parseInt(url.substring(1)));
   }
 
+  /** How many are listed for a cell whose one gateway has these clients, beside an empty cell. */
+  int listedForACellWith(int clients) {
+    Front asker = gateways.getFirst();
+    for (int second = 0; second < 3; second++) {
+      for (String cell : List.of("a", "b")) {
+        var offer = GatewayOffer.newBuilder().setName(cell).setCell(cell).setUrl(cell);
+        offer.setCapacity(10_000).setPlaces(19_000).setClients(cell.equals("a") ? clients : 0);
+        asker.ask(Ask.newBuilder().setOffer(offer), _ -> {});
+      }
+      run(1000);
+    }
+    int[] listed = {0};
+    asker.ask(
+        Ask.newBuilder().setSteer(Steer.newBuilder().setCell("a")),
+        answer -> listed[0] = answer.getTargets().getTargetsCount());
+    run(500);
+    return listed[0];
+  }
+
   /** What gateways and broadcasters have in common. */
   class Front {
     final int number;
