@@ -168,12 +168,7 @@ def start_sharers(args: argparse.Namespace) -> list["subprocess.Popen[bytes]"]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="bench/ten-evenings", description=__doc__)
-    parser.add_argument("--layout", type=Path, required=True)
-    parser.add_argument("--host", default=socket.gethostname())
-    parser.add_argument("--secrets", type=Path, required=True)
-    parser.add_argument("--work", type=Path, required=True)
-    parser.add_argument("--out", type=Path, required=True)
+    parser = steps.machine_options("bench/ten-evenings", __doc__)
     parser.add_argument("--gavel", type=Path, default=Path(__file__).parents[2] / "gavel")
     parser.add_argument("--broadcaster-options", default="")
     parser.add_argument("--keep-warm", action="store_true", help=keep_warm.__doc__)

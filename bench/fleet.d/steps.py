@@ -94,13 +94,18 @@ def parse_step(text: str, tool: Path) -> argparse.Namespace:
     return parser.parse_args(shlex.split(text))
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(prog="bench/fleet", description=__doc__)
+def machine_options(program: str, description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog=program, description=description)
     parser.add_argument("--layout", type=Path, required=True)
     parser.add_argument("--host", default=socket.gethostname())
     parser.add_argument("--secrets", type=Path, required=True)
     parser.add_argument("--work", type=Path, required=True)
     parser.add_argument("--out", type=Path, required=True)
+    return parser
+
+
+def main() -> None:
+    parser = machine_options("bench/fleet", __doc__)
     parser.add_argument("--tool", type=Path, default=Path(__file__).parents[2] / "gavel")
     parser.add_argument("steps", nargs="+")
     args = parser.parse_args()
