@@ -35,6 +35,27 @@ Bold rows were worse in every pair.
 
 No run had a violation or a failed bid, or waited more than 2 s for its processors.
 
-**Verdict.** Screens and receipts are no slower, and a warm bid costs what it did. In a new cluster's first three loads, a bid takes 3 to 14% more CPU by the medians.
-That would fit compilers with more code to get through, which is a guess. The close came 3 to 8 ms later, and the slowest accepted bid's receipt 2 to 10 ms later.
-Each of those two is one sample a storm, and [earlier closes](cost-of-making-room.md) ranged from 7 to 17 ms. No change was timed by itself here.
+## Later closes and accepted bids
+
+The close came 3 to 8 ms later, and the slowest accepted bid's receipt 2 to 10 ms later. Those are the two answers that arrive together with a new state of the hot lot. The lane first queued that lot's whole audience, and only then wrote them.
+[Plain watches](plain-watches.md) had made that slower, since each page's slots were searched for the lot. These are the JVM's method traces of one storm each, on a busy machine:
+
+| | `bc16ae8e` | `39767959` | [Mended](many-warm-lots.md) |
+|---|---|---|---|
+| Queueing 3,125 pages for the close, on four lanes, ms | 0.6 to 0.9 | 1.6 to 1.8 | 0.4 to 0.5, and after the receipts |
+
+With 6,250 pages a lane that is 2 ms of the difference. Any more is lost in the noise of one sample a storm:
+
+| The same command, ms | Close lateness | The slowest accepted bid |
+|---|---|---|
+| `bc16ae8e`, two side by side | 10.3, 9.3; 12.0, 10.3; 8.5, 10.5 | 21, 31; 17, 22; 33, 13 |
+| `39767959`, alternated with it | 16.8, 12.5, 10.8 | 39, 21, 40 |
+| That, with only the queueing put after the receipts | 15.8, 10.5, 11.3 | 32, 23, 17 |
+| `975348c5`, in a later series | 11.0, 15.5, 19.8 | 14, 15, 34 |
+| Mended, alternated with it | 16.8, 14.3, 11.3 | 25, 17, 30 |
+
+So the cause that was traced is gone, but these storms do not show that gateways close as soon as they did. A throttled broadcaster's close did come 5 to 11 ms sooner in each of three pairs.
+
+## Verdict
+
+Screens and receipts are no slower, and a warm bid costs what it did. The first table seemed to show 3 to 14% more CPU for a bid in a new cluster's first three loads. That did not repeat in later pairs, whose figures were not kept.

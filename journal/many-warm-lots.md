@@ -10,3 +10,19 @@ On a two-core machine with 12,500 pages that took a quarter of the lane, in a bu
 - An audience now moves its seats to a second set, 64 at a time, and touches only pages that are not yet waiting. A page looks for its woken lots once, as it is written.
 - A batch's frames gather on the heap, and leave it in one copy.
 - A crowd is woken in the next turn, behind this one's receipts and notices.
+
+## In the rig
+
+`975348c5` and this change alternated on an idle 32-core machine, with `SMALL=broadcaster bench/throttled` and 12,500 pages. The host was contended in the third pair. No run broke a promise.
+
+| ms | Before | After |
+|---|---|---|
+| `hot-lot`: bid-to-screen p99 | 296, 314, 322 | 290, 321, 333 |
+| The bare loop just afterwards | 194, 194, 205 | 191, 198, 209 |
+| Receipt p99 | 55, 54, 75 | 48, 46, 67 |
+| The close | 16, 19, 20 | 9, 8, 15 |
+| `warm-lots --bids 3333 --bidders 336 --seconds 5`: bid-to-screen p99 | 4,280, 2,847, 5,554 | **6,480, 4,710, 9,183** |
+| Its receipt p99 | 711, 585, 993 | 724, 746, 1,046 |
+| The longest stall of the load tool's workers | 256, 159, 421 | 566, 307, 569 |
+
+**So the storm that it was made for got worse.** Two workers could not read 40 updates for each of 12,500 pages, so these runs do not show which build is quicker.
