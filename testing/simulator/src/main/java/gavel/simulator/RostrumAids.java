@@ -158,8 +158,10 @@ final class RostrumAids {
       boolean placedNow =
           event.getCarriedFrom() == 0 && !event.getWasHeld() && !event.getOverride();
       if (event.getType() == Event.Type.BID_ACCEPTED && placedNow && !event.getLeading()) {
+        long plusOne = event.getStepped() ? Math.min(step, Staff.INCREMENT) : 0;
         Check.ROSTRUM_AIDS.require(
-            event.getAmount() >= price + step, () -> lot + " took under its step " + event);
+            event.getAmount() + plusOne >= price + step,
+            () -> lot + " took under its step " + event);
       }
       price = event.getPrice();
     }
