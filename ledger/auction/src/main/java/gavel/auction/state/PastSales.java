@@ -2,6 +2,7 @@ package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import gavel.ports.Packs;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.PastUnit;
@@ -100,7 +101,7 @@ public final class PastSales {
   /**
    * The next commands that revive a retired sale, up to about this size.
    *
-   * @throws Packs.MissingException if this replica lacks a pack that they need
+   * @throws Packs.MissingException if this replica lacks a pack that the first needs
    */
   public List<ByteString> revival(String id, int bytes) {
     List<ByteString> steps = new ArrayList<>();
@@ -115,6 +116,12 @@ public final class PastSales {
       }
       if (room > 0) {
         steps.add(revive(own, ByteString.EMPTY));
+      }
+      return steps;
+    } catch (Packs.MissingException missing) {
+      // Those that are here may have turned cold again by the time that the rest have come.
+      if (steps.isEmpty()) {
+        throw missing;
       }
       return steps;
     } finally {

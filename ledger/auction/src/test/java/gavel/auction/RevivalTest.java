@@ -1,0 +1,75 @@
+package gavel.auction;
+
+import static gavel.auction.Saleroom.SALE;
+import static gavel.auction.Saleroom.at;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.state.Cache;
+import gavel.auction.state.PastSales;
+import gavel.ports.Packs;
+import gavel.protocol.auction.PastUnit;
+import gavel.protocol.auction.Settlement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class RevivalTest {
+  /** Once it is cold, only the pack that was last fetched is at hand. */
+  private static final class OneAtATime implements Packs {
+    final Map<ByteString, byte[]> all = new HashMap<>();
+    boolean isCold;
+    @Nullable ByteString fetched;
+    @Nullable ByteString missed;
+
+    @Override
+    public byte @Nullable [] get(ByteString id) {
+      if (isCold && !id.equals(fetched)) {
+        missed = id;
+        return null;
+      }
+      return all.get(id);
+    }
+
+    @Override
+    public void put(ByteString id, byte[] pack) {
+      all.put(id, pack);
+    }
+
+    @Override
+    public void delete(ByteString id) {
+      all.remove(id);
+    }
+  }
+
+  @Test
+  void aSaleComesBackAlthoughEachPackTurnsColdBeforeTheNextHasCome() {
+    Saleroom room = Saleroom.of(terms(), lot("1"), lot("2"), lot("3"));
+    List.of("1", "2", "3").forEach(lot -> room.max("ada", lot, 200));
+    room.runUntil(at("20:05:00"));
+    room.entry(
+        OwnerCommands.settled(
+            room.machine.pendingSettlements(0, 9).stream().map(Settlement::getSequence).toList()));
+    var packs = new OneAtATime();
+    var machine = new AuctionMachine(room.store, packs, AuctionMachine.Listener.NONE, new Cache(0));
+    PastUnit unit = PastUnit.newBuilder().setSale(SALE).build();
+    for (int step = 0; step < 100 && machine.past().progress(unit) >= 0; step++) {
+      machine.apply(1, room.now, List.of(PastSales.retire(unit, 256)));
+    }
+    assertThat(packs.all).hasSizeGreaterThan(2);
+
+    packs.isCold = true;
+    for (int round = 0; round < 100 && machine.past().isRetired(SALE); round++) {
+      try {
+        machine.apply(1, room.now, machine.past().revival(SALE, 1 << 20));
+      } catch (Packs.MissingException _) {
+        packs.fetched = packs.missed;
+      }
+    }
+    assertThat(machine.past().isRetired(SALE)).isFalse();
+  }
+}
