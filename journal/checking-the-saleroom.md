@@ -1,73 +1,56 @@
-# Checking 0.7.0's fixes to the saleroom
+# Checking the saleroom's aids, other platforms and either/or bids
 
-A separately run test tried the fixes to staff's commands, corrections, imports and pages, from a closed list.
-It used three ledgers and two gateways as processes on four cores of a busy machine, through HTTP and Chromium. 0.6.0 began the cluster and most of its sales, and `gavel restart` rolled it. Each case ran once.
+**Problem.** [The rostrum's aids](rostrum-aids.md), [other platforms](other-platforms.md) and [either/or and plus one](either-or.md) were built side by side, and merged with only some tests run again.
+A separately run test listed what the manual promises for them, and tried that on three ledgers, two gateways and the receiver.
 
-## Commands 0.4 s before a lot's end
+## What was promised, and what was seen
 
-A pause, a withdrawal, a re-offer, both lowerings and a save went out under each condition, with late bids from a bidder and a clerk. Another lot of each sale had the same end.
-
-| Condition | Answered, from the end | The other lot closed |
+| Promise | Trial | Result |
 |---|---|---|
-| No fault | -0.3 s | 0.1 s after its end |
-| Owner frozen for 0.7 s, or for 4 s | -0.1 s | At an end that had moved 1.9 s |
-| Owner killed | -0.3 s | At an end that had moved 1.7 s |
-| A strike of 120,000 bids, taking 2.5 s | 1.7 s | 1.9 s late, with its end unmoved. With no command waiting, 0.1 s |
-| That strike, with its owner killed (3.1 s), or frozen (3.8 s, the pause only) | 2.4 and 3.1 s | At an end that had moved 4.2 s |
+| In an upgrade a request is done whole, or gets 503 `upgrading` | Each new write but the step and a message, with a new gateway before old ledgers, then with new ledgers and an old gateway | Held. A 0.6.0 gateway answers a platform's key with 401, and a 0.6.0 ledger answers a read of the running order with 400 |
+| A key gives the same bytes | Files of 300 bids from 0.6.0 and from both mixed stages, sent again in format 6 | Held |
+| One platform's bids compete, and count once | 30 pipelined on one connection, twice | Held |
+| Promise 7 covers them | Three pipelined, against a hammer through the other gateway, on 39 lots | Held. All 19 that were 110 ms early stopped the hammer. Of 20 sent with it, 16 did, and 4 were refused whole |
+| A file of bids counts once | Its gateway killed after 500 rows of 2,000, and the file sent again under the same key or a new one, to a timed sale and a sealed book | Held: 2,000 bids each time |
+| Promise 7 covers a file | 2,000 rows, 150 ms before 1,001 lots ended. Once more with all ledgers frozen for 3.3 s meanwhile | Held. The closes waited 0.3 to 0.5 s, and after the freeze the ends moved |
+| Notices are true | A client whose four either/or bids were outbid, dropped, won and never placed | Held. A platform's buyer with an email is told of their win too |
+| A client never buys two | A restore from a backup, and a corrected paddle | **Failed**, twice |
+| It all works from the pages | One sale in Chromium with a sealed book, charges by channel, a running order, a step, a call, a message, a platform and its results, and a ledger killed | Held. Four invoices were right to the penny |
 
-All counted, but for the one that named a version: see below. Refused, repeated, late and viewers' commands, sent every 10 ms across the end, left closes within 40 ms of it.
+## What was wrong
 
-## A failover made a timely withdrawal stale
+| Fault | Fix |
+|---|---|
+| A backup had Ada leading lot 1. She was then outbid and bought lot 2, which the books brought back. After the restore she would have bought both | A leader is checked at the close, the hammer and each challenge, as a seller who leads already was. The lot passes unless somebody outbids her |
+| Correcting an either/or bid's paddle dropped its instruction, so the right client could lead two | It is refused. Joining the lot to a group of the same name would have been a guess |
+| A corrected paddle took over a lead of 500 plus one, at 550, with a limit of 500 | The increment counts |
+| A file that added Plus One to a standing bid was told that the client had the bid already | The refusal says what differs |
+| A results file brought back an erased name, if the sale did not know the buyer yet | It leaves the name out |
+| After a restore a platform's buyer had no name, and importing the results again changed nothing | They fill a blank that staff have not touched |
+| An identity provider's user could take the id of a platform's bidder | Such a token gets 401 |
+| Waiting bids could extend any number of closing groups in one entry: 20 in the test | A group counts as 100 lots of the entry's 200 |
+| The console said that a client "has bought 2", of lot 2 | It says "lot 2" |
 
-**How it showed.** The lowering of a maximum got `stale_version` in all four failovers that it met, and the lot sold 2 s later. Staff's pages send a version with a withdrawal and a re-offer too.
-With versions and a dead owner added, 14 of `StaffInTimeTest`'s 72 cases failed.
+The simulator's first runs with both sets of features failed on two seeds. In one the check was wrong: it took 900 plus one for a bid under an ask of 1,000, and now counts the increment.
+The other was a livelock in [past sales](../docs/past-sales.md). A round of a revival needed all of its 61 small packs at once, and each was sent back to the cold store before the last had come.
+It looked like a loss at first, since every member reported the packs and none gave them. A round now logs the packs that it has.
 
-**Cause.** A new owner gives the lost time back. That moves the end, which watchers can see, so the lot gets a new version before the command arrives.
+## A timed sale's file in parts
+
+A timed sale's file had stayed one entry, because promise 7 dates every row from the file's last byte, and because 0.6.0 has keys for whole files.
 
 | Option | Verdict |
 |---|---|
-| Have the page try again by itself | Leaves programs out, and races the 2 s that a gap gives |
-| Find the last real change in the history | Refused bids make that walk unbounded |
-| Store the version of the last real change | Costs every bid some bytes, and lots from before the upgrade have none |
-| **Count the newest versions that came only from clock changes** | Chosen. Any other change clears the count, so a busy lot stores nothing |
+| Stage the file in the ledger, and place it in steps as a strike does | The sale would take no bids meanwhile, and it needs a new record |
+| Have the ledger stop at 100 rows by itself | A command that an older gateway had in flight would lose the rest |
+| Keep the gateway's hold on the sale's closes until the last part is routed | Chosen. A file that waits for room has that hold already, with ends that move once it has lasted as long as a call may |
 
-A correction may name any version in that run. Pauses count with gaps, because `skipFar` folds both by totals, and the count must not depend on when a lot was read.
-The guard against a leader's unseen raise compared it with the present version, and now compares it with the one named. The rostrum still needs the exact version.
+The gateway goes on from however many rows its answers have judged, so a key from 0.6.0 still gets the whole file's answer. It splits nothing before format 6.
+A sealed book's later parts had been sent with no hold at all, so no hammer waited for them. They now share this one.
+A file that stops says how many rows were taken and refused, which may yet be, and that no later one was sent. The page counts the rows that the sale has already.
 
-**Afterwards, on processes.** The three commands, with versions, went through a frozen owner, a killed one, and a strike with a killed one. Five of nine counted.
-In the other four, the history shows a rival's bid accepted first, in the time that the failover gave back. The lot had then truly changed, so they were refused and it sold.
-Holding bids behind a waiting correction would stop a sale for a whole strike, and ignoring the bid would erase what staff had not seen. A pause, or a command with no version, is not exposed.
-The page says that it was not done and that the lot is still selling, and one more press goes ahead whatever else is bid.
+## Left open
 
-**Tests.** `StaffInTimeTest`, and `GapsTest.aCorrectionsVersionExcusesMovedClocksAndNothingElse`.
-
-## What held
-
-| Fix | Tried |
-|---|---|
-| Putting a lot back | 400 at an old gateway, then `upgrading`, then 200 under one key through the roll. Three copies through a frozen owner got one answer, and a retry left the reopened lot open. Maximums survived. The feed, the history, a strike before and after, `G`, `N` and the sale's end agreed |
-| Reopening | A declined underbidder was dropped, a cut refused an old row, and a taken id was passed over |
-| Lowered maximums | One of two was refused, and both together were struck |
-| Rows after a cut | Old and new amounts were refused, and `edits=replace` placed one |
-| Short files | A gap that reached later lots was refused, also among groups, re-offers and a withdrawn lot. So was a new lot in an early part |
-| An edit whose goods had moved | Refused, with `edits=keep` too |
-| Erasure | No name came back in eight shards' sales, old or new, and a bar stayed |
-| Invoices | Three from 0.6.0 had the references of their paddles, and kept them through a swap. A new buyer with a used paddle got another |
-| The feed after a strike | Nobody who led was shown as outbid |
-| The console | A bid in mid-command, a stray focus, a colleague's next lot and a reload with frozen gateways each did as [intended](bound-at-the-first-key.md) |
-| The bidder's page | A second tap on the same spot, 450 or 750 ms later, placed nothing. A cut was told after an outbid |
-| Smaller ones | The image warning, `TBC`, three searches, a blank name, a last slash and a sold lot's re-offer |
-
-The simulator's clerk also put lots back for 100 seeds from 1,000,000,000: 176 were taken, 100 refused, and no check broke. That change was not kept, since it alters the seeds that catch planted bugs.
-
-## What remains
-
-- **A hot lot refused typed floor bids,** which is [now mended](bound-at-the-first-key.md). Commands of four to eight keys, at 160 ms a key, went through 8 times of 12 with an internet bid every 3 s, 6 with one every 1.5 s, and once with one every 0.7 s. Nothing wrong was recorded. A bare `B` is exposed for less time.
-- After `G` to a wrong lot and `K`, screens stay on that lot. `N` opened it again, which is mended too. If the lot is voided meanwhile, screens show the void lot until another opens.
-- An erasure that 0.6.0 made does not stop a file in a sale that never knew the bidder, and a lowering that it made does not stop the strike of one maximum.
-- A file of only new lots, with its own first close and gap, can close among later lots. Its dry run shows the times.
-
-## Read, not run
-
-No change to how a logged command applies was found outside format 6's switches. `FinalEndTest`'s waking gateway pins the same loss as before, and the changed browser tests assert the same outcomes, on stopwatches that they move themselves.
-Two `HouseApiTest` cases had once got 503. The class runs in simulated time, and 5,140 runs of its cases on the busy machine gave no failure, so the cause was not found.
+- The book names the earlier of two equal sealed bids as its leader, although a later plus one will win at the opening.
+- A buyer whom results name gets the house's next paddle, and the invoice shows that one.
+- Broadcasters, and these features in a retired sale, were not tried on real processes.

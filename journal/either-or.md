@@ -9,7 +9,7 @@
 | Bid on all, and drop the rest at the first win | Lots that close together give two wins, and dropping a leader lowers a price |
 | Mark the bids, and check each marked one | A corrected paddle, a hammer, an adjustment and the client's own raise all give a lot with no marked bid |
 | Count a client's leads | Every close, strike, adjustment and recovery must keep the count right |
-| Keep the group on the client, and read its lots whenever they would gain one | Chosen. It is checked in five places, stores no count, and follows re-offers by their links |
+| Keep the group on the client, and read its lots whenever they would gain one | Chosen. It is checked where a lot is gained, and [again at its close](checking-the-saleroom.md), stores no count, and follows re-offers by their links |
 
 A bidder with no group pays one test of an empty list. A long strike already held up the bids of those with a limit, and a group now counts as one.
 

@@ -18,7 +18,7 @@ The key's role includes no other, and the ledger sees it as anonymous. So every 
 
 The first plan stored a platform in each bidder's record and in each settlement. A recovery rebuilds a buyer from the books, which have only an id, and compares settlements whole.
 So the id says it: `platform:CODE:paddle:N` or `platform:CODE:buyer:ID`. Nothing more is stored, and the webhook's `platform` is worked out from the buyer.
-The cost is that an identity provider whose users choose such an id would let them read that bidder's bids. They cannot bid as one.
+So a gateway refuses an identity provider's token whose subject is such an id, since its users may choose their own.
 
 Charges go by the buyer and not by the bid, since a clerk who hears a platform's bid over a speaker takes it as a hand's and learns the paddle at the hammer.
 

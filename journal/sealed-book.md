@@ -70,7 +70,7 @@ A profile had no single cause: about half was placing the bids, three tenths the
 With both changes, in runs alternated with those three, the other sale waited 127, 136 and 48 ms, and the file took 503 to 608 ms in place of 271 to 374. The two changes were not timed apart.
 What is left is probably the check of all rows in one entry, in code that has yet to be compiled. If the sender gives up half way, the earlier rows stand, and importing the file again finishes it.
 
-Any other file is still one entry, and 2,000 either/or bids in a timed sale held the other sale for 167, 208 and 372 ms. There promise 7 dates every row from the file's last byte,
+At first any other file stayed one entry ([no longer](checking-the-saleroom.md#a-timed-sales-file-in-parts)), and 2,000 either/or bids in a timed sale held the other sale for 167, 208 and 372 ms. There promise 7 dates every row from the file's last byte,
 so parts need a gateway's hold to outlast several commands, and 0.6.0 has keys for whole files.
 
 Opening a lot with 9,999 sealed bids held the other sale for 19 to 36 ms in all six runs.

@@ -36,6 +36,12 @@ export const SEALED = {
     await desk.getByLabel("Amount", { exact: true }).fill("900");
     await press(desk, "Enter bid");
     await sees(desk, ".note", "paddle 101's £900 is sealed");
+    const buffer = Buffer.from("Lot,Paddle,Maximum\n1,101,900\n2,101,1\n");
+    await desk
+      .getByLabel("Bids file")
+      .setInputFiles({ name: "book.csv", mimeType: "text/csv", buffer });
+    await press(desk, "Check bids");
+    await sees(desk, ".note", /2 would be refused.*the sale has 1 already/);
     const clerk = await sale.console();
     await sees(clerk, ".left", "Book £900 · commission");
     await press(desk, "3 sealed bids");

@@ -35,6 +35,7 @@ const CUT = {
   not_approved: "you are no longer approved to bid",
   over_limit: "it would take you over your spending limit",
   own_lot: "a seller may not bid on their own lot",
+  either_or: "you have bought another of your either/or lots",
 };
 
 /** Puts what happens to the bidder's bids into words. What they have not read outlasts the visit. */

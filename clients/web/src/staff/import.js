@@ -305,14 +305,18 @@ function resultsOutcome({ rows, accepted, unchanged = 0, dry_run }) {
   return `${start} the buyer of ${count(accepted - unchanged, "lot")}: ${unchanged.toLocaleString()} named already, ${(rows - accepted).toLocaleString()} refused.`;
 }
 
-/** @param {{rows: number, accepted: number, dry_run: boolean}} answer */
-function bidsOutcome({ rows, accepted, dry_run }) {
+/** @param {{rows: number, accepted: number, dry_run: boolean, refused: {detail: string}[]}} answer */
+function bidsOutcome({ rows, accepted, dry_run, refused: reasons }) {
   const refused = (rows - accepted).toLocaleString();
+  const known = reasons.filter(({ detail }) => detail === "the client has this bid already").length;
+  const repeats = known > 0 ? ` Of those, the sale has ${known.toLocaleString()} already.` : "";
   const caveat =
-    accepted > 1 ? " More may be, once earlier rows have raised a price or used up a limit." : "";
+    accepted > 1
+      ? " More may be refused, once earlier rows have raised a price or used up a limit."
+      : "";
   return dry_run
-    ? `Nothing is saved yet. The file has ${count(rows, "bid")}, of which ${refused} would be refused as the sale stands.${caveat}`
-    : `Placed ${count(accepted, "bid")}, and refused ${refused}.`;
+    ? `Nothing is saved yet. The file has ${count(rows, "bid")}, of which ${refused} would be refused as the sale stands.${repeats}${caveat}`
+    : `Placed ${count(accepted, "bid")}, and refused ${refused}.${repeats}`;
 }
 
 /**

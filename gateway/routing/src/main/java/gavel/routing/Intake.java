@@ -64,6 +64,15 @@ public final class Intake {
 
     /** Runs a step, and dates any bid that it routes from when this hold began. */
     public void resume(Runnable step) {
+      try {
+        resumeAndKeep(step);
+      } finally {
+        release();
+      }
+    }
+
+    /** The same, when more of what was read has yet to be routed. */
+    public void resumeAndKeep(Runnable step) {
       resumed = released || isOver() ? null : reading;
       if (!released && movesEnds()) {
         moveEnds();
@@ -72,7 +81,6 @@ public final class Intake {
         step.run();
       } finally {
         resumed = null;
-        release();
       }
     }
 

@@ -300,13 +300,20 @@ final class ApiCall {
     commitBid(bid.toByteString(), rendering(render));
   }
 
-  /** As {@link #send}, for a file of clients' bids. */
-  void sendBidFile(ByteString command, Consumer<Outcome<ByteString>> next) {
+  /**
+   * As {@link #send}, for a part of a file. If its rows are bids, each part is dated as the file
+   * is, and closes wait until the last has been routed.
+   */
+  void sendPart(ByteString command, boolean isLast, Consumer<Outcome<ByteString>> next) {
     if (hold == null) {
       send(command, next);
-    } else {
-      renewDeadline();
+      return;
+    }
+    renewDeadline();
+    if (isLast) {
       hold.resume(() -> commitBid(command, next));
+    } else {
+      hold.resumeAndKeep(() -> commitBid(command, next));
     }
   }
 

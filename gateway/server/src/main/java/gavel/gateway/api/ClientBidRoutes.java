@@ -3,6 +3,7 @@ package gavel.gateway.api;
 import com.google.protobuf.ByteString;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.state.BidRequest;
+import gavel.auction.state.SizeLimits;
 import gavel.catalogue.BadFile;
 import gavel.catalogue.BidList;
 import gavel.catalogue.Hints;
@@ -18,6 +19,7 @@ import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.BookLine;
 import gavel.protocol.auction.ClientBid;
+import gavel.protocol.auction.ClientBids;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.EndEitherOr;
 import gavel.protocol.auction.Query;
@@ -114,24 +116,19 @@ final class ClientBidRoutes {
     }
   }
 
-  /** A sealed book has no end to race, and no earlier release has keys for its files. */
-  private static FileParts inParts(
+  /** The first part has every row, so that none is placed unless all can be. */
+  private static FileParts<ClientBid> inParts(
       ApiCall call, SaleView sale, Listing<ClientBid> listing, Command whole) {
-    List<ClientBid> bids = listing.items();
-    int size = sale.getTerms().getSealedBook() ? Math.min(BIDS_A_PART, bids.size()) : bids.size();
-    var parts = new FileParts(call, listing);
     Command.Builder first = whole.toBuilder();
-    first.getClientBidsBuilder().setFirstPart(size < bids.size() ? size : 0);
-    parts.add(first);
-    for (int from = size; from < bids.size(); from += size) {
-      Command.Builder part = whole.toBuilder();
-      part.getClientBidsBuilder()
-          .clearBasis()
-          .clearBids()
-          .addAllBids(bids.subList(from, Math.min(bids.size(), from + size)));
-      parts.add(part);
-    }
-    return parts;
+    boolean isSplit = sale.getTakesParts() && listing.items().size() > BIDS_A_PART;
+    first.getClientBidsBuilder().setFirstPart(isSplit ? BIDS_A_PART : 0);
+    ClientBids blank = whole.getClientBids().toBuilder().clearBasis().clearBids().build();
+    return new FileParts<>(
+        call,
+        listing,
+        isSplit ? BIDS_A_PART : SizeLimits.MAX_CLIENT_BIDS,
+        first,
+        rows -> whole.toBuilder().setClientBids(blank.toBuilder().addAllBids(rows)));
   }
 
   /** An earlier release may have placed a file that this one refuses, so its key is asked first. */

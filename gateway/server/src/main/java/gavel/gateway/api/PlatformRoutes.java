@@ -19,7 +19,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.SaleView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
-import java.util.stream.Gatherers;
+import java.util.function.Function;
 
 /** What another platform sends: its bids, and its results. */
 final class PlatformRoutes {
@@ -71,14 +71,11 @@ final class PlatformRoutes {
               .setPlatform(request.id("platform"))
               .setDryRun(request.flag("dry_run"));
       Command blank = request.command().build();
-      var parts = new FileParts(call, listing);
-      for (var rows :
-          listing.items().stream()
-              .gather(Gatherers.windowFixed(PlatformBuyers.MAX_ROWS))
-              .toList()) {
-        parts.add(blank.toBuilder().setPlatformResults(results.clone().addAllRows(rows)));
-      }
-      return parts::send;
+      Function<List<PlatformResults.Row>, Command.Builder> partOf =
+          rows -> blank.toBuilder().setPlatformResults(results.clone().addAllRows(rows));
+      int size = PlatformBuyers.MAX_ROWS;
+      Command.Builder first = partOf.apply(listing.items().stream().limit(size).toList());
+      return new FileParts<>(call, listing, size, first, partOf)::send;
     } catch (BadFile bad) {
       FullHttpResponse refusal = ImportAnswers.of(bad);
       return () -> call.reply(refusal);

@@ -3,6 +3,7 @@ package gavel.gateway.auth;
 import gavel.directory.ReservedPrefix;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
+import gavel.protocol.PlatformIds;
 import gavel.protocol.directory.HouseIds;
 import java.util.List;
 import java.util.Set;
@@ -63,12 +64,15 @@ final class ProviderIds {
   /**
    * The id of a token's subject.
    *
-   * @throws Problem 401 if it would be no id, or one of another provider's
+   * @throws Problem 401 if it would be no id, or one of another provider's or a platform's
    */
   String of(String subject) {
     String id = prefix + subject;
     if (ReservedPrefix.lengthIn(id) > prefix.length() || taken.stream().anyMatch(id::startsWith)) {
       throw Problem.unauthorized("the token's subject is among another identity provider's ids");
+    }
+    if (!PlatformIds.platform(id).isEmpty()) {
+      throw Problem.unauthorized("the token's subject is the id of another platform's bidder");
     }
     try {
       return Fields.checkId("the id made from the token's subject", id);

@@ -67,6 +67,26 @@ class PlatformsApiTest extends ApiFixture {
     rostrum("'action':'confirm'").is(200);
   }
 
+  /** A recovery from the books leaves a buyer so, too. */
+  @Test
+  void aBuyerWithoutANameGetsTheNextFilesButKeepsIt() {
+    sellTo5017();
+    for (String name : new String[] {"", "Ada", "Ben"}) {
+      results(key, "", "1,220,882," + name + "\n").is(200, "accepted=1");
+    }
+    get(SALE + "/bidders/platform:mart:buyer:882", admin).is(200, "name=Ada");
+  }
+
+  @Test
+  void resultsDoNotBringBackAnErasedName() {
+    sellTo5017();
+    post("/v1/bidders/platform:mart:buyer:882/erase", admin, "").is(200);
+    for (int copy = 0; copy < 2; copy++) {
+      results(key, "", "1,220,882,Ada Byron\n").is(200, "accepted=1");
+    }
+    assertThat(ledger.stored()).doesNotContain("Ada Byron");
+  }
+
   @Test
   void onePlatformsBidsCompeteWithEachOther() {
     relay(key, "{'amount':70000}").is(201, "standing=leading");

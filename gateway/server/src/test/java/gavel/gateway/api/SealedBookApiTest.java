@@ -86,6 +86,15 @@ class SealedBookApiTest extends ApiFixture {
   }
 
   @Test
+  void aRowThatAddsPlusOneIsNotSaidToBeThereAlready() {
+    put(SALE + "/bidders/cy", admin, "{}").is(201);
+    String file = "Lot,Bidder,Maximum,Plus One\n1,cy,500,no\n1,cy,500,no\n1,cy,500,yes\n";
+    var refused = send("POST", SALE + "/bids/import", admin, file).is(200).json().get("refused");
+    assertThat(refused.at("/0/detail").asString()).isEqualTo("the client has this bid already");
+    assertThat(refused.at("/1/detail").asString()).contains("differs in plus one");
+  }
+
+  @Test
   void chargesAreSavedAndSettledAsLines() {
     put(SALE, admin, TERMS.formatted(CHARGES)).is(200, "book=sealed", "charges/0/code=royalty");
     put(LOT, admin, "{'title':'Vase','opening':10000,'charges':['royalty']}").is(200);

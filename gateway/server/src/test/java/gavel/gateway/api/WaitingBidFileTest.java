@@ -77,7 +77,8 @@ class WaitingBidFileTest extends ApiFixture {
     ledger.afterCommand = () -> ledger.mute = true;
     String rows =
         IntStream.range(0, 400).mapToObj(i -> "1,bidder-" + i + ",500\n").collect(joining());
-    send("POST", SALE + "/bids/import", admin, FILE + rows).is(503);
+    send("POST", SALE + "/bids/import", admin, FILE + rows)
+        .refuses(503, "outcome_unknown", "no row after 101 was sent");
     ledger.pass(400);
     assertThat(ledger.watermark.getKeptOpenCount()).isOne();
     assertThat(ledger.watermark.getSalesCount()).isZero();
@@ -109,6 +110,66 @@ class WaitingBidFileTest extends ApiFixture {
     assertThat(whileItWaited.getLast()).matches(mark -> !holdsCloses(mark) && !keepsOpen(mark));
   }
 
+  @Test
+  void everyPartOfALongOneIsDatedAsTheFirstAndClosesWaitBetweenThem() {
+    String file = longFile(950);
+    List<Long> dates = new ArrayList<>();
+    ledger.delayMillis = 150;
+    ledger.afterCommand = () -> dates.add(ledger.lastCommand.getReadAt());
+    watchFor(1200);
+    send("POST", SALE + "/bids/import", admin, file).is(200, "accepted=950");
+    assertThat(dates).hasSize(10).containsOnly(dates.getFirst());
+    assertThat(whileItWaited).isNotEmpty().allMatch(WaitingBidFileTest::holdsCloses);
+    ledger.pass(1000);
+    assertThat(ledger.watermark).matches(mark -> !holdsCloses(mark) && !keepsOpen(mark));
+  }
+
+  @Test
+  void oneWhosePartsTakeLongerThanClosesWaitKeepsItsSaleOpen() {
+    String file = longFile(1200);
+    ledger.delayMillis = 500;
+    watchFor(5000);
+    send("POST", SALE + "/bids/import", admin, file).is(200, "accepted=1200");
+    assertThat(whileItWaited).allMatch(mark -> holdsCloses(mark) || keepsOpen(mark));
+    assertThat(whileItWaited.getLast()).matches(WaitingBidFileTest::keepsOpen);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"same", "new"})
+  void oneThatStopsHalfWaySaysWhereAndIsFinishedBySendingItAgain(String key) {
+    String file = longFile(450).replace("1,ada,1050\n", "1,ada,1\n");
+    int[] parts = {0};
+    ledger.afterCommand = () -> ledger.mute = ++parts[0] >= 3;
+    send("POST", SALE + "/bids/import", admin, file, "Idempotency-Key", "same")
+        .refuses(
+            503,
+            "outcome_unknown",
+            "before row 202, 199 were taken and 1 refused; those up to row 301 may yet be");
+    ledger.pass(400);
+    assertThat(ledger.watermark.getKeptOpenCount()).isOne();
+    ledger.afterCommand = () -> {};
+    ledger.mute = false;
+    send("POST", SALE + "/bids/import", admin, file, "Idempotency-Key", key)
+        .is(200, "rows=450", "accepted=" + (key.equals("same") ? 449 : 150));
+    assertThat(get(LOT + "/history?limit=1000", admin).json().get("events"))
+        .filteredOn(event -> event.get("type").asString().equals("bid_accepted"))
+        .hasSize(449);
+  }
+
+  /** Ada raises her maximum in each row. */
+  private String longFile(int rows) {
+    put(SALE, admin, "{'title':'T','currency':'GBP','increments':[{'from':0,'step':100}]}").is(200);
+    return IntStream.range(1000, 1000 + rows)
+        .mapToObj(pounds -> "1,ada," + pounds + "\n")
+        .collect(joining("", "Lot,Bidder,Amount\n", ""));
+  }
+
+  private void watchFor(long millis) {
+    for (long at = 500; at < millis; at += 200) {
+      ledger.schedule(at * 1_000_000, () -> whileItWaited.add(ledger.watermark));
+    }
+  }
+
   private static boolean keepsOpen(Watermark mark) {
     return mark.getKeptOpenList().stream()
         .anyMatch(sale -> sale.getTurnedAwayAt() > mark.getHeartbeat() - 100);
@@ -120,9 +181,7 @@ class WaitingBidFileTest extends ApiFixture {
 
   private Reply sendAndWait(String token, long millis) {
     IMPORTS.forEach(body -> gateway.uploads().enter(body, () -> {}));
-    for (long at = 500; at < millis; at += 200) {
-      ledger.schedule(at * 1_000_000, () -> whileItWaited.add(ledger.watermark));
-    }
+    watchFor(millis);
     ledger.schedule(millis * 1_000_000, () -> IMPORTS.forEach(gateway.uploads()::leave));
     return send("POST", SALE + "/bids/import", token, FILE);
   }

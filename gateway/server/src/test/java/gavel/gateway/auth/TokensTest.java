@@ -328,6 +328,14 @@ class TokensTest {
   }
 
   @Test
+  void aProvidersUserCannotBeAnotherPlatformsBidder() throws Exception {
+    assertThat(statusAfterFetch(signed(key, claims().subject("platform:fan")))).isEqualTo(200);
+    for (String id : List.of("platform:mart:paddle:5017", "platform:mart:buyer:882")) {
+      assertThat(statusAfterFetch(signed(key, claims().subject(id)))).isEqualTo(401);
+    }
+  }
+
+  @Test
   void aProvidersTokenIsRevokedUnlessItWasIssuedLater() throws Exception {
     String before = signed(key, claims().claim("iat", now.getEpochSecond()));
     assertThat(statusAfterFetch(before)).isEqualTo(200);

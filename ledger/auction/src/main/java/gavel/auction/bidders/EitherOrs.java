@@ -49,9 +49,11 @@ public final class EitherOrs {
     return held.size() < group.getBuy()
         ? null
         : Code.EITHER_OR.refusal(
-            "the bidder is to buy %s of the either/or lots %s, and leads or has bought %s; staff can end that"
+            "the bidder is to buy %s of the either/or lots %s, and leads or has bought lot %s; staff can end that"
                 .formatted(
-                    group.getBuy(), SizeLimits.quote(group.getName()), String.join(", ", held)));
+                    group.getBuy(),
+                    SizeLimits.quote(group.getName()),
+                    String.join(" and lot ", held)));
   }
 
   /** Puts a bid's lot in the group that it names, unless it returns why not or is a dry run. */

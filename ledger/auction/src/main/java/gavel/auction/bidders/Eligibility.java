@@ -25,9 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Eligibility {
   private final WorkingSet workingSet;
+  private final EitherOrs eitherOrs;
 
   public Eligibility(WorkingSet workingSet) {
     this.workingSet = workingSet;
+    eitherOrs = new EitherOrs(workingSet);
   }
 
   /** Refuses a bidder who may not bid this much more for each piece of this lot. */
@@ -129,10 +131,18 @@ public final class Eligibility {
         && !(SizeLimits.isId(seller) && workingSet.bidder(sale, seller).isRegistered());
   }
 
-  /** It happens only if staff name the seller after the bid. */
-  public boolean isLedBySeller(Sale sale, Lot lot) {
-    String leader = lot.state.getLeader();
-    return !leader.isEmpty() && sells(sale, lot, workingSet.bidder(sale, leader));
+  /**
+   * Why the leader may not buy the lot after all, or null. Staff may have named them as its seller
+   * since, or a recovery have given them another of their either/or lots.
+   */
+  public Refusal.@Nullable Builder checkLeader(Sale sale, Lot lot) {
+    if (lot.state.getLeader().isEmpty()) {
+      return null;
+    }
+    Bidder leader = workingSet.bidder(sale, lot.state.getLeader());
+    return sells(sale, lot, leader)
+        ? Code.OWN_LOT.refusal("the leading bid is the seller's; pass the lot, or void it")
+        : eitherOrs.check(sale, lot, leader);
   }
 
   /** What would become of the leader's maximum if it had to act now, or null if it would stand. */
@@ -145,7 +155,10 @@ public final class Eligibility {
       return null;
     }
     Bidder leader = workingSet.bidder(sale, lot.state.getLeader());
-    var refusal = check(sale, lot, leader, 0);
+    var refusal = eitherOrs.check(sale, lot, leader);
+    if (refusal == null) {
+      refusal = check(sale, lot, leader, 0);
+    }
     if (refusal == null) {
       return null;
     }

@@ -178,7 +178,7 @@ final class BidCells {
   }
 
   /** Tells a row that only repeats the client's bid from one that was meant to lower it. */
-  Refusal.Builder explain(Refusal.Builder refusal, long amount) {
+  Refusal.Builder explain(Refusal.Builder refusal, long amount, boolean differsInPlusOne) {
     boolean byAmount =
         refusal.getCode().equals(Code.ALREADY_LEADING.word())
             || refusal.getCode().equals(Code.ALREADY_HELD.word())
@@ -186,11 +186,15 @@ final class BidCells {
     if (!byAmount || amount > standing) {
       return refusal;
     }
+    String same =
+        differsInPlusOne
+            ? "the client's bid of this amount differs in plus one; to change that, cancel or strike it, and enter it by hand"
+            : "the client has this bid already";
     return Refusal.newBuilder()
         .setCode(refusal.getCode())
         .setDetail(
             amount == standing
-                ? "the client has this bid already"
+                ? same
                 : "the client's bid of %s still stands, for a file lowers none; lower it by hand if that is meant"
                     .formatted(sale.money(standing)));
   }

@@ -189,7 +189,11 @@ final class CarryOver {
       if (bidder == null) {
         return Code.noSuchBidder().getRefusal().toBuilder();
       }
-      long amount = keepsHammer() ? bid.getAmount() : uncut(bid);
+      if (!bid.getEitherOr().isEmpty() && !bidder.id.equals(bid.getBidder())) {
+        return Code.EITHER_OR.refusal(
+            "an either/or bid cannot change hands; strike it, and enter the right client's");
+      }
+      long amount = PlusOne.reached(sale, old, bid, keepsHammer() ? bid.getAmount() : uncut(bid));
       var barred = new Eligibility(workingSet).checkNew(sale, old, bidder, amount - held(bidder));
       if (barred == null) {
         barred = new EitherOrs(workingSet).check(sale, old, bidder);
@@ -588,7 +592,7 @@ final class CarryOver {
     }
     var placed = bid.clone().setBidder(bidder == null ? "" : bidder.id);
     if (!right.equals(first)) {
-      placed.setPlatform(Platforms.of(sale, right)).clearEitherOr();
+      placed.setPlatform(Platforms.of(sale, right));
       if (placed.hasChargedAs()) {
         placed.getChargedAsBuilder().clearBuyerClass().setPlatform(placed.getPlatform());
       }

@@ -294,8 +294,11 @@ public final class Clerk {
       }
     } else if (buyer != null && !buyer.id.equals(leader)) {
       return Code.BUYER_NEEDED.refusal("the leading bid is that of " + SizeLimits.quote(leader));
-    } else if (eligibility.isLedBySeller(sale, lot)) {
-      return Code.OWN_LOT.refusal("the leading bid is the seller's; pass the lot, or void it");
+    } else {
+      var refusal = eligibility.checkLeader(sale, lot);
+      if (refusal != null) {
+        return refusal;
+      }
     }
     return move(sale, lot, LotStatus.HAMMERED, Event.Type.HAMMERED, command);
   }
@@ -306,7 +309,7 @@ public final class Clerk {
   }
 
   private Refusal.@Nullable Builder pass(Sale sale, Lot lot, Command command) {
-    return lot.wouldSell() && !eligibility.isLedBySeller(sale, lot)
+    return lot.wouldSell() && eligibility.checkLeader(sale, lot) == null
         ? Code.RESERVE_MET.refusal("the lot has a bid that buys it; hammer, void or withdraw it")
         : close(sale, lot, LotStatus.PASSED, command);
   }

@@ -161,8 +161,7 @@ public final class OnCommission {
     int part = given.getFirstPart() > 0 ? Math.min(given.getFirstPart(), rows.size()) : rows.size();
     ClientBids list = given.toBuilder().clearBids().addAllBids(rows.subList(0, part)).build();
     if (workingSet.shard.features().boundsWork()
-        && workingSet.groups.extendTooMuch(
-            sale, list.getBidsList().stream().map(ClientBid::getLot).toList())) {
+        && workingSet.groups.extendTooMuch(sale, rows.stream().map(ClientBid::getLot).toList())) {
       return new Decided(
           Code.TOO_LARGE.result(
               "these bids would extend too many linked lots at once; send them in shorter lists"));
@@ -244,7 +243,20 @@ public final class OnCommission {
     if (!list.getDryRun() && (refusal == null || cells.isCovered(amount))) {
       cells.remember(amount);
     }
-    return refusal == null ? null : cells.explain(refusal, amount);
+    return refusal == null
+        ? null
+        : cells.explain(refusal, amount, differsInPlusOne(sale, lot, client, bid));
+  }
+
+  /** Whether the client has a bid of this amount in force, but with the other instruction. */
+  private boolean differsInPlusOne(Sale sale, Lot lot, Bidder client, Event.Builder bid) {
+    Event held = lot.hasHeldBids() ? new SealedBook(workingSet).find(sale, lot, client) : null;
+    boolean wanted = bid.getPlusOneAt() != 0;
+    return held != null
+        ? wanted != (held.getPlusOneAt() != 0)
+        : client.id.equals(lot.state.getLeader())
+            && lot.state.getMaximum() == bid.getAmount()
+            && wanted != PlusOne.leads(lot);
   }
 
   /** Refuses a list whose heading says that its amounts are for something else than bids are. */

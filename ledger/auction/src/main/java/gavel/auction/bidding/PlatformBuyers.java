@@ -94,21 +94,31 @@ public final class PlatformBuyers {
     if (refusal != null) {
       return refusal;
     }
-    if (lot.buyer().equals(id)) {
-      placed.setUnchanged(placed.getUnchanged() + 1);
-      return null;
-    }
     Bidder buyer = workingSet.bidder(sale, id);
-    refusal = adjustments.checkMove(sale, lot, buyer);
+    boolean isNamed = lot.buyer().equals(id);
+    refusal = isNamed ? null : adjustments.checkMove(sale, lot, buyer);
+    placed.setUnchanged(placed.getUnchanged() + (isNamed ? 1 : 0));
     if (refusal == null && !placed.getDryRun()) {
-      // Staff may since have corrected or erased a buyer whom an earlier row named.
-      if (!buyer.isRegistered()) {
-        registry.save(sale, spec, command);
+      register(sale, buyer, spec, command);
+      if (!isNamed) {
+        adjustments.move(sale, lot, buyer, command);
+        new Revisions(workingSet).noteWrite(sale, lot);
       }
-      adjustments.move(sale, lot, buyer, command);
-      new Revisions(workingSet).noteWrite(sale, lot);
     }
     return refusal;
+  }
+
+  /** It fills a blank, such as a recovery leaves, but undoes no correction or erasure. */
+  private void register(Sale sale, Bidder buyer, BidderSpec row, Command command) {
+    BidderSpec spec =
+        workingSet.houses.hasErased(sale, buyer.id)
+            ? row.toBuilder().clearName().clearEmail().build()
+            : row;
+    var known = buyer.state;
+    boolean isBlank = known.getEdited() == 0 && (known.getName() + known.getEmail()).isEmpty();
+    if (!buyer.isRegistered() || (isBlank && !(spec.getName() + spec.getEmail()).isEmpty())) {
+      registry.save(sale, spec, command);
+    }
   }
 
   /** Refuses a row that disagrees with the sale. */

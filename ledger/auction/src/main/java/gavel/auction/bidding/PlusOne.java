@@ -60,6 +60,13 @@ final class PlusOne {
     }
   }
 
+  /** An accepted bid's amount, with its extra increment if the lot's leader has taken that. */
+  static long reached(Sale sale, Lot lot, Event bid, long amount) {
+    return bid.getPlusOneAt() == amount && bid.getBidder().equals(lot.state.getLeader())
+        ? Math.max(amount, Math.min(lot.state.getMaximum(), sale.increments().next(amount)))
+        : amount;
+  }
+
   /** Whether the leader's maximum still has its extra increment. */
   static boolean leads(Lot lot) {
     return lot.hasBids() && lot.state.getPlusOneAt() == lot.state.getMaximum();

@@ -13,7 +13,6 @@ import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Command;
-import gavel.protocol.auction.EitherOr;
 import gavel.protocol.auction.EndEitherOr;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Result;
@@ -67,13 +66,16 @@ public final class WaitingBids {
     int left = most;
     int done = 0;
     while (left > 0 && done < sale.state.getFreedClientsCount()) {
-      Bidder client = workingSet.bidder(sale, sale.state.getFreedClients(done++));
-      left--;
-      for (EitherOr group : client.state.getEitherOrsList()) {
-        left -= group.getLotsCount();
-        group
-            .getLotsList()
-            .forEach(goods -> place(sale, eitherOrs.lastOffering(sale, goods), client));
+      Bidder client = workingSet.bidder(sale, sale.state.getFreedClients(done));
+      List<String> lots =
+          client.state.getEitherOrsList().stream()
+              .flatMap(it -> it.getLotsList().stream())
+              .toList();
+      left -= 1 + lots.size();
+      if (placeUntilLinked(sale, client, lots)) {
+        left -= SizeLimits.MAX_GROUP;
+      } else {
+        done++;
       }
     }
     List<String> rest = sale.state.getFreedClientsList().stream().skip(done).distinct().toList();
@@ -82,6 +84,19 @@ public final class WaitingBids {
       timers.wakeSoon(sale);
     }
     return left;
+  }
+
+  /** Stops at a bid that extends a closing group, and returns whether it met one. */
+  private boolean placeUntilLinked(Sale sale, Bidder client, List<String> lots) {
+    for (String goods : lots) {
+      Lot lot = eitherOrs.lastOffering(sale, goods);
+      long end = lot.state.getEndsAt();
+      place(sale, lot, client);
+      if (lot.state.getEndsAt() != end && !lot.state.getClosingGroup().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void place(Sale sale, Lot lot, Bidder client) {

@@ -3,7 +3,6 @@ package gavel.auction.settlement;
 import com.google.protobuf.ByteString;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Money;
@@ -50,11 +49,12 @@ public final class Settlements {
     close(sale, lot, lot.wouldSell() ? LotStatus.SOLD : LotStatus.PASSED, Event.newBuilder());
   }
 
-  /** A lot that would be sold to its own seller is passed instead. */
+  /** A lot whose leader may not buy it is passed instead. */
   public void close(Sale sale, Lot lot, LotStatus outcome, Event.Builder event) {
-    if (outcome == LotStatus.SOLD && eligibility.isLedBySeller(sale, lot)) {
+    var barred = outcome == LotStatus.SOLD ? eligibility.checkLeader(sale, lot) : null;
+    if (barred != null) {
       outcome = LotStatus.PASSED;
-      event.setCode(Code.OWN_LOT.word());
+      event.setCode(barred.getCode());
     }
     var settlement =
         Settlement.newBuilder()

@@ -509,6 +509,11 @@ public record FormatFeatures(
     return format >= 6;
   }
 
+  /** A file of bids may come in parts. */
+  public boolean takesParts() {
+    return format >= 6;
+  }
+
   /** A live lot remembers where its leader's bid came from. */
   public boolean keepsLeaderSources() {
     return format >= 6;

@@ -47,6 +47,7 @@ public final class SaleViews {
             .setSale(
                 of(shard, sale).toBuilder()
                     .setKeepsDetails(shard.features().keepsDetails())
+                    .setTakesParts(shard.features().takesParts())
                     .setKeepsReadings(shard.features().keepsReadings())
                     .setWeighsCells(shard.features().weighsCells()))
             .setSold(state.getSold())

@@ -9,7 +9,10 @@ import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
+import gavel.ports.MemoryStore;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.ClientBid;
@@ -21,6 +24,7 @@ import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Resume;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Withdraw;
@@ -33,6 +37,7 @@ import org.junit.jupiter.api.Test;
 /** Either/or and "plus one" bids, as docs/rules.md has them. */
 class EitherOrTest {
   private Saleroom room = Saleroom.of(terms(), lot("1"), lot("2"), lot("3"));
+  private int actions;
 
   private void goLive(boolean sealed) {
     room =
@@ -65,6 +70,7 @@ class EitherOrTest {
   private Result rostrum(String lot, Rostrum.Action action, UnaryOperator<Rostrum.Builder> how) {
     return room.send(
         room.staff()
+            .setKey("action " + actions++)
             .setRostrum(
                 how.apply(
                     Rostrum.newBuilder()
@@ -83,8 +89,34 @@ class EitherOrTest {
         .containsExactly(leader, pounds(pounds));
   }
 
+  private Event lastBid(String lot) {
+    return room.ask(query(Query.Kind.BIDS).setLot(lot)).getHistory().getEvents(0);
+  }
+
+  private Result giveLastBidTo(BidderSpec.Builder right) {
+    accepted(room.put(right.setPaddle(77)));
+    var paddle = Reoffer.Paddle.newBuilder().setSequence(lastBid("1").getSequence()).setPaddle(77);
+    return room.send(
+        room.staff()
+            .setReoffer(Reoffer.newBuilder().setLot("1").setCarryBids(true).addPaddles(paddle)));
+  }
+
+  /** Restores a backup in which Ada is about to buy lot 1, with books in which she bought lot 2. */
+  private void recoverAfter(Runnable lostHistory) {
+    var restored = new Saleroom(((MemoryStore) room.store).copy(), AuctionMachine.Listener.NONE);
+    lostHistory.run();
+    restored.now = room.now + Saleroom.MINUTE;
+    restored.entry(OwnerCommands.restored(1));
+    room.machine.pendingSettlements(0, 10).stream()
+        .filter(it -> it.getLot().equals("2"))
+        .forEach(it -> restored.entry(OwnerCommands.booked(it)));
+    room = restored;
+    accepted(room.send(room.staff().setKey("r").setResume(Resume.getDefaultInstance())));
+    assertThat(leaders("1", "2")).containsExactly("ada", "ada");
+  }
+
   private void strikeLast(String lot) {
-    Event last = room.ask(query(Query.Kind.BIDS).setLot(lot)).getHistory().getEvents(0);
+    Event last = lastBid(lot);
     accepted(
         room.send(
             room.staff()
@@ -202,5 +234,79 @@ class EitherOrTest {
     rostrum("1", Rostrum.Action.OPEN, it -> it);
     assertThat(code(rostrum("1", Rostrum.Action.BID, it -> it.setOverride(true))))
         .isEqualTo("too_low");
+  }
+
+  @Test
+  void aLeadThatARecoveryBringsBackDoesNotBuyASecondLot() {
+    room = Saleroom.of(terms(), lot("1").setEndsAt(at("21:00:00")), lot("2"));
+    either("ada", "1", 300);
+    either("ada", "2", 300);
+    recoverAfter(
+        () -> {
+          room.max("ben", "1", 500);
+          room.runUntil(at("20:01:00"));
+        });
+    room.runUntil(at("23:00:00"));
+    assertThat(Stream.of("1", "2").map(lot -> room.settlement(lot).getBuyer()))
+        .containsExactly("", "ada");
+  }
+
+  @Test
+  void norIsItKnockedDownOrBidOn() {
+    goLive(true);
+    either("ada", "1", 300);
+    either("ada", "2", 300);
+    accepted(rostrum("1", Rostrum.Action.OPEN, it -> it));
+    recoverAfter(
+        () -> {
+          room.max("ben", "1", 500);
+          accepted(rostrum("1", Rostrum.Action.HAMMER, it -> it));
+          Stream.of(Rostrum.Action.OPEN, Rostrum.Action.HAMMER, Rostrum.Action.CONFIRM)
+              .forEach(action -> accepted(rostrum("2", action, it -> it)));
+        });
+    assertThat(code(rostrum("1", Rostrum.Action.HAMMER, it -> it))).isEqualTo("either_or");
+    room.exact("cy", "1", 110);
+    assertLeads("1", "cy", 110);
+  }
+
+  @Test
+  void aCorrectedPaddleDoesNotShedTheInstruction() {
+    either("ada", "2", 300);
+    either("slip", "1", 300);
+    assertThat(code(giveLastBidTo(BidderSpec.newBuilder().setBidder("ada"))))
+        .isEqualTo("either_or");
+    assertThat(leaders("1", "2")).containsExactly("slip", "ada");
+  }
+
+  @Test
+  void aCorrectedPaddleMustAffordTheExtraIncrement() {
+    goLive(true);
+    room.max("ben", "1", 500);
+    plusOne("slip", 500);
+    accepted(rostrum("1", Rostrum.Action.OPEN, it -> it));
+    accepted(rostrum("1", Rostrum.Action.HAMMER, it -> it));
+    var ada = BidderSpec.newBuilder().setBidder("ada");
+    assertThat(code(giveLastBidTo(ada.setLimit(pounds(500))))).isEqualTo("over_limit");
+    accepted(giveLastBidTo(ada.setLimit(pounds(550))));
+    accepted(rostrum("1-R", Rostrum.Action.CONFIRM, it -> it));
+    assertLeads("1-R", "ada", 550);
+  }
+
+  @Test
+  void anEntryExtendsOnlyAFewClosingGroupsForWaitingBids() {
+    List<String> ids = IntStream.rangeClosed(0, 20).mapToObj(n -> "" + n).toList();
+    room =
+        Saleroom.of(
+            terms(),
+            ids.stream().map(id -> lot(id).setClosingGroup(id)).toArray(LotSpec.Builder[]::new));
+    for (int n = 0; n < 20; n++) {
+      accepted(either("c" + n, "" + n, 100));
+      accepted(either("c" + n, "" + (n + 1), 200));
+    }
+    room.tickUntil(at("19:59:30"));
+    room.max("ben", "0", 500);
+    assertThat(ids.stream().filter(id -> room.end(id) > at("20:00:00"))).hasSize(3);
+    room.runUntil(at("19:59:31"));
+    assertLeads("20", "c19", 100);
   }
 }
