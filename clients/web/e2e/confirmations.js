@@ -331,10 +331,10 @@ export const CONFIRMATIONS = {
     const terms = { title: "Unwanted", currency: "GBP", visibility: "draft" };
     await staff.write("PUT", "/v1/sales/unwanted", terms);
     const page = await desk(world, "sales/unwanted/terms");
-    await page.getByRole("button", { name: "Delete", exact: true }).click();
+    await page.getByRole("button", { name: "Delete draft" }).click();
     await sees(page, "dialog", /Unwanted.*goes for good/);
     await staff.get("/v1/sales/unwanted");
-    await page.getByRole("button", { name: "Delete draft" }).click();
+    await page.getByRole("dialog").getByRole("button", { name: "Delete draft" }).click();
     await page.waitForURL(/#\/$/);
     await assert.rejects(staff.get("/v1/sales/unwanted"), { code: "sale_deleted" });
 

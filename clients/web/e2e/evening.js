@@ -76,7 +76,7 @@ async function prepare({ cluster, browser }, staff) {
   await staff.getByLabel("New number").fill("99");
   await staff.keyboard.press("Enter");
   await sees(staff, "h3", "Lot 99");
-  await press(staff, "Delete");
+  await press(staff, "Delete lot");
   await staff.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
   await sees(staff, ".eyebrow", "3 lots");
   assert.equal((await fetch(cluster.gateways[0] + API)).status, 404);

@@ -148,7 +148,7 @@ function draftButtons({ http, api, home, summary, may, redraw }, { lot, title, e
       location.hash = home + path`/lots/${new_lot}`;
     });
   };
-  return [smallButton("Renumber", renumber), smallButton("Delete", remove)];
+  return [smallButton("Renumber", renumber), smallButton("Delete lot", remove)];
 }
 
 /** @param {Desk} desk */

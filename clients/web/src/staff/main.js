@@ -81,7 +81,7 @@ function saleHeading(desk, tab, { eyebrow, title }) {
   const tools = draft
     ? [
         may("admin") && smallButton("Publish", () => publish(desk)),
-        may("admin") && smallButton("Delete", () => deleteDraft(desk)),
+        may("admin") && smallButton("Delete draft", () => deleteDraft(desk)),
       ]
     : [
         h("a", { href: page }, "Bidders' page"),
