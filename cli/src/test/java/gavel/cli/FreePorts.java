@@ -18,7 +18,7 @@ final class FreePorts {
    * last one, which only a fiftieth ledger would need, is held to keep other test runs out.
    */
   static synchronized int range() throws IOException {
-    for (int first = 10_000; first < 20_000; first += Ports.RANGE) {
+    for (int first = 10_000; first < 32_000; first += Ports.RANGE) {
       try {
         CLAIMS.add(occupy(first + Ports.RANGE - 1));
       } catch (BindException claimed) {
