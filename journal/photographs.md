@@ -26,14 +26,19 @@ The store's key is a hash of the house and the original's hash. So the page and 
 
 ## Figures
 
-`ONLY=Photographs PHOTOGRAPHS=600 bench/features 100` sent generated files of 12 megapixels and 3.9 MB that all needed turning. The command shared three cores with the whole cluster, on a machine whose load was 25 to 80.
+`ONLY='Catalogue|Photographs' GAVEL_CORES=2 taskset -c 0-3 bench/features 50000` sends 1,000 files of 12 megapixels and 3.9 MB. Each needs turning and has a Display P3 profile, as a phone's does. The command shares its four cores with the whole cluster.
+Three rigs ran side by side on an otherwise idle 32-core AMD EPYC, first for one build and then for the other. One of the first three was stopped at 330 s.
 
-| | Measured, 600 files | Scaled to 1,000 on four cores |
+| | Colours converted first | Converted after scaling, and encoded directly |
 |---|---|---|
-| Wall time, with 2.2 cores to itself | 189 s | 236 s from three cores, which misses |
-| Processor time | 422 core-seconds | 176 s, which barely meets it |
-| Peak memory | 896 MiB | |
-| The same folder again | 2.6 s | |
+| Wall time | 263 s, 267 s, and one unfinished | 211, 214 and 214 s |
+| The command's processor time | 856 and 861 core-seconds | 663 to 670 |
+| Its peak memory | 907 and 911 MiB | 693 to 708 MiB |
+| The same folder again | 3 s | 3 s |
 
-So **the 3 minutes are not shown,** and need a run on four idle cores. One thread alone took 0.4 s a photograph: 185 ms to decode, 70 to scale, 56 to turn, and 105 to encode the largest copy. That would be 100 s for 1,000.
-Files with a colour profile, S3, and a storm whose pages load photographs were not measured.
+So **the 3 minutes are missed by a sixth,** and the 1 GB is met. The command got only 3.1 of the four cores, and would need 3.7.
+
+On one thread of a busy machine, a file with no profile went from 564 to 463 ms, which is the direct encoding's gain alone. A JPEG with a profile went from 820 to 518, and such a TIFF from 6,656 to 546.
+Before that, a file with no profile took 185 ms to decode, 70 to scale, 56 to turn and 105 to encode at its largest. Java's decoder cannot decode at half size, which is the next gain.
+
+S3's speed, and a storm whose pages load photographs, were not measured. [A separately run test](newcomers-check.md) tried odd files.
