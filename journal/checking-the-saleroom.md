@@ -49,8 +49,20 @@ The gateway goes on from however many rows its answers have judged, so a key fro
 A sealed book's later parts had been sent with no hold at all, so no hammer waited for them. They now share this one.
 A file that stops says how many rows were taken and refused, which may yet be, and that no later one was sent. The page counts the rows that the sale has already.
 
+These are the slowest bids in six other sales, in ms, with the cluster and the driver on four cores of a busy machine and no prepared cache. The builds were not alternated.
+
+| Three times on one cluster | Before | After |
+|---|---|---|
+| Import 2,000 either/or bids | 334, 18, 22 | 156, 142, 126 |
+| A chain of 1,000 clients | 50, 47, 26 | 44, 27, 24 |
+
+The 18 and 22 are probably of sales that shared no owner with the six, since those imports took 321 and 257 ms. In parts they took 581 to 1,320 ms. The chain's 300 ms did not come again.
+
+A results file of 10,000 rows lost its gateway after 500. Sent again under a new key, it took 5.2 s and held the others for 160 ms, and each lot had one adjustment. A third copy took 1.7 s and changed nothing.
+
 ## Left open
 
+- A file of 2,000 bids still holds other sales for up to 160 ms. The likely cause is its first command, which checks every row. That was not profiled.
 - The book names the earlier of two equal sealed bids as its leader, although a later plus one will win at the opening.
 - A buyer whom results name gets the house's next paddle, and the invoice shows that one.
 - Broadcasters, and these features in a retired sale, were not tried on real processes.
