@@ -37,6 +37,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Bounding the work of an entry, and of a turn](bounded-work.md)
 - [Very many sales at once](many-sales.md)
 - [Finished sales leave the path of running ones](past-sales.md)
+- [The cold store, and deleting](cold-store.md)
 - [A replica that knows no auctions](node-packages.md)
 
 ## The rules
@@ -48,6 +49,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Leases: which gateways an end waits for](leases.md)
 - [Distance is not sickness](distance.md)
 - [A house's home](homes.md)
+- [Regions on real links](real-links.md)
 - [A lease that expires where no word can reach its lane](lapsed-leases.md)
 - [A brief wait for a gateway that has no lease](stragglers.md)
 - [Ends become final sale by sale](finality-by-sale.md)
@@ -85,6 +87,9 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Conditions of sale](conditions-of-sale.md)
 - [A sealed book](sealed-book.md)
 - [Charges by lot, buyer and channel](charge-lines.md)
+- [The rostrum's aids](rostrum-aids.md)
+- [Other platforms' bids](other-platforms.md)
+- [Either/or and "plus one" bids](either-or.md)
 - [A real catalogue](catalogue.md)
 - [Photographs](photographs.md)
 
@@ -113,10 +118,13 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Gateways that are short of CPU](weak-gateways.md)
 - [Input that a lane has left waiting](unread-input.md)
 - [A backlog belongs to a house](backlogs-by-house.md)
+- [Errands: input that holds no close](errands.md)
 - [A crowd reads one catalogue](common-reads.md)
+- [A crowd's own reads](a-crowds-own-reads.md)
 - [Joined streams, and both cores](joined-streams.md)
 - [Arriving](arriving.md)
 - [Admitting a crowd](admitting-a-crowd.md)
+- [A serving machine dies in a storm](a-machine-dies.md)
 - [A close's echo](a-closes-echo.md)
 - [What a bidder's screen may claim](bidders-screen.md)
 - [A waiting bid is abandoned, not resent or forgotten](waiting-bids.md)
@@ -174,7 +182,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Restarts and backlogs of closes](restart-and-backlogs.md)
 - [20,000 lots due together](mass-close.md)
 - [What a ledger keeps resident](resident-memory.md)
-- [Ten evenings on 500 machines](ten-evenings.md)
+- [Ten evenings](ten-evenings.md)
 - [Measuring 0.5.0 as finished](measuring-0.5.0.md)
 - [Earlier runs](earlier-runs.md)
 - [What the fixes of 0.6.0 cost the storm and a failover](cost-of-0.6.0.md)
@@ -187,6 +195,11 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Broadcasters on separate machines](broadcasters-on-separate-machines.md)
 - [A broadcaster's first storm](broadcasters-first-storm.md)
 - [Steering pages to broadcasters](steering-to-broadcasters.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Sharing pages by speed](sharing-by-speed.md)
+- [Ways to send a lap](ways-to-send.md)
+- [Pages with many busy lots](many-warm-lots.md)
+- [One round trip for a close](one-round-trip-a-close.md)
 
 ## Checking it
 
@@ -202,6 +215,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Checking 0.7.0's recoveries and tokens](checking-recoveries-and-tokens.md)
 - [Checking 0.7.0's fixes to the saleroom](checking-the-saleroom.md)
 - [Checking sign-up and sign-in](checking-sign-in.md)
+- [A newcomer's way to a lot, checked](newcomers-check.md)
 - [Checking broadcasters from outside](checking-broadcasters.md)
 - [Checking the sealed book, charges, conditions and notices](checking-the-sealed-book.md)
 - [Packs and logged absences, tested apart from their author](testing-packs-and-absences.md)
