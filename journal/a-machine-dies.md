@@ -66,6 +66,9 @@ These are one survivor's true share, on 32 cores of which the host took a tenth.
 So 1.5 s is met in one run at the larger quota, and **missed** at the smaller. A third's 8 s is **missed,** and its 15 s met. The load tool stalled for up to 0.47 s in those two runs, and its pages dialled over three times each.
 The longer slice was not kept: it gains one page in 22 a quarter of a second, and costs all the others as much.
 
+On 24 separate machines, in one separately run storm at `7fe5c3e4`, a killed broadcaster's pages were current again after 0.84 s at the median and **1.65 s** at p99, against 2.0 and 3.8 before. That **misses** the aim by a tenth.
+Bid-to-screen p99 fell from 2.0 s to 1.27, and the closes' lateness from 1,326 ms to 309. That build has other changes to the sweep too.
+
 ## The standby stream
 
 Each page keeps a second, signed-in stream at its next broadcaster, and joins there when it loses the first. It is [built](../experiments/standby) for the pages and the load tool, and is over three times as quick. **It lost on files.**
