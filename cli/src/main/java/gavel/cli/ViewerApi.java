@@ -54,8 +54,8 @@ final class ViewerApi implements Api {
     if (answer.ok() && answer.body().isObject()) {
       return answer.body();
     }
-    // A balancer's own 404 must not be taken to mean that a lot is gone.
-    if (answer.status() == 404 && answer.hasCode()) {
+    // A balancer's own answer must not be taken to mean that a lot is gone.
+    if ((answer.status() == 404 || answer.status() == 410) && answer.hasCode()) {
       return MissingNode.getInstance();
     }
     moveOn(used);

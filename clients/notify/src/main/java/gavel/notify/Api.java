@@ -6,7 +6,7 @@ import tools.jackson.databind.JsonNode;
 /** A house's HTTP interface, as a viewer reads it. Many threads call it at once. */
 public interface Api {
   /**
-   * The answer, or a missing node for a 404.
+   * The answer, or a missing node for what does not exist or has been deleted.
    *
    * @throws IOException if there is none just now
    */
