@@ -344,6 +344,23 @@ class ColdStoreTest {
     assertThat(site.isDeleted()).isTrue();
   }
 
+  /** The restore may have lost a longer period, or be meant to undo a short one. */
+  @Test
+  void aPeriodDeletesNothingJustAfterARestore() throws IOException {
+    PastSite site = cold(12);
+    keep(site, Retention.newBuilder().setSalesMs(40_000));
+    site.world.run(2000);
+    site.sale.awaitArchived();
+    site.sale.loseEveryDisk();
+    site.world.run(40_000);
+    site.sale.finish(site.sale.machines, site.sale.claim(site.sale.machines, 0));
+    site.sale.resume();
+    site.sale.settleOne();
+    site.world.run(10_000);
+    assertThat(site.isDeleted()).isFalse();
+    site.sale.await(site::isDeleted);
+  }
+
   /** Faults fall at random moments of writing, dropping, fetching and deleting. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})

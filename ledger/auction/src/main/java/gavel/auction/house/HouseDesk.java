@@ -123,6 +123,7 @@ public final class HouseDesk {
       case HAD_ONE_ADDRESS -> houses.noteOneAddress(command.getHadOneAddress());
       case EXPIRE -> expire(command.getExpire());
       case REMOVE_ROWS -> workingSet.deletions.removeRows();
+      case RESTORED_AT -> houses.renewGrace(command.getRestoredAt());
       case BODY_NOT_SET -> {}
     }
   }

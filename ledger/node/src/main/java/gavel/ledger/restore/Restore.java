@@ -3,6 +3,7 @@ package gavel.ledger.restore;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
+import gavel.auction.house.HouseDesk;
 import gavel.auction.state.Cache;
 import gavel.auction.state.Listings;
 import gavel.auction.state.Work;
@@ -35,6 +36,7 @@ import gavel.protocol.disk.Batch;
 import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
+import gavel.protocol.house.HouseCommand;
 import gavel.protocol.raft.Entry;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -138,7 +140,8 @@ public final class Restore {
             state,
             OwnerCommands.upgrade(),
             OwnerCommands.restored(epoch),
-            OwnerCommands.overruleFully());
+            OwnerCommands.overruleFully(),
+            HouseDesk.command(HouseCommand.newBuilder().setRestoredAt(now.toEpochMilli())));
       }
     }
     Set<Integer> known = new HashSet<>(homes);
