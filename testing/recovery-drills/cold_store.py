@@ -7,7 +7,7 @@ import shutil
 import time
 
 from drill import expect, kit, main, outcome
-from past_sales import NAME, Site, compare, lasting
+from past_sales import NAME, Pages, Site, compare, lasting
 
 LOT = "/v1/sales/a/lots/1/history"
 
@@ -16,6 +16,14 @@ def wait_cold(site: Site) -> None:
     """It takes two rounds, which are 2 s apart."""
     kit.need(kit.eventually(lambda: any(site.dir.glob("*/*/past/*/*/*/*"))), "nothing is shelved")
     time.sleep(10)
+
+
+def compare_given(what: str, found: Pages, wanted: Pages, *refusals: str) -> None:
+    """An owner keeps the last few packs in memory. Any other page must get the clear 503."""
+    given = {name: it for name, it in found.items() if it.status != 503}
+    compare(what, given, {name: wanted[name] for name in given})
+    codes = {outcome(it) for it in found.values() if it.status == 503}
+    expect(f"{what}: other refusals", codes - {"recovering", *refusals}, set())
 
 
 def replace_secret(site: Site) -> None:
@@ -68,6 +76,12 @@ def drill(site: Site) -> None:
     wait_cold(site)
     shutil.rmtree(archive)
     archive.mkdir()
+    unread = site.call("GET", "/v1/sales/c/lots/1/history")
+    expect(
+        "a first read with the store lost", (unread.status, outcome(unread)), (503, "recovering")
+    )
+    site.sales.remove("c")
+    compare_given("with the store lost", lasting(site.pages(site.call)), lasting(pages))
     site.operate("archive", "--renew", "--despite-missing-sales")
     time.sleep(10)
     expect("a plain renewal", site.operate("archive", "--renew", check=False), "")
@@ -78,7 +92,6 @@ def drill(site: Site) -> None:
     site.operate("archive", "--give-up-lost-sales", "1")
     site.wait_healthy()
     expect("the lost sale", outcome(site.call("GET", "/v1/sales/c")), "sale_deleted")
-    site.sales.remove("c")
     compare("mended from a backup", lasting(site.pages()), lasting(pages))
 
 

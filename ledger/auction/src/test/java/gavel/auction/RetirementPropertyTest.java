@@ -216,10 +216,6 @@ class RetirementPropertyTest {
           .containsExactlyInAnyOrderElementsOf(packs.byId.keySet());
       assertThat(List.of(revivals, packedBlocks, missed, packs.fetches))
           .allMatch(count -> count > 0);
-      if (random.nextBoolean()) {
-        expire();
-        return;
-      }
 
       SALES.forEach(this::revive);
       assertThat(packs.byId).isEmpty();
@@ -227,6 +223,9 @@ class RetirementPropertyTest {
       // A restore shifts the twin's sales, and so the timers in lots that are added later.
       String clocks = epoch == 0 ? "AsC" : "AsCL";
       assertThat(rowsBesides(clocks, ownerStore)).isEqualTo(rowsBesides(clocks, twinStore));
+
+      retire(Integer.MAX_VALUE);
+      expire();
     }
 
     /**
