@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.sun.net.httpserver.HttpServer;
 import gavel.gateway.auth.Tokens;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,8 @@ class ViewerApiTest {
   }
 
   private static JsonNode read(int status, String body) throws IOException {
-    HttpServer gateway = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    HttpServer gateway = HttpServer.create(address, 0);
     gateway.createContext(
         "/",
         exchange -> {
