@@ -102,10 +102,10 @@ public final class Drill {
       samples.remove();
     }
     IntSummaryStatistics all = samples.stream().mapToInt(Sample::speed).summaryStatistics();
-    speed =
-        samples.size() < LEAST_SAMPLES
-            ? Speed.UNKNOWN
-            : new Speed(all.getMin(), (int) all.getAverage(), all.getMax());
+    // A slow machine that became unknown again would be sent pages, which put off its drills.
+    if (samples.size() >= LEAST_SAMPLES || speed.mean() > 0) {
+      speed = new Speed(all.getMin(), (int) all.getAverage(), all.getMax());
+    }
   }
 
   private boolean isSettledSince(Mark then) {

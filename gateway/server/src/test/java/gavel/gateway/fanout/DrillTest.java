@@ -95,7 +95,7 @@ class DrillTest {
     drillFor(20);
     admit(3_000);
     nanosAWrite *= 2;
-    drillFor(5);
+    assertThat(drillFor(2)).isEqualTo(1);
     assertThat(speed()).isBetween(4_700, 5_300);
   }
 
