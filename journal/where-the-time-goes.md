@@ -103,3 +103,54 @@ Pages lost their streams in four storms without a kill, always because they had 
 
 The first row matches the earlier losses of 3,100 and 9,600 pages in size and time, so those were probably the load tool's too. That cannot be proved, since they kept no such record.
 One slow machine of 24 holds 4% of the pages, and so sets the p99. The table therefore gives each of the tool's workers' p99: in storm 5, nine in ten had 637 ms or less, and the last 2,490.
+
+## The second table
+
+This is `7fe5c3e4` on other machines of the same sizes. It has [sharing by speed](sharing-by-speed.md), and the changes to laps, closes and redials that the first table led to.
+Before each storm, the four of 28 watchers' machines with the most stolen time were rested. No server was. The bare loop made 1.80 and 1.82 million writes a second, so the limits are as before.
+
+| Three new clusters' first storms, ms | Runs | The aim | The bare loop | The limit |
+|---|---|---|---|---|
+| Screen p50 | 193, 208, 226 | | 96, 104 | 95 |
+| **Screen p99** | **542, 666, 598** | 350, and 1.5 times the loop | 253, 287 | 180 |
+| Receipt p99 | 84, 131, 119 | 80 | | 10 |
+| Close p99, over all sales | 117, 180, 137 | 80 | | 7 |
+| Millions of states a second | 0.93, 0.91, 0.81 | | 1.8 | |
+
+**Every aim is missed.** The worst p99 is 2.6 times the loop's better one, and 3.7 times the limit. The first machines had 527 and 607 in their two plain storms, so no gain in it is shown. The phases are those of the worst run.
+
+| ms | The limit | Half of the broadcasters | 90% | The last | Request p50 | p99 |
+|---|---|---|---|---|---|---|
+| Pages arrive, at the tool's pace | 11,000 | 59,700 | 60,000 | 60,400 | | |
+| Tap to the owner's stamp | 3 | 27 | 34 | 36 | 12 | 31 |
+| Stamp, commit, receipt | 7 | 66 | 105 | 140 | 34 | 105 |
+| **Tap to receipt** | 10 | 78 | 119 | 151 | 47 | **114** |
+| Stamp, commit, a broadcaster's first screen | 7 | 63 | 74 | 127 | 31 | 76 |
+| From that to each screen: the lap | 170 | 402 | 473 | 946 | 161 | 596 |
+| **Tap to screen** | 180 | 450 | 524 | 1,018 | 208 | **666** |
+| The hot lot's end, watermarks, the close's stamp | 0 | | | | 6 | |
+| Its end to a broadcaster's first screen | 7 | 21 | 24 | 32 | 21 | 32 |
+| **Its end to each screen** | 177 | 299 | 352 | 475 | 135 | **375** |
+
+| % of the cores during the bids | Computing | Its system calls | The tunnel and interrupts | Disk | Stolen by the host | Idle |
+|---|---|---|---|---|---|---|
+| The first 90% of broadcasters | 17 | 13 | 41 | 0 | 14 | 15 |
+| The last two | 18 | 12 | 30 | 0 | 31 | 9 |
+| Ledger nodes | 42 | 5 | 13 | 2 | 6 | 31 |
+| Gateways | 29 | 6 | 24 | 0 | 3 | 38 |
+
+| Storm | Half, 90%, the last | Why the last was last |
+|---|---|---|
+| 1 | 399, 572, 793 | It had measured fast and had 15,800 pages. Its host began to take 0.7 of a core a second before the bids |
+| 2 | 450, 524, 1,018 | Its host took 0.8 throughout. It was measured too late, and still had 13,500 pages |
+| 3 | 508, 711, 782 | An ordinary machine that measured fast. Two starved ones had been relieved, and were not last |
+
+HARD
+
+## What stands in the way
+
+1. **The tunnel and the quota, for prices.** The median broadcaster alone has a p99 of 400 to 510 ms, so no sharing can reach 350. Gavel's own code has 17% of its machine, against 54% for sending and 14% that the host withholds.
+   If that code cost nothing, and sending took its place, the median machine would come to 300 to 390 ms. Other ways of sending gained under a tenth. On these machines the aim needs about half as many broadcasters again, by arithmetic.
+2. **Hosts that turn without warning, for the tail.** The p99 of all pages is 1.2 to 1.5 times the median broadcaster's. In storm 1 the last one's stolen time went from nothing to over half a core within two seconds of the bids, and [moving pages then costs more than it saves](sharing-by-speed.md#the-options).
+3. **The broadcaster's queue, for receipts and closes.** The hot lot closes after its storm, and is on a first screen in 14 to 21 ms. Lots that close during it take 117 to 180 at p99, with the same ledgers.
+   A cold owner adds to that: its compiler took a core throughout each first storm that was examined, and its thread waited for a core for up to a fifth of the time.
