@@ -54,4 +54,19 @@ which differ in what a write costs. Gateways have no drills, and still use that 
 
 That model drills at every offer, so it overstates the moves.
 
+## At full size
+
+These are the three storms of [the second table](where-the-time-goes.md#the-second-table). The old rule did not run on those machines, and a comparison under uneven quotas was lost to a fault in its script. So the last row is an estimate: each broadcaster's p99, scaled to an equal share.
+
+| | Storm 1 | Storm 2 | Storm 3 |
+|---|---|---|---|
+| Correlation and slope of the measure | 0.60, 0.91 | 0.84, 1.16 | 0.80, 0.80 |
+| Thousands of pages moved, where the old rule moved 5 to 10 | 25 | 34 | 27 |
+| The three slowest broadcasters' p99, ms | 572, 614, 793 | 524, 650, 1,018 | 711, 740, 782 |
+| The same with equal shares | 615, 639, 693 | 596, 683, 1,036 | 807, 912, 962 |
+
+**The measure holds, and the gain is small and uneven:** a fifth in storm 3, where two starved machines kept 9,700 pages each, next to nothing in storm 2, and a loss of a seventh in storm 1, where a fast machine's host turned.
+In storm 2 the starved machine's audience doubled, so its speed became unknown and it was sent pages, which put off its drills. A known speed now stays known. That mend has not run at full size.
+In each storm one sound machine, probably the last in the sale's order, had only about 10,000 pages, since the others' tolerances add up there. That costs the rest under 2%.
+
 **A host that turns in the last 20 s is not caught.** One began to take 1.2 cores 5 s before the bids, and its pages waited 2.3 s.

@@ -145,12 +145,26 @@ Before each storm, the four of 28 watchers' machines with the most stolen time w
 | 2 | 450, 524, 1,018 | Its host took 0.8 throughout. It was measured too late, and still had 13,500 pages |
 | 3 | 508, 711, 782 | An ordinary machine that measured fast. Two starved ones had been relieved, and were not last |
 
-HARD
+### Harder cases
+
+Each is one run on a new cluster. None broke a promise or left a bid unanswered.
+
+| ms | Screen p50 | p99 | Receipt p99 | Close p99 | Current again: p50, p99, last | Lots given time |
+|---|---|---|---|---|---|---|
+| 15,000 first bids | 223 | 591 | 145 | 258 | | 0 |
+| 40 warm lots on every page | 298 | 2,286 | 224 | 188 | | 0 |
+| One broadcaster is killed, with 14,700 pages | 319 | 1,269 | 222 | 309 | 843, 1,647, 1,889 | 5 |
+| One is frozen, with 14,100 | 214 | 3,168 | 136 | 85 | 3,738, 4,440, 4,661 | 4 |
+| Seven are killed, with 62,500 of 200,000, half-way through 16 s of bids | 194 | 13,926 | 1,817 | 1,105 | 9,298, **20,038, 50,823** | 66 |
+
+[Warm lots](many-warm-lots.md) gained most. One machine of the load tool set their p99 and lost 129 streams, and nine in ten of its workers had 828 ms or less, where they had 2,290.
+[A killed machine's](a-machine-dies.md) pages are back in under half the time, though not within the aim of 1.5 s.
+**When a third died, the pages dialled six times each,** 369,000 times in all, so the survivors' time probably went on handshakes that were given up. That was not profiled. The aim was 99% in 8 s and all in 15.
 
 ## What stands in the way
 
 1. **The tunnel and the quota, for prices.** The median broadcaster alone has a p99 of 400 to 510 ms, so no sharing can reach 350. Gavel's own code has 17% of its machine, against 54% for sending and 14% that the host withholds.
-   If that code cost nothing, and sending took its place, the median machine would come to 300 to 390 ms. Other ways of sending gained under a tenth. On these machines the aim needs about half as many broadcasters again, by arithmetic.
+   If that code cost nothing, and sending took its place, the median machine would come to 300 to 390 ms. [Other ways of sending](ways-to-send.md) gained under a tenth. On these machines the aim needs about half as many broadcasters again, by arithmetic.
 2. **Hosts that turn without warning, for the tail.** The p99 of all pages is 1.2 to 1.5 times the median broadcaster's. In storm 1 the last one's stolen time went from nothing to over half a core within two seconds of the bids, and [moving pages then costs more than it saves](sharing-by-speed.md#the-options).
 3. **The broadcaster's queue, for receipts and closes.** The hot lot closes after its storm, and is on a first screen in 14 to 21 ms. Lots that close during it take 117 to 180 at p99, with the same ledgers.
-   A cold owner adds to that: its compiler took a core throughout each first storm that was examined, and its thread waited for a core for up to a fifth of the time.
+   A cold owner adds to that: each ledger node's compiler took about 0.9 of a core, and the busiest thread waited for a core for a fifth of the time.
