@@ -58,4 +58,15 @@ So the cause that was traced is gone, but these storms do not show that gateways
 
 ## Verdict
 
-Screens and receipts are no slower, and a warm bid costs what it did. The first table seemed to show 3 to 14% more CPU for a bid in a new cluster's first three loads. That did not repeat in later pairs, whose figures were not kept.
+Screens and receipts are no slower. The first table showed 3 to 14% more CPU for a bid in a new cluster's first three loads. That did not repeat in a later series, whose figures were not kept.
+So `bench/bids --brief` ran again, with the two builds side by side and changing cores. The newer one has further changes, among them [an owner's count of decided bids](one-round-trip-a-close.md).
+
+| µs a bid | Ledgers, `bc16ae8e` | `7fe5c3e4` | Gateway, `bc16ae8e` | `7fe5c3e4` |
+|---|---|---|---|---|
+| First storm | 513, 508, 462 | **547, 572, 496** | 147, 151, 152 | **157, 167, 158** |
+| Second | 432, 414, 413 | **471, 447, 438** | 92, 90, 87 | 97, 98, 83 |
+| Pipelined | 48.9, 43.6, 46.2 | **54.5, 47.2, 47.2** | 14.3, 13.7, 13.4 | **15.7, 14.6, 14.0** |
+| Warm and pipelined | 48.5, 42.8, 42.3 | 48.3, 46.3, 41.8 | 12.0, 11.7, 11.2 | 11.8, 12.1, 10.4 |
+| A warm storm | 165, 170, 145 | **180, 190, 169** | 82, 86, 83 | **88, 88, 89** |
+
+Here it does show, at 2 to 16%, and in a warm storm too. Only a warm, pipelined bid costs what it did. So two series of three find a cost of several percent. No change was timed by itself, and the cause is not known.

@@ -26,3 +26,20 @@ On a two-core machine with 12,500 pages that took a quarter of the lane, in a bu
 | The longest stall of the load tool's workers | 256, 159, 421 | 566, 307, 569 |
 
 **So the storm that it was made for got worse.** Two workers could not read 40 updates for each of 12,500 pages, so these runs do not show which build is quicker.
+
+With eight workers the new build took 2,597, 3,369 and 3,187 ms, with medians of 298, 662 and 439, and **a fifth of its packets were dropped** by the tunnel's device and sent again.
+The pacer counts writes, and at the rig's packet size these are several packets each. A quicker lane would then only overflow the queue sooner, which is the likely cause of the table above.
+[A patch](../experiments/packet-pacing) narrows the window by the packets in a write. It has not been run.
+
+In one of those three runs the load tool reported a wrong answer: a bidder's read of their registration got 404. That is not traced.
+
+## On separate machines
+
+These are single storms of 300,000 pages, on different sets of machines whose packets can be 60,000 bytes. The later build has other changes too. It is why this one stays.
+
+| ms | `39767959` | `7fe5c3e4` |
+|---|---|---|
+| Bid-to-screen p50, p99 | 671, 2,277 | 298, 2,286 |
+| The p99 of nine in ten of the tool's workers. One load machine set the later whole p99 | 2,290 | 828 |
+| Receipt p99 | 421 | 224 |
+| Close lateness p99, and lots extended | 4,395, 44 | 188, 0 |

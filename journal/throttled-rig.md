@@ -51,6 +51,18 @@ It has no limits, leases or pacing, and its rate is chosen with hindsight. It pa
 
 So the broadcaster took 1.10, 1.22 and 1.14 times Bun's best, and 1.8 to 2.1 times the floor.
 
+They ran again at `7fe5c3e4`, side by side on an idle machine, with the newest Bun at 60,000 writes a second and no other rate.
+
+| | Bid-to-screen p99, ms | Receipt p99, ms | Peak memory, MB |
+|---|---|---|---|
+| The bare loop, just afterwards | 190, 190, 189 | | |
+| Bun, with guests | 271, 264, 276 | 27, 25, 24 | 212, 228, 233 |
+| The broadcaster, with guests | 292, 279, 262 | 69, 51, 46 | 300, 277, 279 |
+| With signed-in pages | 286, 286 | 51, 51 | 301, 303 |
+| With 18,900 of those | 434 | 48 | 369 |
+
+That is 1.08, 1.06 and 0.95 times Bun, and 1.5 times the floor with signed-in pages.
+
 ## The load tool's limit
 
 The table above charges the tool 27 µs a state, but about half of that is its workers' polling while they wait. One worker with 6,250 TLS pages read 56,000 states a second on 0.73 of a core, which is 13 µs each: 46% the kernel, 37% Java and 14% BoringSSL.
