@@ -147,18 +147,20 @@ Before each storm, the four of 28 watchers' machines with the most stolen time w
 
 ### Harder cases
 
-Each is one run on a new cluster. None broke a promise or left a bid unanswered.
+Each is one run on a new cluster. None broke a promise or left a bid unanswered. These machines cost 76 core-hours.
 
 | ms | Screen p50 | p99 | Receipt p99 | Close p99 | Current again: p50, p99, last | Lots given time |
 |---|---|---|---|---|---|---|
 | 15,000 first bids | 223 | 591 | 145 | 258 | | 0 |
 | 40 warm lots on every page | 298 | 2,286 | 224 | 188 | | 0 |
+| The crowd moves from lot to lot | 300 | 1,233 | 336 | 989 | | 4 |
 | One broadcaster is killed, with 14,700 pages | 319 | 1,269 | 222 | 309 | 843, 1,647, 1,889 | 5 |
 | One is frozen, with 14,100 | 214 | 3,168 | 136 | 85 | 3,738, 4,440, 4,661 | 4 |
 | Seven are killed, with 62,500 of 200,000, half-way through 16 s of bids | 194 | 13,926 | 1,817 | 1,105 | 9,298, **20,038, 50,823** | 66 |
 
 [Warm lots](many-warm-lots.md) gained most. One machine of the load tool set their p99 and lost 129 streams, and nine in ten of its workers had 828 ms or less, where they had 2,290.
-[A killed machine's](a-machine-dies.md) pages are back in under half the time, though not within the aim of 1.5 s.
+Moving from lot to lot gained nothing in prices: the median broadcaster had 1,176 ms.
+[A killed machine's](a-machine-dies.md) pages are back in under half the time, though not within the aim of 1.5 s. Only the dead lost leases.
 **When a third died, the pages dialled six times each,** 369,000 times in all, so the survivors' time probably went on handshakes that were given up. That was not profiled. The aim was 99% in 8 s and all in 15.
 
 ## What stands in the way
