@@ -216,6 +216,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Checking 0.7.0's fixes to the saleroom](checking-the-saleroom.md)
 - [Checking sign-up and sign-in](checking-sign-in.md)
 - [A newcomer's way to a lot, checked](newcomers-check.md)
+- [A separate test of the cold store and of deleting](cold-store-check.md)
 - [Checking broadcasters from outside](checking-broadcasters.md)
 - [Checking the sealed book, charges, conditions and notices](checking-the-sealed-book.md)
 - [Packs and logged absences, tested apart from their author](testing-packs-and-absences.md)

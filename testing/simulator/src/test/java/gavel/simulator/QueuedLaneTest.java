@@ -21,7 +21,7 @@ class QueuedLaneTest extends ClosingLot {
 
   @ParameterizedTest
   @CsvSource({"70, 47, false", "70, 47, true", "70, 530, true", "140, 47, true"})
-  void aCloseWaitsForOneRoundTrip(int roundTrip, int apart, boolean hasBids) {
+  void aCloseWaitsForOneRoundTrip(int roundTrip, long apart, boolean hasBids) {
     world.run(5000);
     end = world.time() + 15_000;
     List<Long> ends = new ArrayList<>(List.of(end + 3_600_000));
