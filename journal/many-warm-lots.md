@@ -31,7 +31,8 @@ With eight workers the new build took 2,597, 3,369 and 3,187 ms, with medians of
 The pacer counts writes, and at the rig's packet size these are several packets each. A quicker lane would then only overflow the queue sooner, which is the likely cause of the table above.
 [A patch](../experiments/packet-pacing) narrows the window by the packets in a write. It has not been run.
 
-In one of those three runs the load tool reported a wrong answer: a bidder's read of their registration got 404. That is not traced.
+In one of those three runs the load tool reported a wrong answer: a bidder's read of their registration got 404. That is not traced, and the run's record was not kept.
+The tool faults any 404 that arrives after it has seen a paddle, even if that read was sent first and a list of bids overtook it. That would be a false alarm, but nothing shows that it was one, so the check stands.
 
 ## On separate machines
 
