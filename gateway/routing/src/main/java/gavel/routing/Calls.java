@@ -61,7 +61,7 @@ final class Calls implements Locator.Listener {
     this.ledgers = ledgers;
     this.shards = shards;
     batches = watermarks.batches;
-    reads = new ReadBatches(loop);
+    reads = new ReadBatches(loop, watermarks);
     tickedAt = loop.millis();
     this.locator = new Locator(loop, ledgers, this);
   }

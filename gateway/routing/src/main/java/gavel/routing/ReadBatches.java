@@ -5,7 +5,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.auction.Query;
-import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,10 +32,12 @@ final class ReadBatches {
   private record Read(Call call, long id) {}
 
   private final Loop loop;
+  private final Watermarks watermarks;
   private final Map<Way, List<Read>> resting = new HashMap<>();
 
-  ReadBatches(Loop loop) {
+  ReadBatches(Loop loop, Watermarks watermarks) {
     this.loop = loop;
+    this.watermarks = watermarks;
   }
 
   static boolean takes(ByteString query) {
@@ -69,7 +70,7 @@ final class ReadBatches {
     loop.schedule(REST_MILLIS * 1_000_000, () -> sendAndRest(way, reads));
   }
 
-  private static void send(Way way, List<Read> reads) {
+  private void send(Way way, List<Read> reads) {
     reads.removeIf(read -> read.call.finished || read.call.requestId() != read.id);
     var request = Request.newBuilder().setShard(way.shard).setRoute(way.route);
     if (reads.size() == 1) {
@@ -80,6 +81,6 @@ final class ReadBatches {
       reads.forEach(read -> request.getQueriesBuilder().addIds(read.id).addEach(read.call.bytes));
     }
     reads.clear();
-    way.link.send(Message.newBuilder().setRequest(request).build());
+    watermarks.request(way.link, request);
   }
 }

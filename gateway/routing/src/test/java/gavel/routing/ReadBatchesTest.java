@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Query;
+import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,6 +48,18 @@ class ReadBatchesTest {
     a.releaseFormat = 5;
     read(connect(Cell.ofBroadcaster("")), 3);
     assertThat(sizes(a)).containsExactly(1, 1, 1);
+  }
+
+  @Test
+  void theNextWatermarkCountsEachBatchAsItsOwnerDoes() {
+    a.uptime = 0L;
+    read(connect(Cell.ofBroadcaster("")), 4);
+    cluster.pass(ReadBatches.REST_MILLIS);
+    assertThat(sizes(a)).containsExactly(1, 3);
+    a.heartbeat();
+    cluster.pass(0);
+    Message last = a.inbox.stream().filter(Message::hasWatermark).toList().getLast();
+    assertThat(last.getWatermark().getRequestsSent()).as("with the first query").isEqualTo(3);
   }
 
   private Router connect(Cell cell) {
