@@ -35,6 +35,24 @@ class StreamNoticeTest extends GatewayFixture {
   }
 
   @Test
+  void aLeadingReceiptKeepsItsLotFollowedThoughOutbidOvertookIt() throws Exception {
+    BlockingStream a = watching(bidder("a"), "1");
+    owner.hold();
+    a.send(bid("1", 20));
+    owner.heldRequests.acquire();
+    owner.push(lot("1", 2).setLeader("a"));
+    expect(a, "lot 1 v2", "leading 1 v2");
+    owner.push(lot("1", 3).setLeader("b"));
+    expect(a, "lot 1 v3", "outbid 1 v3");
+    owner.answerHeld();
+    expect(a, "receipt 1 v2");
+    a.send(json("{'type':'unwatch','sale':'s','lot':'1'}"));
+    expectNothing(a);
+    owner.change(lot("1", 4).setLeader("a").setStatus(LotStatus.SOLD));
+    expect(a, "won 1 v4");
+  }
+
+  @Test
   void aWatcherIsToldOfALeadTakenElsewhereOnceAndOfItsLoss() throws IOException {
     BlockingStream a = watching(bidder("a"), "1");
     owner.change(lot("1", 2).setLeader("a"));

@@ -72,10 +72,12 @@ final class Standings {
   /** Takes the standing from a receipt, unless the client has heard something later. */
   void receipt(Topic lot, boolean leading, long version) {
     Watch found = leading ? screen.watches.follow(lot, version) : screen.watches.get(lot);
-    if (found instanceof BidderWatch watch && version >= watch.standingVersion) {
+    if (found instanceof BidderWatch watch) {
       watch.bidOn |= leading;
-      watch.leading = leading;
-      watch.standingVersion = version;
+      if (version >= watch.standingVersion) {
+        watch.leading = leading;
+        watch.standingVersion = version;
+      }
     }
   }
 
