@@ -54,3 +54,20 @@ The same input went to a gateway, a plain broadcaster and one with TLS, in a clu
 
 A stream that joins another cell's sale and watches nothing was not invited in 15 s, probably since its lane has no link to that owner to be fit on. It is told to use gateways.
 Not tried: 0.6.0's own pages in a browser, an identity provider's tokens, faults across two cells, and pages that are being moved between broadcasters.
+
+## After closes, laps and reads changed
+
+A separately run test repeated this once a close took [one round trip](one-round-trip-a-close.md), and pages' [own reads went in batches](a-crowds-own-reads.md). Some lot ends every 250 ms, so each fault met an end.
+The first two runs shared eight saturated cores with each other and with a compiler, so their times prove nothing. The last two used timetables that were not kept, and opened their streams with `?one_house`.
+
+| Run | Requests | Found |
+|---|---|---|
+| `broadcast-faults` | 80,561 | No violation in the record. But three 503s took 3.2 to 3.3 s, at a gateway that had listened for under 2 s while a ledger was frozen. It was not run again |
+| Two new ledgers, then three, beside 0.6.0's gateways, amid sicknesses and failovers | 75,228 | One violation of `notices come`. One bid that was written 154 ms before its end was shut out, while links were impaired; the judge did not count it as read in time |
+| Each ledger cut from the others for 0.3 s and for 3 s, then one from everything | 29,851 | Nothing. Closes were at most 54 ms late during the cuts |
+
+**The missing notice is as old as 0.6.0.** Over an impaired link, a receipt that said `leading` came after the `outbid` that followed it, so it was ignored, and its lot was not marked to be followed.
+The page moved to another sale, the bidder won through another stream, and this one was not told. Such a receipt now has its lot followed; the run was not repeated.
+
+**By reading: a batch of reads was not counted in the lane's watermark,** though its owner counted it. After a page's first read the counts never agreed again, so closes waited for that lane's own word, as they had before. No bid was at risk.
+It is mended, and all three runs had the mend. Closes that were timed between the two changes lack the gain.
