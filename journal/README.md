@@ -31,6 +31,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Shard time comes from a quorum of clocks](shard-time.md)
 - [No lot closes by a time that most clocks dispute](disputed-time.md)
 - [A cluster has an id](cluster-id.md)
+- [The guards against a second history](second-histories.md)
 - [Only the previous release may run beside this one](previous-release-only.md)
 - [Where a recovery cannot know, the charges wait](held-charges.md)
 - [Recoveries that stay open](recoveries-that-stay-open.md)
@@ -56,6 +57,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Staff's commands are dated as bids are](dating-staff-commands.md)
 - [What the loosened closing checks had hidden](strict-closing-checks.md)
 - [The limits of promise 7](limits-of-promise-7.md)
+- [Timing rules in detail](timing-rules.md)
 - [Attempts on the limits of closing](attempts-on-the-limits.md)
 - [Binding a bid to what its bidder saw](bids-bound-to-what-was-seen.md)
 - [Striking a bid](striking-a-bid.md)

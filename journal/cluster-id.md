@@ -128,3 +128,16 @@ With the comparison of ids and the hold taken out, eight of the tests in `Restor
 A shard that was recovered from the bundled receiver's books sends it a signed `PUT /v1/settlements`, with the number of bookings that were read, their digest and the recovery's random id.
 If earlier owners have booked no more, the receiver raises the shard's token, or after a restore every shard's. That is why its books need no second export.
 Otherwise it answers 422, or 412 if another recovery has reached that epoch, and changes nothing.
+
+## The rules in 0.7.0
+
+Links open only within one cluster. The one exception lets a command ask a ledger that is in no cluster what it is waiting for.
+
+| A ledger's folder | The node |
+|---|---|
+| Has an id | Never takes another. It is held if the node has since run in another cluster, unless the id is pinned |
+| Is empty | Joins the cluster that its seeds agree on, and syncs the id before it takes any part |
+| Is empty, and belongs to the first founder by name | Draws an id, once its fellow founders and its seeds have said that they have none |
+| Was just restored from a backup | Has a new id, and is held until it has found no seed with another. Unless that id is pinned, it waits while as many seeds are silent as a shard has replicas |
+
+The ledgers of an upgraded cluster still admit nodes with no id, since those may be its own old disks. They ignore any that names another founding time or another restore, as gateways and commands do until there is an id.

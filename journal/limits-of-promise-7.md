@@ -78,3 +78,9 @@ These cost time, and lose no bid:
 - **A bid's forged token names an unknown key of an identity provider.** That sale's closes wait up to 2.3 s while the gateway looks for the key. A flood of them can move its ends by a few seconds when the provider does change its keys.
 - **Disks are slow.** Answers and updates are late until the owner is [replaced](../docs/consensus.md#slow-disks), which takes about 1 s, or 1.3 s on an idle node. It is not replaced if a quorum would be as slow without it.
   Bids are still judged by when they were read. One in a lot's last 2 s that takes 0.5 s to commit extends the lot, but a shorter delay, or a watcher's own, does not.
+
+## What the simulator excuses
+
+No seed is excused by its number. `IN_TIME`, the check of promise 7, excuses a bid only if its gateway stalled, died, would not yet have opened its port, had been sick and without a lease for 2 s, alone could reach no ledger node, or was new to the sale's cell.
+It also excuses [one open bug](bugs/gateway-that-looks-dead.md), and prints each seed that shows it. The faults left the gateway no way, even by a relay, to most of the shard's voters, for 2 s in which another gateway had one, and that had not been over for 1 s.
+A gateway that had lately passed on a bid in the sale, and had a way to the shard from the lost bid until 1.3 s after the end, is excused only if it refused bids, lagged by 3 s or lost 20% of its packets.

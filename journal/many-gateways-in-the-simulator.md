@@ -88,3 +88,23 @@ replicas' turns take 34%, the directory's agent 11%, and what lanes receive 5%. 
 
 **The model's own mistake.** At first a link whose packet was held up for 6 s stayed open, though a real one closes after 2.5 s of silence. That
 made 20% loss lose a bid. With keep-alives held up too, ten evenings at 20% lost none.
+
+## Running the measurements
+
+A *sick* gateway keeps failing without being gone. It may freeze in spells, lag, lose packets or crash in a loop, and `Sickness` lists all the kinds.
+After 15 s beside one, 99% of closes and hammers should be at most 300 ms late. A close whose own bidders are there counts from when that gateway has vouched for the end, or from 1.3 s after the end if that is sooner. No end should move by over 10.5 s, and lots should keep their spacing.
+
+| After `simulate` | What it does |
+|---|---|
+| `sick [SICKNESS..]` | Runs five simulated minutes with one gateway of four sick, and names the aims that are missed |
+| `evenings FIRST COUNT [SICKNESS..]` | Runs one minute of that on each of many seeds |
+| `traffic LEDGERS GATEWAYS [LANES [CELLS]]` | Counts each kind of node's links, messages and bytes, idle and under load |
+| `large LEDGERS GATEWAYS [LANES [CELLS]]` | Times closes while one machine in 50 stays sick |
+
+For 1,000 nodes, set `JAVA_OPTS=-Xmx16g` and allow ten minutes or more.
+The next command checks the promises under faults on a large cluster. The gate runs it with 24 ledger nodes.
+
+```sh
+mvn -pl testing/simulator -am test -Dtest='SimulationTest#aLarge*' -Dsurefire.failIfNoSpecifiedTests=false \
+  -Dgavel.simulator.nodes=1000
+```

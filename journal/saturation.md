@@ -150,3 +150,9 @@ and bids wait through them.
 
 The goal of 300 ms needs a timeout of about 200 ms. A saturated machine produced stalls of 150 ms even after the fix, so
 the default stays at 350 ms, and that goal is not met.
+
+## The rule in 0.7.0
+
+On a starved machine, a silent leader is more likely slow than dead. So the [election timeout](../docs/limits.md#answers-and-failover) grows in two cases.
+A node lengthens it after seeing three stalls, of itself or its peers, in two minutes. A node whose cores have been filled by other programs for 4 s also asks its peers to wait longer for it.
+A killed leader is then replaced as fast as ever, but a paused one can take about 1.7 s. Gavel reads the cores' use from `/proc`, which does not show a container's CPU quota.

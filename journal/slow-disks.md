@@ -131,3 +131,16 @@ On three one-core machines with no sale, each disk in turn was capped at 10 oper
 
 `SlowDiskTest` has the first, which breaks no promise. With the owner's syncs at 190 ms no bidder gets an error, and every answer comes within 1 s,
 though some take over 0.5 s, which was the first guess. One sync of 1.2 s on every disk gives no error either.
+
+## The rule in 0.7.0
+
+A leader with a bad disk still sends heartbeats, so nobody would replace it. Nodes therefore tell each other how long their syncs take, and test their disks when idle.
+A leader resigns after any of these, provided that a quorum without it would do better:
+
+- One sync has taken 1 s.
+- For 1 s, its syncs have each taken at least 200 ms, and four times as long as that quorum's.
+- Its state database has taken no work for 2 s.
+
+A node with a slow disk is given no shards for the sake of balance until it has gone a minute without a slow sync. It can still win an election.
+Elections wait for votes that are being synced, so a shard finds a leader even when every disk is slow. That takes about three to eight syncs.
+At over a second a sync, a bid may get 503 before it commits. Its retry gets the answer, which the owner then confirms as it does a read.

@@ -117,3 +117,14 @@ and spends about 20 s on finding that out.
 | Links between nodes | `Sockets.loops` runs Netty's timers on a `MockTicker` |
 | The command (`*IT`) | They wait for states, and repeat a 503 under the same key |
 | Pages | They wait for states, move the page's stopwatch and hold its requests (`clients/web/e2e/timing.js`). Axe scans in one task, so the page cannot change |
+
+## What still needs a machine that is not starved
+
+A few tests still need a machine that is not starved. [`stall.py`](../experiments/stalled-tests) freezes a run now and then to expose such needs.
+
+| Test | Needs |
+|---|---|
+| `LoadIT` and `FaultsUnderBidsIT` | A run's lots created within 6 s |
+| Three browser tests | A few requests within 20 s |
+| `status`, `vouch` and `backup` in the `*IT` tests | No ledger that alone is silent for 2 s |
+| The Java client's tests | No thread held up for 10 s |

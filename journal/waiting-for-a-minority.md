@@ -25,3 +25,15 @@ reboot may bring an old one.
 | A counter in hardware that cannot go back | It would work, but it is outside what Gavel can assume of a machine, and too slow for every sync |
 
 Only dropping old disks from the promise would end the wait. The vouch is the operator saying which run this is.
+
+## Whom a node asks first
+
+An old disk may also name members that have all left. So before the second way, a node that no witness speaks for checks whether the cluster has moved on.
+It asks [the archive](../docs/archive.md), and after a reboot waits for the answer. With no archive, it asks its seeds and the nodes in its copy of the directory, takes any newer copy, and waits for the members which that lists.
+Unless the directory has an owner, it waits without limit while either of these is silent:
+
+- A seed whose address its copy does not know, or such a node in [its notes](../docs/cli.md#a-ledgers-notes).
+- Enough nodes to make a quorum, which is two with three replicas. Nodes of other [cells](../docs/cells.md), and those that hold no replica, do not count.
+
+A replica never takes its own word that it is a shard's only member, unless the cluster keeps just one replica of each shard.
+The directory's owner must confirm that, or else all the seeds, if they are enough to make up a shard.
