@@ -74,6 +74,7 @@ def main() -> int:
         misses = Report(timetable, given.folder).misses()
         print(f"{len(misses)} misses", *misses, sep="\nMISS ")
         return 1 if misses else 0
+    given.geography = timetable.geography
     site = Site(**{field.name: getattr(given, field.name) for field in fields(Site)})
     if set(site.hosts) != set(timetable.nodes) or not site.here:
         raise SystemExit(f"--hosts must place {', '.join(timetable.nodes)}, and include --host")

@@ -9,10 +9,12 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
+from pathlib import Path
 
 from audit.net import Http
 from audit.record import NO_ANSWER, Json, rfc3339
@@ -44,6 +46,7 @@ class Actions:
 
     def __init__(self, site: Site, node: str, start: float = 0, rehearsal: bool = False) -> None:
         self.storms: list["subprocess.Popen[bytes]"] = []
+        self._sidelines: dict[str, "subprocess.Popen[bytes]"] = {}
         self._site = site
         self._node = node
         self._start = start
@@ -104,6 +107,38 @@ class Actions:
     def mend(self, nodes: str) -> None:
         for address in self._addresses(nodes):
             self._links.mend(address)
+
+    def keep_distance(self) -> None:
+        """From before the node starts, since it learns each link's usual round trip."""
+        if links := self._site.geography.links_from(self._node):
+            far = {self._addresses(node)[0]: how for node, how in links.items()}
+            self._processes.spawn(
+                "links", [sys.executable, "-m", Links.__module__, json.dumps(far)]
+            )
+
+    def set_home(self) -> None:
+        """It is refused until a shard has moved into those regions."""
+        give_up = time.monotonic() + PATIENCE_S
+        while home := self._site.geography.home:
+            try:
+                asyncio.run(self._as_staff("PUT", "/v1/house/home", {"regions": home}))
+                return self.await_health()
+            except RuntimeError:
+                if time.monotonic() > give_up:
+                    raise
+                time.sleep(1)
+
+    def require_at_home(self) -> str:
+        """Every sale is owned in the home's first region, and has no replica outside the home."""
+        places, home = self._site.geography.places, self._site.geography.home
+        owners = set()
+        for sale in filter(Path.is_dir, self._site.record.iterdir()):
+            owner = asyncio.run(self._as_staff("GET", f"/v1/sales/{sale.name}/owner", None))
+            regions = {places[node].region for node in owner["replicas"]}
+            if places[owner["node"]].region != home[0] or not regions <= set(home):
+                raise RuntimeError(f"{sale.name} is away from home: {owner}")
+            owners.add(owner["node"])
+        return f"owned by {', '.join(sorted(owners))}"
 
     def _own_disk(self) -> str:
         if not self._site.disk.is_mount() or self._site.disk.stat().st_dev == os.stat("/").st_dev:
@@ -252,6 +287,20 @@ class Actions:
         token = self._site.token_file.read_text().strip()
         return flood(self._site.gateway_urls, token, sales, seconds)
 
+    def sideline(self, name: str, until: float, sicknesses: str) -> None:
+        site, start = self._site, self._start
+        sick = [(place, start + at, start + end) for place, at, end in json.loads(sicknesses)]
+        given = [site.gateway_urls, str(site.token_file), start + until, sick, str(site.out)]
+        command: list[object] = [sys.executable, "-m", f"drill.{name}", json.dumps(given)]
+        self._sidelines[name] = self._processes.spawn(name, command)
+
+    def require_sideline(self, name: str) -> str:
+        failed = self._sidelines[name].wait()
+        verdict = (self._site.out / f"{name}.log").read_text().splitlines()[-1]
+        if failed:
+            raise RuntimeError(verdict)
+        return verdict
+
     def add_timers(self, count: int, due: float) -> None:
         sizes = [min(LOTS_A_SALE, count - first) for first in range(0, count, LOTS_A_SALE)]
         with ThreadPoolExecutor(IMPORTS_AT_ONCE) as pool:
@@ -266,7 +315,7 @@ class Actions:
             lots = [{"lot": str(number), **spec} for number in numbers]
             await self._as_staff("POST", f"{path}/lots", lots)
 
-    async def _as_staff(self, method: str, path: str, body: object) -> None:
+    async def _as_staff(self, method: str, path: str, body: object) -> Json:
         token, key = self._site.token_file.read_text().strip(), uuid.uuid4().hex
         for url in self._site.gateway_urls * 10:
             status, text = await Http(url).call(method, path, token, body, key)
@@ -275,3 +324,5 @@ class Actions:
             await asyncio.sleep(0.5)
         if status not in (200, 201):
             raise RuntimeError(f"{method} {path}: {status} {text}")
+        answer: Json = json.loads(text)
+        return answer

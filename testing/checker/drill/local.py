@@ -12,8 +12,6 @@ from contextlib import ExitStack
 from itertools import permutations, product
 from pathlib import Path
 
-from audit.staff import LEAD_IN_S
-
 from .timetable import CLIENT, OutsideStep, Timetable
 
 MACHINE_ACTIONS = {"freeze_disk", "thaw_disk", "fill_disk", "free_disk", "shift_clock"}
@@ -103,7 +101,7 @@ def play(
 
         cleanup.callback(await_each, "stop")
         await_each("found")
-        start = round(time.time() + LEAD_IN_S, 3)
+        start = round(time.time() + timetable.lead_in_s, 3)
         machines = on_each("follow", "--start", start)
         for machine in machines.values():
             cleanup.callback(machine.kill)

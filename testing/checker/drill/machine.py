@@ -11,7 +11,6 @@ from functools import partial
 from subprocess import CalledProcessError, check_output
 
 from audit.record import Clock
-from audit.staff import LEAD_IN_S
 
 from .actions import Actions
 from .counters import PROBE_GAP_S, watch
@@ -30,9 +29,11 @@ def found(site: Site) -> None:
     """Starts this machine's nodes for the first time. The client founds the cluster."""
     for node in site.here:
         if node != CLIENT:
+            Actions(site, node).keep_distance()
             Actions(site, node).start()
     if CLIENT in site.here:
         Actions(site, CLIENT).found()
+        Actions(site, CLIENT).set_home()
         authority = check_output([site.gavel, "ca", "--secrets", site.secrets])
         (site.work / AUTHORITY).write_bytes(authority)
 
@@ -75,7 +76,7 @@ class Machine:
         actions = Actions(self._site, node, self._start, self._rehearsal)
         if node == CLIENT:
             os.environ["SSL_CERT_FILE"] = str(self._site.work / AUTHORITY)
-            self._wait_until(-LEAD_IN_S)
+            self._wait_until(-self._timetable.lead_in_s)
             checker = self._processes.spawn("record", self._record_command())
         for number in range(self._timetable.busy_loops if node in self._site.ledgers else 0):
             self._processes.spawn(f"busy-{number}", [sys.executable, "-c", "while True: pass"])
@@ -92,8 +93,10 @@ class Machine:
     def _record_command(self) -> list[object]:
         load = ["--rate", self._timetable.rate, "--sales", self._timetable.sales]
         load += ["--seconds", self._timetable.seconds_of_lots, "--patience", 300]
+        if self._timetable.one_end or self._timetable.geography.places:
+            load += ["--start", self._start]
         if self._timetable.one_end:
-            load += ["--one-end", "--start", self._start]
+            load += ["--one-end"]
         if self._timetable.broadcasters:
             load += ["--broadcasters", ",".join(self._site.broadcaster_urls)]
         if self._timetable.corrections:

@@ -2,11 +2,12 @@
 
 from collections.abc import Callable
 
-from audit.figures import COPYING, STAFF_HELD
+from audit.figures import COPYING, KEPT, STAFF_HELD
 
 from .broadcasts import BROADCASTS
 from .closes import CLOSES
-from .sick import SICK
+from .regions import REGIONS
+from .sick import ERRORS, SICK, fail_over, sicken
 from .timetable import (
     ACCOUNTS,
     CLIENT,
@@ -327,6 +328,22 @@ def restarts() -> Timetable:
     return t
 
 
+def sideline(name: str) -> Timetable:
+    """Owners fall every few seconds, so that some fall in the midst of a file or a flood."""
+    t = Timetable(3, rate=300, sales=8, corrections=True, for_sickness=True)
+    troubled = Aim(gap_ms=None, errors=(KEPT, *ERRORS, *without_lease(GATEWAYS)))
+    t.hold(30, "no fault", Aim())
+    for turn, nodes in enumerate(t.minorities * 3):
+        fail_over(t, nodes, killed=turn % 2 == 0)
+        t.hold(7.3, _named(nodes, "fails"), troubled)
+    for gateway, sickness in zip(GATEWAYS, ("crashing", "flapping")):
+        sicken(t, gateway, sickness, 6)
+        t.hold(12, f"{gateway} is {sickness}", troubled)
+    fail_over(t, t.ledgers[:2], killed=False)
+    t.hold(20, "most ledgers frozen", troubled)
+    return t.beside(name)
+
+
 RUNS: dict[str, Callable[[], Timetable]] = {
     "faults-3": lambda: faults(3),
     "faults-5": lambda: faults(5),
@@ -339,7 +356,10 @@ RUNS: dict[str, Callable[[], Timetable]] = {
     "vouch-after-kills-5": lambda: vouch_after_kills(5),
     "saturation": saturation,
     "restarts": restarts,
+    "bid-files": lambda: sideline("bid_files"),
+    "errands": lambda: sideline("errands"),
     **CLOSES,
     **SICK,
     **BROADCASTS,
+    **REGIONS,
 }

@@ -1,9 +1,10 @@
 """Where a run's nodes and files are, and the command lines that follow from that."""
 
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
+from .geography import Geography
 from .timetable import ACCOUNTS
 
 PORTS = {
@@ -29,6 +30,7 @@ class Site:
     work: Path
     out: Path
     old_gavel: Path | None = None
+    geography: Geography = field(default_factory=Geography)
 
     @property
     def here(self) -> list[str]:
@@ -81,6 +83,7 @@ class Site:
             return [*AUDIT, "tap", self.out, *relay, "--lose-replies-while", self.losing_replies]
         kind = node.partition("-")[0]
         line = [self.release, kind, "--listen", self.address(node), "--secrets", self.secrets]
+        line += self.geography.options(node)
         if kind == ACCOUNTS:
             return [*line, "--data", self.disk / node, "--plain-http"]
         if kind == "gateway":
@@ -89,7 +92,7 @@ class Site:
             return [self.gavel, *line[1:], "--name", node, "--ledger", self._seeds, "--no-balancer"]
         line += ["--name", node, "--data", self.disk / node, "--witness", self.witness / node]
         line += ["--seed", self._seeds, "--accounts", f"{self.url('tap')}/v1/settlements"]
-        return [*line, "--replicas", len(self.ledgers)]
+        return [*line, "--replicas", self.geography.replicas or len(self.ledgers)]
 
     def operator(self, *words: object) -> list[object]:
         return [self.release, *words, "--ledger", self._seeds, "--secrets", self.secrets]

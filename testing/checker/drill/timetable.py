@@ -1,11 +1,15 @@
 """What a timetable is made of. Times are seconds from the checker's first bid."""
 
+import json
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from audit.figures import NO_LEASE, SENT_AWAY
+from audit.staff import LEAD_IN_S
+
+from .geography import Geography
 
 CLIENT, ACCOUNTS = "client", "accounts"
 GATEWAYS = ("gateway-1", "gateway-2")
@@ -57,6 +61,9 @@ Action = Literal[
     "sick_gateways",
     "upgrade",
     "require_upgraded",
+    "require_at_home",
+    "sideline",
+    "require_sideline",
 ]
 Fault = Literal[
     "partition",
@@ -134,6 +141,7 @@ class Timetable:
     for_sickness: bool = False  # The checker also pings behind its bids, and pauses some sales.
     spared_sales: int = 0  # So many of the sales avoid the last gateway.
     upgrades: bool = False  # Every node begins on the old release.
+    geography: Geography = field(default_factory=Geography)
     now: float = 0
     sicknesses: list[tuple[int, float, float]] = field(default_factory=list)
     steps: list[Step] = field(default_factory=list)
@@ -165,6 +173,11 @@ class Timetable:
         """Three largest minorities, which between them hold every ledger."""
         size, ring = self.replicas // 2, self.ledgers * 2
         return [ring[turn * size :][:size] for turn in range(3)]
+
+    @property
+    def lead_in_s(self) -> float:
+        """Each sale takes several commits to create, and those may cross oceans."""
+        return LEAD_IN_S + (3 * self.sales if self.geography.places else 0)
 
     @property
     def seconds_of_lots(self) -> float:
@@ -209,6 +222,14 @@ class Timetable:
     def hold(self, seconds: float, name: str, aim: Aim) -> None:
         self.periods.append(Period(self.now, name, aim))
         self.now += seconds
+
+    def beside(self, name: str) -> "Timetable":
+        """The sideline of that name runs through everything that has been added."""
+        self.steps.append(
+            Step(0, CLIENT, "sideline", (name, self.now, json.dumps(self.sicknesses)))
+        )
+        self.do((CLIENT,), "require_sideline", name)
+        return self
 
     @contextmanager
     def storm(self) -> Iterator[None]:
