@@ -35,7 +35,7 @@ final class LoweredMaximums {
             move -> {
               if (move.getType() == Event.Type.BID_ACCEPTED
                   && move.getBidder().equals(lot.state.getLeader())
-                  && CarryOver.uncut(move) > amount) {
+                  && OldMoves.uncut(move) > amount) {
                 lowered.add(move.getSequence());
               }
               return true;

@@ -82,7 +82,7 @@ final class Unsealing {
     var why = SealedBook.dropped(held, code);
     LotEntry.Carried.Builder counts = progress.getReplayedBuilder();
     counts.setDropped(counts.getDropped() + 1).addDroppedBids(book.drop(sale, lot, bidder, why));
-    if (counts.getDroppedBidsCount() > CarryOver.MAX_LISTED) {
+    if (counts.getDroppedBidsCount() > Replay.MAX_LISTED) {
       counts.removeDroppedBids(0);
     }
   }
