@@ -31,6 +31,15 @@ Cells give up the first, and only for a gateway's first contact with another cel
 - **Lists are cached by cell on each ledger node, and by sale on each lane.** The directory's owner then hears at most one question from each node for each cell in a period, however many visitors come.
 - **A page's content security policy names the gateways of the moment.** Naming all would take tens of kilobytes, and a wildcard would let an injected script reach more. A gateway that is listed later is a failed dial to an old page.
 
+## The thresholds of steering
+
+In version 0.7.0, a gateway's weight is the number of clients for which it still has room, by the speed of its writes in earlier storms. Steering stops at 85% of its limit of connections.
+
+A price reaches a gateway's watchers sooner when they are fewer. So a cell that is over a quarter full, and clearly fuller than the cluster's average, borrows other cells' gateways. Beside broadcasters it waits until half its places are taken.
+For each of a cell's gateways that is 85% full, the list also names one of another cell, with a small weight. If the directory hears none of a cell's ledger nodes, it lists that cell's gateways for ten minutes more, since they may still reach them.
+
+Pages are moved off a broadcaster that has 7% more than its share, or has been unfit for 15 s, but not in a storm or within 10 s of a watched lot's end.
+
 ## The invariants
 
 | Invariant | Checked by |

@@ -51,7 +51,19 @@ Giving up a lost pack is the same deletion. A lost block takes all its sales, si
 
 ## Measured
 
-[The manual](../docs/past-sales.md#figures) has the table. The machine's load was near 40, and an empty cluster took twice as long as in [the earlier runs](past-sales.md), so compare within a table. The three sizes differ in shape, and no run had 10 million lots.
+    GAVEL_CORES=2 bench/age --past cold --sales 100000 --lots 10
+
+Three ledgers, a gateway and the commands shared three or four cores of an overloaded machine, with the archive in a local folder. Each lot has one bid, and each figure is one run.
+
+| Past sales | None | 3,000 of 100 lots | 100,000 of 10 |
+|---|---|---|---|
+| A ledger's state, MB | 0 | 2 | 28 |
+| An emptied ledger votes in every shard, s | 2.7 | 3.2 | 5.5 |
+| A running sale takes a bid after a restore, s | 22 | 22 | 34 |
+| A restart, s | 3.0 | 3.0 | 4.4 |
+| The first read of 1,000 cold results, s | | 0.7 | |
+
+The machine's load was near 40, and an empty cluster took twice as long as in [the earlier runs](past-sales.md), so compare within a table. The three sizes differ in shape, and no run had 10 million lots.
 
 | At 500,000 sales and 100 million lots, **extrapolated** | Aim | Here |
 |---|---|---|

@@ -69,3 +69,19 @@ because a look from the page first would race.
 A currency is checked at the gateway, against the JDK's ISO 4217 table, since replicas on different JDKs must not disagree. A sale
 stored as `YEN` cannot change its currency once it has lots, so it may keep that code. Importing a file into such a sale used to
 throw.
+
+## Every doubt
+
+[The manual](../docs/import.md#importing-again) has the refusals that staff often meet. In version 0.7.0 these cells are refused too, since Gavel cannot tell whether they or an edit are the newer:
+
+- An old cell in a row with a new title, or with another description, condition or images where lots share a title or the file is long, since the edit may have been meant for other goods. `--same-goods` says that it was not, and `--edits keep` alone gives no edit to goods with another title. There is no doubt if a nearby row gives the old goods a new number, with the edited value.
+- Such a row even if it agrees with the edit, where another row moves the old goods without it, or in a long file may do so.
+- A cell for a blank that staff may have cleared or erased before [an upgrade](../docs/upgrading.md#what-earlier-releases-leave-behind).
+- An old reserve, if a save by hand has since left the reserve out.
+- The row of a lot that you have deleted or renumbered, even if another lot has that number now. Only `--edits replace` lists it there again. Other goods may take a free number if a nearby row has the old title.
+- The first row for a lot that you have renumbered or offered again, if it has another title, or changes a lot that it cannot tell from the number's earlier one. `--same-goods` says that it is for this lot.
+
+Edits stay guarded when a lot gets a new number or is offered again. Closing times have these doubts:
+
+- If the lot before it closes ahead of its turn, as with its group, a new lot follows the last one that is in its turn. A file that leaves that one out is refused if the new lot would not close after it. So where a part of the sale closes before lower numbers, give its new lots their times.
+- If the re-offer has been given another time, an earlier offering's row is refused where it would overrule that, or would take the first close. Give the row the re-offer's id.

@@ -25,6 +25,8 @@ That left a pod that starts while the balancer is dead: it never had checks to m
 
 The annotations that make a balancer check the pods are AWS's, taken from its controller's manual and never run. A balancer that can only check machines cannot be watched at all.
 
+A gateway that is back from failing `/readyz` waits only for its drain time. With `--balancer`, only requests from there prove that bidders can reach it. With `--checks` alone, any signed-in bidder's do, even one who goes round the balancer.
+
 ## A wrong guess
 
 I first set the "no archive" flag in the status that a member of a cluster gives, and a unit test of `gavel init`'s decision passed. An empty node answers from `Joining`, which builds another status, so the real command founded the cluster anyway.
