@@ -45,9 +45,15 @@ The first runs of `kills` reported two faults of the drill's own. It took `no_qu
 The heap's committed size stayed at 192 MB, of which 90 had been touched by minute 18, and compiled code grew by 9 MB. The other 33 MB are heap that was touched for the first time, or malloc's, which includes RocksDB. I did not tell those two apart.
 The 44 MB of live objects were mostly log entries and decoded lots and bidders. Those have budgets, and [an earlier run](resident-memory.md#two-hours-with-counts) saw them level within the hour. **This run was too short to show that the process levels.**
 
+## Two more, mended later
+
+**A vouch did not start the day of grace afresh,** though old disks can bring back a shorter period. A restore had stamped each house's copy of its period, and doing the same at a vouch would have left two holes.
+An old disk may have no copy yet, and then takes the period from the directory with its old date. And periods are kept in the directory, which may be the only shard that was vouched for.
+So the shard now has one date for all houses, and moves it whenever it enters a new epoch, as every shard does after the directory's recovery. `aPeriodThatAVouchBringsBackDeletesNothingJustAfterIt` fails without that.
+
+**`--give-up-lost-sales N` counted, and then deleted in a second pass,** so a sale that was found to be lost between the two went too. Each request of the second pass now names the sales that its page counted.
+
 ## What remains
 
-- A vouch does not start the day of grace afresh. Without the archive, old disks can bring back a shorter period.
-- `--give-up-lost-sales N` counts, and then deletes in a second pass. A sale that is found to be lost between the two would go too.
 - The kills fall at random moments of the rounds. Only the simulator covers every step, and S3 was never taken down.
 - A restore and a vouch had a few cold sales, not thousands.

@@ -7,6 +7,7 @@ import gavel.protocol.directory.FindLostSales;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -112,7 +113,9 @@ public final class ArchiveCommand implements Callable<Integer> {
   }
 
   private void listOrGiveUp(Owners owners, PrintWriter out) throws InterruptedException {
-    SortedSet<String> lost = lostSales(owners, false);
+    List<FindLostSales> pages = findLostSales(owners);
+    SortedSet<String> lost = new TreeSet<>();
+    pages.forEach(page -> lost.addAll(page.getCountedList()));
     lost.forEach(out::println);
     if (lost.isEmpty()) {
       out.println("No past sale is lost.");
@@ -125,22 +128,32 @@ public final class ArchiveCommand implements Callable<Integer> {
       throw new CommandFailure(
           "the number of lost sales is %d, so none was given up".formatted(lost.size()));
     } else {
-      lostSales(owners, true);
+      for (FindLostSales page : pages) {
+        owners
+            .ask(page.getShard(), Ask.newBuilder().setFindLostSales(page))
+            .getRemarksList()
+            .forEach(lost::remove);
+      }
+      if (!lost.isEmpty()) {
+        throw new CommandFailure(
+            "what is lost changed meanwhile, so %s may not have been given up. Run --lost-sales again"
+                .formatted(lost));
+      }
       out.println("These sales are deleted, and their ids stay taken.");
     }
   }
 
-  private static SortedSet<String> lostSales(Owners owners, boolean giveUp)
-      throws InterruptedException {
-    SortedSet<String> sales = new TreeSet<>();
+  /** For each page of lost sales, the request that gives up those and no others. */
+  private static List<FindLostSales> findLostSales(Owners owners) throws InterruptedException {
+    List<FindLostSales> pages = new ArrayList<>();
     for (int shard : owners.shardsForSales()) {
-      var find = FindLostSales.newBuilder().setShard(shard).setGiveUp(giveUp);
+      var find = FindLostSales.newBuilder().setShard(shard);
       do {
         Answer page = owners.ask(shard, Ask.newBuilder().setFindLostSales(find));
-        sales.addAll(page.getRemarksList());
+        pages.add(find.clone().setGiveUp(true).addAllCounted(page.getRemarksList()).build());
         find.setAfter(page.getNext());
       } while (!find.getAfter().isEmpty());
     }
-    return sales;
+    return pages;
   }
 }

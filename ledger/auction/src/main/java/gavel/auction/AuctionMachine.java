@@ -166,6 +166,10 @@ public final class AuctionMachine implements StateMachine {
     boolean newEpoch = shard.followToken(fencingToken);
     shard.state.setUncommittedMs(batch.getUncommittedMs());
     shard.beginEntry(stamp, heardBy(batch));
+    if (newEpoch) {
+      // Every shard follows the directory's epoch, so this also hears of a vouch for that alone.
+      workingSet.deletions.renewGrace(stamp);
+    }
     var results = new Results(entry.size());
     long answerBytes = 0;
     for (ByteString command : entry) {

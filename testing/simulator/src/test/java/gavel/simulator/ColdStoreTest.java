@@ -261,7 +261,12 @@ class ColdStoreTest {
   }
 
   private static Answer findLost(PastSite site, boolean giveUp) {
-    var find = FindLostSales.newBuilder().setShard(site.shard()).setGiveUp(giveUp);
+    return findLost(site, giveUp, PAST);
+  }
+
+  private static Answer findLost(PastSite site, boolean giveUp, String counted) {
+    var find =
+        FindLostSales.newBuilder().setShard(site.shard()).setGiveUp(giveUp).addCounted(counted);
     String owner = site.owner().name;
     return site.sale.answer(
         done -> site.sale.operator.ask(owner, Ask.newBuilder().setFindLostSales(find), done));
@@ -288,6 +293,9 @@ class ColdStoreTest {
     away.start();
     site.world.run(8000);
     assertThat(findLost(site, false).getRemarksList()).containsExactly(PAST);
+    assertThat(findLost(site, true, "another").getRemarksList())
+        .as("it was lost after the operator's count")
+        .isEmpty();
     assertThat(site.isDeleted()).isFalse();
 
     assertThat(findLost(site, true).getRemarksList()).containsExactly(PAST);
@@ -357,6 +365,31 @@ class ColdStoreTest {
     site.sale.resume();
     site.sale.settleOne();
     site.world.run(10_000);
+    assertThat(site.isDeleted()).isFalse();
+    site.sale.await(site::isDeleted);
+  }
+
+  @Test
+  void aPeriodThatAVouchBringsBackDeletesNothingJustAfterIt() {
+    PastSite site = cold(13);
+    keep(site, Retention.newBuilder().setSalesMs(40_000));
+    site.world.run(2000);
+    Machine survivor = site.machines.getFirst();
+    List<Machine> lost = site.machines.subList(1, 3);
+    survivor.stop(true);
+    site.sale.store.health = SimStore.Health.DOWN;
+    site.world.run(3000);
+    keep(site, Retention.newBuilder().setSalesMs(4_000_000));
+    lost.forEach(machine -> machine.stop(false));
+    site.world.run(40_000);
+
+    site.sale.store.health = SimStore.Health.UP;
+    survivor.start();
+    lost.forEach(machine -> machine.seeds = List.of(survivor.name));
+    lost.forEach(site.sale::empty);
+    site.world.run(3000);
+    site.sale.operator.vouch(lost.stream().map(it -> it.name).toList(), () -> true);
+    site.world.run(20_000);
     assertThat(site.isDeleted()).isFalse();
     site.sale.await(site::isDeleted);
   }

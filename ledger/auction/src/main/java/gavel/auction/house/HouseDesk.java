@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.state.Access;
 import gavel.auction.state.Code;
-import gavel.auction.state.Deletions;
 import gavel.auction.state.Description;
 import gavel.auction.state.Houses;
 import gavel.auction.state.Keys;
@@ -123,7 +122,7 @@ public final class HouseDesk {
       case HAD_ONE_ADDRESS -> houses.noteOneAddress(command.getHadOneAddress());
       case EXPIRE -> expire(command.getExpire());
       case REMOVE_ROWS -> workingSet.deletions.removeRows();
-      case RESTORED_AT -> houses.renewGrace(command.getRestoredAt());
+      case RESTORED_AT -> workingSet.deletions.renewGrace(command.getRestoredAt());
       case BODY_NOT_SET -> {}
     }
   }
@@ -139,7 +138,7 @@ public final class HouseDesk {
     if (workingSet.deletions.hasExpired(id, sale.state, kept, now)) {
       workingSet.deletions.delete(sale, Event.newBuilder().setCode("retention"));
     } else if (!sale.state.getSweptThrough().isEmpty()
-        || Deletions.hasExpiredDetails(sale.state, kept, now)) {
+        || workingSet.deletions.hasExpiredDetails(sale.state, kept, now)) {
       workingSet.requireNotRetired(id);
       workingSet.retirements.atEntryEnd(() -> eraseSome(id));
     }

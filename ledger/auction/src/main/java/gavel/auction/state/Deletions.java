@@ -57,19 +57,31 @@ public final class Deletions {
     return state.getPacked() && isOver(state, kept, kept.getSalesMs(), now) && !isDisputed(id);
   }
 
-  public static boolean hasExpiredDetails(SaleStateOrBuilder state, Retention kept, long now) {
+  public boolean hasExpiredDetails(SaleStateOrBuilder state, Retention kept, long now) {
     return !state.getDetailsErased()
         && Retirements.isAtRest(state)
         && isOver(state, kept, kept.getDetailsMs(), now);
   }
 
-  private static boolean isOver(SaleStateOrBuilder state, Retention kept, long period, long now) {
+  /**
+   * A recovery may have lost a longer period, or be meant to undo a short one. This also covers a
+   * period that the shard has yet to copy.
+   */
+  public void renewGrace(long recoveredAt) {
+    Shard shard = workingSet.shard;
+    if (shard.features().retiresSales()) {
+      shard.state.setGraceFrom(Math.max(recoveredAt, shard.state.getGraceFrom()));
+    }
+  }
+
+  private boolean isOver(SaleStateOrBuilder state, Retention kept, long period, long now) {
+    long since = Math.max(kept.getSince(), workingSet.shard.state.getGraceFrom());
     return period > 0
         && !state.getDeleted()
         && state.getFinishedAt() > 0
         && state.getFinishedLots() == state.getLots()
         && now - state.getFinishedAt() >= period
-        && now - kept.getSince() >= Math.min(period, GRACE_MILLIS);
+        && now - since >= Math.min(period, GRACE_MILLIS);
   }
 
   /** For a sale that the entry may change, and that has no settlement to deliver. */

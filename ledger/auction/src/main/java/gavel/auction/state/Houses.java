@@ -347,17 +347,6 @@ public final class Houses {
     List.copyOf(all().keySet()).forEach(this::forgetHandOver);
   }
 
-  /** A restore may have lost a longer period, or be meant to undo a short one. */
-  public void renewGrace(long restoredAt) {
-    for (String house : List.copyOf(all().keySet())) {
-      if (of(house).hasRetention()) {
-        var state = of(house).toBuilder();
-        state.getRetentionBuilder().setSince(restoredAt);
-        save(house, state);
-      }
-    }
-  }
-
   private void forgetHandOver(String house) {
     if (of(house).hasAccounts()) {
       var state = endHandOver(of(house).toBuilder());

@@ -204,7 +204,7 @@ public final class PastSales {
       String house = workingSet.records.get(Keys.sale(id), SaleRecord.parser()).getHouse();
       Retention kept = workingSet.houses.of(house).getRetention();
       return workingSet.deletions.hasExpired(id, state, kept, now)
-          || (Deletions.hasExpiredDetails(state, kept, now) && erasuresLeft-- > 0);
+          || (workingSet.deletions.hasExpiredDetails(state, kept, now) && erasuresLeft-- > 0);
     }
 
     private void findSales(byte[] from, long quietSince, long now, List<PastUnit> found) {

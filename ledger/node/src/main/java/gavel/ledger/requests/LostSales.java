@@ -13,6 +13,7 @@ import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,10 @@ public final class LostSales {
     List<PastUnit> units = new ArrayList<>();
     ByteString next =
         past.findUnits(ByteString.fromHex(request.getAfter()), replica.state()::needsPack, units);
+    if (request.getGiveUp()) {
+      Set<String> counted = Set.copyOf(request.getCountedList());
+      units.removeIf(unit -> !counted.containsAll(past.salesIn(unit)));
+    }
     var answer = Answer.newBuilder().setNext(HexFormat.of().formatHex(next.toByteArray()));
     units.forEach(unit -> answer.addAllRemarks(past.salesIn(unit)));
     if (!request.getGiveUp() || units.isEmpty()) {
