@@ -2,6 +2,7 @@ package gavel.auction.bidding;
 
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.state.Bidder;
+import gavel.auction.state.HeldBids;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
@@ -11,11 +12,11 @@ import gavel.protocol.auction.MaximumCut;
 import org.jspecify.annotations.Nullable;
 
 /** A maximum that goes one increment further rather than lose to an equal bid. */
-final class PlusOne {
+public final class PlusOne {
   private final WorkingSet workingSet;
   private final Eligibility eligibility;
 
-  PlusOne(WorkingSet workingSet) {
+  public PlusOne(WorkingSet workingSet) {
     this.workingSet = workingSet;
     eligibility = new Eligibility(workingSet);
   }
@@ -38,11 +39,29 @@ final class PlusOne {
       return false;
     }
     MaximumCut cut = eligibility.dueCut(sale, lot);
-    long next = after(sale, lot, amount);
     return amount == (cut == null ? lot.state.getMaximum() : cut.getMaximum())
-        && next >= lot.ask(sale)
+        && mayStep(sale, lot, bidder, amount);
+  }
+
+  private boolean mayStep(Sale sale, Lot lot, Bidder bidder, long amount) {
+    long next = after(sale, lot, amount);
+    return next >= lot.ask(sale)
         && SizeLimits.fitsWhole(next, lot.pieces())
         && eligibility.check(sale, lot, bidder, next) == null;
+  }
+
+  /** The earliest bid of this amount in a sealed book that would take its extra increment. */
+  public @Nullable Event firstHeldToStep(Sale sale, Lot lot, long amount) {
+    return lot.state.getHeldPlusOne()
+        ? HeldBids.firstOf(
+            workingSet.records,
+            sale,
+            lot,
+            amount,
+            bid ->
+                bid.getPlusOneAt() == amount
+                    && mayStep(sale, lot, workingSet.bidder(sale, bid.getBidder()), amount))
+        : null;
   }
 
   /** Notes in a bid who takes an extra increment, so that a paddle's correction repeats that. */
@@ -68,7 +87,7 @@ final class PlusOne {
   }
 
   /** Whether the leader's maximum still has its extra increment. */
-  static boolean leads(Lot lot) {
+  public static boolean leads(Lot lot) {
     return lot.hasBids() && lot.state.getPlusOneAt() == lot.state.getMaximum();
   }
 }

@@ -86,6 +86,9 @@ final class SealedBook {
         .setAt(workingSet.shard.now());
     workingSet.records.put(HeldBids.key(sale, lot, bid), bid.clone().clearKey().build());
     lot.state.setHeldBids(lot.state.getHeldBids() + 1);
+    if (bid.getPlusOneAt() != 0) {
+      lot.state.setHeldPlusOne(true);
+    }
     sale.state.setHasBids(true);
     OwnBids.put(
         workingSet.records,

@@ -2,6 +2,7 @@ package gavel.auction.query;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.bidders.Eligibility;
+import gavel.auction.bidding.PlusOne;
 import gavel.auction.state.Access;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Calls;
@@ -27,6 +28,7 @@ import gavel.protocol.auction.store.LotRecord;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The auctioneer's book: how far the leading bid on each lot will go. */
 final class Book {
@@ -124,12 +126,11 @@ final class Book {
             .setMaximum(cut == null ? lot.state.getMaximum() : cut.getMaximum())
             .setReserve(lot.state.getReserve());
     if (lot.hasHeldBids()) {
-      Event highest =
-          HeldBids.after(workingSet.records, sale, lot, Event.getDefaultInstance(), 1).getFirst();
       line.setSealedBids(lot.state.getHeldBids());
-      if (highest.getAmount() > line.getMaximum() && !sale.isTimed()) {
-        describe(line.setMaximum(highest.getAmount()), highest);
-        return named(sale, line, highest.getBidder());
+      Event best = sale.isTimed() ? null : leaderAtOpening(sale, lot, line.getMaximum());
+      if (best != null) {
+        describe(line.setMaximum(best.getAmount()), best);
+        return named(sale, line, best.getBidder());
       }
     }
     // Bids from before format 4 are not linked, and finding one would read the whole history.
@@ -146,6 +147,17 @@ final class Book {
           });
     }
     return named(sale, line, leader);
+  }
+
+  /** The sealed bid that would take the lead from this maximum, or null. */
+  private @Nullable Event leaderAtOpening(Sale sale, Lot lot, long maximum) {
+    Event first =
+        HeldBids.after(workingSet.records, sale, lot, Event.getDefaultInstance(), 1).getFirst();
+    Event stepping = new PlusOne(workingSet).firstHeldToStep(sale, lot, first.getAmount());
+    if (first.getAmount() > maximum) {
+      return stepping == null ? first : stepping;
+    }
+    return first.getAmount() == maximum && !PlusOne.leads(lot) ? stepping : null;
   }
 
   private static void describe(BookLine.Builder line, Event bid) {

@@ -4,6 +4,8 @@ import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventOrBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A lot's sealed bids in the store: the highest first, and the earlier of two that are equal. */
 public final class HeldBids {
@@ -25,5 +27,19 @@ public final class HeldBids {
         last.getAmount() == 0 ? key(sale, lot, Long.MAX_VALUE, 0) : key(sale, lot, last),
         (_, bid) -> bids.add(Records.parse(bid, Event.parser())) && bids.size() < most);
     return bids;
+  }
+
+  /** The earliest bid of just this amount that passes a test, or null. */
+  public static @Nullable Event firstOf(
+      Records records, Sale sale, Lot lot, long amount, Predicate<Event> test) {
+    List<Event> found = new ArrayList<>(1);
+    records.scanAfter(
+        Keys.heldBids(sale.id, lot.id()).number(-amount),
+        key(sale, lot, amount, 0),
+        (_, value) -> {
+          Event bid = Records.parse(value, Event.parser());
+          return !(test.test(bid) && found.add(bid));
+        });
+    return found.isEmpty() ? null : found.getFirst();
   }
 }

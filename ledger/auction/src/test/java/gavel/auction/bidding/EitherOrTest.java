@@ -33,6 +33,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Either/or and "plus one" bids, as docs/rules.md has them. */
 class EitherOrTest {
@@ -225,6 +227,39 @@ class EitherOrTest {
     plusOne("ada", 500);
     plusOne("ben", 500);
     assertLeads("1", "ada", 550);
+  }
+
+  /** Each bidder's letter says how they bid 500: plainly, plus one, or that with a limit of 500. */
+  @ParameterizedTest
+  @CsvSource({"ap,1", "pp,0", "aap,2", "app,1", "al,0", "lp,1", "alp,2", "aa,0"})
+  void aSealedBookShowsWhoLeadsAtTheOpening(String bids, int leader) {
+    goLive(true);
+    plusOne("lower", 480);
+    for (int i = 0; i < bids.length(); i++) {
+      char how = bids.charAt(i);
+      accepted(leave("b" + i, "1", 500, it -> it.setPlusOne(how != 'a')));
+      if (how == 'l') {
+        room.put(BidderSpec.newBuilder().setBidder("b" + i).setLimit(pounds(500)));
+      }
+    }
+    assertBookShowsTheLeader("b" + leader);
+  }
+
+  @Test
+  void aSealedPlusOneIsShownAheadOfAnEqualLeadOnALotThatWasPutBack() {
+    goLive(true);
+    rostrum("1", Rostrum.Action.OPEN, it -> it);
+    room.max("ben", "1", 500);
+    accepted(rostrum("1", Rostrum.Action.UNSPECIFIED, it -> it.setPutBack(true)));
+    plusOne("ada", 500);
+    assertBookShowsTheLeader("ada");
+  }
+
+  private void assertBookShowsTheLeader(String leader) {
+    var line = room.ask(query(Query.Kind.BOOK).addLots("1")).getBook().getLines(0);
+    accepted(rostrum("1", Rostrum.Action.OPEN, it -> it));
+    assertThat(leaders("1")).containsExactly(leader);
+    assertThat(line.getView().getLeader()).isEqualTo(leader);
   }
 
   @Test
