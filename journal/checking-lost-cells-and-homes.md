@@ -50,6 +50,7 @@ A second separately run test tried those mends once each, on `gavel up --regions
 - While the cluster formed, a sale that must survive a region got 503, and then a shard with a voter in each region. That cell has only three nodes, so no shard was in mid-move.
 - London's ledgers were killed, and replaced by empty ones that named Hong Kong. `gavel vouch --lost-cell` gave nothing up, all three stopped and said why, and no disk had the sale.
 - A backup was restored onto one London node. The London sale was copied only to London, and the spanning shards were in their own cell within two minutes. The status showed each home.
-- **Not mended:** before London's cell had any shard, its home got 409 `no_place_at_home`, where a 503 would have been truer.
+- Before London's cell had any shard, its home got 409 `no_place_at_home`. It now gets 503 within 30 s of any node's arrival, or if a whole cell lies within the home, since that cell's shards will fit.
+  Asking only whether some cell has enough nodes there would give 503 for ever, because a cell that spans regions spreads every shard over them. The 3.5 s that placement waits for arrivals was too short for nodes that start in turn.
 
 Not tried: a cell that is cut off from the store too, a wrong region while the directory is down, and five replicas.

@@ -106,6 +106,17 @@ final class Cells {
     return seats.stream().filter(fitting::contains).toList();
   }
 
+  /** Whether some cell lies wholly within a home and can hold it, so that its shards will fit. */
+  boolean anyLiesWithin(List<String> home) {
+    return all().stream()
+        .filter(cell -> canHold(cell, home))
+        .anyMatch(
+            cell ->
+                staying.stream()
+                    .filter(it -> it.cell().equals(cell))
+                    .allMatch(it -> home.contains(it.region())));
+  }
+
   private boolean canHold(String cell, List<String> home) {
     Stream<String> regions =
         staying.stream()

@@ -64,7 +64,8 @@ final class Director {
     var lists = new ListTurns(loop, log);
     sales = new SaleRequests(log, lists, records, nodeReports, planner);
     houses =
-        new HouseRequests(log, lists, records, nodeReports, spread, new ArchivedRevisions(host));
+        new HouseRequests(
+            log, lists, records, nodeReports, planner, spread, new ArchivedRevisions(host));
     operator = new OperatorRequests(log, records, nodeReports);
   }
 

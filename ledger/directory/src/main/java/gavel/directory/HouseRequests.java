@@ -22,6 +22,7 @@ final class HouseRequests {
   private final ListTurns lists;
   private final DirectoryRecords records;
   private final NodeReports nodeReports;
+  private final Planner planner;
   private final RevocationSpread spread;
   private final ArchivedRevisions archived;
 
@@ -30,6 +31,7 @@ final class HouseRequests {
       ListTurns lists,
       DirectoryRecords records,
       NodeReports nodeReports,
+      Planner planner,
       RevocationSpread spread,
       ArchivedRevisions archived) {
     this.archived = archived;
@@ -38,6 +40,7 @@ final class HouseRequests {
     this.lists = lists;
     this.records = records;
     this.nodeReports = nodeReports;
+    this.planner = planner;
   }
 
   void claim(HouseIds ids, Consumer<Answer> reply) {
@@ -78,7 +81,7 @@ final class HouseRequests {
     } else if (!isNew || residence.hasPlaceIn(home.getRegionsList())) {
       log.change(Change.newBuilder().setSetHome(home).build(), reply, verdict);
     } else {
-      reply.accept(ControlAnswers.refused(Residence.NO_PLACE));
+      reply.accept(planner.noPlaceIn(home.getRegionsList()));
     }
   }
 

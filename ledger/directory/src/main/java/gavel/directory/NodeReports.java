@@ -23,6 +23,9 @@ final class NodeReports {
   /** A node that returns twice within this time is flapping, until it has stayed for as long. */
   private static final long FLAP_MILLIS = 60_000;
 
+  /** How far apart the nodes of a new cluster or cell may start. */
+  private static final long JOINING_MILLIS = 30_000;
+
   private record Report(NodeStatus status, long at) {}
 
   /** A shard as its owner last described it. */
@@ -253,6 +256,12 @@ final class NodeReports {
     return !fresh(since)
         && arrivalsByCell.entrySet().stream()
             .noneMatch(it -> CellNames.meet(cell, it.getKey()) && fresh(it.getValue()));
+  }
+
+  /** Whether a node came so lately that others may be starting. */
+  boolean mayMoreJoin() {
+    long last = arrivalsByCell.values().stream().reduce(since, Math::max);
+    return clock.getAsLong() - last < JOINING_MILLIS;
   }
 
   private boolean fresh(long at) {

@@ -3,6 +3,7 @@ package gavel.directory;
 import static java.util.stream.Collectors.toSet;
 
 import gavel.protocol.Epoch;
+import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
@@ -201,6 +202,19 @@ final class Planner {
             : homes.takeFitting((shard, owner) -> new Residence(records).fit(shard, owner, home));
     chosen.ifPresent(shard -> newSales.merge(shard, 1.0, Double::sum));
     return chosen;
+  }
+
+  /** The answer when no shard fits a home. It is final only if none can be on its way. */
+  Answer noPlaceIn(List<String> home) {
+    Policy policy = records.policy();
+    boolean isForming =
+        policy == null
+            || nodeReports.mayMoreJoin()
+            || new Cells(policy, records.nodes().stream().map(this::member).toList())
+                .anyLiesWithin(home);
+    return isForming
+        ? ControlAnswers.unavailable("the cluster is still forming")
+        : ControlAnswers.refused(Residence.NO_PLACE);
   }
 
   private Homes rankHomes() {

@@ -50,7 +50,7 @@ final class SaleRequests {
     var residence = new Residence(records);
     List<String> home = residence.homeOf(find.getHouse(), find.getHomeList());
     if (!home.isEmpty() && !residence.hasPlaceIn(home)) {
-      reply.accept(ControlAnswers.refused(Residence.NO_PLACE));
+      reply.accept(planner.noPlaceIn(home));
       return;
     }
     Optional<Integer> shard = planner.placeSale(find.getHouse(), home);

@@ -30,6 +30,12 @@ class HomesTest {
   private ToyCluster cluster = new ToyCluster(1, 1, 1);
 
   private void start(int replicas, int nodes, String layout) {
+    found(replicas, layout);
+    cluster.add(nodes - replicas);
+    cluster.run(180_000);
+  }
+
+  private void found(int replicas, String layout) {
     List<String> places = List.of(layout.split(" ", -1));
     cluster =
         new ToyCluster(
@@ -39,8 +45,6 @@ class HomesTest {
             i -> places.get(i).substring(0, 1),
             i -> places.get(i).substring(2));
     cluster.setFormat(Release.FORMAT);
-    cluster.add(nodes - replicas);
-    cluster.run(180_000);
   }
 
   private Answer setHome(String house, String... regions) {
@@ -84,6 +88,27 @@ class HomesTest {
     assertThat(cluster.locate(0, "s", true, "vey", "nyc").getRefusal())
         .isEqualTo("no_place_at_home");
     assertThat(cluster.locate(0, "s", false).getStatus()).isEqualTo(Located.Status.NO_SUCH_SALE);
+  }
+
+  @Test
+  void aClusterThatIsFormingRefusesNoHomeThatItWillHave() {
+    found(3, TWO_CELLS);
+    cluster.run(10_000);
+    // Hong Kong's nodes come one by one, and then its first shards are made.
+    for (int node = 0; node < 3; node++) {
+      assertThat(setHome("vey", "hkg").getStatus()).isEqualTo(Answer.Status.UNAVAILABLE);
+      assertThat(cluster.locate(0, "s", true, "astor", "hkg").getRefusal()).isEmpty();
+      cluster.add(1);
+      cluster.run(15_000);
+    }
+    assertThat(setHome("vey", "hkg").hasHome()).isTrue();
+    assertThat(regionsOf(place("vey", "jade"))).containsOnly("hkg");
+  }
+
+  @Test
+  void aCellThatSpansRegionsIsNoPromiseOfAPlaceInOne() {
+    start(3, 9, WORLD);
+    assertThat(setHome("vey", "lon").getDetail()).isEqualTo("no_place_at_home");
   }
 
   @Test
