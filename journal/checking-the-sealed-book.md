@@ -19,10 +19,16 @@ It used three ledgers and two gateways on five cores of a busy machine, and ran 
 Ada was told that she had won. Staff cancelled the sale and at once offered the lot again with its bids, and she heard nothing more, even when Ben bought it.
 The notifier dropped every result of a lot whose bids had been carried, since those have no result yet, and hers had not been carried. It now makes an exception for whoever it last told of a win.
 
+## Mended later
+
+- **A file of bidders with a buyer class got its 503 only after 10.6 s** from a ledger of 0.6.0. Its first step has no rows and was accepted, and the import retried the next as it would in an outage.
+  Merely not retrying would have left the begun import in the way of the sale's next one. So the first step now says that the rest needs format 6, and is itself refused.
+- **`GET S/conditions` got 400** from such a ledger, as did attributes and public bids. The gateway looked for new fields in a query, and not at its kind. They now get 503 `upgrading`.
+- **The book showed the earlier of two equal bids as leading,** though a later "plus one" wins at the opening. It now reads the equal bids, by the opening's own test of who may step, but only on a lot that has had such a bid.
+  Filing those bids first would have cost no reads, but changes the order of play, and so the price.
+
 ## Left open
 
-- Before format 6, a file of bidders with a buyer class gets its 503 only after 10.6 s. Its first step has no rows and is accepted, and the import retries the next as it would in an outage.
-- `GET S/conditions` gets 400 while a ledger of 0.6.0 owns the sale, and not 404.
 - Conditions may have 100,000 characters, but a body only 256 KiB, so a text in a script of three bytes a character gets 413 sooner.
 
 Not tried: the pages, text messages, reminders in a timed sale, and any of this in a retired or restored sale.

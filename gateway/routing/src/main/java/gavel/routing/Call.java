@@ -1,7 +1,7 @@
 package gavel.routing;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.ports.Link;
 import gavel.ports.Release;
 import gavel.ports.StateMachine;
@@ -133,8 +133,22 @@ final class Call {
 
   /** Whether a release of this format would skip a part. A flat bid's may be skipped. */
   boolean isNewerThan(int format) {
-    Descriptor type = kind == Kind.COMMAND ? Command.getDescriptor() : Query.getDescriptor();
-    return format < Release.FORMAT && !isFlat() && Release.formatOf(bytes, type) > format;
+    if (format >= Release.FORMAT || isFlat()) {
+      return false;
+    }
+    return kind == Kind.COMMAND
+        ? Release.formatOf(bytes, Command.getDescriptor()) > format
+        : Release.formatOf(bytes, Query.getDescriptor()) > format
+            || queryKind() >= Release.firstFieldAfter(format);
+  }
+
+  /** Kinds are numbered as fields are. */
+  private int queryKind() {
+    try {
+      return Query.parseFrom(bytes).getKindValue();
+    } catch (InvalidProtocolBufferException _) {
+      return 0;
+    }
   }
 
   /** The id of its latest forwarding. */

@@ -7,6 +7,7 @@ import gavel.ports.Deadlines;
 import gavel.ports.StateMachine;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Query;
 import gavel.protocol.wire.LedgerList;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
@@ -366,6 +367,17 @@ class CommandRoutingTest extends CommandFixture {
     router.command("sale", old, this::hear);
     assertThat(theRequestAt(a).getCommand()).isEqualTo(old);
     assertThat(heard).containsExactly("UPGRADING");
+  }
+
+  @Test
+  void sendsAnOlderOwnerNoQueryOfAKindThatItLacks() {
+    a.releaseFormat = 5;
+    for (var kind : List.of(Query.Kind.CONDITIONS, Query.Kind.FACETS, Query.Kind.WATCHLIST)) {
+      router.query("sale", Query.newBuilder().setKind(kind).build().toByteString(), this::hear);
+    }
+    assertThat(theRequestAt(a).getQuery())
+        .isEqualTo(Query.newBuilder().setKind(Query.Kind.WATCHLIST).build().toByteString());
+    assertThat(heard).containsExactly("UPGRADING", "UPGRADING");
   }
 
   @Test

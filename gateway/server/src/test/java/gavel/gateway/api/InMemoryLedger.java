@@ -15,6 +15,7 @@ import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.MemoryStore;
 import gavel.ports.Network;
+import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Change;
@@ -73,6 +74,9 @@ final class InMemoryLedger implements Loop, Network {
 
   /** Answers queries and the directory's questions as a release that does not know them. */
   boolean isOld;
+
+  /** The newest format that its links say it knows. */
+  int releaseFormat = Release.FORMAT;
 
   /** The houses for which the directory lists each sale. */
   final Map<String, Set<String>> housesOfSale = new LinkedHashMap<>();
@@ -370,6 +374,11 @@ final class InMemoryLedger implements Loop, Network {
 
     MemoryLink(Listener listener) {
       this.listener = listener;
+    }
+
+    @Override
+    public int peerFormat() {
+      return releaseFormat;
     }
 
     void heartbeat() {

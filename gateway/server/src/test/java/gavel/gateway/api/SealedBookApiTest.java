@@ -29,6 +29,20 @@ class SealedBookApiTest extends ApiFixture {
   }
 
   @Test
+  void aLedgerOfThePreviousReleaseIsSentNothingNewAndTheRefusalIsPrompt() {
+    put(SALE, admin, TERMS.formatted(CHARGES)).is(200);
+    ledger.releaseFormat = 5;
+    long before = ledger.millis();
+    String path = SALE + "/bidders/import";
+    post(path, admin, "Bidder,Buyer Class\nada,export").is(503, "code=upgrading");
+    post(path, admin, "Bidder\nada").is(200);
+    for (String read : List.of(SALE + "/conditions", SALE + "/attributes", LOT + "/public-bids")) {
+      get(read, NOBODY).is(503, "code=upgrading");
+    }
+    assertThat(ledger.millis() - before).isLessThan(500);
+  }
+
+  @Test
   void bidsAreHeldListedCancelledAndPlayed() {
     String shown = get(SALE + "/lots", NOBODY).text() + get(SALE, NOBODY).text();
     String receipt =

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import gavel.auction.state.CommandDigest;
 import gavel.auction.state.Records;
 import gavel.auction.state.SizeLimits;
+import gavel.ports.Release;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.ImportStep;
 import gavel.protocol.auction.Reading;
@@ -73,6 +74,10 @@ public final class ImportSteps {
         .toByteString();
   }
 
+  private static boolean needsSixth(Command whole) {
+    return Release.formatOf(whole.toByteString(), Command.getDescriptor()) >= 6;
+  }
+
   private static boolean namesChanges(Command whole) {
     return whole.getPutLots().getNameChanges() || whole.getPutBidders().getNameChanges();
   }
@@ -90,6 +95,7 @@ public final class ImportSteps {
     List<ByteString> steps = new ArrayList<>();
     for (int number = 0; number <= parts.size() + 1; number++) {
       boolean hasRows = number >= 1 && number <= parts.size();
+      step.setNeedsSixth(number == 0 && needsSixth(whole));
       fill.accept(step.setNumber(number), hasRows ? parts.get(number - 1) : List.of());
       steps.add(whole.toBuilder().setImportStep(step).build().toByteString());
     }
