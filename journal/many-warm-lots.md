@@ -32,7 +32,9 @@ The pacer counts writes, and at the rig's packet size these are several packets 
 [A patch](../experiments/packet-pacing) narrows the window by the packets in a write. It has not been run.
 
 In one of those three runs the load tool reported a wrong answer: a bidder's read of their registration got 404. That is not traced, and the run's record was not kept.
-The tool faults any 404 that arrives after it has seen a paddle, even if that read was sent first and a list of bids overtook it. That would be a false alarm, but nothing shows that it was one, so the check stands.
+The tool faulted any 404 that arrived after it had seen a paddle, even if that read was sent first and a list of bids overtook it. `PageTest` now raises that false alarm from right answers alone.
+The two reads can go by different connections, so one lost packet is enough. The tool now faults a 404 only if it had seen the paddle when it sent the read, which still catches every stale answer that it could prove.
+That run's own cause cannot be shown without its record.
 
 ## On separate machines
 

@@ -122,7 +122,7 @@ final class Account {
     JsonNode listed = answer.path("registration");
     if (!listed.isObject() && (listed.isMissingNode() || hasPaddle)) {
       registration.refresh();
-    } else if (!takeRegistration(listed.isNull() ? 404 : 200, listed)) {
+    } else if (!listed.isNull() && !takeRegistration(200, listed)) {
       return false;
     }
     return status == 200 && answer.path("bids").valueStream().allMatch(board::takeMyBid);
@@ -130,7 +130,8 @@ final class Account {
 
   private boolean takeRegistration(int status, JsonNode answer) {
     if (status == 404) {
-      return !hasPaddle;
+      // A list of bids may have brought the paddle while this answer was on its way.
+      return !registration.askedWithPaddle;
     }
     hasPaddle = answer.hasNonNull("paddle");
     return status == 200 && answer.path("bidder").asString("").equals(bidder);
@@ -148,6 +149,9 @@ final class Account {
     private boolean wanted;
     private int runs;
 
+    /** Whether the page knew of a paddle when it last sent this. */
+    private boolean askedWithPaddle;
+
     Read(String path, BiPredicate<Integer, JsonNode> taker) {
       this.path = path;
       this.taker = taker;
@@ -164,12 +168,14 @@ final class Account {
 
     private void attemptOnStream(int number) {
       int at = turn;
+      askedWithPaddle = hasPaddle;
       if (!page.read(path, (status, body) -> ended(number, at, status, body, true))) {
         attempt(number, at);
       }
     }
 
     private void attempt(int number, int at) {
+      askedWithPaddle = hasPaddle;
       int gateway = browser.gatewayAt(at);
       if (!reached.get(gateway)) {
         reached.set(gateway);

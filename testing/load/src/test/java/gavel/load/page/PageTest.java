@@ -109,6 +109,25 @@ class PageTest implements Client.Listener {
   }
 
   @Test
+  void aMissingRegistrationIsWrongOnlyIfThePaddleWasSeenBeforeItWasAskedFor() {
+    String missing = "{'type':'answer','id':%d,'status':404,'body':{}}";
+    String bids = "{'type':'answer','id':%d,'status':200,'body':{'bids':[],'registration':%s}}";
+    page.answering = true;
+    page.account.readPaddle();
+    page.account.readBids();
+    hear(bids.formatted(2, "{'bidder':'ann','paddle':7}"));
+    hear(missing.formatted(1));
+    assertThat(messages.violations()).isEmpty();
+
+    page.account.readBids();
+    hear(bids.formatted(3, "null"));
+    hear(missing.formatted(4));
+    assertThat(messages.violations())
+        .extracting(Violation::promise)
+        .containsExactly(Promise.RIGHT_ANSWERS);
+  }
+
+  @Test
   void learnsFromAStateThatALeadCameAndWentWithNoNotice() {
     hear(standing(1, false));
     page.bid(0, lot, "k", 10_000, false);
