@@ -43,6 +43,23 @@ With no dates, the random staff of `LastCalls` break the check in the 83rd seed 
 - **That staff should be sent elsewhere as bidders are.** A lane with no lease answers a bid with 503 at once. Staff's pages may have no other gateway, so their commands await the answer.
 - **That a date is enough.** The tests named no version, and staff's pages always do. A failover moved the end and so the version, and [a timely withdrawal was refused](checking-the-saleroom.md#a-failover-made-a-timely-withdrawal-stale).
 
+## A bid that gets in first
+
+A timely withdrawal, re-offer or lowering could still lose. A failover gave time back, a rival's bid used it while the command waited, and the command's `version` was then stale. The lot sold seconds later.
+
+| Option | Verdict |
+|---|---|
+| Ignore the versions that came after the command's date | A command that waits long gets a 503, and its retry has a later date. It also cannot mend a lowering, since the rival's bid has met the old maximum and has its receipt |
+| Hold bids behind a waiting command | Bids would wait for another gateway's link, which the owner knows nothing of |
+| Have the pages send no version | A clerk would void bids that they had never seen |
+| Keep the refusal, and keep the lot open | Chosen. It guesses nothing, and needs no date from an earlier attempt |
+
+From format 6 such a refusal, or one for a leader's unseen raise, leaves a timed lot and its group two minutes, as a re-offer does. The history has an `extended` event with who asked and the refusal's code.
+It happens with no fault too, since the ledger cannot tell a retry from a first attempt, and staff who are a moment behind a bid need the time just as much. A paused sale needs none.
+The version that the refusal names stays good. A withdrawal or lowering now waits for its group's earlier open ends, as a re-offer does, or it could part the group.
+
+`UnseenChangesTest` and `StaffInTimeTest` fail without it.
+
 ## Not built
 
 Dating lists and files of lots would hold a sale's closes for the whole import, and then move its ends, which the file's own times would contradict. They count from when they have been checked, so staff who race an end with one should pause first.

@@ -270,7 +270,7 @@ final class Descriptions {
       // Corrections.
       case WITHDRAW -> {
         String lot = command.getWithdraw().getLot();
-        yield describe(CLERK, Stage.PUBLISHED, Awaits.LOTS, Revision.WRITES_LOTS)
+        yield describe(CLERK, Stage.PUBLISHED, awaitsOfVersioned(), Revision.WRITES_LOTS)
             .mayClose()
             .dated(features().datesStaffCommands())
             // A live sale may have to move on to a lot that is not yet in place.
@@ -291,7 +291,7 @@ final class Descriptions {
       }
       case LOWER_MAXIMUM -> {
         String lot = command.getLowerMaximum().getLot();
-        yield describe(CLERK, Stage.ANY, Awaits.LOTS, Revision.WRITES_LOTS)
+        yield describe(CLERK, Stage.ANY, awaitsOfVersioned(), Revision.WRITES_LOTS)
             .passImport(sale -> prepareToCorrect(sale, lot))
             .dated(features().datesStaffCommands())
             .runOn(workingSet, lot, corrections::lowerMaximum);
@@ -353,6 +353,11 @@ final class Descriptions {
     }
     installer.prepareOthers(sale, lot);
     return true;
+  }
+
+  /** A correction that a bid has overtaken extends its lot, and so its closing group. */
+  private Awaits awaitsOfVersioned() {
+    return features().datesStaffCommands() ? Awaits.GROUPS : Awaits.LOTS;
   }
 
   private @Nullable Result spendRegistrationKey(Sale sale, Command command) {

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -148,16 +147,20 @@ class StaffInTimeTest extends ClosingLot {
         .isEqualTo(LotStatus.WITHDRAWN);
   }
 
-  /** Expected to fail once mended: the failover gives time back, and a bid uses it first. */
+  /** The failover gives time back, and a bid uses it first. */
   @Test
-  @Tag("known-limit")
-  void aBidThatOvertakesAWaitingWithdrawalStillMakesItStale() {
+  void aWithdrawalThatABidOvertakesLeavesTimeToRepeatIt() {
     cause(Fault.LONG_STRIKE_AND_FAILOVER);
     List<Result> answers = act(-400, Act.WITHDRAW);
-    at(700, () -> send(command("1", 2000).toByteString(), 1, new ArrayList<>()));
+    at(700, () -> send(command("1", 300).toByteString(), 1, new ArrayList<>()));
 
-    assertThat(lotAt(15_000).getView().getStatus()).isEqualTo(LotStatus.SOLD);
+    assertThat(lotAt(15_000).getView().getStatus()).isEqualTo(LotStatus.OPEN);
     assertThat(answers.getFirst().getRefusal().getCode()).isEqualTo("stale_version");
+
+    seen = answers.getFirst().getRefusal().getVersion();
+    List<Result> again = act(20_000, Act.WITHDRAW);
+    world.run(end + 21_000 - world.time());
+    assertThat(again.getFirst().getLot().getView().getStatus()).isEqualTo(LotStatus.WITHDRAWN);
   }
 
   private void cause(Fault fault) {

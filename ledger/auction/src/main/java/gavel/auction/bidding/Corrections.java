@@ -94,7 +94,7 @@ public final class Corrections {
     } else if (lot.isSold() && features.refusesDoubtfulRows()) {
       refusal = Code.CLOSED.refusal("the lot is sold; to offer it again, first cancel its sale");
     } else if (reoffer.getCarryBids()) {
-      refusal = check(sale, lot, reoffer.getVersion());
+      refusal = check(sale, lot, command, reoffer.getVersion());
     } else {
       refusal = checkErasing(sale, lot, command, reoffer.getVersion());
     }
@@ -369,7 +369,7 @@ public final class Corrections {
     if (reserve != 0 && !SizeLimits.isAmount(reserve)) {
       return Code.INVALID.result("reserve " + SizeLimits.AMOUNT_RULE + ", or 0 for none");
     }
-    var refusal = check(sale, lot, 0);
+    var refusal = check(sale, lot, command, 0);
     if (refusal != null) {
       return Code.result(refusal);
     }
@@ -392,16 +392,44 @@ public final class Corrections {
     return views.forStaff(sale, lot);
   }
 
-  private Refusal.@Nullable Builder check(Sale sale, Lot lot, long seen) {
+  private Refusal.@Nullable Builder check(Sale sale, Lot lot, Command command, long seen) {
     var over =
         lot.isOver(sale, workingSet.shard.askedAt()) ? bidding.checkNotOver(sale, lot) : null;
-    return over != null ? over : checkSeen(lot, seen);
+    return over != null ? over : withTimeToRepeat(sale, lot, command, checkSeen(lot, seen));
   }
 
   /** The same for a command that would erase a leader's raise, which no version shows. */
   private Refusal.@Nullable Builder checkErasing(Sale sale, Lot lot, Command command, long seen) {
-    var refusal = check(sale, lot, seen);
-    return refusal != null ? refusal : new Revisions(workingSet).checkRaise(lot, command, seen);
+    var refusal = check(sale, lot, command, seen);
+    return refusal != null
+        ? refusal
+        : withTimeToRepeat(
+            sale, lot, command, new Revisions(workingSet).checkRaise(lot, command, seen));
+  }
+
+  /**
+   * Keeps a lot open if a bid has overtaken a timely correction. Only staff know whether they still
+   * mean it. See journal/dating-staff-commands.md.
+   */
+  private Refusal.@Nullable Builder withTimeToRepeat(
+      Sale sale, Lot lot, Command command, Refusal.@Nullable Builder overtaken) {
+    long end = workingSet.shard.now() + REOFFER_MS;
+    if (overtaken != null
+        && workingSet.shard.features().datesStaffCommands()
+        && sale.isTimed()
+        && !sale.isDraft()
+        && !sale.isPaused()
+        && lot.state.getEndsAt() < end
+        && !lot.isOver(sale, workingSet.shard.movableAfter(sale))) {
+      // The version that the refusal names stays good.
+      long excused = lot.state.getClockVersions() + 1;
+      lot.newVersion();
+      lot.state.setEndsAt(end).setClockVersions(excused);
+      var event = History.byStaff(Event.Type.EXTENDED, command).setCode(overtaken.getCode());
+      workingSet.history.add(sale, lot, event);
+      workingSet.groups.extendWithCorrected(sale, lot);
+    }
+    return overtaken;
   }
 
   /** A failover moves the end and so the version, which must not cost staff a timely correction. */

@@ -1,6 +1,7 @@
 package gavel.auction.catalogue;
 
 import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.code;
 import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.pounds;
@@ -12,6 +13,7 @@ import gavel.auction.Saleroom;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.DeleteLot;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LowerMaximum;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.RenumberLot;
@@ -21,6 +23,7 @@ import gavel.protocol.auction.Withdraw;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No command acts on something newer than its sender saw. */
@@ -52,6 +55,41 @@ class UnseenChangesTest {
     var renumber = RenumberLot.newBuilder().setLot("1").setNewLot("7");
     accepted(room.send(room.staff().setRenumberLot(renumber)));
     accepted(room.send(room.staff().setDeleteLot(DeleteLot.newBuilder().setLot("2"))));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lower,ada", "void,ada", "withdraw,ada", "lower,ben", "void,ben", "withdraw,ben"})
+  void aCorrectionThatABidOvertookKeepsItsLotAndGroupOpen(String how, String bidder) {
+    room =
+        Saleroom.of(
+            terms(), lot("1").setClosingGroup("g"), lot("2").setClosingGroup("g"), lot("3"));
+    room.max("ada", "1", 320);
+    long seen = room.view("1").getVersion();
+    room.max(bidder, "1", 500);
+    room.send(erase(how, seen));
+    assertThat(room.end("1")).as("there is time enough").isEqualTo(at("20:00:00"));
+
+    room.tickUntil(at("19:59:59"));
+    assertThat(code(room.send(erase(how, seen))))
+        .isEqualTo(bidder.equals("ada") ? "edited_meanwhile" : "stale_version");
+    assertThat(List.of(room.end("1"), room.end("2"), room.end("3")))
+        .containsExactly(at("20:01:59"), at("20:01:59"), at("20:00:00"));
+
+    room.tickUntil(at("20:01:58"));
+    room.failOver(2 * Saleroom.SECOND);
+    assertThat(room.view("1").getStatus()).isEqualTo(LotStatus.OPEN);
+    room.runUntil(room.end("1") + 1);
+    assertThat(room.view("1").getStatus()).isEqualTo(LotStatus.SOLD);
+  }
+
+  @Test
+  void inFormat5ARefusedCorrectionMovesNoEnd() {
+    room = Saleroom.inFormat(5).open(terms(), lot("1"));
+    long seen = room.view("1").getVersion();
+    room.max("ada", "1", 320);
+    room.tickUntil(at("19:59:59"));
+    assertThat(code(room.send(erase("withdraw", seen)))).isEqualTo("stale_version");
+    assertThat(room.end("1")).isEqualTo(at("20:00:00"));
   }
 
   @ParameterizedTest
