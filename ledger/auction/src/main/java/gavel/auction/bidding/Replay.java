@@ -17,7 +17,6 @@ import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Refusal;
-import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.store.StrikeRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,7 +37,6 @@ final class Replay {
   private final WorkingSet workingSet;
   private final Sale sale;
   private final Lot old;
-  private final Reoffer reoffer;
   private final StrikeRecord.Builder progress;
   private final Command command;
   private final Bidding bidding;
@@ -61,7 +59,6 @@ final class Replay {
     workingSet = carrying.workingSet();
     sale = carrying.sale();
     old = carrying.old();
-    reoffer = CarryOver.askedBy(carrying.command());
     progress = carrying.progress();
     command = carrying.command();
     this.bidding = bidding;
