@@ -9,7 +9,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +114,7 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   private void listOrGiveUp(Owners owners, PrintWriter out) throws InterruptedException {
     List<FindLostSales> pages = findLostSales(owners);
-    SortedSet<String> lost = new TreeSet<>();
+    Set<String> lost = new TreeSet<>();
     pages.forEach(page -> lost.addAll(page.getCountedList()));
     lost.forEach(out::println);
     if (lost.isEmpty()) {
