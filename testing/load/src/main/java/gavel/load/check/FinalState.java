@@ -32,6 +32,7 @@ public record FinalState(List<LotBook> lots, List<Booking> bookings, Map<Integer
       long price,
       long endsAt) {
 
+    public static final String CREATED = "lot_created";
     public static final String ACCEPTED = "bid_accepted";
     public static final String REFUSED = "bid_refused";
     public static final String EXTENDED = "extended";

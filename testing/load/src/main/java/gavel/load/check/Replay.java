@@ -41,7 +41,7 @@ public final class Replay {
   private final List<Change> changes = new ArrayList<>();
   private final List<Event> extendingBids = new ArrayList<>();
   private final List<Event> extendedWithOthers = new ArrayList<>();
-  private long version = 1;
+  private long version;
   private long endsAt;
   private String leadingKey = "";
   private int timesGivenBack;
@@ -53,6 +53,7 @@ public final class Replay {
     this.findings = findings;
     this.rules = new Rules(lot);
     this.endsAt = (start + lot.endsAt()) / 1000;
+    this.version = firstVersion(events);
     remember("open");
     long time = 0;
     for (Event event : events) {
@@ -73,6 +74,12 @@ public final class Replay {
         findings.add(RECEIPTS, lot + " decided one key twice: " + event);
       }
     }
+  }
+
+  /** A lot begins at 1, but a recovered cluster adds its epoch above the lowest 32 bits. */
+  private static long firstVersion(List<Event> events) {
+    boolean created = !events.isEmpty() && events.getFirst().type().equals(Event.CREATED);
+    return created ? (events.getFirst().version() >>> 32 << 32) + 1 : 1;
   }
 
   private void accepted(Event event) {

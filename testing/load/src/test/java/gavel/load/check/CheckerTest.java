@@ -21,6 +21,7 @@ import gavel.load.trace.State;
 import gavel.load.trace.Trace.Notice;
 import gavel.load.trace.Trace.Sighting;
 import gavel.load.trace.Violation.Promise;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Plants one violation at a time in a faultless run, and expects the checker to name it. */
@@ -62,6 +63,29 @@ class CheckerTest {
     run.show(5, "open", 30_000, 6_000, 4_000);
     run.notices.clear();
     assertThat(run.violations()).isEmpty();
+  }
+
+  @Test
+  void passesALotOfARecoveredCluster() {
+    createAndPass((7L << 32) + 1);
+    assertThat(run.violations()).isEmpty();
+  }
+
+  @Test
+  void catchesANewLotThatSkippedAVersion() {
+    createAndPass((7L << 32) + 2);
+    assertCaught(RIGHT_ANSWERS, "should be at version");
+  }
+
+  /** Replaces the run by one whose lot begins at this version, and gets no bid. */
+  private void createAndPass(long version) {
+    List.of(run.bids, run.history, run.sightings, run.notices, run.bookings).forEach(List::clear);
+    run.history.add(new Event(Event.CREATED, 0, "", "", 10_000, false, "", version, 0, 2_700));
+    run.history.add(new Event(Event.CLOSED, 2_701, "", "", 0, false, "", version + 1, 0, 2_700));
+    run.show(version, "open", 0, 2_700, 100);
+    run.finalState = new State(version + 1, "passed", 0, 10_000, 0, true, 2_700);
+    run.settlement = new Settlement("s1", true, "", 0, 0, 0, 0);
+    run.bookings.add(new Booking("s1", SampleRun.SALE, "1", "", 0));
   }
 
   @Test
