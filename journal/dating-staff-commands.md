@@ -41,7 +41,7 @@ With no dates, the random staff of `LastCalls` break the check in the 83rd seed 
   The sale's note of what waits also protects a command whose gateway has died or has no lease. Switching it off would have added a branch and weakened both, so it stays.
 - **That a date costs nothing at the ledger.** Long commands take turns there so that bids need not queue behind them, and any dated one skipped the turn. Now only a file of bids does.
 - **That staff should be sent elsewhere as bidders are.** A lane with no lease answers a bid with 503 at once. Staff's pages may have no other gateway, so their commands await the answer.
-- **That a date is enough.** The tests named no version, and staff's pages always do. A failover moved the end and so the version, and [a timely withdrawal was refused](checking-the-saleroom.md#a-failover-made-a-timely-withdrawal-stale).
+- **That a date is enough.** The tests named no version, and staff's pages always do. A failover moved the end and so the version, and [a timely withdrawal was refused](checking-saleroom-fixes.md#a-failover-made-a-timely-withdrawal-stale).
 
 ## A bid that gets in first
 
