@@ -32,7 +32,7 @@ const to =
     lines.map((line) => `${gateway} ${line}`);
 const [A, B] = [to("A"), to("B")];
 
-const DIAL = "GET /v1/stream?one_house | origin: A";
+const DIAL = "GET /v1/stream?one_house&clocks | origin: A";
 const PING = '{"type":"ping","id":ID}';
 /** @param {string} [fields] */
 const joinSale = (fields) => `{"type":"join","sale":"S"${fields ? `,${fields}` : ""}}`;

@@ -17,7 +17,7 @@ test("silence is a lost connection, and the next gateway is asked for nothing ol
   assert.equal(stream.stale, false);
   pass(3500);
   assert.equal(stream.stale, true);
-  assert.equal(sockets[1].url, "wss://two/v1/stream?one_house");
+  assert.equal(sockets[1].url, "wss://two/v1/stream?one_house&clocks");
   sockets[1].accept();
   const asked = { lots: ["1"], versions: [7], editions: false, token: "token", id: 3500 };
   assert.deepEqual(sockets[1].sent, [{ type: "join", sale: "s", ...asked }]);
@@ -70,6 +70,39 @@ test("a stale lot is so until it is sent again, or no longer watched", (t) => {
   stream.watch([]);
   assert.equal(stream.stale, false);
   assert.deepEqual(sockets[0].sent.at(-1).lots, []);
+});
+
+test("moved clocks change only the state that they name", (t) => {
+  const { stream, sockets } = connected(t);
+  const { board } = stream;
+  const at = new Date(TIME).toISOString();
+  /** @type {(from: number, version: number, more?: object) => void} */
+  const move = (from, version, more) =>
+    sockets[0].say({
+      type: "clocks",
+      lots: ["1"],
+      from: [from],
+      versions: [version],
+      ends: [TIME],
+      ...more,
+    });
+  const shown = () => [
+    board.state("1")?.version,
+    board.state("1")?.ends_at,
+    board.state("1")?.paused_at,
+  ];
+  move(7, 8, { paused_at: at });
+  assert.deepEqual(shown(), [8, at, at]);
+  move(8, 10);
+  assert.deepEqual(shown(), [10, at, undefined]);
+
+  board.takeState(/** @type {any} */ ({ lot: "1", version: 12, ends_at: null }));
+  const sent = sockets[0].sent.length;
+  move(10, 11);
+  assert.equal(sockets[0].sent.length, sent);
+  move(11, 13);
+  assert.deepEqual(shown(), [12, null, undefined], "version 12 came by another way");
+  assert.deepEqual(sockets[0].sent.at(-1), { type: "watch", sale: "s", lot: "1" });
 });
 
 test("a closed lot is given up with the next join, and causes none", (t) => {

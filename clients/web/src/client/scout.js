@@ -14,7 +14,7 @@ export function patience(tries) {
  */
 export function dial(gateway, token = null) {
   const protocols = token && /^[\w.-]+$/.test(token) ? ["gavel", `bearer.${token}`] : [];
-  const url = `${gateway.replace(/^http/, "ws")}/v1/stream?one_house`;
+  const url = `${gateway.replace(/^http/, "ws")}/v1/stream?one_house&clocks`;
   const socket = new WebSocket(url, protocols);
   socket.binaryType = "arraybuffer";
   return socket;

@@ -5,7 +5,7 @@ import { Dialler } from "./dialler.js";
 import { gatewaysOf, reorder } from "./gateways.js";
 import { exactSums } from "./http.js";
 import { Liveness } from "./liveness.js";
-import { Updates } from "./updates.js";
+import { clocksIn, Updates } from "./updates.js";
 import { ENDING_MS } from "./waits.js";
 import { REQUEST_MS } from "./waits.js";
 import { CURRENT, Watches } from "./watches.js";
@@ -305,6 +305,8 @@ export class Stream {
         return this.board.takeState(this.#watches.has(CURRENT) ? message : { ...message, turn: 0 });
       case "same":
         return message.lots.forEach((/** @type {string} */ lot) => this.#confirm(lot, lot));
+      case "clocks":
+        return clocksIn(message).forEach((clock) => this.#takeClock(clock));
       case "no_lot":
         return void this.#watches.answered(CURRENT);
       case "stale":
@@ -333,6 +335,21 @@ export class Stream {
     if (!NOTICES.includes(message.type)) return;
     this.board.takeNotice(message);
     this.onnotice(message);
+  }
+
+  /** @param {ReturnType<typeof clocksIn>[number]} clock */
+  #takeClock({ from, ...clock }) {
+    const { lot, version } = clock;
+    const held = this.board.state(lot);
+    if (held?.version === from) {
+      this.#confirm(lot, lot, version);
+      this.board.takeState({ ...held, ...clock, turn: 0 });
+    } else if (held && held.version >= version) {
+      this.#confirm(lot, lot, version);
+    } else if (this.#watches.has(lot)) {
+      // A state that came by another way may differ in more than its clock.
+      this.#send("watch", { lot });
+    }
   }
 
   /**

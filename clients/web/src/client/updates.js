@@ -17,6 +17,23 @@ function numbersIn(data) {
   return numbers;
 }
 
+/** @param {number} millis 0 for none */
+const endOf = (millis) => (millis ? new Date(millis).toISOString() : null);
+
+/**
+ * For each lot of a `clocks` message, the fields that replace those of its version `from`.
+ * @param {{lots: string[], from: number[], versions: number[], ends: number[], paused_at?: string}} message
+ */
+export function clocksIn({ lots, from, versions, ends, paused_at }) {
+  return lots.map((lot, i) => ({
+    lot,
+    from: from[i],
+    version: versions[i],
+    ends_at: endOf(ends[i]),
+    paused_at,
+  }));
+}
+
 /** Turns one socket's compact updates back into `lot` messages. */
 export class Updates {
   /** The last whole message with each reference. @type {Map<number, LotState>} */
@@ -40,8 +57,7 @@ export class Updates {
     const [sent_at, ref, version, bids, price, ask, end] = numbersIn(data);
     const base = this.#bases.get(ref);
     if (!base) return { type: "beat", sent_at };
-    const ends_at = end ? new Date(end).toISOString() : null;
-    const figures = { version, bids, price: price || null, ask, ends_at };
+    const figures = { version, bids, price: price || null, ask, ends_at: endOf(end) };
     return { ...base, ...figures, sent_at };
   }
 }

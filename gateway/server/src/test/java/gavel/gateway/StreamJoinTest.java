@@ -58,6 +58,18 @@ class StreamJoinTest extends GatewayFixture {
   }
 
   @Test
+  void onlyAStreamThatAsksIsToldOfAPauseInShort() throws Exception {
+    BlockingStream old = joined("'lots':['1']", "lot 1 v1");
+    var asking = new BlockingStream(socket(), "?one_house&clocks");
+    asking.send(join("'lots':['1']"));
+    expect(asking, "lot 1 v1");
+    owner.change(lot("1", 2).setPausedAt(5));
+    expect(old, "lot 1 v2");
+    assertThat(asking.receive())
+        .contains(json("'type':'clocks','sale':'s','lots':['1'],'from':[1],'versions':[2]"));
+  }
+
+  @Test
   void anUpdateCarriesTheNumbersAndTheTimeAndAnyOtherChangeIsSentWhole() throws Exception {
     BlockingStream a = joined("'lots':['1']");
     long ref = read(a).get("ref").asLong();

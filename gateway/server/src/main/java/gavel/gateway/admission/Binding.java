@@ -20,9 +20,13 @@ public final class Binding {
   /** The query with which a stream's client declares that. Older gateways ignore it. */
   public static final String ONE_HOUSE = "one_house";
 
+  /** Likewise, that it knows the message {@code clocks}. */
+  private static final String CLOCKS = "clocks";
+
   private Share share = Share.UNKNOWN;
   private boolean isShared;
   private boolean isDeclared;
+  private boolean knowsClocks;
   private String onlyHouse = "";
 
   /**
@@ -44,6 +48,10 @@ public final class Binding {
     return onlyHouse;
   }
 
+  public boolean knowsClocks() {
+    return knowsClocks;
+  }
+
   /** Throws a {@link Problem} if it keeps to another house. */
   public void require(String house) {
     if (!onlyHouse.isEmpty() && !onlyHouse.equals(house)) {
@@ -60,8 +68,9 @@ public final class Binding {
 
   /** Call when it becomes a stream, which is one client's by whatever way it came. */
   public void becomeStream(HttpRequest handshake) {
-    String query = new QueryStringDecoder(handshake.uri()).rawQuery();
-    isDeclared = List.of(query.split("&")).contains(ONE_HOUSE);
+    List<String> query = List.of(new QueryStringDecoder(handshake.uri()).rawQuery().split("&"));
+    isDeclared = query.contains(ONE_HOUSE);
+    knowsClocks = query.contains(CLOCKS);
     isShared = false;
     share = Share.UNKNOWN;
   }

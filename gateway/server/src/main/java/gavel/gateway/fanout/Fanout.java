@@ -47,10 +47,12 @@ public final class Fanout {
   final Feeds feeds = new Feeds(this);
   final Seats seats = new Seats();
   final Beats beats = new Beats();
-  final MovedClocks movedClocks = new MovedClocks(this);
 
   /** The lots that the write in hand has found to be as its client holds them. */
   final UnchangedLots unchanged = new UnchangedLots();
+
+  /** Those of which it has only a moved clock to tell. */
+  final MovedClocks movedClocks = new MovedClocks();
 
   BiConsumer<Topic, LotView> onNewLeader = (_, _) -> {};
 
@@ -83,7 +85,6 @@ public final class Fanout {
   public Screen open(Outlet outlet, BiFunction<Screen, Feed, Watch> newWatch) {
     var screen = new Screen(this, outlet, newWatch);
     sweeper.welcome(screen);
-    movedClocks.setPrompt(screen, true);
     return screen;
   }
 

@@ -38,6 +38,7 @@ public final class Feed implements Watcher {
 
   public final Topic topic;
   final Renderings renderings;
+  final ClockRun clockRun = new ClockRun();
   final Audience onlookers;
   final Audience unconfirmed;
   private final Audience urgent;
@@ -213,12 +214,7 @@ public final class Feed implements Watcher {
     if (ended || (view != null && !isNewer(next, view))) {
       return;
     }
-    boolean canWait =
-        view != null
-            && followsLot
-            && watches > SMALL_AUDIENCE
-            && next.getBids() == view.getBids()
-            && MovedClocks.canWait(view, next, lane.upstream.serverTime(topic.getSale()));
+    clockRun.note(followsLot ? view : null, next);
     view = next;
     leaderHash = next.getLeader().hashCode();
     isPlain =
@@ -240,8 +236,6 @@ public final class Feed implements Watcher {
       onlookers.wake(isClosed(next) ? Priority.FIRST : Priority.BESIDE_CROWDS);
     } else if (isClosed(next)) {
       afterReceipts(afterClose);
-    } else if (canWait) {
-      lane.movedClocks.postponed();
     } else if (!resting) {
       resting = true;
       afterReceipts(afterRest);

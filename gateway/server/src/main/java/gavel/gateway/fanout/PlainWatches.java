@@ -151,19 +151,6 @@ final class PlainWatches {
     return wasDue;
   }
 
-  /** Makes those due that lack their feed's newest state, and returns whether there were any. */
-  boolean unparkOutdated() {
-    boolean any = false;
-    for (long left = used & ~due & ~unanswered; left != 0; left &= left - 1) {
-      int slot = Long.numberOfTrailingZeros(left);
-      if (told[2 * slot + 1] != (int) feed(slot).states()) {
-        any |= !feed(slot).onlookers.remove(screen.seat);
-        due |= 1L << slot;
-      }
-    }
-    return any;
-  }
-
   Feed firstDue() {
     return feed(Long.numberOfTrailingZeros(due));
   }
@@ -193,8 +180,9 @@ final class PlainWatches {
       }
       answered(slot);
     }
-    if (told[2 * slot + 1] != (int) feed.states()) {
-      told[2 * slot] = screen.showJoined(feed, view, shape, held);
+    int behind = (int) feed.states() - told[2 * slot + 1];
+    if (behind != 0) {
+      told[2 * slot] = screen.showJoined(feed, view, shape, held, behind);
       told[2 * slot + 1] = (int) feed.states();
     }
     due &= due - 1;

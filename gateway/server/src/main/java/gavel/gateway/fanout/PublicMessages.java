@@ -75,6 +75,20 @@ public final class PublicMessages {
     return Frames.text(JsonWriter.object(out -> out.text("type", "same").texts("lots", lots)));
   }
 
+  /** The lots are of one sale, and were paused at one time or not at all. */
+  static byte[] clocks(List<Long> from, List<LotView> lots) {
+    return Frames.text(
+        JsonWriter.object(
+            out ->
+                out.text("type", "clocks")
+                    .text("sale", lots.getFirst().getSale())
+                    .texts("lots", lots.stream().map(LotView::getLot).toList())
+                    .numbers("from", from)
+                    .numbers("versions", lots.stream().map(LotView::getVersion).toList())
+                    .numbers("ends", lots.stream().map(LotView::getEndsAt).toList())
+                    .timeIfAny("paused_at", lots.getFirst().getPausedAt())));
+  }
+
   static byte[] noLot(Topic topic) {
     return Frames.text(
         JsonWriter.object(out -> out.text("type", "no_lot").text("sale", topic.getSale())));

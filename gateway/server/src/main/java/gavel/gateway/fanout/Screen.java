@@ -41,6 +41,7 @@ public final class Screen extends Recipient {
 
   private @Nullable JoinRefusals refusals;
   private boolean explicit;
+  private boolean takesClocks;
 
   /** The sale that the client has joined, and is therefore told of in short. */
   private @Nullable String joined;
@@ -90,6 +91,11 @@ public final class Screen extends Recipient {
     }
   }
 
+  /** Its client knows the message of {@link MovedClocks}. */
+  public void allowClocks() {
+    takesClocks = true;
+  }
+
   public boolean isExplicit() {
     return explicit;
   }
@@ -99,7 +105,6 @@ public final class Screen extends Recipient {
     if (joined == null && !ended) {
       lane.beats.add(this);
       seat = lane.seats.take(this);
-      watches.reviewPromptness();
     }
     beExplicit();
     boolean isNew = !sale.equals(joined);
@@ -142,7 +147,6 @@ public final class Screen extends Recipient {
       lane.seats.leave(seat);
       seat = Seats.NONE;
     }
-    lane.movedClocks.setPrompt(this, false);
     refusals = null;
     probe = null;
     ended = true;
@@ -289,6 +293,7 @@ public final class Screen extends Recipient {
 
   private void endJoinedWrite(int queued) {
     lane.unchanged.tell(lane.buffer);
+    lane.movedClocks.tell(lane.buffer);
     if (joinId != null && lane.buffer.size() > queued) {
       if (lane.suspends.isSureOfTime()) {
         append(lane.pongs.frame(joinId, watches.sales()));
@@ -347,7 +352,12 @@ public final class Screen extends Recipient {
       append(watch.feed.renderings.whole(view));
     } else {
       int shape = watch.toldStale ? 0 : watch.shape;
-      watch.shape = showJoined(watch.feed, view, shape, stale ? NO_VERSION : watch.held);
+      long behind = stale || watch.toldStale ? 0 : watch.feed.states() - watch.shown;
+      if (watch.feed.followsSale()) {
+        // They may include an older version of this lot.
+        lane.movedClocks.tell(lane.buffer);
+      }
+      watch.shape = showJoined(watch.feed, view, shape, stale ? NO_VERSION : watch.held, behind);
     }
     watch.held = 0;
     watch.shown = watch.feed.states();
@@ -369,14 +379,19 @@ public final class Screen extends Recipient {
   /**
    * Adds a state for a joined client that has this shape of it, and holds this version, or 0.
    * Returns the shape that the client has then.
+   *
+   * @param behind how many states the feed has had since the one that the client was shown, or 0
    */
-  int showJoined(Feed feed, LotView view, int shape, long held) {
+  int showJoined(Feed feed, LotView view, int shape, long held, long behind) {
     Renderings state = feed.renderings;
     if (shape == state.shape(view)) {
       append(state.update(view));
       quietRounds = 0;
     } else if (held == view.getVersion()) {
       lane.unchanged.add(view.getLot());
+      return shape;
+    } else if (takesClocks && feed.clockRun.covers(behind)) {
+      lane.movedClocks.add(feed.clockRun.versionBefore(behind), view, lane.buffer);
       return shape;
     } else {
       append(state.withRef(view));

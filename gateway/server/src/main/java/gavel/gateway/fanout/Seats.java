@@ -101,15 +101,6 @@ final class Seats {
     }
   }
 
-  /** Every seat is below this, which is a power of two. */
-  int limit() {
-    return screens.length;
-  }
-
-  @Nullable Screen find(int seat) {
-    return screens[seat];
-  }
-
   Screen at(int seat) {
     return Objects.requireNonNull(screens[seat]);
   }

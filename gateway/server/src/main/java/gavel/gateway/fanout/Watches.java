@@ -28,7 +28,6 @@ public final class Watches {
   private int visible;
 
   private boolean signedIn;
-  private boolean isStaff;
   private boolean startsPlain = true;
 
   /** The sales that it watches, if they have been worked out since the last change. */
@@ -80,8 +79,6 @@ public final class Watches {
    */
   public void setSignedIn(boolean signedIn, @Nullable String bidder) {
     this.signedIn = signedIn;
-    isStaff = signedIn && bidder == null;
-    reviewPromptness();
     screen.plain.setBidder(bidder);
     feeds().forEach(feed -> feed.hadSignedInWatch |= signedIn);
   }
@@ -129,26 +126,6 @@ public final class Watches {
     if (current != null) {
       current.wake(Priority.FIRST);
     }
-  }
-
-  void reviewPromptness() {
-    lane.movedClocks.setPrompt(screen, !screen.isEnded() && (isStaff || screen.seat == Seats.NONE));
-  }
-
-  /** Wakes those that {@link MovedClocks} has left parked, and returns whether there were any. */
-  boolean wakeOutdated() {
-    boolean any = screen.plain.unparkOutdated();
-    for (Watch watch : byTopic.values()) {
-      boolean isOnlooker = watch.feed.onlookers.equals(watch.parkedIn);
-      if (isOnlooker && watch.shown != watch.feed.states() && watch.unpark()) {
-        screen.enqueue(watch);
-        any = true;
-      }
-    }
-    if (any) {
-      screen.plan(Priority.IN_ORDER);
-    }
-    return any;
   }
 
   boolean anyVisible() {

@@ -215,6 +215,9 @@ public final class Session {
     Join join = Join.of(message, lane.limits.watches());
     charge(WATCH_UNITS * (join.watched().size() + join.followed().size()));
     boolean isNewSale = screen.join(join.sale());
+    if (connection.place().binding.knowsClocks()) {
+      screen.allowClocks();
+    }
     if (message.has("token")) {
       try {
         authenticate(message);

@@ -1,7 +1,5 @@
 package gavel.gateway.fanout;
 
-import static gavel.gateway.fanout.MovedClocks.FAR_MILLIS;
-import static gavel.gateway.fanout.MovedClocks.ROUND_MILLIS;
 import static gavel.gateway.fanout.SeededLane.ENDS_AT;
 import static gavel.gateway.fanout.SeededLane.LOTS;
 import static gavel.gateway.fanout.SeededLane.SALE;
@@ -12,28 +10,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.json.Fields;
-import gavel.protocol.auction.LotStatus;
+import gavel.gateway.json.Times;
 import gavel.protocol.auction.LotView;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A gap moves the ends of all the lots that 2,000 pages watch. */
+/** A gap, a pause or a resumption changes the lots that a crowd watches. Lot 0 has a storm. */
 class MovedClocksTest {
   private static final int PAGES = 2_000;
+  private static final long NANOS_A_WRITE = 50_000;
+  private static final int LAP_MILLIS = (int) (PAGES * NANOS_A_WRITE / SeededLane.MILLISECOND);
 
   private final SeededLane lane = new SeededLane(1);
   private final FakeSockets sockets = new FakeSockets();
   private final Fanout fanout = lane.fanout(sockets, new ClientMemory(1 << 30));
-  private final List<Client> pages = new ArrayList<>();
 
-  private final class Client {
-    final Screen screen = fanout.open(sockets.new Socket(this::take), this::newWatch);
-    boolean hasPart;
+  private final class Page {
+    final FakeSockets.Socket socket = sockets.new Socket(this::take);
+    final Screen screen = fanout.open(socket, this::newWatch);
+    final boolean hasPart = lane.random.nextInt(3) == 0;
 
-    /** Whole states that name a lot as it is after the gap. */
-    int moved;
+    /** What it has been told in words since it joined, but for lot 0. */
+    final List<String> told = new ArrayList<>();
+
+    Page(boolean knowsClocks) {
+      screen.join(SALE);
+      if (knowsClocks) {
+        screen.allowClocks();
+      }
+      String lots = IntStream.range(0, LOTS).mapToObj(n -> "\"" + n + "\"").collect(joining(","));
+      String join =
+          "{\"sale\":\"%s\",\"lots\":[%s],\"versions\":[%s1]}"
+              .formatted(SALE, lots, "1,".repeat(LOTS - 1));
+      Join.of(Fields.parse(join.getBytes(UTF_8)), LOTS).applyTo(screen);
+    }
 
     private Watch newWatch(Screen on, Feed feed) {
       return new Watch(on, feed) {
@@ -44,111 +60,116 @@ class MovedClocksTest {
       };
     }
 
-    Client join() {
-      screen.join(SALE);
-      String lots = IntStream.range(0, LOTS).mapToObj(n -> "\"" + n + "\"").collect(joining(","));
-      String join =
-          "{\"sale\":\"%s\",\"lots\":[%s],\"versions\":[%s1]}"
-              .formatted(SALE, lots, "1,".repeat(LOTS - 1));
-      Join.of(Fields.parse(join.getBytes(UTF_8)), LOTS).applyTo(screen);
-      return this;
-    }
-
     private void take(List<byte[]> frames) {
-      lane.spend(50_000);
+      lane.spend(NANOS_A_WRITE);
       for (byte[] frame : frames) {
         String text = new String(frame, UTF_8);
-        moved += text.contains("\"version\":2,") && !text.contains("\"lot\":\"0\"") ? 1 : 0;
+        if ((frame[0] & 0x0F) == 1 && !text.contains("\"same\"") && !text.contains("lot\":\"0")) {
+          told.add(text.substring(frame[1] == 126 ? 4 : 2));
+        }
       }
     }
 
-    boolean isCurrent() {
-      return moved == LOTS - 1;
+    /** The version at which each lot was named, in the order of the lots. */
+    long[] versions() {
+      long[] versions = new long[LOTS];
+      for (String text : told) {
+        Fields message = Fields.parse(text.getBytes(UTF_8));
+        if (message.has("lot")) {
+          versions[Integer.parseInt(message.id("lot"))] = message.money("version");
+          continue;
+        }
+        List<String> lots = message.idsOrEmpty("lots", LOTS);
+        List<Long> numbers = message.numbers("versions", LOTS, 0);
+        for (int i = 0; i < lots.size(); i++) {
+          versions[Integer.parseInt(lots.get(i))] = numbers.get(i);
+        }
+      }
+      return Arrays.copyOfRange(versions, 1, LOTS);
     }
   }
 
-  MovedClocksTest() {
-    for (int n = 0; n < PAGES; n++) {
-      var page = new Client();
-      page.hasPart = n % 3 == 0;
-      pages.add(page.join());
-    }
-    lane.run(1_000, () -> {});
+  private List<Page> join(int count, boolean knowClocks) {
+    List<Page> pages = IntStream.range(0, count).mapToObj(_ -> new Page(knowClocks)).toList();
+    lane.run(500, () -> {});
+    return pages;
   }
 
-  private static LotView.Builder open(long endsAt) {
-    return LotView.newBuilder().setStatus(LotStatus.OPEN).setEndsAt(endsAt);
+  private void change(int lot, UnaryOperator<LotView.Builder> edit) {
+    Feed feed = requireNonNull(fanout.feeds.find(SALE, "" + lot));
+    LotView last = requireNonNull(feed.view());
+    feed.updated(
+        edit.apply(last.toBuilder()).setVersion(last.getVersion() + 1).build().toByteString());
   }
 
-  /** Lot 0 is left for a storm. */
-  private void moveEndsTo(long endsAt) {
-    for (int lot = 1; lot < LOTS; lot++) {
-      Feed feed = requireNonNull(fanout.feeds.find(SALE, "" + lot));
-      LotView next =
-          requireNonNull(feed.view()).toBuilder().setVersion(2).setEndsAt(endsAt).build();
-      feed.updated(next.toByteString());
-    }
-  }
-
-  private long current() {
-    return pages.stream().filter(Client::isCurrent).count();
-  }
-
-  @Test
-  void aStormGoesOnWhileEveryPageIsToldWithinTheRound() {
-    lane.run(500, () -> lane.bid(0));
-    moveEndsTo(ENDS_AT + 1_500);
-    lane.run(1_000, () -> lane.bid(0));
-    assertThat(current()).isBetween(1L, PAGES / 4L);
-    long until = lane.millis() + ROUND_MILLIS;
+  private void storm(int millis) {
+    long until = lane.millis() + millis;
     while (lane.millis() < until) {
-      lane.run(10, () -> {});
-      lane.bid(0);
+      lane.run(1, () -> lane.bid(0));
     }
-    assertThat(current()).isEqualTo(PAGES);
+  }
+
+  /** A price takes one lap, and may first wait for the sweep's rest. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void everyPageHearsOfEachChangeWithinALapOfAStorm(boolean knowClocks) {
+    List<Page> pages = join(PAGES, knowClocks);
+    storm(3 * LAP_MILLIS);
+    List<UnaryOperator<LotView.Builder>> changes =
+        List.of(
+            lot -> lot.setPausedAt(5),
+            lot -> lot.clearPausedAt().setEndsAt(ENDS_AT + 9),
+            lot -> lot.setPausedAt(20));
+    long[] expected = new long[LOTS - 1];
+    for (int n = 0; n < changes.size(); n++) {
+      for (int lot = 1; lot < LOTS; lot++) {
+        change(lot, changes.get(n));
+      }
+      storm(LAP_MILLIS + 20);
+      Arrays.fill(expected, n + 2);
+      for (Page page : pages) {
+        assertThat(page.versions()).isEqualTo(expected);
+        assertThat(page.told).hasSize(knowClocks ? 1 : LOTS - 1);
+        page.told.clear();
+      }
+    }
   }
 
   @Test
-  void anIdleLaneTellsThemSoon() {
-    moveEndsTo(ENDS_AT + 1_500);
-    lane.run(1_000, () -> {});
-    assertThat(current()).isEqualTo(PAGES);
-  }
-
-  @Test
-  void staffAndProgramsAreToldAtOnce() {
-    List<Client> prompt = new ArrayList<>();
-    for (int n = 0; n < 10; n++) {
-      Client staff = new Client().join();
-      staff.screen.watches.setSignedIn(true, null);
-      var program = new Client();
-      IntStream.range(0, LOTS)
-          .forEach(lot -> program.screen.watches.watch(SeededLane.topic(lot), 0));
-      prompt.addAll(List.of(staff, program));
+  void aMessageNamesTheVersionsThatItsPageHolds() {
+    List<Page> pages = join(40, true);
+    Page slow = pages.getLast();
+    slow.socket.unsentBytes = 1;
+    for (long later : List.of(1, 2)) {
+      change(1, lot -> lot.setEndsAt(ENDS_AT + later));
+      lane.run(100, () -> {});
     }
+    change(2, lot -> lot.setPausedAt(7));
     lane.run(100, () -> {});
-    moveEndsTo(ENDS_AT + 1_500);
-    lane.run(5, () -> {});
-    assertThat(prompt).allMatch(Client::isCurrent);
+    slow.socket.unsentBytes = 0;
+    slow.screen.resume(Priority.IN_ORDER);
+    lane.run(100, () -> {});
+    String paused = clocks(2, 1, 2, ENDS_AT, ",\"paused_at\":\"" + Times.format(7) + "\"");
+    assertThat(pages.getFirst().told)
+        .containsExactly(
+            clocks(1, 1, 2, ENDS_AT + 1, ""), clocks(1, 2, 3, ENDS_AT + 2, ""), paused);
+    assertThat(slow.told).containsExactlyInAnyOrder(clocks(1, 1, 3, ENDS_AT + 2, ""), paused);
   }
 
   @Test
-  void onlyTheClockOfALotThatIsFarFromItsEndCanWait() {
-    long far = FAR_MILLIS + 1;
-    assertThat(canWait(open(far), open(far + 9))).isTrue();
-    assertThat(canWait(open(far), open(far).setPausedAt(1))).isTrue();
-    assertThat(canWait(open(5).setPausedAt(1), open(far))).isTrue();
-    var upcoming = LotView.newBuilder().setStatus(LotStatus.UPCOMING);
-    assertThat(canWait(upcoming, upcoming.clone().setPausedAt(1))).isTrue();
-
-    assertThat(canWait(open(FAR_MILLIS), open(2 * far))).as("shown as near").isFalse();
-    assertThat(canWait(open(5).setPausedAt(1), open(FAR_MILLIS))).as("resumed near").isFalse();
-    assertThat(canWait(open(2 * far), open(far))).as("brought forward").isFalse();
-    assertThat(canWait(open(far), open(far + 9).setAsk(7))).as("more than a clock").isFalse();
-    assertThat(canWait(open(0), open(0).setPausedAt(1))).as("on the block").isFalse();
+  void aPageThatHasMissedAnyOtherChangeIsSentTheWholeState() {
+    List<Page> pages = join(40, true);
+    change(1, lot -> lot.setTitle("another"));
+    change(1, lot -> lot.setPausedAt(7));
+    lane.run(100, () -> {});
+    assertThat(pages)
+        .allSatisfy(
+            page -> assertThat(page.told).singleElement().asString().contains("another", "paused"));
   }
 
-  private static boolean canWait(LotView.Builder held, LotView.Builder next) {
-    return MovedClocks.canWait(held.build(), next.clone().setVersion(2).build(), 0);
+  private static String clocks(int lot, long from, long version, long end, String more) {
+    return "{'type':'clocks','sale':'s','lots':['%d'],'from':[%d],'versions':[%d],'ends':[%d]%s}"
+        .formatted(lot, from, version, end, more)
+        .replace('\'', '"');
   }
 }

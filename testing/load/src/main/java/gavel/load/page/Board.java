@@ -7,7 +7,10 @@ import gavel.load.trace.Violation.Promise;
 import gavel.load.wire.Client;
 import gavel.load.wire.Messages;
 import gavel.load.wire.Messages.Message;
+import gavel.load.wire.Update;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -31,6 +34,9 @@ final class Board {
   private final int runLots;
   private final long[] versions = new long[LAST + 1];
 
+  /** For each of the run's lots, the last state that came on a stream. */
+  private final @Nullable Message[] states;
+
   /** For each of the run's lots, a version at which the bidder led, until they are outbid. */
   private final long[] ledAt;
 
@@ -53,6 +59,7 @@ final class Board {
     sale = visit.sale().id();
     firstIndex = visit.lots().getFirst().index();
     runLots = visit.lots().size();
+    states = new Message[runLots + 1];
     ledAt = new long[runLots + 1];
     bidAt = new long[runLots + 1];
     trailedAt = new long[runLots + 1];
@@ -110,6 +117,28 @@ final class Board {
     return hasBidOn(lot) && judgeLead(lot, lot);
   }
 
+  /** Returns the state that it stands for, or null if the page keeps only that lot's version. */
+  @Nullable Message takeClock(MovedClock clock, Message message) {
+    int lot = clock.lot();
+    // A watch of the current lot may have shown a newer version than the lot's own.
+    if (lot <= CURRENT
+        || lot > LAST
+        || versions[lot] < clock.from()
+        || versions[lot] > clock.version()) {
+      reject(message);
+      return null;
+    }
+    Message base = lot > runLots ? null : states[lot];
+    if (base == null || versions[lot] != clock.from()) {
+      versions[lot] = clock.version();
+      return null;
+    }
+    State old = Objects.requireNonNull(base.state());
+    return messages.expand(
+        base,
+        new Update(0, 0, clock.version(), old.bids(), old.price(), old.ask(), clock.endsAt()));
+  }
+
   boolean hasBids() {
     return bidOn != 0;
   }
@@ -140,6 +169,7 @@ final class Board {
       }
       return false;
     }
+    states[lot] = message;
     listener.shown(state, message);
     return hasBidOn(lot) && judgeLead(lot, message.current() ? CURRENT : lot);
   }

@@ -190,6 +190,7 @@ final class JoiningPage extends Page {
   void receive(Message message) {
     switch (message.type()) {
       case "same" -> forEach(pages.lotsOf(message), lot -> takeSame(lot, message));
+      case "clocks" -> pages.clocksOf(message).forEach(clock -> takeClock(clock, message));
       case "signed_in" -> board.signedIn(message);
       case "answer" -> takeAnswer(message.json());
       default -> {
@@ -222,6 +223,13 @@ final class JoiningPage extends Page {
     settle(lot);
     if (endsLead) {
       account.readBids();
+    }
+  }
+
+  private void takeClock(MovedClock clock, Message message) {
+    Message state = board.takeClock(clock, message);
+    if (state != null) {
+      super.receive(state);
     }
   }
 

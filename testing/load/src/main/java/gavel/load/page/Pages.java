@@ -39,6 +39,8 @@ public final class Pages {
   private long start = Long.MAX_VALUE;
   private JsonNode lastSame = MissingNode.getInstance();
   private long lastSameLots;
+  private JsonNode lastClocks = MissingNode.getInstance();
+  private List<MovedClock> lastMoved = List.of();
   private boolean steered;
   private boolean onlyListed;
   private int dialled;
@@ -160,6 +162,15 @@ public final class Pages {
       lastSame.path("lots").forEach(lot -> lastSameLots |= Board.bit(lot.asInt(Board.CURRENT)));
     }
     return lastSameLots;
+  }
+
+  /** Likewise for a {@code clocks} message. */
+  List<MovedClock> clocksOf(Message clocks) {
+    if (!clocks.json().equals(lastClocks)) {
+      lastClocks = clocks.json();
+      lastMoved = MovedClock.allOf(lastClocks);
+    }
+    return lastMoved;
   }
 
   /** Reads and dials are counted from this time on. */
