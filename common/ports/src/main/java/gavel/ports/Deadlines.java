@@ -175,9 +175,6 @@ public final class Deadlines {
   /** An end waits this long for a lane with no lease whose bidders are using its sale. */
   public static final long STRAGGLING = SILENCE - GATEWAY_HEARTBEAT;
 
-  /** A broadcaster that has been silent for this long has been left by all whom it invited. */
-  public static final long DESERTED = SILENCE + NOTICE;
-
   /** So much lagging has a lease revoked. Turning bids away counts half. */
   public static final long SICKNESS = 5 * SYMPTOM;
 
@@ -319,7 +316,7 @@ public final class Deadlines {
     requireRising(STRAGGLER, SILENT_SEED, SILENT_SEED_AFTER_RESTORE);
     requireRising(DIAL_AFRESH, CONNECT, DEAD_LINK);
     requireRising(LAG, STRAGGLING, SILENCE, UNDECIDED);
-    requireRising(RELINK, DESERTED, REVOKE, LAST_WORD);
+    requireRising(RELINK, REVOKE, LAST_WORD);
     requireRising(OFFER, REVISIT, IN_USE, VISIT);
     requireRising(REVOCATION_POLL, REVOCATION_CALL, REVOCATION_STALL, REVOCATION);
     requireRising(ARCHIVE_GATHER, IDLE_ENTRY, ARCHIVE_IDLE);

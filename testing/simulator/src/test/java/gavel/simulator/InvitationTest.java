@@ -130,18 +130,28 @@ class InvitationTest extends ClosingLot {
     assertThat(closed().getView().getEndsAt()).isEqualTo(end);
   }
 
+  /** It has lost its lease but does not know, and the owner first hears it after the end. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void oneThatHasLongBeenSilentDelaysNoClose(boolean isKilled) {
+  @ValueSource(ints = {-3800, -6000})
+  void aBidCountsAtOneThatWakesJustBeforeTheEnd(int frozenAt) {
+    attendAt(-7500, LOT.sale());
+    at(frozenAt - 10, () -> assertThat(broadcaster().invites(LOT.sale())).isTrue());
+    at(frozenAt, broadcaster().process::pause);
+    at(-300, broadcaster().process::resume);
+    cut(List.of(broadcaster()), List.of(owner().name), -400, 100);
+    List<Result> answers = bidAt(-200, caster);
+    closed();
+    assertThat(answers).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void oneThatHasDiedDelaysACloseOnlyAsAGatewayWould() {
     attendAt(-6000, LOT.sale());
-    // Its last word names bids that it holds.
-    at(-4600, () -> slow(50));
-    for (long time = -4400; time < -3800; time += 40) {
-      invitedBidAt(time);
-    }
-    SimProcess process = broadcaster().process;
-    at(-3800, isKilled ? () -> process.kill(false) : process::pause);
-    assertClosesOnTime();
+    at(-3800, () -> broadcaster().process.kill(false));
+    LotEntry lot = closed();
+    assertThat(lot.getView().getEndsAt()).isEqualTo(end);
+    assertThat(lot.getSettlement().getSettlement().getClosedAt() - end)
+        .isLessThan(Deadlines.STRAGGLING + 50);
   }
 
   @Test

@@ -72,7 +72,7 @@ final class Stragglers {
   void awaitHeldBids(LaneReport lane, boolean isLeased, ShardWatermark watermark) {
     for (var bid : lane.unanswered().entrySet()) {
       boolean isCovered = isLeased && bid.getValue() + Deadlines.SLACK >= watermark.everySale();
-      if (!isCovered && !isGone(lane)) {
+      if (!isCovered && !lane.hasDied()) {
         answered.merge(bid.getKey(), bid.getValue(), Math::min);
       }
     }
@@ -96,12 +96,7 @@ final class Stragglers {
   private boolean mayHaveBids(TrackedLane lane) {
     Stage stage = lane.report.stage();
     return (stage == Stage.WAY_IN || stage == Stage.ASIDE)
-        && !isGone(lane.report)
+        && !lane.report.hasDied()
         && lane.isHeardWithin(Deadlines.LAST_WORD, reviewedAt);
-  }
-
-  private boolean isGone(LaneReport lane) {
-    return lane.hasDied()
-        || (lane.onlySales() != null && reviewedAt - lane.heardAt() >= Deadlines.DESERTED);
   }
 }
