@@ -10,6 +10,7 @@ import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Watermark;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -42,13 +43,28 @@ final class Watermarks {
     /** When each sale last had a bid dated, unless the node's clock has since borne that out. */
     final Map<String, Long> dated = new LinkedHashMap<>();
 
+    long heardAt;
+
+    /** That of the link which this one replaced, until the node has had time to measure this. */
+    private long formerDistance;
+
+    private long formerUntil = Long.MIN_VALUE;
+
     Distance distance() {
-      return new Distance(heartbeat.getDistanceMs());
+      return new Distance(
+          Math.max(heartbeat.getDistanceMs(), heardAt < formerUntil ? formerDistance : 0));
     }
 
     Listener(long now) {
       unechoedSince = now;
       clock = new NodeClock(now);
+    }
+
+    Listener(long now, Listener former) {
+      unechoedSince = now;
+      clock = former.clock;
+      formerDistance = former.distance().millis();
+      formerUntil = now + Deadlines.SILENCE;
     }
   }
 
@@ -65,6 +81,9 @@ final class Watermarks {
   private final Loop loop;
   private final ShardRoutes shards;
   private final Map<Link, Listener> nodes = new LinkedHashMap<>();
+
+  /** By node, the last long link to have closed. */
+  private final Map<String, Listener> closedFar = new HashMap<>();
 
   private final long lane;
   private final long gateway;
@@ -93,9 +112,10 @@ final class Watermarks {
     if (!heartbeat.hasClock()) {
       return;
     }
-    Listener node = nodes.computeIfAbsent(link, _ -> new Listener(loop.millis()));
+    Listener node = nodes.computeIfAbsent(link, _ -> listen(link, heartbeat));
     node.heartbeat = heartbeat;
     long now = loop.millis();
+    node.heardAt = now;
     long stood = node.clock.heartbeat(heartbeat.getClock(), now);
     if (stood > SUSPEND_MILLIS) {
       intake.wasSuspended(stood);
@@ -104,6 +124,22 @@ final class Watermarks {
     }
     node.dated.values().removeIf(at -> at < node.echoed);
     send(link, node);
+  }
+
+  /**
+   * Lost packets can have a long link replaced, and until its first echo every date would be a
+   * span, which moves ends. So it goes on from the last one's bounds, as that would have after a
+   * silence. No node can have moved to another clock so soon.
+   */
+  private Listener listen(Link link, GatewayHeartbeat first) {
+    long now = loop.millis();
+    Listener former = closedFar.remove(link.peer());
+    return former != null
+            && now - former.heardAt < Deadlines.SILENCE
+            && first.getClock() >= former.heartbeat.getClock()
+            && first.getClock() <= former.clock.latest(now)
+        ? new Listener(now, former)
+        : new Listener(now);
   }
 
   /** At most how long ago the heartbeat just answered was sent, or 0 if nothing shows that. */
@@ -260,6 +296,10 @@ final class Watermarks {
   }
 
   void closed(Link link) {
-    nodes.remove(link);
+    Listener node = nodes.remove(link);
+    closedFar.values().removeIf(old -> loop.millis() - old.heardAt >= Deadlines.SILENCE);
+    if (node != null && node.distance().isFar()) {
+      closedFar.put(link.peer(), node);
+    }
   }
 }

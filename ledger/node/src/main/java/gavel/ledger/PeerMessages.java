@@ -180,7 +180,8 @@ final class PeerMessages {
         contention.heard(peer, message.getPeerHeartbeat());
         replicas.diskHealth().heard(peer, message.getPeerHeartbeat());
         distances.heard(peer, message.getPeerHeartbeat());
-        long silence = wallClocks.heard(peer, message.getPeerHeartbeat().getWallTime());
+        long silence =
+            wallClocks.heard(peer, message.getPeerHeartbeat().getWallTime(), distances.isFar(peer));
         if (!isWarmingUpAside(peer, message.getPeerHeartbeat().getCold())) {
           stalled(silence - Deadlines.PEER_HEARTBEAT);
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ports.Deadlines;
+import gavel.ports.Link;
 import gavel.protocol.auction.Result;
 import gavel.simulator.WorldSale.Attempt;
 import java.util.ArrayList;
@@ -20,10 +21,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DistanceTest {
   private static final List<String> AT_HOME = List.of(LONDON, LONDON, LONDON);
 
+  /** Each seed but the first has once moved an end. See journal/distance.md. */
   @ParameterizedTest
-  @CsvSource({"lon lon lon, 0", "lon lon lon, 0.01", "lon nyc hkg, 0", "lon nyc hkg, 0.01"})
-  void distanceCostsNoErrorLeaseOwnerOrEnd(String replicas, double loss) {
-    var sale = new WorldSale(1, List.of(replicas.split(" ", -1)), 30);
+  @CsvSource({
+    "lon lon lon, 0, 1",
+    "lon lon lon, 0.01, 1",
+    "lon lon lon, 0.01, 8",
+    "lon lon lon, 0.01, 26",
+    "lon nyc hkg, 0, 1",
+    "lon nyc hkg, 0.01, 1",
+    "lon nyc hkg, 0.01, 9",
+    "lon nyc hkg, 0.01, 32"
+  })
+  void distanceCostsNoErrorLeaseOwnerOrEnd(String replicas, double loss, long seed) {
+    var sale = new WorldSale(seed, List.of(replicas.split(" ", -1)), 30);
     sale.cluster.network.geography.loss = loss;
     List<String> lost = new ArrayList<>();
     for (String region : Geography.REGIONS) {
@@ -43,6 +54,22 @@ class DistanceTest {
     assertThat(sale.tokens()).isEqualTo(tokens);
     assertThat(sale.moved()).isEmpty();
     assertThat(inTime).hasSize(30).allMatch(Result::hasReceipt);
+  }
+
+  @Test
+  void aFarLinkThatIsReplacedGoesOnDatingItsBids() {
+    var sale = new WorldSale(1, AT_HOME, 1);
+    List<Result> inTime = new ArrayList<>();
+    SimProcess far = sale.in(HONG_KONG).process;
+    sale.ends.forEach(
+        (lot, end) -> {
+          sale.at(end - 2000, () -> sale.bid(HONG_KONG, WorldSale.HOT, _ -> {}));
+          sale.at(end - 1150, () -> far.execute(() -> List.copyOf(far.links).forEach(Link::close)));
+          sale.at(end - 120, () -> sale.bid(HONG_KONG, lot, inTime::add));
+        });
+    sale.runToTheEnd();
+    assertThat(inTime).singleElement().matches(Result::hasReceipt);
+    assertThat(sale.moved()).isEmpty();
   }
 
   @Test

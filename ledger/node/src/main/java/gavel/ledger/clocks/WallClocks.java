@@ -20,7 +20,13 @@ public final class WallClocks {
   /** A gateway's reading outlasts its stalls, and most restarts. */
   private static final long GATEWAY_FRESH_MILLIS = 10_000;
 
-  private record Reading(long offset, long takenAt) {}
+  /** A far peer's reading that falls by more than this has probably waited for a lost packet. */
+  private static final long JITTER_MILLIS = 20;
+
+  /**
+   * @param heardAt later than {@code takenAt} if readings have been passed over since
+   */
+  private record Reading(long offset, long takenAt, long heardAt) {}
 
   private final Loop loop;
   private final String self;
@@ -33,14 +39,26 @@ public final class WallClocks {
   }
 
   /**
-   * Takes a reading. Delay makes a peer's clock look slow, which can only make closes late.
+   * Takes a reading. Delay makes a peer's clock look slow, which can only make closes late. But a
+   * shard's clock would run slow for a lost packet and then step, which can move an end. So a far
+   * peer's sudden small fall is believed only once it has lasted.
    *
    * @return the time since that peer's last reading, or 0
    */
-  public long heard(String peer, long wallMillis) {
+  public long heard(String peer, long wallMillis, boolean isFar) {
     long now = loop.millis();
-    Reading last = peers.put(peer, new Reading(wallMillis - now, now));
-    return last == null ? 0 : now - last.takenAt();
+    Reading last = peers.put(peer, new Reading(wallMillis - now, now, now));
+    if (last == null) {
+      return 0;
+    }
+    long fall = last.offset() - (wallMillis - now);
+    if (isFar
+        && fall > JITTER_MILLIS
+        && fall < Deadlines.STALE
+        && now - last.takenAt() < Deadlines.STALE) {
+      peers.put(peer, new Reading(last.offset(), last.takenAt(), now));
+    }
+    return now - last.heardAt();
   }
 
   /** Takes a gateway's reading, unless it was so slow to come that the clock would look wrong. */
@@ -48,7 +66,7 @@ public final class WallClocks {
     long now = loop.millis();
     if (watermark.hasWallClock() && now - watermark.getHeartbeat() < Deadlines.STALE) {
       Watermark.WallClock clock = watermark.getWallClock();
-      gateways.put(clock.getGateway(), new Reading(clock.getTime() - now, now));
+      gateways.put(clock.getGateway(), new Reading(clock.getTime() - now, now, now));
     }
   }
 
@@ -58,7 +76,7 @@ public final class WallClocks {
    */
   public OptionalLong majority() {
     long now = loop.millis();
-    gateways.values().removeIf(reading -> now - reading.takenAt() >= GATEWAY_FRESH_MILLIS);
+    gateways.values().removeIf(reading -> now - reading.heardAt() >= GATEWAY_FRESH_MILLIS);
     var all = LongStream.builder().add(loop.wallMillis() - now);
     LongStream.of(offsets(peers.keySet())).forEach(all);
     gateways.values().forEach(reading -> all.add(reading.offset()));
@@ -96,7 +114,7 @@ public final class WallClocks {
       Reading reading = peers.get(node);
       if (node.equals(self)) {
         offsets.add(loop.wallMillis() - now);
-      } else if (reading != null && now - reading.takenAt() < Deadlines.STALE) {
+      } else if (reading != null && now - reading.heardAt() < Deadlines.STALE) {
         offsets.add(reading.offset());
       }
     }

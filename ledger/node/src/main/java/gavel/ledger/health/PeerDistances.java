@@ -67,6 +67,10 @@ public final class PeerDistances {
         : new Distance(heard[Math.min(voters.size() / 2, heard.length - 1)]);
   }
 
+  public boolean isFar(String node) {
+    return millisTo(node) > 0;
+  }
+
   private boolean answers(String node) {
     Peer peer = peers.get(node);
     return peer == null ? node.equals(name) : loop.millis() - peer.heardAt < Deadlines.STALE;

@@ -18,13 +18,30 @@ class WallClocksTest {
   @Test
   void aWebhooksTimeFollowsNeitherOneWrongClockNorAShardThatIsAhead() {
     long now = 100 * HOUR;
-    clocks.heard("a", now);
+    clocks.heard("a", now, false);
 
-    clocks.heard("b", now - HOUR);
+    clocks.heard("b", now - HOUR, false);
     assertThat(clocks.median(VOTERS, now)).isEqualTo(now);
 
-    clocks.heard("c", now);
+    clocks.heard("c", now, false);
     assertThat(clocks.median(VOTERS, now + HOUR)).isEqualTo(now);
+  }
+
+  @Test
+  void aFarPeersSmallFallIsBelievedOnlyOnceItHasLasted() {
+    assertThat(farOffsetAfter(0, 0)).isZero();
+    assertThat(farOffsetAfter(100, -10)).as("a slew").isEqualTo(-10);
+    assertThat(farOffsetAfter(400, -300)).as("a lost packet").isEqualTo(-10);
+    assertThat(farOffsetAfter(599, -300)).isEqualTo(-10);
+    assertThat(farOffsetAfter(1, -300)).isEqualTo(-300);
+    assertThat(farOffsetAfter(100, -HOUR)).as("a wrong clock").isEqualTo(-HOUR);
+    assertThat(farOffsetAfter(100, 0)).isZero();
+  }
+
+  private long farOffsetAfter(long millis, long offset) {
+    loop.millis += millis;
+    clocks.heard("a", loop.millis + offset, true);
+    return clocks.offsets(VOTERS)[0];
   }
 
   @Test
