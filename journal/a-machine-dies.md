@@ -21,10 +21,10 @@ It then sent each page 47 whole states, since a page that joined with `same` has
 | One message that says "all moved by so much" | The least work, but each client would have to repeat the rules for versions |
 | Give `same` references, so that updates are short | It saves the bytes and not the wakes, and a pause is more than an update can carry |
 | Send one lot in each lap | 47 writes for a page, in place of one |
-| **Wake nobody, and visit the pages in a slow round** (`MovedClocks`) | No client changes. A round takes 15 s in a storm, and about 4 s when idle |
+| **Wake nobody, and visit the pages in a slow round** | No client changes. A round takes 15 s in a storm, and about 4 s when idle |
 
-Only a change of the clock waits, and only for a lot that is upcoming or shows over 20 s. Staff, programs that have not joined, leaders and small audiences are told at once.
-The price is that a far lot's countdown is a little early meanwhile, and its pause shows late.
+Only a change of the clock waited, and only for a lot that was upcoming or showed over 20 s. So a far lot's countdown was early meanwhile, and its pause showed late.
+That was too high a price, and [one short message](moved-clocks.md) has replaced the round. The figures below were taken with the round.
 
 ## Where the rest goes
 
@@ -89,10 +89,12 @@ A page waits 3 s before it dials, so the aim is **missed** by at least that. Its
 
 ## Closes
 
-The 1.3 s was the wait for [a lane with no lease](stragglers.md), which went on for 10 s after the death. A broadcaster's pages leave after 3 s of silence, its bids time out after 2.3 s, and its gap has already covered them.
-So no close now waits for one that has been silent for 3.5 s. Promise 7 never covered it, since it holds no lease. What is given up is a program's bid, lying in the socket of a broadcaster that has been frozen for so long and wakes within 1.3 s of the end.
+The 1.3 s is the wait for [a lane with no lease](stragglers.md), which goes on for 10 s after the death. For a time no close waited for a broadcaster that had been silent for 3.5 s, since its pages leave after 3 s and its gap has covered them. The closes above were measured so.
+The first form of that forgot the bids that its last watermark named, and 5 of the 12 runs still had the late close.
 
-The first fix forgot the bids that its last watermark named, and 5 of the 12 runs above still had the late close.
+**The wait is back, because a bid could be shut out.** A frozen broadcaster cannot withdraw its invitation, and takes bids for 2 s after it learns that its lease has gone.
+So one that wakes 300 ms before an end reads a program's bid in time. If the owner first hears it after the end, the bid lost, where at a gateway it counts (`InvitationTest.aBidCountsAtOneThatWakesJustBeforeTheEnd`).
+A reset link does not show a death either, since a firewall can reset one. So the sales of a dead broadcaster close 1.3 s late for 10 s, as a dead gateway's do, unless it starts again under its name.
 
 ## Still open
 

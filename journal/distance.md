@@ -37,6 +37,28 @@ Both machines see the same messages at the same readings of their own clocks, an
 Only knowledge from outside the link could part them. The gateway's wall clock is such knowledge, but one that was 100 ms fast would lie inside the span, could not be caught, and would make timely bids late, where today one wrong clock does no harm.
 A least delay for each pair of regions, from the speed of light, would be sound: London to Hong Kong is at least 32 ms. It would take 32 ms off 140, and a wrong figure or a mislabelled gateway would lose bids. It was not built.
 
+0.6.0 did not refuse such a bid either. It moved the end, and the bid then counted. A node without a region allows no distance, so it still does that, and keeps the bound of 100 ms.
+The wall clock could choose between the two without losing a timely bid, but then any far bid from 100 to 140 ms after an end would move it, and would count all the same.
+
+### Ends that lost packets moved
+
+At 1% loss and no other fault, ends still moved in some simulated sales of 30 closes. My guess was slow commits, which a few earlier traces had shown. Printing the cause of every gap gave three.
+
+| Cause | Of 48 seeds, replicas at home | In three regions | After |
+|---|---|---|---|
+| A link was replaced | 2 | 3 | 0 |
+| The shard's clock stepped | 0 | 2 | 0 |
+| A commit took 0.5 s | 0 | 1 | 0 at home, and 2 in three regions |
+
+**A replaced link.** Two losses in a row leave a lane unheard for 0.9 s, so it turns to a relay, and then to a new direct link. Each began with no bounds on the node's clock, so for about half a second every date was a span.
+Turning later would risk the lease when a path has really broken. So a long link now inherits the bounds and the distance of the last, if that was heard within 1.5 s and the node's clock has gone on from there.
+
+**A step.** A resent heartbeat made a far peer's clock look 280 ms slow, until the next came. The shard's clock ran slow meanwhile, and then stepped forward. Steps of 74 and 23 ms together passed the 80 ms that dates allow, so a late bid earned a gap.
+A far peer's fall of 20 ms to 1 s is now believed only once it has lasted for 1 s.
+
+**A slow commit** needs both followers' packets to be lost at once, and the nearer one's twice. A bid that takes so long [extends its lot](bugs/lot-ends-before-price-is-seen.md), so that rivals can answer.
+Allowing for distance there would take that from them, so it stays. It moved an end in 3 of these 96 sales with replicas in three regions, and cannot happen to a shard that is at home.
+
 ## Late closes
 
 My first guess was the commits that follow the watermark. The cause was that a watermark holds ends back for the lane's unanswered bids, and a far lane always has some whose answers are on their way. So the owner had to ask twice.

@@ -6,7 +6,7 @@
 
 A shard cannot tell a gateway that is cut off from a dead one, and lots must close after a gateway dies.
 So a gateway that is silent, lags or keeps refusing bids delays the ends for some seconds, and then loses its lease.
-After that, only the sales in which it has had a bidder's request or watch in the last 10 s [wait for it](stragglers.md), and for at most 1.3 s. None waits for a broadcaster that has been [silent for 3.5 s](a-machine-dies.md#closes). A late bid there can lose in these cases:
+After that, only the sales in which it has had a bidder's request or watch in the last 10 s [wait for it](stragglers.md), and for at most 1.3 s. A late bid there can lose in these cases:
 
 - **A gateway has reached none of a shard's replicas, or only a minority, for over about 2 s.** Its bids get 503 within 0.25 s, and the lot can close before they are retried elsewhere, unless the cut ends within that wait. There is no wait if its links are reset within 10 s of a crash, before it has regained its lease.
   From 1.5 s on, which is 2 s before any lot closes without it, the gateway [warns its clients](../docs/timing.md#a-gateway-without-a-lease).

@@ -26,7 +26,7 @@ An owner asks for it 80 ms before the end, so a close should be the quicker of t
 - **Counting decided bids rested on the link's order alone.** 23 tests lose a lane's requests while its watermarks arrive, and each then closed a lot on a bid. No real link does that, but promise 7 should not depend on it.
   A watermark now says how many requests went ahead of it, and an owner that has had another number waits for the lane's own word. That protects far lanes too.
 - **Asking far lanes every 20 ms as well** failed `DistanceTest` at 1% loss, with a replica in each region. It was chance: ends moved in 6 of 48 seeds, and in 8 of 48 with the old asking.
-  In three of the four that were traced, a commit had been slow enough for [time to be given back](bugs/lot-ends-before-price-is-seen.md). So that case holds for its own seed, and not for all. Far lanes keep their 50 ms.
+  In three of the four that were traced, a commit had been slow enough for [time to be given back](bugs/lot-ends-before-price-is-seen.md). [Two other causes](distance.md#ends-that-lost-packets-moved) have since been mended. Far lanes keep their 50 ms.
 
 ## Not built
 

@@ -380,6 +380,7 @@ test("a losing bid is saved and outbid, and nobody has won before the close", as
   await sees(b, ".standing", "You have been outbid");
   await sees(a, ".price", "£220");
   await lot.pause();
+  await sees(b, ".clock", "Paused");
   await sees(a, ".standing", "You are leading");
   const end = await lot.start();
   await sees(a, ".standing", "You won this lot for £220");
