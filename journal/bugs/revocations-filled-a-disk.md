@@ -42,4 +42,7 @@ gateways and receivers then delete. So single revocations can simply stop at 10,
 **What is left.** A superseded revocation's key is forgotten, so a retry with a new token revokes afresh. A revoked bidder whose provider sends no `iat` is let in again. The sender of a
 revocation of everyone needs a new token to retry after a 503. A house that controls its provider can make the gateways that it calls remember tokens dated over a day ahead, beyond the cap.
 
+Three ways to keep that bidder out were weighed later, and none is whole. The directory cannot tell whose provider sends no `iat`, so it would have to keep every bidder's revocation, which undoes the cap.
+Keeping only as many as fit lets the rest in. Refusing all undated tokens shuts the provider out for good. `testing/known-issues/revoking_everyone_readmits_a_bidder.py` pins it.
+
 **Tests.** `RevokingTest`, `RevocationFeedTest`, `RevocationApiTest`, `SessionApiTest`, `DirectorySharesTest` and `RevocationIT`.

@@ -28,9 +28,11 @@ class Key:
         modulus = openssl("rsa", "-in", self.file, "-noout", "-modulus").decode().split("=")[1]
         self.public = {"kty": "RSA", "kid": name, "e": "AQAB", "n": encoded(bytes.fromhex(modulus))}
 
-    def token(self, bidder: str) -> str:
+    def token(self, bidder: str, dated: bool = True) -> str:
         now = int(time.time())
         claims = {"iss": ISSUER, "aud": "gavel", "sub": bidder, "iat": now, "exp": now + 3600}
+        if not dated:
+            del claims["iat"]
         parts = [{"alg": "RS256", "kid": self.name}, claims]
         text = ".".join(encoded(json.dumps(part).encode()) for part in parts)
         signature = openssl("dgst", "-sha256", "-sign", self.file, given=text.encode())
