@@ -3,6 +3,7 @@ package gavel.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.directory.Placement.Health;
 import gavel.directory.ToyCluster.Group;
 import gavel.ports.Link;
 import gavel.ports.Region;
@@ -13,6 +14,7 @@ import gavel.protocol.directory.BroadcasterPool;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.GatewayOffer;
 import gavel.protocol.directory.HouseHome;
+import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Steer;
 import gavel.protocol.directory.Targets;
 import gavel.protocol.wire.Located;
@@ -103,6 +105,18 @@ class HomesTest {
     }
     assertThat(setHome("vey", "hkg").hasHome()).isTrue();
     assertThat(regionsOf(place("vey", "jade"))).containsOnly("hkg");
+  }
+
+  @Test
+  void aWholeCellWithinAHomeIsAPlaceToComeHoweverLongItsShardsTake() {
+    List<Placement.Member> nodes =
+        Stream.of("a", "b", "c")
+            .map(it -> new Placement.Member(it, it, "hkg", "h", Health.SILENT, false, false, false))
+            .toList();
+    Policy policy = Policy.newBuilder().setReplicas(3).build();
+    assertThat(new Cells(policy, nodes).anyLiesWithin(List.of("hkg"))).isTrue();
+    assertThat(new Cells(policy, nodes.subList(0, 2)).anyLiesWithin(List.of("hkg"))).isFalse();
+    assertThat(new Cells(policy, nodes).anyLiesWithin(List.of("hkg", "lon", "nyc"))).isFalse();
   }
 
   @Test
