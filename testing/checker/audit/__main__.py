@@ -15,6 +15,7 @@ from .either_or import leave_either_or_bids
 from .in_time import Frozen
 from .judge import judge
 from .owners import takeovers_under
+from .plant import plant
 from .record import Clock, Recorder
 from .sealed import keep_a_sealed_book
 from .slips import correct_slips
@@ -87,6 +88,8 @@ def _arguments() -> argparse.Namespace:
             help=f"the Nth of the gateways and then the broadcasters, from 0, was {state} between these Unix times",
         )
     verdict.add_argument("--logs", type=Path, help="holds ledger-*.log, to tell hand-overs by")
+    plants = commands.add_parser("plant", help="break each promise in a copy of a sale's record")
+    plants.add_argument("sale", type=Path, help="the folder of a sale with hard closes")
     tap = commands.add_parser("tap", help="relay settlements to the receiver, and write them down")
     tap.add_argument("--listen", required=True, metavar="HOST:PORT")
     tap.add_argument("--accounts", required=True, metavar="URL")
@@ -109,6 +112,8 @@ def main() -> int:
         ]
         changes = takeovers_under(given.logs) if given.logs else []
         return 1 if judge(given.out, marks, frozen, changes, given.workers, given.figures) else 0
+    if given.command == "plant":
+        return 1 if plant(given.sale) else 0
     if given.command == "tap":
         host, port = given.listen.rsplit(":", 1)
         asyncio.run(

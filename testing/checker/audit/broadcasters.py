@@ -44,3 +44,9 @@ def old_prices_are_marked(record: SaleRecord) -> Iterator[str]:
             known = highest[note.lot][bisect_right(times[note.lot], note.at - CURRENT_S)]
             if note.value < known:
                 yield f"{note}, though version {known} had been shown {CURRENT_S} s before"
+
+
+def clocks_fit(record: SaleRecord) -> Iterator[str]:
+    for note in record.notes:
+        if note.what == "lacked_a_state":
+            yield f"a clock was moved from a version that its page did not hold: {note}"

@@ -45,6 +45,7 @@ from .sealed import FILE as SEALED
 from .sealed import sealed_books_follow_the_rules
 from .slips import FILE as SLIPS
 from .slips import corrections_follow_the_rules
+from .trace import Trace, traces
 from .watch_lists import FILE as WATCHES
 from .watch_lists import watch_lists_are_kept
 
@@ -90,6 +91,7 @@ def violations(
         "6 notices are true": replay.notices_are_true(record),
         "6 standings are true": broadcasters.standings_are_true(record),
         "6 old prices are marked": broadcasters.old_prices_are_marked(record),
+        "6 clocks fit": broadcasters.clocks_fit(record),
         "7 invitations hold": broadcasters.invitations_hold(record),
         "6 notices come": notices_come(record),
         "6 limits hold": limits_hold(record),
@@ -153,7 +155,7 @@ def _windows(marks: list[tuple[float, str]], sign: str) -> list[Window]:
 
 def _judge_sale(
     marks: list[tuple[float, str]], frozen: list[Frozen], folder: Path
-) -> tuple[dict[str, list[str]], list[Phase], int, int, Json]:
+) -> tuple[dict[str, list[str]], list[Phase], int, int, Json, list[Trace]]:
     record = SaleRecord.load(folder)
     if not any(attempt.status == 201 for attempt in record.attempts) or not record.sightings:
         raise RuntimeError(f"{folder} holds no receipt or no state, so it proves nothing")
@@ -165,7 +167,9 @@ def _judge_sale(
     found = {name: [f"{folder.name}: {one}" for one in some] for name, some in found.items()}
     starts = [at for at, _ in marks]
     phases = measure(record, starts, frozen, lost[0][1] if lost else None)
-    return found, phases, len(record.attempts), len(record.sightings), owners_and_ends(record)
+    traced = list(traces(restore.outside(record, lost[0]) if lost else record, frozen))
+    sizes = len(record.attempts), len(record.sightings)
+    return found, phases, *sizes, owners_and_ends(record), traced
 
 
 def judge(
@@ -187,7 +191,7 @@ def judge(
         raise RuntimeError(f"{out} holds no record")
     with ProcessPoolExecutor(workers) as pool:
         sales = pool.map(partial(_judge_sale, marks, frozen), folders)
-        found, phases, attempts, sightings, timings = zip(*sales)
+        found, phases, attempts, sightings, timings, traced = zip(*sales)
     wholes = []
     for index, (at, name) in enumerate(marks):
         whole = Phase()
@@ -233,5 +237,5 @@ def judge(
             print(f"         {sentence}")
     if figures:
         summary = {"phases": wholes, "requests": sum(attempts), "violations": verdict}
-        figures.write_text(json.dumps(summary | {"sales": timings}))
+        figures.write_text(json.dumps(summary | {"sales": timings, "traces": sum(traced, [])}))
     return sum(map(len, verdict.values()))

@@ -5,9 +5,11 @@ import base64
 import json
 import os
 import socket
+import ssl
 import sys
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
+from functools import cache
 from time import monotonic
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -25,11 +27,14 @@ Written = Callable[[], None]
 TEXT, BINARY, CLOSE, PING, PONG = 1, 2, 8, 9, 10
 
 
+_trust = cache(ssl.create_default_context)
+
+
 async def _connect(url: str) -> Connection:
     parts = urlsplit(url)
     secure = parts.scheme == "https"
     port = parts.port or (443 if secure else 80)
-    return await asyncio.open_connection(parts.hostname, port, ssl=secure or None)
+    return await asyncio.open_connection(parts.hostname, port, ssl=_trust() if secure else None)
 
 
 @contextmanager

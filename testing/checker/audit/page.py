@@ -24,8 +24,19 @@ def varints(data: bytes) -> Iterator[int]:
             value = shift = 0
 
 
+def clocks(message: Json) -> Iterator[tuple[str, int, int, int]]:
+    """Each lot, the version that its state is made from, and its new version and end."""
+    return zip(message["lots"], message["from"], message["versions"], message["ends"], strict=True)
+
+
+def _ends_at(end: int) -> str | None:
+    return rfc3339((end + 0.5) / 1000).replace("+00:00", "Z") if end else None
+
+
 class Page(Stream):
     """One that is restless signs in late, and moves from sale to sale."""
+
+    _path = "/v1/stream?one_house&clocks"
 
     def __init__(self, view: View, url: str, bidder: str, sale: str, restless: bool) -> None:
         super().__init__(view, [url], bidder)
@@ -121,6 +132,9 @@ class Page(Stream):
             case "lot":
                 self._refs[message["ref"]] = message
                 self._receive_state(message["sale"], message["lot"], message)
+            case "clocks" if message["sale"] == self.sale:
+                for moved in clocks(message):
+                    self._move_clock(*moved)
             case "signed_in":
                 self._signed_in = True
                 self._leads.clear()
@@ -144,9 +158,18 @@ class Page(Stream):
 
     def _update(self, ref: int, version: int, bids: int, price: int, ask: int, end: int) -> None:
         changed = {"version": version, "bids": bids, "price": price or None, "ask": ask}
-        ends_at = rfc3339((end + 0.5) / 1000).replace("+00:00", "Z") if end else None
-        state: Json = self._refs[ref] | changed | {"ends_at": ends_at}
+        state: Json = self._refs[ref] | changed | {"ends_at": _ends_at(end)}
         self._receive_state(state["sale"], state["lot"], state)
+
+    def _move_clock(self, lot: str, base: int, version: int, end: int) -> None:
+        """It is shown no state but this stream's, so it must hold the one that is meant."""
+        if (self.sale, lot) in self.watching:
+            held = self._shown.get(lot) or self._offered[lot]
+            if held["version"] == base:
+                moved = {"version": version, "ends_at": _ends_at(end)}
+                self._receive_state(self.sale, lot, held | moved)
+            else:
+                self._note(self.sale, "lacked_a_state", lot, base)
 
     def _receive_state(self, sale: str, lot: str, state: Json) -> None:
         super()._receive_state(sale, lot, state)

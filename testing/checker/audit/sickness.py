@@ -9,9 +9,10 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from .clerk import CLERK
-from .in_time import MARGIN_MS, Frozen, met_working_gateway, server_ahead_s
+from .in_time import MARGIN_MS, Frozen, met_working_gateway
 from .lost_time import LONG_MS, SLACK_MS
-from .record import Attempt, Json, SaleRecord, millis
+from .record import Attempt, SaleRecord
+from .trace import too_late
 
 LEASED_S = 1.0
 
@@ -32,23 +33,8 @@ class Missed(NamedTuple):
 
 
 def _missed(record: SaleRecord) -> Iterator[Missed]:
-    """A hammer need not wait for what is read after the clerk has sent it."""
-    keys, ahead = record.attempts_by_key(), server_ahead_s(record)
-    for lot, events in record.histories.items():
-        last: Json = record.close_of(lot) or {}
-        for event in events:
-            if event["type"] == "hammered" or (event["type"], event["status"]) == (
-                "closed",
-                "passed",
-            ):
-                last = event
-            elif last and event.get("code") in ("closed", "hammered"):
-                ended = millis(last.get("ends_at") or last["at"]) / 1000 - ahead
-                hammer = keys.get((CLERK, last.get("key", "")))
-                in_time = (hammer[0].sent if hammer else ended) - MARGIN_MS / 1000
-                for copy in keys.get((event["bidder"], event["key"]), []):
-                    if copy.invited and copy.read_by <= in_time and copy.amount == event["amount"]:
-                        yield Missed(copy, ended)
+    for copies, ended, in_time in too_late(record):
+        yield from (Missed(c, ended) for c in copies if c.invited and c.read_by <= in_time)
 
 
 def hammers_wait(record: SaleRecord, frozen: list[Frozen]) -> Iterator[str]:

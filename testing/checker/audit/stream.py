@@ -39,6 +39,8 @@ class View:
 class Stream:
     """A connection that is opened again, to the next of its gateways, whenever it ends."""
 
+    _path = "/v1/stream"
+
     def __init__(
         self, view: View, urls: list[str], bidder: str = "", watches: bool = False
     ) -> None:
@@ -60,7 +62,7 @@ class Stream:
             self._urls.append(self._urls.pop(0))
             token = self._bidder and await self._view.plan.token(self._bidder)
             try:
-                socket = await WebSocket.open(self._urls[0], "/v1/stream")
+                socket = await WebSocket.open(self._urls[0], self._path)
             except BROKEN:
                 await asyncio.sleep(0.2)
                 continue

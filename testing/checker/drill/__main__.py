@@ -75,6 +75,7 @@ def main() -> int:
         print(f"{len(misses)} misses", *misses, sep="\nMISS ")
         return 1 if misses else 0
     given.geography = timetable.geography
+    given.gateways_have_tls = timetable.on_one_machine
     site = Site(**{field.name: getattr(given, field.name) for field in fields(Site)})
     if set(site.hosts) != set(timetable.nodes) or not site.here:
         raise SystemExit(f"--hosts must place {', '.join(timetable.nodes)}, and include --host")
@@ -83,7 +84,7 @@ def main() -> int:
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     if given.command == "found":
-        found(site)
+        found(site, timetable)
     elif given.command == "follow":
         Machine(site, timetable, given.start, given.rehearsal).follow(given.since)
     else:

@@ -34,7 +34,7 @@ IMPORTS_AT_ONCE = 2
 PATIENCE_S = 120
 
 
-def _run(command: list[object]) -> str:
+def run_command(command: list[object]) -> str:
     done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
     if done.returncode:
         raise RuntimeError(f"exit {done.returncode}: {done.stdout}{done.stderr}")
@@ -62,8 +62,15 @@ class Actions:
         names = [self._node, "tap"] if self._node == ACCOUNTS else [self._node]
         stopped = [name for name in names if not self._processes.pid(name)]
         for name in stopped:
-            self._processes.spawn(name, self._site.command(name))
+            self._processes.spawn(name, self._command(name))
         return "started" if stopped else "already running"
+
+    def _command(self, name: str) -> list[object]:
+        return self._site.command(name)
+
+    def authority(self) -> bytes:
+        """What clients trust."""
+        return run_command([self._site.gavel, "ca", "--secrets", self._site.secrets]).encode()
 
     def kill(self) -> None:
         self._processes.kill(self._node)
@@ -146,10 +153,10 @@ class Actions:
         return str(self._site.disk)
 
     def freeze_disk(self) -> None:
-        _run(["fsfreeze", "--freeze", self._own_disk()])
+        run_command(["fsfreeze", "--freeze", self._own_disk()])
 
     def thaw_disk(self) -> None:
-        _run(["fsfreeze", "--unfreeze", self._own_disk()])
+        run_command(["fsfreeze", "--unfreeze", self._own_disk()])
 
     def fill_disk(self) -> None:
         size = shutil.disk_usage(self._own_disk()).total
@@ -196,25 +203,25 @@ class Actions:
         self._site.losing_replies.unlink()
 
     def back_up(self) -> str:
-        return _run(self._site.operator("backup", self._backup))
+        return run_command(self._site.operator("backup", self._backup))
 
     def restore(self) -> str:
         where = ["--name", self._node, "--data", self._data, "--take-over"]
         where += ["--secrets", self._site.secrets]
         books = self._site.disk / ACCOUNTS
-        return _run([self._site.gavel, "restore", self._backup, *where, "--bookings", books])
+        return run_command([self._site.gavel, "restore", self._backup, *where, "--bookings", books])
 
     def renew_token(self) -> None:
         admin = ["drill", "--role", "admin", "--house", "drill", "--secrets", self._site.secrets]
         draft = self._site.token_file.with_suffix(".new")
-        draft.write_text(_run([self._site.gavel, "token", *admin]))
+        draft.write_text(run_command([self._site.gavel, "token", *admin]))
         draft.replace(self._site.token_file)
 
     def vouch(self, lost: str, expected: str) -> str:
         books = str(self._site.disk / ACCOUNTS)
         try:
             command = self._site.operator("vouch", "--lost", lost, "--bookings", books)
-            outcome, said = "accepted", _run(command)
+            outcome, said = "accepted", run_command(command)
         except RuntimeError as error:
             outcome, said = "refused", str(error)
         if outcome != expected:
@@ -222,7 +229,7 @@ class Actions:
         return said
 
     def _status(self) -> Json:
-        status: Json = json.loads(_run(self._site.operator("status", "--json")))
+        status: Json = json.loads(run_command(self._site.operator("status", "--json")))
         return status
 
     def sick_gateways(self) -> str:
@@ -243,10 +250,12 @@ class Actions:
     def found(self) -> None:
         """Other machines may still be starting their ledgers."""
         give_up = time.monotonic() + PATIENCE_S
-        decline = {"--no-archive"} & set(_run([self._site.release, "init", "--help"]).split())
+        decline = {"--no-archive"} & set(
+            run_command([self._site.release, "init", "--help"]).split()
+        )
         while True:
             try:
-                _run(self._site.operator("init", *decline))
+                run_command(self._site.operator("init", *decline))
                 break
             except RuntimeError:
                 if time.monotonic() > give_up:
@@ -274,11 +283,16 @@ class Actions:
         self, seconds: float, begins: float, rate: int = STORM_RATE, scenario: str = "hot-lot"
     ) -> None:
         share = 0.1 if self._rehearsal else 1
+        crowd = ["--clients", "silent", "--watchers", int(STORM_WATCHERS * share)]
+        self._launch(scenario, seconds, begins, rate * share, crowd)
+
+    def _launch(
+        self, scenario: str, seconds: float, begins: float, rate: float, crowd: list[object]
+    ) -> None:
         name = f"storm-{len(self.storms) + 1}"
-        size = ["--watchers", int(STORM_WATCHERS * share), "--seconds", int(seconds)]
-        size += ["--bids", int(rate * share * int(seconds))]
-        command = [self._site.gavel, "load", scenario, *size, *self._site.client_options]
-        command += ["--clients", "silent", "--not-before", rfc3339(self._start + begins)]
+        command = [self._site.gavel, "load", scenario, *crowd, *self._site.client_options]
+        command += ["--seconds", int(seconds), "--bids", int(rate * int(seconds))]
+        command += ["--not-before", rfc3339(self._start + begins)]
         command += ["--json", "--out", self._site.work / name]
         self.storms.append(self._processes.spawn(name, command))
 

@@ -30,11 +30,14 @@ def _lines(path: str) -> list[list[str]]:
     return [line.split() for line in Path(path).read_text().splitlines()]
 
 
-def _totals() -> Counter[str]:
+def _totals(pids: list[int | None]) -> Counter[str]:
     """What only ever rises. CPU is in hundredths of a second."""
     totals: Counter[str] = Counter()
-    user, nice, system, idle, wait, irq, soft, steal = map(int, _lines("/proc/stat")[0][1:9])
-    totals.update(busy=user + nice + system + irq + soft, idle=idle + wait, steal=steal)
+    cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    for name, *ticks in _lines("/proc/stat"):
+        if name in cores:
+            user, nice, system, idle, wait, irq, soft, steal = map(int, ticks[:8])
+            totals.update(busy=user + nice + system + irq + soft, idle=idle + wait, steal=steal)
     tables = _lines("/proc/net/snmp") + _lines("/proc/net/netstat")
     for names, values in zip(tables[::2], tables[1::2]):
         totals.update({name: int(value) for name, value in zip(names, values) if name in KERNEL})
@@ -43,7 +46,7 @@ def _totals() -> Counter[str]:
             totals[f"{name} {what}"] = int(values[column])
         totals[f"{name} drops"] = int(values[3]) + int(values[11])
     totals["backlog drops"] = sum(int(line[1], 16) for line in _lines("/proc/net/softnet_stat"))
-    for stat in Path("/proc").glob("[0-9]*/stat"):
+    for stat in (Path(f"/proc/{pid}/stat") for pid in pids if pid):
         with contextlib.suppress(OSError):
             name, _, rest = stat.read_text().partition("(")[2].rpartition(")")
             totals[f"cpu {name.partition('/')[0]} {stat.parent.name}"] = sum(
@@ -55,7 +58,7 @@ def _totals() -> Counter[str]:
 def _queues(ports: list[str]) -> Counter[str]:
     """Bytes waiting in this machine's end of the sockets between clients and gateways."""
     queues: Counter[str] = Counter()
-    for table in Path("/proc/net").glob("tcp*"):
+    for table in Path("/proc/net").glob("tcp*") if ports else ():
         for _, local, remote, state, waiting, _, retries, *_ in _lines(str(table))[1:]:
             if state == "01" and (local[-4:] in ports or remote[-4:] in ports):
                 unsent, unread = (int(size, 16) for size in waiting.split(":"))
@@ -95,11 +98,16 @@ class _Probes:
 
 def _write(site: Site, processes: Processes, clock: Clock, probes: _Probes) -> None:
     ports = [f"{int(site.address(node).rpartition(':')[2]):04X}" for node in site.gateways]
-    before = _totals()
+    ports = ports if {CLIENT, *site.gateways} & set(site.here) else []
+
+    def read_totals() -> Counter[str]:
+        return _totals([processes.pid(file.stem) for file in site.work.glob("*.pid")])
+
+    before = read_totals()
     with (site.out / COUNTERS).open("a", buffering=1) as file:
         while True:
             time.sleep(1 - clock.now() % 1)
-            totals, heard, probes.heard = _totals(), probes.heard, {}
+            totals, heard, probes.heard = read_totals(), probes.heard, {}
             line = {"at": round(clock.now(), 2), **(totals - before), **_queues(ports)}
             for sender, gaps in heard.items():
                 line[f"probes {sender}"] = len(gaps)
@@ -112,8 +120,9 @@ def _write(site: Site, processes: Processes, clock: Clock, probes: _Probes) -> N
             before = totals
 
 
-def watch(site: Site, processes: Processes, clock: Clock, pace: Pace) -> None:
+def watch(site: Site, processes: Processes, clock: Clock, pace: Pace, sends_probes: bool) -> None:
     probes = _Probes(site, pace)
-    Thread(target=probes.send, daemon=True).start()
+    if sends_probes:
+        Thread(target=probes.send, daemon=True).start()
     Thread(target=probes.listen, daemon=True).start()
     Thread(target=_write, args=(site, processes, clock, probes), daemon=True).start()

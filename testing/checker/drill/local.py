@@ -12,9 +12,9 @@ from contextlib import ExitStack
 from itertools import permutations, product
 from pathlib import Path
 
-from .timetable import CLIENT, OutsideStep, Timetable
+from .one_machine import make_issuer
+from .timetable import CLIENT, HARDWARE_ACTIONS, OutsideStep, Timetable
 
-MACHINE_ACTIONS = {"freeze_disk", "thaw_disk", "fill_disk", "free_disk", "shift_clock"}
 SAFE_FAULTS = {"partition", "one_way_partition", "heal"}
 NOBODY = "02:00:00:00:00:00"
 
@@ -69,11 +69,14 @@ def play(
     run: str, timetable: Timetable, gavel: Path, folder: Path, old: Path | None = None
 ) -> None:
     """Leaves each machine's `--out` under the folder."""
-    unsafe = {str(step.action) for step in timetable.steps} & MACHINE_ACTIONS
+    unsafe = {str(step.action) for step in timetable.steps} & HARDWARE_ACTIONS
+    unsafe = set() if timetable.on_one_machine else unsafe
     unsafe |= {str(step.fault) for step in timetable.outside} - SAFE_FAULTS
     if unsafe:
         raise SystemExit(f"{run} needs machines of its own, for {', '.join(sorted(unsafe))}")
     folder.mkdir(parents=True)
+    if timetable.on_one_machine:
+        make_issuer(folder)
     secrets, token = folder / "secrets", folder / "token"
     subprocess.run([old or gavel, "secrets", secrets], check=True, stdout=subprocess.DEVNULL)
     admin = ["token", "drill", "--role", "admin", "--house", "drill", "--secrets", str(secrets)]

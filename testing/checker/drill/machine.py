@@ -8,33 +8,41 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from subprocess import CalledProcessError, check_output
+from subprocess import CalledProcessError
 
 from audit.record import Clock
 
 from .actions import Actions
 from .counters import PROBE_GAP_S, watch
+from .one_machine import OneMachineActions
 from .pace import Pace
 from .processes import Processes
-from .site import AUDIT, Site
+from .site import AUDIT, AUTHORITY, Site
 from .timetable import CLIENT, STRAY_S, Timetable
 
 STEPS, PHASES, FIGURES = "steps.jsonl", "phases.txt", "figures.json"
-AUTHORITY = "ca.pem"
 RECOVERIES = ".recoveries"
 AFTERMATH_S = 120
 
 
-def found(site: Site) -> None:
+def _actions(
+    site: Site, timetable: Timetable, node: str, start: float = 0, rehearsal: bool = False
+) -> Actions:
+    if timetable.on_one_machine:
+        return OneMachineActions(site, timetable, node, start)
+    return Actions(site, node, start, rehearsal)
+
+
+def found(site: Site, timetable: Timetable) -> None:
     """Starts this machine's nodes for the first time. The client founds the cluster."""
     for node in site.here:
         if node != CLIENT:
             Actions(site, node).keep_distance()
-            Actions(site, node).start()
+            _actions(site, timetable, node).start()
     if CLIENT in site.here:
         Actions(site, CLIENT).found()
         Actions(site, CLIENT).set_home()
-        authority = check_output([site.gavel, "ca", "--secrets", site.secrets])
+        authority = _actions(site, timetable, CLIENT).authority()
         (site.work / AUTHORITY).write_bytes(authority)
 
 
@@ -50,7 +58,8 @@ class Machine:
 
     def follow(self, since: float) -> None:
         """Skips the steps before `since`, which were done before the machine lost power."""
-        watch(self._site, self._processes, self._clock, self._pace)
+        sends_probes = CLIENT in self._site.here or not self._timetable.on_one_machine
+        watch(self._site, self._processes, self._clock, self._pace, sends_probes)
         with ThreadPoolExecutor(len(self._site.here)) as pool:
             list(pool.map(partial(self._play, since), self._site.here))
         if CLIENT not in self._site.here:
@@ -73,7 +82,7 @@ class Machine:
             print(json.dumps(line), file=file)
 
     def _play(self, since: float, node: str) -> None:
-        actions = Actions(self._site, node, self._start, self._rehearsal)
+        actions = _actions(self._site, self._timetable, node, self._start, self._rehearsal)
         if node == CLIENT:
             os.environ["SSL_CERT_FILE"] = str(self._site.work / AUTHORITY)
             self._wait_until(-self._timetable.lead_in_s)
@@ -99,6 +108,8 @@ class Machine:
             load += ["--one-end"]
         if self._timetable.broadcasters:
             load += ["--broadcasters", ",".join(self._site.broadcaster_urls)]
+        if self._timetable.on_one_machine:
+            load += ["--workers", 2]
         if self._timetable.corrections:
             load += ["--slips", "--pieces"]
         if self._timetable.for_sickness:

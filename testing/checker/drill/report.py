@@ -3,6 +3,7 @@
 import csv
 import json
 import re
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -11,12 +12,14 @@ from audit.figures import ONSET_S
 from audit.judge import violations_by_the_logs, violations_on_the_wire
 from audit.owners import takeovers_under, without_hand_overs
 from audit.record import DELIVERIES, Delivery, Json, Window, millis
+from audit.trace import UNTRACED, Trace, by_the_logs, lease_changes
 
 from . import aims
 from .counters import COUNTERS
 from .machine import FIGURES, RECOVERIES, STEPS
-from .timetable import STORM_EARLY_S, STORM_LEAD_IN_S, STRAY_S, Aim, Timetable
+from .timetable import STORM_EARLY_S, STRAY_S, Aim, Timetable
 
+TRACES = "traces.txt"
 LEDGER_MB = 1500
 TIMERS_RATIO = 1.5
 STAMP_S = 0.002  # A storm's start is rounded down to a millisecond.
@@ -78,7 +81,7 @@ class Report:
 
     def misses(self) -> list[str]:
         parts = self._periods(), self._storms(), self._restarts(), self._steps(), self._promises()
-        return [miss for part in parts for miss in part]
+        return [miss for part in (*parts, self._traces()) for miss in part]
 
     def _periods(self) -> Iterator[str]:
         changes = self._changes
@@ -128,7 +131,7 @@ class Report:
             ended = began + float(step.values[0])
             shown = _listed({name: figures.get(name) for name in STORM_FIGURES})
             print(f"{log.stem}, {began:.0f} to {ended:.0f} s: {shown}")
-            if began > step.at + STORM_EARLY_S + STORM_LEAD_IN_S:
+            if began > step.at + STORM_EARLY_S + self._timetable.storm_lead_in:
                 yield f"{log.stem} began after its first fault"
             if began < float(step.values[1]) - STAMP_S:
                 yield f"{log.stem} ended before its last phase"
@@ -175,6 +178,24 @@ class Report:
         for check, found in verdict.items():
             if found := without_hand_overs(found, self._changes):
                 yield f"{len(found)} violations of '{check}', such as {found[0]}"
+
+    def _traces(self) -> Iterator[str]:
+        """Under loss or overload a bid may lie unread, so only other phases must explain each."""
+        leases, names = lease_changes(self._all("ledger-*.log")), self._timetable.entrances
+        given = map(Trace._make, self._figures["traces"])
+        traced = sorted(by_the_logs(trace, names[trace.gateway], leases) for trace in given)
+        (self._folder / TRACES).write_text("".join(f"{trace}\n" for trace in traced))
+        for (kind, cause), count in Counter(trace[:2] for trace in traced).items():
+            print(f"{count} {kind}: {cause}")
+        periods = zip(self._timetable.periods, self._spans)
+        excused = [span for period, span in periods if not period.aim.none_shut_out]
+        untraced = [
+            trace
+            for trace in traced
+            if trace.cause == UNTRACED and not any(a <= trace.sent < b for a, b in excused)
+        ]
+        for kind, count in Counter(trace.kind for trace in untraced).items():
+            yield f"{count} {kind} are untraced; see {TRACES}"
 
 
 def _evidence(lines: list[Json]) -> Json:

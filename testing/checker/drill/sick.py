@@ -211,9 +211,14 @@ def shard_outages(replicas: int) -> Timetable:
     return t
 
 
-def _cut_power(t: Timetable, nodes: Names) -> None:
-    """No connection is closed, and no witness is left. But unsynced writes survive."""
+def cut_briefly(t: Timetable, nodes: Names) -> None:
+    """So that a kill closes no connection."""
     _impair(t, nodes, tuple(node for node in t.others(nodes) if node != CLIENT), CUT, 3)
+
+
+def _cut_power(t: Timetable, nodes: Names) -> None:
+    """No witness is left, but unsynced writes survive."""
+    cut_briefly(t, nodes)
     t.do(nodes, "kill")
     t.do(tuple(node for node in nodes if node in t.ledgers), "lose_witness")
     t.do(nodes, "start", after=3)

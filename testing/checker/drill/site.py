@@ -15,6 +15,7 @@ PORTS = {
     ACCOUNTS: 8179,
     "ledger": 8179,
 }
+AUTHORITY = "ca.pem"
 AUDIT = [sys.executable, "-m", "audit"]
 
 
@@ -30,6 +31,7 @@ class Site:
     work: Path
     out: Path
     old_gavel: Path | None = None
+    gateways_have_tls: bool = False
     geography: Geography = field(default_factory=Geography)
 
     @property
@@ -75,7 +77,8 @@ class Site:
         return f"{self.hosts[ACCOUNTS if node == 'tap' else node]}:{PORTS[kind] + int(number or 0)}"
 
     def url(self, node: str) -> str:
-        return f"http://{self.address(node)}"
+        is_secure = self.gateways_have_tls and node in self.gateways
+        return f"{'https' if is_secure else 'http'}://{self.address(node)}"
 
     def command(self, node: str) -> list[object]:
         if node == "tap":
@@ -87,7 +90,8 @@ class Site:
         if kind == ACCOUNTS:
             return [*line, "--data", self.disk / node, "--plain-http"]
         if kind == "gateway":
-            return [*line, "--name", node, "--ledger", self._seeds, "--plain-http"]
+            plain = [] if self.gateways_have_tls else ["--plain-http"]
+            return [*line, "--name", node, "--ledger", self._seeds, *plain]
         if kind == "broadcaster":
             return [self.gavel, *line[1:], "--name", node, "--ledger", self._seeds, "--no-balancer"]
         line += ["--name", node, "--data", self.disk / node, "--witness", self.witness / node]

@@ -26,6 +26,9 @@ STORM_LEAD_IN_S = 10
 STRAY_S = 1
 # A gateway that runs again has 3 s to link, and must then be healthy for 2 s to regain a lease.
 REGAIN_S = 5
+# An outage lasts at least this long after its ledgers are started.
+START_S = 2
+FEWEST_LOTS_S = 40
 
 Action = Literal[
     "start",
@@ -61,10 +64,22 @@ Action = Literal[
     "sick_gateways",
     "upgrade",
     "require_upgraded",
+    "slow_disk",
+    "ignore_syncs",
+    "lose_power",
+    "stop",
+    "shut_down",
+    "drain",
+    "require_health",
+    "renew_certificate",
+    "require_new_certificate",
+    "change_secret",
+    "crowd",
     "require_at_home",
     "sideline",
     "require_sideline",
 ]
+HARDWARE_ACTIONS = {"freeze_disk", "fill_disk", "slow_disk", "shift_clock", "lose_power"}
 Fault = Literal[
     "partition",
     "one_way_partition",
@@ -142,6 +157,8 @@ class Timetable:
     spared_sales: int = 0  # So many of the sales avoid the last gateway.
     upgrades: bool = False  # Every node begins on the old release.
     geography: Geography = field(default_factory=Geography)
+    on_one_machine: bool = False  # It takes the actions of one_machine.py.
+    archives: bool = False  # Only on one machine.
     now: float = 0
     sicknesses: list[tuple[int, float, float]] = field(default_factory=list)
     steps: list[Step] = field(default_factory=list)
@@ -184,10 +201,23 @@ class Timetable:
         """An outage gives back its time and as much again, so fewer lots last until the end."""
         if self.one_end:
             return self.one_end
+        if self.on_one_machine:
+            starts = sum(period.aim.resumes and not period.aim.gap_ms for period in self.periods)
+            lost = sum(ended - began for began, ended in self.outages) + START_S * starts
+            return max(FEWEST_LOTS_S, self.now - 2 * lost)
         if self.for_sickness:
             return self.now
         spans = zip(self.periods, self.periods[1:])
         return self.now + 10 - 2 * sum(b.at - a.at for a, b in spans if a.name.startswith("!"))
+
+    @property
+    def storm_lead_in(self) -> float:
+        """Pages take longer to connect than silent clients."""
+        return STORM_LEAD_IN_S + 4 * self.on_one_machine
+
+    @property
+    def fails_hardware(self) -> bool:
+        return any(step.action in HARDWARE_ACTIONS for step in self.steps)
 
     @property
     def outages(self) -> list[tuple[float, float]]:
@@ -235,7 +265,7 @@ class Timetable:
     def storm(self) -> Iterator[None]:
         """A hot-lot storm runs through everything that is added within."""
         launched = self.now - STORM_EARLY_S
-        self.hold(STORM_LEAD_IN_S, "a storm begins", Aim())
+        self.hold(self.storm_lead_in, "a storm begins", Aim())
         yield
         begins = launched + STORM_CONNECTS_S
         self.steps.append(Step(launched, CLIENT, "storm", (self.now - begins, begins)))

@@ -10,8 +10,10 @@ from drill import aims
 from drill.actions import Actions
 from drill.closes import HEARD, overloaded
 from drill.local import play
+from drill.one_machine import OneMachineActions
 from drill.pace import READINGS, Pace
-from drill.runs import HEALED, NO_ERRORS, OUTAGE, RUNS, TAKEOVER, faults
+from drill.parts import HEALED, NO_ERRORS, OUTAGE, TAKEOVER
+from drill.runs import RUNS, faults
 from drill.timetable import Aim
 
 from .sample import T
@@ -26,7 +28,8 @@ class Timetables(unittest.TestCase):
         for timetable in (make() for make in RUNS.values()):
             for step in timetable.steps:
                 self.assertIn(step.node, timetable.nodes)
-                self.assertTrue(callable(getattr(Actions, step.action)))
+                actions = OneMachineActions if timetable.on_one_machine else Actions
+                self.assertTrue(callable(getattr(actions, step.action)))
 
     def test_every_ledger_is_struck_but_only_a_minority_loses_disks(self) -> None:
         spoiling = ("empty_disk", "damage_disk", "restore_old_disk")
