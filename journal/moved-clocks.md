@@ -19,4 +19,20 @@ The wakes were the other half of the cost, and are now cheap, since a page is [f
 - **A client asks in the URL.** A gateway of 0.6.0 refuses a field that it does not know in `join`, but ignores a query.
 - **A feed remembers four such versions** (`ClockRun`). A page that is further behind gets whole states.
 
+## Measured
+
+One of 22 broadcasters is killed in a storm, so its gap moves every end on the survivor's 13,650 pages. Three rigs ran side by side on 32 cores, with the two builds in turn, three times.
+
+    SMALL=broadcaster DIES=KILL QUOTA=1.45 bench/throttled hot-lot --watchers 13650 --bids 1400 --seconds 5 --bidders 84 --no-steering --redials
+
+| Median and range | Runs | Pages cut off | Current again, p99, s | Bid-to-screen p99, s | Receipt p99, ms |
+|---|---|---|---|---|---|
+| The slow round | 9 | 632 to 755 | 1.14 (0.98 to 2.35) | 0.63 (0.53 to 1.72) | 64 (60 to 348) |
+| **`clocks`** | 6 | 585 to 670 | 1.28 (1.07 to 1.46) | 0.64 (0.52 to 0.66) | 75 (65 to 95) |
+| Whole states at once | 3 | 5,201 to 7,615 | 8.5 (8.2 to 9.2) | 7.6 (6.5 to 7.8) | 697 (517 to 756) |
+
+No run had a violation. The round's three worst runs came when the host took most time. Without them its medians are 1.10 s, 0.59 s and 63 ms, so the message may cost a tenth or two.
+The last row is the new server with pages that do not ask. It shows that cheap wakes alone were not enough. Pages of 0.6.0 know no broadcasters, and get at a gateway what they always did.
+The time until a page shows the new end was not measured here. It travels in the same write as the hot lot's price.
+
 **Tests.** `MovedClocksTest` has 2,000 pages in a storm, and requires each to hear of every change within a lap, with or without the message.

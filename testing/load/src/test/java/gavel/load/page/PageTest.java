@@ -191,6 +191,18 @@ class PageTest implements Client.Listener {
     assertThat(Stream.generate(this::dialsInNineSeconds).limit(20)).containsOnly(2, 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 48})
+  void catchesAClockThatMovesFromAVersionItWasNotShown(int number) {
+    String clocks = "{'type':'clocks','lots':['%d'],'from':[%d],'versions':[%d],'ends':[9]}";
+    hear(state(number, 3, 0));
+    hear(clocks.formatted(number, 3, 5));
+    hear(clocks.formatted(number, 5, 6));
+    assertThat(messages.violations()).isEmpty();
+    hear(clocks.formatted(number, 7, 8));
+    assertThat(messages.violations()).hasSize(1);
+  }
+
   private int dialsInNineSeconds() {
     now = 0;
     Pages pages = new Pages(network, target);
