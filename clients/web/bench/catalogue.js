@@ -63,8 +63,6 @@ export async function timeCatalogue({ staff, plan, watch }) {
     );
   }
   times.sort((a, b) => a - b);
-  watch.rows.push(
-    { name: "A searched, filtered and sorted page of 100, median", ms: times[PAGES / 2] },
-    { name: "The slowest of 100 such pages", ms: times[PAGES - 1] },
-  );
+  watch.note("A searched, filtered and sorted page of 100, median", times[PAGES / 2]);
+  watch.note("The slowest of 100 such pages", times[PAGES - 1]);
 }

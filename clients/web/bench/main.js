@@ -2,9 +2,12 @@ import assert from "node:assert/strict";
 import { startCluster } from "../e2e/cluster.js";
 import { timeRostrumAids } from "./aids.js";
 import { timeCatalogue } from "./catalogue.js";
+import { timeCharges } from "./charges.js";
 import { timeCommands } from "./commands.js";
 import { timeCorrecting } from "./correcting.js";
+import { timeDeleting } from "./deleting.js";
 import { timeHouse } from "./house.js";
+import { timeJavaClient } from "./java-client.js";
 import { timeNotices } from "./notices.js";
 import { timePages } from "./pages.js";
 import { timePhotographs } from "./photographs.js";
@@ -14,6 +17,7 @@ import { timePreparing } from "./preparing.js";
 import { timeReading } from "./reading.js";
 import { timeRunning } from "./running.js";
 import { timeSealedBook } from "./sealed.js";
+import { timeSigningIn } from "./signing-in.js";
 import { Stopwatch } from "./stopwatch.js";
 import { caller } from "./wire.js";
 
@@ -39,6 +43,10 @@ const PARTS = [
   timePlatforms,
   timeEitherOr,
   timeCatalogue,
+  timeCharges,
+  timeDeleting,
+  timeJavaClient,
+  timeSigningIn,
   timePhotographs,
   timeCommands,
   timeNotices,
@@ -60,6 +68,7 @@ async function measure(lots) {
   }
 }
 
+process.env.GAVEL_SIGN_IN = "demo,from=bids@house.example";
 const sizes = process.argv.slice(2).map(Number);
 /** @type {Row[][]} */
 const runs = [];

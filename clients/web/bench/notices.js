@@ -117,10 +117,10 @@ export async function timeNotices({ cluster, watch }) {
     const delays = lots.slice(1).map((lot) => Number(arrivals.get(lot)) - due(lot));
     delays.sort((a, b) => a - b);
     for (const rank of [50, 99])
-      watch.rows.push({
-        name: `From one such bid to its notice, p${rank}`,
-        ms: delays[Math.floor((delays.length * rank) / 100)],
-      });
+      watch.note(
+        `From one such bid to its notice, p${rank}`,
+        delays[Math.floor((delays.length * rank) / 100)],
+      );
   } finally {
     notifier.kill();
     await once(notifier, "exit");

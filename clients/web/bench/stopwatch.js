@@ -36,10 +36,18 @@ export class Stopwatch {
     const start = performance.now();
     const result = await work();
     const ms = performance.now() - start;
-    const stall = await this.#slowestBid();
+    this.note(name, ms, await this.#slowestBid());
+    return result;
+  }
+
+  /**
+   * @param {string} name
+   * @param {number} ms
+   * @param {number} [stall]
+   */
+  note(name, ms, stall) {
     this.rows.push({ name, ms, stall });
     console.error(`${ms.toFixed(0).padStart(7)} ${(stall?.toFixed(0) ?? "").padStart(5)}  ${name}`);
-    return result;
   }
 
   /** @returns {Promise<number | undefined>} since it was last asked */
