@@ -22,7 +22,7 @@ export async function timeRostrumAids(rig) {
   await staff.send(
     "POST",
     `${sale}/bidders`,
-    upTo(CLIENTS).map((paddle) => ({ bidder: `client-${paddle}`, paddle })),
+    upTo(CLIENTS).map((paddle) => ({ bidder: `caller-${paddle}`, paddle })),
   );
 
   const order = plan.lots.toReversed().slice(0, MOST_ORDERED).map(String);

@@ -23,7 +23,7 @@ export async function timeSealedBook(rig) {
   });
   const lot = `${sale}/lots/1`;
   await staff.send("PUT", lot, { title: "Portrait", opening: STEP, charges: [ROYALTY.code] });
-  const clients = upTo(BIDDERS).map((n) => ({ bidder: `client-${n}`, amount: n * STEP }));
+  const clients = upTo(BIDDERS).map((n) => ({ bidder: `absentee-${n}`, amount: n * STEP }));
   await staff.send(
     "POST",
     `${sale}/bidders`,
