@@ -7,6 +7,8 @@ import { caller, forAll } from "./wire.js";
 
 const SCREENFUL = 48;
 const ARRIVALS = 2000;
+/** A gateway paces the reads of one page that follow each other more closely, as it does a crowd's. */
+const REST_MS = 25;
 const TICK_MS = 10;
 const WORDS = [
   ["A George III", "A Victorian", "A Regency", "A child’s", "A Sèvres", "An Irish", "A Louis XV"],
@@ -74,7 +76,8 @@ async function timeSearches(api, size) {
   const words = ["narwhal", `${size}`, "mahogany", "mahogany clock", "mahogany oak"];
   for (const filter of [...words.map((search) => ({ search })), { closed: "true" }]) {
     const times = [];
-    for (let i = 0; i < 21; i++) times.push(await timed(() => search(api, filter)));
+    for (let i = 0; i < 21; i++, await sleep(REST_MS))
+      times.push(await timed(() => search(api, filter)));
     console.log(`${new URLSearchParams(filter)}: ${at(times, 0.5)}, ${await search(api, filter)}`);
   }
 }

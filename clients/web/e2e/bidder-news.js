@@ -68,6 +68,8 @@ export const BIDDER_NEWS = {
     const { page, api } = await elsewhere(world, "adjusted-elsewhere", ["open", "hammer"]);
     await sees(page, ".toasts", "You won");
     await press(page, "Dismiss");
+    // A dealer may have won thousands, so the news must not need each lot's entry.
+    await page.route(`**${api}/lots/1/entry`, () => {});
     const adjustment = { hammer: 9000, reason: "Misheard" };
     await world.cluster.staff.write("POST", `${api}/lots/1/adjustments`, adjustment);
     await sees(page, ".toasts", "Lot 1: The auction house has changed its price to £90");

@@ -81,11 +81,12 @@ export class News {
   }
 
   /**
-   * Tells of each maximum that staff have lowered or cut, and that the bidder has not replaced.
+   * Tells of each price that staff have changed, and each standing maximum that they have lowered or cut.
    * @param {MyBid[]} bids
    */
   listed(bids) {
     const { money, stream } = this.#room;
+    for (const bid of bids) this.#tellPrice(bid);
     for (const { lot: state, amount, lowered_from, cut_to, cut_code = "", standing } of bids) {
       const lot = stream.board.latest(state.lot);
       if (standing === "won" || stream.board.highest(lot) !== amount) continue;
@@ -101,21 +102,21 @@ export class News {
     }
   }
 
-  /** Tells of each lot that the bidder has won at a price which staff have since changed. */
-  #watchPrices() {
-    const { money, stream, catalogue } = this.#room;
-    for (const lot of stream.board.sold) {
-      const state = /** @type {LotState} */ (stream.board.state(lot));
-      if (state.status !== "sold" || stream.board.standing(lot) !== "won") continue;
-      const price = catalogue.entry(lot)?.adjusted_hammer;
-      const wasTold = this.#announced.has(`price ${stream.board.number(lot)}`);
-      if (price && (wasTold || price !== whole(state.price ?? 0, state)))
-        this.#announce(
-          "price",
-          lot,
-          `The auction house has changed its price to ${money.short(price)}.`,
-        );
-    }
+  /**
+   * Tells of a lot that the bidder has won at a price which staff have since changed.
+   * @param {MyBid} bid
+   */
+  #tellPrice({ lot: state, adjusted_hammer: price }) {
+    const { money, stream } = this.#room;
+    const { lot, status } = state;
+    if (!price || status !== "sold" || stream.board.standing(lot) !== "won") return;
+    const wasTold = this.#announced.has(`price ${stream.board.number(lot)}`);
+    if (wasTold || price !== whole(state.price ?? 0, state))
+      this.#announce(
+        "price",
+        lot,
+        `The auction house has changed its price to ${money.short(price)}.`,
+      );
   }
 
   /**
@@ -178,7 +179,6 @@ export class News {
   watchStandings() {
     const { board } = this.#room.stream;
     const changes = this.#standings.changes();
-    this.#watchPrices();
     for (const { lot, standing, isNews } of changes) {
       const earlier = board.state(board.state(lot)?.reoffer_of ?? "");
       const isSecondOffer =

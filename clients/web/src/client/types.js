@@ -97,7 +97,8 @@
  *   version: number, at: string}} Receipt
  * @typedef {"leading" | "outbid" | "reopened" | "won" | "lost" | "carried" | "dropped" | "held"} Standing
  * @typedef {{standing: Standing, amount: number, kind: Bid["kind"], lot: LotState,
- *   cut_to?: number, cut_code?: string, lowered_from?: number, held?: number, dropped?: DroppedBid}} MyBid
+ *   cut_to?: number, cut_code?: string, lowered_from?: number, held?: number, dropped?: DroppedBid,
+ *   adjusted_hammer?: number}} MyBid
  * @typedef {{amount: number, kind: Bid["kind"], code: string}} DroppedBid
  * @typedef {{lot: string, version: number, leads: boolean, adjustments?: number,
  *   reason?: "reopened"}} Word

@@ -3062,6 +3062,7 @@ components:
         amount: {$ref: "#/components/schemas/Money"}
         kind: {$ref: "#/components/schemas/BidKind"}
         lowered_from: {type: integer, format: int64, description: "What the amount was before staff lowered it, if they have."}
+        adjusted_hammer: {type: integer, format: int64, description: "What a won lot sold for, if an adjustment has replaced its price."}
         cut_to: {type: integer, format: int64, description: "What is left of the maximum, if it has been cut or would be at the next bid."}
         cut_code: {enum: [not_approved, over_limit, own_lot]}
         dropped: {$ref: "#/components/schemas/DroppedBid"}

@@ -107,6 +107,7 @@ public final class BidderJson {
         .numberIfAny("amount", bid.getAmount())
         .numberIfAny("lowered_from", bid.getLoweredFrom())
         .numberIfAny("held", bid.getHeld())
+        .numberIfAny("adjusted_hammer", bid.getView().getAdjustedHammer())
         .word("kind", bid.getKind())
         .nested("lot", lot -> LotJson.state(lot, bid.getView()));
     if (bid.hasDropped()) {

@@ -56,6 +56,17 @@ class CorrectionsApiTest extends ApiFixture {
   }
 
   @Test
+  void onlyTheBuyersListGivesAnAdjustedPrice() {
+    slip();
+    rostrum(LOT, "'action':'hammer'").is(200);
+    rostrum(LOT, "'action':'confirm'").is(200);
+    assertThat(get(SALE + "/my/bids", bidder("ben")).text()).doesNotContain("adjusted_hammer");
+    post(LOT + "/adjustments", admin, "{'hammer':31000}");
+    get(SALE + "/my/bids", bidder("ben")).is(200, "bids/0/adjusted_hammer=31000");
+    assertThat(get(SALE + "/my/bids", bidder("ada")).text()).doesNotContain("adjusted_hammer");
+  }
+
+  @Test
   void theRoomTakesTheLeadAtTheSameFigure() {
     rostrum(LOT, "'action':'open'").is(200);
     rostrum(LOT, "'action':'bid','override':true").is(409, "code=no_bids");

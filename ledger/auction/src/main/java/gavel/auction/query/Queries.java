@@ -459,7 +459,11 @@ public final class Queries {
     if (bid.hasDropped()) {
       mine.setDropped(bid.getDropped());
     }
-    return mine.setView(views.lot(sale, lot))
+    var view = views.lot(sale, lot);
+    if (standing == MyBid.Standing.WON && lot.state.getAdjustmentsCount() > 0) {
+      view.setAdjustedHammer(lot.state.getAdjustmentsList().getLast().getAmounts().getHammer());
+    }
+    return mine.setView(view)
         .setStanding(standing)
         .setAmount(
             bid.getAmount() == 0
