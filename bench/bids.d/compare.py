@@ -16,13 +16,15 @@ EVENING = 6667
 FILLING = 100_000
 
 
-def measure(rig: Rig, single: str, stream: str, brief: bool) -> Iterator[tuple[str, str]]:
+def measure(rig: Rig, single: str, stream: str, ladders: str) -> Iterator[tuple[str, str]]:
     yield "first storm", rig.cost(Load(single), EVENING)
     yield "storm", rig.cost(Load(single), EVENING)
     yield "pipelined", rig.cost(Load(stream, burst=32), 30_000)
-    if not brief:
+    if ladders == "all":
         yield "hot lot, pipelined", rig.capacity(Load(stream, burst=32), 30_000)
+    if ladders != "none":
         yield f"hot lot, {stream}", rig.capacity(Load(stream), 12_000)
+    if ladders == "all":
         yield f"40 sales, {stream}", rig.capacity(Load(stream, sales=40), 12_000)
         if single != stream:
             yield f"hot lot, {single}", rig.capacity(Load(single), 8_000)
@@ -82,7 +84,8 @@ def main() -> None:
     parser.add_argument("--first-core", type=int, default=0)
     parser.add_argument("--port", type=int, default=10_000)
     kinds = parser.add_mutually_exclusive_group()
-    kinds.add_argument("--brief", action="store_true")
+    kinds.add_argument("--brief", dest="ladders", action="store_const", const="none", default="all")
+    kinds.add_argument("--one-lot", dest="ladders", action="store_const", const="one")
     kinds.add_argument("--stored", type=int, metavar="BIDS", help="restart Gavel with this many")
     kinds.add_argument("--soak", type=int, metavar="MINUTES", help="follow a replica's memory")
     parser.add_argument("--skip", type=int, default=0, help="how many of the lowest rates")
@@ -107,7 +110,7 @@ def main() -> None:
             elif given.soak:
                 lines = soak(rig, given.soak)
             else:
-                lines = measure(rig, *protocols, given.brief)
+                lines = measure(rig, *protocols, given.ladders)
             for what, figure in lines:
                 print(f"{system} {what}: {figure}")
 
