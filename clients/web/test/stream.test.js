@@ -184,6 +184,16 @@ test("those who find a gateway dead go on to any of the others", (t) => {
   assert.deepEqual(tried, ["c", "d", "e", "a"]);
 });
 
+test("an address that has refused is not tried again while another has not been", (t) => {
+  const hosts = ["one", "two", "three", "four"].map((host) => `http://${host}`);
+  const { sockets, pass } = connected(t, 0.5, hosts);
+  for (let failed = 0; failed < 4; failed++) {
+    sockets[failed].onclose();
+    while (!sockets[failed + 1]) pass(10);
+  }
+  assert.equal(new Set(sockets.slice(1).map(({ url }) => url)).size, 4);
+});
+
 test("a stream that is told to reconnect is used until another opens, but not for bids", (t) => {
   const { stream, sockets, pass } = connected(t);
   sockets[0].say({ type: "reconnect" });

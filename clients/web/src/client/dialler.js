@@ -36,6 +36,8 @@ export class Dialler {
    * @type {Set<string>}
    */
   #refusing = new Set();
+  /** Those that have failed in this search, which wait until the rest have. @type {Set<string>} */
+  #failed = new Set();
   #scout = new Scout((socket, gateway) => this.#adopt(socket, gateway, true));
   #turn = 0;
   #failures = 0;
@@ -132,7 +134,9 @@ export class Dialler {
   #dial() {
     const gateways = this.#gateways;
     if (this.#opening.size >= Math.min(new Set(gateways).size, MOST_DIALS)) return;
-    while (this.#opening.has(gateways[this.#turn % gateways.length])) this.#turn++;
+    const isTried = (/** @type {string} */ url) => this.#opening.has(url) || this.#failed.has(url);
+    if (gateways.every(isTried)) this.#failed.clear();
+    while (isTried(gateways[this.#turn % gateways.length])) this.#turn++;
     const gateway = gateways[this.#turn++ % gateways.length];
     const bearsToken = this.#refusing.delete(gateway);
     const socket = dial(gateway, bearsToken ? this.#listener.token() : null);
@@ -141,6 +145,7 @@ export class Dialler {
       clearTimeout(timeout);
       hangUp(socket);
       this.#opening.delete(gateway);
+      this.#failed.add(gateway);
       this.#dialAfter(0);
     };
     const timeout = setTimeout(() => {
@@ -194,6 +199,7 @@ export class Dialler {
       if (socket && socket !== kept) hangUp(socket);
     }
     this.#opening.clear();
+    this.#failed.clear();
     this.#socket = kept;
   }
 }

@@ -7,8 +7,10 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -53,6 +55,9 @@ final class Dialler implements Connection.Events {
 
   /** The attempts under way while there is no connection, or a silent one. */
   private final List<Connection> opening = new ArrayList<>();
+
+  /** The gateways that have failed in this search, which wait until the rest have. */
+  private final Set<Integer> failed = new HashSet<>();
 
   private int gateway;
   private int failures;
@@ -130,6 +135,7 @@ final class Dialler implements Connection.Events {
       scatter();
       lookElsewhere();
     } else if (opening.remove(lost)) {
+      failed.add(lost.through);
       scatter();
       lookElsewhere();
     }
@@ -145,7 +151,10 @@ final class Dialler implements Connection.Events {
     if (opening.size() >= LotStream.mostDials(gateways.size())) {
       return;
     }
-    gateway = (gateway + 1) % gateways.size();
+    if (failed.size() + opening.size() >= gateways.size()) {
+      failed.clear();
+    }
+    gateway = lineUp.passingOver(failed, gateway + 1);
     var fresh = new Connection(gateway, thread, this);
     opening.add(fresh);
     fresh.open(http, gateways.get(gateway), listener.token());
@@ -188,6 +197,7 @@ final class Dialler implements Connection.Events {
     opening.remove(chosen);
     opening.forEach(Connection::abort);
     opening.clear();
+    failed.clear();
     connection = chosen;
     gateway = chosen.through;
     listener.chosen(chosen);

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -42,5 +44,14 @@ record LineUp(List<URI> gateways, boolean drawn) {
   int insteadOf(int failed) {
     int skipped = drawn ? 0 : ThreadLocalRandom.current().nextInt(Math.max(1, gateways.size() - 1));
     return (failed + 1 + skipped) % gateways.size();
+  }
+
+  /** The first from {@code next} on that has not failed, or {@code next} if all have. */
+  int passingOver(Set<Integer> failed, int next) {
+    return IntStream.range(next, next + gateways.size())
+        .map(at -> at % gateways.size())
+        .filter(at -> !failed.contains(at))
+        .findFirst()
+        .orElse(next % gateways.size());
   }
 }

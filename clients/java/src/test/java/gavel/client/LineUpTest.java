@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,5 +32,12 @@ class LineUpTest {
   void aFailedGatewaysClientsGoToAllTheOthers() {
     var shared = new LineUp(List.of(A, B, C), false);
     assertThat(Stream.generate(() -> shared.insteadOf(1)).limit(200)).containsOnly(0, 2);
+  }
+
+  @Test
+  void thoseThatHaveRefusedArePassedOver() {
+    var shared = new LineUp(List.of(A, B, C), false);
+    assertThat(shared.passingOver(Set.of(2, 0), 2)).isEqualTo(1);
+    assertThat(shared.passingOver(Set.of(1), 3)).isEqualTo(0);
   }
 }

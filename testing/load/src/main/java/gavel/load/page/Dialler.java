@@ -7,6 +7,7 @@ import gavel.load.wire.StreamSocket;
 import gavel.load.wire.Update;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a page's stream open, as {@code client/dialler.js} and {@code client/scout.js} do. */
@@ -26,6 +27,10 @@ final class Dialler {
   private final Browser browser;
   private final int receiveBuffer;
   private final List<Dial> opening = new ArrayList<>(1);
+
+  /** The gateways that have failed in this search, which wait until the rest have. */
+  private final List<Integer> failed = new ArrayList<>();
+
   private @Nullable Dial inUse;
   private int turn;
   private int failures;
@@ -63,7 +68,10 @@ final class Dialler {
     if (opening.size() >= Math.min(browser.knownStreams(), MOST_DIALS)) {
       return;
     }
-    while (opening.stream().anyMatch(each -> each.gateway == browser.streamAt(turn))) {
+    if (IntStream.range(0, browser.knownStreams()).allMatch(this::isTried)) {
+      failed.clear();
+    }
+    while (isTried(turn)) {
       turn++;
     }
     long wait = patience(timeouts);
@@ -71,6 +79,11 @@ final class Dialler {
     opening.add(dial);
     network.reactor().at(network.reactor().now() + wait, dial::timeOut);
     dialAfter(HEAD_START_MICROS);
+  }
+
+  private boolean isTried(int at) {
+    int gateway = browser.streamAt(at);
+    return failed.contains(gateway) || opening.stream().anyMatch(each -> each.gateway == gateway);
   }
 
   /** Looks for another gateway, and keeps the stream until one opens. */
@@ -166,6 +179,7 @@ final class Dialler {
     mover = null;
     opening.forEach(this::hangUp);
     opening.clear();
+    failed.clear();
     stopScouting();
     searching = false;
     timer++;
@@ -196,6 +210,7 @@ final class Dialler {
     void timeOut() {
       if (opening.remove(this)) {
         timeouts++;
+        failed.add(gateway);
         socket.close();
         dialAfter(0);
       }
@@ -271,6 +286,7 @@ final class Dialler {
         page.lost();
         dialAfter(0);
       } else if (opening.remove(this)) {
+        failed.add(gateway);
         if (browser.knownStreams() > 2) {
           turn += network.random().nextInt(Math.min(browser.knownStreams() - 1, NEAR));
         }
