@@ -202,6 +202,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Ways to send a lap](ways-to-send.md)
 - [Pages with many busy lots](many-warm-lots.md)
 - [One round trip for a close](one-round-trip-a-close.md)
+- [Telling a crowd that its clocks have moved](moved-clocks.md)
 
 ## Checking it
 
@@ -215,7 +216,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Old bugs, tried on 0.5.0](old-bugs-on-0.5.0.md)
 - [Checking 0.6.0 from outside](checking-0.6.0.md)
 - [Checking 0.7.0's recoveries and tokens](checking-recoveries-and-tokens.md)
-- [Checking 0.7.0's fixes to the saleroom](checking-the-saleroom.md)
+- [Checking 0.7.0's fixes to the saleroom](checking-saleroom-fixes.md)
+- [Checking the saleroom's aids, other platforms and either/or bids](checking-the-saleroom.md)
 - [Checking sign-up and sign-in](checking-sign-in.md)
 - [A newcomer's way to a lot, checked](newcomers-check.md)
 - [A separate test of the cold store and of deleting](cold-store-check.md)

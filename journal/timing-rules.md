@@ -56,3 +56,8 @@ It marks its lots stale instead, and fails `/readyz` if it has lost its whole ce
 A wait inside a lane must not cost a bidder the lot. So a bid is dated from when its wait began, and holds the watermark back meanwhile.
 A lane also times how long input lies unread in its sockets, by sending itself markers along the same path. From 100 ms that wait delays closes, and bids are dated by when the kernel received them. From 500 ms a date allows for the whole wait.
 An overloaded lane therefore delays the closes of the house that overloads it, and moves the ends of those whose bids it refuses, until it [loses its lease](../docs/timing.md#leases).
+
+## An arriving crowd
+
+A lane begins only a few TLS handshakes in each turn, and no close waits for them. While [a crowd](admitting-a-crowd.md) is arriving, the sweep gives up half its time and favours earlier watchers. Newcomers' prices can then take six times as long,
+but nothing else is put off. At a broadcaster, up to 2,000 newcomers go ahead of the sweep for up to 1.5 s, as when [another has died](a-machine-dies.md).
