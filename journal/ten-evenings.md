@@ -133,3 +133,8 @@ No relay was built, since the owner had room with 220 lanes.
 ### What still grows
 
 `gavel restart` takes gateways and broadcasters one at a time, so its time grows with the pool. `gavel status --cell` still asks every ledger node. A sale's spread over broadcasters was not narrowed.
+
+## Before the full size
+
+**Questions,** written before the machines were borrowed. Do the last trial's mends hold on two-core broadcasters? Which machines give the errors, and what do healthy cells' closes wait for?
+Is sharing by a load test better than the rule before it? Why do pages dial six times when a third of the pool dies? All need a slowest of dozens of machines, and their real network.

@@ -10,6 +10,7 @@ import gavel.load.fault.Injection;
 import gavel.load.plan.Plan;
 import gavel.load.plan.Target;
 import gavel.load.plan.Workload;
+import gavel.load.report.AttemptTable;
 import gavel.load.report.BidderTable;
 import gavel.load.report.CloseTable;
 import gavel.load.report.Figures;
@@ -253,6 +254,7 @@ final class Run implements AutoCloseable {
     RecoveryTable.write(recording, folder.resolve("recoveries.csv"));
     CloseTable.write(recording, verdict.replays(), folder.resolve("closes.csv"));
     BidderTable.write(recording, folder.resolve("bidders.csv"));
+    AttemptTable.write(recording, target, folder.resolve("attempts.csv"));
     MachineTables.write(recording, verdict.replays(), target, folder);
     verdict.findings().examples().forEach(found -> console.note("VIOLATION of " + found));
     console.result(figures);

@@ -62,13 +62,16 @@ public final class MachineTables {
 
   public static void write(Recording recording, List<Replay> replays, Target target, Path folder)
       throws IOException {
-    List<String> servers =
-        Stream.concat(target.gateways().stream(), target.broadcasters().stream())
-            .map(URI::getAuthority)
-            .toList();
-    MachineTables tables = new MachineTables(recording, replays, servers);
+    MachineTables tables = new MachineTables(recording, replays, servers(target));
     write(folder.resolve("phases.csv"), "place,phase,count,p50_ms,p99_ms", tables.phases());
     write(folder.resolve("turnover.csv"), "ms,server,worker,kind,watchers", tables.turnover());
+  }
+
+  /** Their addresses, by the numbers that traces give them. */
+  static List<String> servers(Target target) {
+    return Stream.concat(target.gateways().stream(), target.broadcasters().stream())
+        .map(URI::getAuthority)
+        .toList();
   }
 
   private static void write(Path file, String heading, Stream<String> rows) throws IOException {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.load.plan.Cohort;
 import gavel.load.plan.Target;
+import gavel.load.report.AttemptTable;
 import gavel.load.report.BidderTable;
 import gavel.load.report.MachineTables;
+import gavel.load.trace.Request.Attempt;
 import gavel.load.trace.Trace.Moves;
 import java.io.IOException;
 import java.net.URI;
@@ -16,6 +18,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MachineTablesTest {
+  private static final URI GATEWAY = URI.create("http://g:1");
+  private static final Target TARGET =
+      new Target(List.of(GATEWAY), "", GATEWAY, "")
+          .withBroadcasters(List.of(URI.create("http://b:1")));
+
   @Test
   void eachWorkerHasARowForItsBidders(@TempDir Path folder) throws IOException {
     SampleRun run = new SampleRun();
@@ -31,6 +38,24 @@ class MachineTablesTest {
   }
 
   @Test
+  void anErrorIsListedUnderItsServerAndTime(@TempDir Path folder) throws IOException {
+    SampleRun run = new SampleRun();
+    run.place(
+        0, 1, false, new Attempt(250_000, 0, 1, true, 0, 260_000, 503, "outcome_unknown", ""));
+    run.place(
+        0, 1, false, new Attempt(210_000, 0, 1, true, 0, 240_000, 503, "outcome_unknown", ""));
+
+    AttemptTable.write(run.recording(), TARGET, folder.resolve("attempts.csv"));
+
+    assertThat(Files.readAllLines(folder.resolve("attempts.csv")))
+        .filteredOn(row -> row.contains("outcome_unknown"))
+        .singleElement()
+        .asString()
+        .startsWith("200,")
+        .endsWith(",b:1,http,outcome_unknown,2,20,30");
+  }
+
+  @Test
   void eachServerIsTimedByItsOwnWatchers(@TempDir Path folder) throws IOException {
     SampleRun run = new SampleRun();
     // The lot ends at 3,000 ms, and version 5 is its close.
@@ -38,12 +63,8 @@ class MachineTablesTest {
     long[] slow = {3_020_000, 1, 4, 1, 380_000, 0, 4, 9};
     run.moves.add(new Moves(0, Cohort.STEADY, 0, 20, prompt));
     run.moves.add(new Moves(0, Cohort.STEADY, 1, 0, slow));
-    URI gateway = URI.create("http://g:1");
-    Target target =
-        new Target(List.of(gateway), "", gateway, "")
-            .withBroadcasters(List.of(URI.create("http://b:1")));
 
-    MachineTables.write(run.recording(), run.verdict().replays(), target, folder);
+    MachineTables.write(run.recording(), run.verdict().replays(), TARGET, folder);
 
     assertThat(Files.readAllLines(folder.resolve("phases.csv")))
         .contains(
