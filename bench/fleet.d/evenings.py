@@ -60,6 +60,7 @@ class Run:
 
     def storm(self, step: argparse.Namespace) -> Figures:
         """The other evenings' pages come first, then the first evening's crowd, then all bid."""
+        rested = self.fleet("spare " + " ".join(map(str, self.plan["spares"])))
         evenings, host = self.layout.evenings, self.layout.host
         own = next((n for n, e in enumerate(evenings) if host in e.bidders + e.watchers), 0)
         others = step.others_rush if len(evenings) > 1 else 0
@@ -82,7 +83,7 @@ class Run:
             return {}
         all_closes = [close for each in closes.values() for close in each]
         (self.machine.out / f"closes-{figures['start']}.json").write_text(json.dumps(all_closes))
-        return {"verdict": verdict.of(figures, all_closes, self.machine, sick)} | figures
+        return {"verdict": verdict.of(figures, all_closes, self.machine, sick)} | rested | figures
 
     def record_status(self, figures: Figures) -> None:
         asked = time.monotonic()

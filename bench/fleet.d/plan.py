@@ -13,6 +13,7 @@ from sickness import SICKNESSES
 LEDGERS_A_CELL = 3
 PORTS_A_HOST = 200
 SICK_SHARE = 0.02
+SPARE_SHARE = 0.11
 
 
 class Machines:
@@ -66,6 +67,8 @@ def plan(args: argparse.Namespace) -> dict[str, Any]:
     bidders = iter(machines.hosts("parts of bidders", sum(bidding)))
     most = [args.crowd_pages_each] + [args.pages_each] * (args.evenings - 1)
     watching = [math.ceil(all / each) for all, each in zip(pages, most)]
+    spares = [round(SPARE_SHARE * count) for count in watching]
+    watching = [count + more for count, more in zip(watching, spares)]
     watchers = iter(machines.hosts("parts of watchers", sum(watching), args.watchers_each))
     cells = [
         {"ledgers": own[0], "gateways": own[1] + own[2]}
@@ -80,6 +83,7 @@ def plan(args: argparse.Namespace) -> dict[str, Any]:
         ],
         "broadcasters_a_cell": args.broadcasters,
         "pages": pages,
+        "spares": spares,
         "sick": [sicken(cells, broadcasters, first) for first in range(len(SICKNESSES))],
     }
 

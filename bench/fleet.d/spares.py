@@ -4,6 +4,7 @@ import argparse
 import dataclasses
 import os
 import subprocess
+from itertools import cycle
 from typing import Any
 
 import counters
@@ -28,9 +29,9 @@ def spare(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
     whole = Layout(layout.file, machine.host)
     mine = stolen_cores() if machine.host in whole.watchers else None
     stolen = barrier.meet(mine, shared=True).brought
-    for number, evening in enumerate(whole.evenings):
+    for number, (evening, count) in enumerate(zip(whole.evenings, cycle(args.counts))):
         best_first = sorted(evening.watchers, key=lambda host: stolen.get(host, float("inf")))
-        kept = best_first[: len(best_first) - args.count]
+        kept = best_first[: len(best_first) - count]
         watchers = [host for host in evening.watchers if host in kept]
         layout.evenings[number] = dataclasses.replace(evening, watchers=watchers)
     layout.watchers = [host for evening in layout.evenings for host in evening.watchers]

@@ -85,7 +85,7 @@ def parse_step(text: str, tool: Path) -> argparse.Namespace:
     each[storm].add_argument("--sick", type=sicknesses, default={})
     each[storm].add_argument("--avoid-sick", action="store_true")
     each[storm].add_argument("load", nargs=argparse.REMAINDER)
-    each[spare].add_argument("count", type=int)
+    each[spare].add_argument("counts", type=int, nargs="+")
     each[floor].add_argument("--watchers", type=int, default=12_500)
     each[floor].add_argument("--threads", type=int, default=2)
     each[floor].add_argument("--bytes", type=int, default=100)
