@@ -109,3 +109,21 @@ These are counted from the code, and not timed.
 | A page's list | Six addresses | |
 | `gavel status` | One line, and at most 20 broadcasters that are left out | |
 | A hot sale's ledger nodes | A link and its heartbeats for each lane that carries the sale | Left |
+
+## A sale's first pages
+
+**Problem.** In [a trial with three evenings](ten-evenings.md#before-the-full-size), one lot's 2,000 bidders came before its crowd, and so sat on two broadcasters. One of them got 9,342 bids in 3 s beside 17,000 pages, and answered in 497 ms on average.
+Its pages took it for frozen, and their copies swamped the cell's gateways. I had judged [earlier](sharing-by-speed.md#the-options) that this never sets the tail, from storms whose bidders and watchers came together.
+
+**Decision.** Until a sale has had 4,000 arrivals, it deals hands of 250 in turn to the first eight of its order that have room.
+
+| | Before | After |
+|---|---|---|
+| Most of one lot's bids on one broadcaster, of about 13,400 on streams | 9,342 | 2,488 |
+| Their mean time to a receipt there, ms | 497 | 66 |
+| Broadcasters that carry a sale of under 250 | 1 | 1 |
+| One of 12,000, in a light pool | 4 to 6 | 8 |
+| One of 3,750, while 260 fill in 30 s | 22 | 50 |
+
+The first two rows are single storms on different machines, and the rest are `PoolTest`. **The price is paid by middling sales,** whose closes wait for more broadcasters, and which more deaths give a gap.
+Seating by who has bid before would spare them, but the list is asked for without a token.

@@ -36,6 +36,14 @@ public final class Seating {
   /** A sale is small until it has had this many arrivals in about {@link #STAY_MILLIS}. */
   private static final int SMALL = 4_000;
 
+  /**
+   * A sale's first pages hold its keenest bidders, whose bids one broadcaster could not carry. So a
+   * small sale deals them in hands of this many.
+   */
+  private static final int HAND = 250;
+
+  private static final int MOST_HANDS = 8;
+
   private static final double STAY_MILLIS = 600_000;
 
   /** A broadcaster admits its capacity in this many seconds, with time to spare. */
@@ -138,10 +146,13 @@ public final class Seating {
     double peers = (double) lanes * Math.max(1, pool.getGateways());
     Sale sale = sale(id);
     sale.arrivals *= sale.arrivals == 0 ? 0 : Math.exp((sale.cameAt - now) / STAY_MILLIS);
-    boolean isSmall = sale.arrivals++ * peers < SMALL;
+    double before = sale.arrivals++ * peers;
     sale.cameAt = now;
     double level = level(peers);
-    Choice first = firstWithRoom(sale, isSmall ? SLACK * level : level, peers, now, null);
+    Choice first =
+        before < SMALL
+            ? inTurn(sale, (int) before / HAND % MOST_HANDS, SLACK * level, peers, now)
+            : firstWithRoom(sale, null, level, peers, now, null);
     if (first == null) {
       first = leastBusy(level, peers, now);
     }
@@ -154,7 +165,7 @@ public final class Seating {
     advance(now);
     double peers = (double) lanes * Math.max(1, pool.getMovers());
     Sale sale = sale(id);
-    Choice first = firstWithRoom(sale, level(peers), peers, now, own);
+    Choice first = firstWithRoom(sale, null, level(peers), peers, now, own);
     if (first == null) {
       return null;
     }
@@ -162,14 +173,31 @@ public final class Seating {
     return first.member.getUrl();
   }
 
+  /** Passes over so many of those that have room, and goes round again if they are fewer. */
+  private @Nullable Choice inTurn(Sale sale, int turn, double level, double peers, long now) {
+    Choice choice = null;
+    for (int i = 0; i <= turn; i++) {
+      Choice next = firstWithRoom(sale, choice, level, peers, now, null);
+      choice = next == null ? firstWithRoom(sale, null, level, peers, now, null) : next;
+    }
+    return choice;
+  }
+
   private @Nullable Choice firstWithRoom(
-      Sale sale, double level, double peers, long now, @Nullable String leaving) {
+      Sale sale,
+      @Nullable Choice after,
+      double level,
+      double peers,
+      long now,
+      @Nullable String leaving) {
     Choice first = null;
     double best = -1;
+    double bound = after == null ? 1 : sale.score(after);
     for (Choice choice : choices) {
       double score = sale.score(choice);
       Member member = choice.member;
       if (score > best
+          && score < bound
           && expected(choice, peers) + peers * choice.rounding < level * member.getCapacity()
           && hasPlaces(choice, peers)
           && busyness(choice, peers, now) < 1

@@ -73,10 +73,18 @@ class PoolTest {
   }
 
   @Test
+  void aSalesFirstPagesAreDealtOut() {
+    var world = evening();
+    arrive(world, 20, 100, () -> world.arrive("keen"));
+    assertThat(most(world.broadcasters, it -> it.clients)).isLessThan(400);
+    assertThat(world.carrying("keen")).hasSize(8);
+  }
+
+  @Test
   void eachSaleStaysOnAsFewAsCarryIt() {
     var world = evening();
     arrive(world, 60, 200, () -> world.arrive("large"));
-    assertThat(world.carrying("large")).hasSizeBetween(4, 6);
+    assertThat(world.carrying("large")).as("those of its first hands").hasSize(8);
 
     int[] tick = {0};
     world.run(
