@@ -1,21 +1,27 @@
 """The links between regions: how a bare TCP echo fares on them, and cutting them."""
 
+import atexit
+import json
+import math
 import re
 import socket
 import socketserver
 import struct
 import subprocess
+import sys
 import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 ECHO_PORT = 8189
 # About as often, and as large, as a lane's messages in a storm.
 ECHO_SECONDS = 0.005
 MESSAGE = struct.Struct("d192x")
 TABLE = "inet gavel_regions"
+JITTER_SECONDS = 0.005
 
 
 class Echo(socketserver.StreamRequestHandler):
@@ -53,6 +59,14 @@ def time_echoes(host: str, seconds: float) -> list[int]:
             sent = (MESSAGE.unpack(echoes.read(MESSAGE.size))[0] for _ in range(count))
             trips = sorted(time.monotonic() - due for due in sent)
     return [round(1000 * trips[int(share * (count - 1))]) for share in (0.5, 0.99, 1)]
+
+
+def delay(seconds: dict[str, float]) -> None:
+    """Holds up what this machine sends those hosts, until this process ends. It needs root."""
+    far = {socket.gethostbyname(h): [s, 0, math.inf, JITTER_SECONDS] for h, s in seconds.items()}
+    checker = Path(__file__).parents[2] / "testing/checker"
+    relay = subprocess.Popen([sys.executable, "-Bm", "drill.links", json.dumps(far)], cwd=checker)
+    atexit.register(relay.kill)
 
 
 def bytes_sent() -> Counter[str]:

@@ -9,6 +9,7 @@ import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPSConnection
+from itertools import combinations
 from pathlib import Path
 from typing import Any
 
@@ -71,6 +72,15 @@ class Run:
         self.echoer = next(h for h in self.layout.ledgers if h in self.regions[self.home])
         if args.host == self.echoer:
             links.serve_echoes()
+        own = self.machine.region_of(args.host)
+        if far := {
+            host: ms / 2000
+            for pair, ms in zip(combinations(self.regions, 2), args.round_trips)
+            for region in pair
+            if own in pair and region != own
+            for host in self.regions[region]
+        }:
+            links.delay(far)
         self.barrier = Barrier(self.layout)
 
     def fleet(self, text: str) -> Figures:
@@ -89,7 +99,9 @@ class Run:
         figures = self.fleet(f"up --broadcasters {step.broadcasters} {self.gavel}")
         if self.barrier.server:
             homes = {"zone": [self.home], "region": list(self.regions)}
-            figures["homes"] = {house: self.set_home(house, it) for house, it in homes.items()}
+            figures["homes"] = {
+                house: self.set_home(house, homes[house]) for house in step.survives
+            }
         self.barrier.meet()
         return figures
 
@@ -242,6 +254,7 @@ def parse_step(text: str) -> argparse.Namespace:
     for run, step in each.items():
         step.set_defaults(run=run)
     each[Run.up].add_argument("--broadcasters", type=int, default=0)
+    each[Run.up].add_argument("--survives", choices=SURVIVES, nargs="+", default=SURVIVES)
     storm = each[Run.storm]
     storm.add_argument("--lead", type=int, default=30)
     storm.add_argument("--seconds", type=float, default=3)
@@ -260,6 +273,7 @@ def main() -> None:
     parser.add_argument("--work", type=Path, required=True)
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--gavel", type=Path, default=Path(__file__).parents[2] / "gavel")
+    parser.add_argument("--round-trips", type=json.loads, default=[], metavar="[MS,MS,MS]")
     parser.add_argument("steps", nargs="+", type=parse_step)
     args = parser.parse_args()
     run = Run(args)

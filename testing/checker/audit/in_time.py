@@ -57,13 +57,22 @@ class Refused(NamedTuple):
 
 def _offsets(record: SaleRecord) -> tuple[list[float], list[float]]:
     """A stamp lies between a bid's first sending and its answer. So each bid bounds, from above and
-    from below, how far the server's clock was ahead of the client's."""
+    from below, how far the server's clock was ahead of the client's.
+
+    But a bid that an end overtakes on its way is stamped with its date, which a long link makes early.
+    """
     above, below = [], []
+    ends = {
+        lot: {millis(event["ends_at"]) / 1000 for event in events if event.get("ends_at")}
+        for lot, events in record.histories.items()
+    }
     for (sender, _), copies in record.attempts_by_key().items():
         answer = next((copy for copy in copies if copy.settles), None)
         if sender != CLERK and answer:
             stamp = (millis(json.loads(answer.body)["at"]) + 1) / 1000
-            above.append(stamp - copies[0].sent)
+            took = answer.done - copies[0].sent
+            if not any(stamp <= end <= stamp + took for end in ends[answer.lot]):
+                above.append(stamp - copies[0].sent)
             below.append(stamp - answer.done)
     return above, below
 

@@ -18,6 +18,7 @@ LOT_SPACING_S = 2.0
 RULER_SPACING_S = 0.25
 LIVE_LOT_S = 4.0
 LEAD_IN_S = 8.0
+LOTS_AT_ONCE = 8
 UNPAUSED_SHARE = 0.55  # Of a sale that is often paused, less the time that resuming gives back.
 
 TABLE = [{"from": 0, "step": 10}, {"from": 2000, "step": 25}]
@@ -215,8 +216,10 @@ async def prepare(options: Options) -> Plan:
 async def collect(options: Options, sale: Sale) -> None:
     staff = Staff(options.gateways, options)
     give_up = options.clock.now() + options.patience
-    histories, states, settlements = {}, {}, {}
-    for lot in sale.lots:
+    histories: Json = dict.fromkeys(sale.lots)
+    states, settlements = histories.copy(), histories.copy()
+
+    async def read(lot: str) -> None:
         path = f"{sale.path}/lots/{lot}"
         settlement = await staff.call("GET", f"{path}/settlement")
         while settlement and settlement["status"] != "settled" and options.clock.now() < give_up:
@@ -225,6 +228,9 @@ async def collect(options: Options, sale: Sale) -> None:
         settlements[lot] = settlement or {}
         histories[lot] = await staff.pages(f"{path}/history?limit=1000", "events")
         states[lot] = await staff.call("GET", path) or {}
+
+    for some in range(0, len(sale.lots), LOTS_AT_ONCE):
+        await asyncio.gather(*map(read, list(sale.lots)[some:][:LOTS_AT_ONCE]))
     accounts = Staff([options.accounts], options)
     final = {
         "terms": sale.terms,

@@ -16,9 +16,9 @@ from audit.record import Json
 from .sideline import PATIENCE_S, STEP, TERMS, Sideline
 
 LOTS = [str(number) for number in range(1, 11)]
-CLIENTS = [f"c{number}" for number in range(55)]
-ROWS = [(lot, who, 100 + 2 * STEP * n) for n, who in enumerate(CLIENTS) for lot in LOTS]
-ROUND_S, SETTING_UP_S, EARLY_S = 2.5, 4, 0.2
+CLIENTS = [f"c{number}" for number in range(85)]
+ROWS = [(lot, who, 200 + 2 * STEP * n) for n, who in enumerate(CLIENTS) for lot in LOTS]
+ROUND_S, SETTING_UP_S, EARLY_S = 1.9, 4, 0.2
 
 
 def _file(rows: list[tuple[str, str, int]]) -> bytes:
@@ -49,10 +49,9 @@ async def _round(line: Sideline, number: int, token: str) -> Json:
         await line.do("POST", f"{first}/bids", {"amount": 100, "kind": "exact"}, token)
         state, end = await line.do("GET", first), time.time() + 1
         rostrum = [_hammer(line, first, state, end, random.randrange(len(line.urls)))]
-    await asyncio.sleep(end - random.uniform(EARLY_S + 0.05, 1) - time.time())
+    await asyncio.sleep(end - random.uniform(EARLY_S + 0.03, 0.5) - time.time())
     path, file = f"{sale}/bids/import", _file(rows)
     copies, *_ = await asyncio.gather(line.copies("POST", path, file, "a", first=gateway), *rostrum)
-    assert copies
     repeated = (await line.copies("POST", path, file, "a", first=gateway + 1))[-1]
     await line.copies("POST", path, file, "b", first=gateway + 2)
     while not live and (await line.do("GET", first))["status"] == "open":
@@ -111,8 +110,8 @@ async def _play(line: Sideline) -> int:
     rounds = await asyncio.gather(*tasks)
     covered = [it for it in rounds if it["covered"]]
     found = [*files_are_placed_once(rounds), *([] if covered else ["no file was in time"])]
-    stopped = sum(len(it["copies"]) > 1 for it in covered)
-    summary = f"{len(rounds)} files, {len(covered)} in time, {stopped} of those sent again"
+    stopped = sum(len(it["copies"]) > 1 for it in rounds)
+    summary = f"{len(rounds)} files, {len(covered)} in time, {stopped} cut short and sent again"
     return line.conclude("bid_files", rounds, found, summary)
 
 

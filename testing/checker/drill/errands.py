@@ -140,7 +140,11 @@ async def _paddles(line: Sideline, sale: str) -> Json:
 
 
 async def _play(line: Sideline) -> int:
-    tokens = [await line.token_of(f"crowd-{number}") for number in range(CROWD)]
+    tokens: list[str] = []
+    while len(tokens) < CROWD:
+        tokens += await asyncio.gather(
+            *(line.token_of(f"crowd-{len(tokens) + n}") for n in range(50))
+        )
     sniper = await line.token_of("sniper")
     count = int((line.until - time.time()) / BURST_S) - 1
     names = [f"/v1/sales/flooded-{number}" for number in range(count)]

@@ -48,6 +48,12 @@ class InTime(unittest.TestCase):
         self.assertTrue(self.accused(closed(0.85, 0.9)))
         self.assertEqual(["7 bids in time are heard"], self.broken())
 
+    def test_a_far_bids_early_date_says_nothing_of_the_clock(self) -> None:
+        far = attempt(bid(0.9, 3, 160, "C1", 100, code="too_low"), 1.05)._replace(done=T + 1.35)
+        self.record.attempts = [it._replace(done=it.sent + 0.3) for it in self.record.attempts]
+        self.assertFalse(self.accused(far, closed(0.95, done=1.5)))
+        self.assertTrue(self.accused(far, closed(0.89, done=1.5)))
+
     def pause_lost(self, written: float) -> bool:
         copy = Note("pause_written", T + written, who="0", value=T + 1.5)
         self.record.notes = [copy, Note("pause", T + 1.5, value=T + 2)]
