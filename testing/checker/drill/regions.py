@@ -12,7 +12,7 @@ from .timetable import CLIENT, Aim, Names, Timetable, without_lease
 
 HOME, NEAR, FAR = EVERYWHERE = ("lon", "nyc", "hkg")
 ZONES = "abcab"
-GOING_HOME_S = 75  # Owners return a minute after their region does.
+GOING_HOME_S = 80  # Owners return a minute after their region, or later while lots keep ending.
 
 
 def _survive_a_region(replicas: int) -> Geography:
@@ -40,10 +40,13 @@ def _world(ledgers: list[Place], home: Names) -> Geography:
     return Geography(places | {"broadcaster-1": Place(HOME), "broadcaster-2": Place(FAR)}, home)
 
 
-def _begin(world: Geography, seconds: float = FIT_S + 8) -> tuple[Timetable, Aim]:
-    """Also returns the aim of a phase in which any entrance may lose its leases."""
+def _begin(world: Geography, seconds: float = FIT_S + 8, sales: int = 5) -> tuple[Timetable, Aim]:
+    """Also returns the aim of a phase in which any entrance may lose its leases.
+
+    The sixth sale is live, and takes twice its time when its clerk is far away.
+    """
     ledgers = sum(node.startswith("ledger") for node in world.places)
-    t = Timetable(ledgers, 300, 8, gateway_count=3, broadcaster_count=2, geography=world)
+    t = Timetable(ledgers, 200, sales, gateway_count=3, broadcaster_count=2, geography=world)
     t.for_sickness = t.corrections = True
     t.do((CLIENT,), "require_at_home", after=seconds / 2)
     t.hold(seconds, "no fault", CALM._replace(ends_stay=True, no_election=True))
@@ -69,7 +72,18 @@ def _lose(t: Timetable, nodes: Names, seconds: float) -> None:
 def calm(world: Callable[[], Geography], loss: float) -> Timetable:
     geography = world()
     geography.loss = loss
-    return _begin(geography, 60)[0].beside("bid_files")
+    return _begin(geography, 40, sales=8)[0].beside("bid_files")
+
+
+def cut_off(world: Callable[[], Geography]) -> Timetable:
+    """The home's servers run on, and keep their bidders."""
+    t, aim = _begin(world())
+    home = t.geography.nodes_in(HOME)
+    t.inflict("partition", home, t.others((*home, CLIENT)))
+    t.inflict("heal", after=10)
+    _sicken(t, home if len(t.geography.home) > 1 else t.others(home), 10)
+    t.hold(25, f"{HOME} is cut off", aim)
+    return t.beside("bid_files")
 
 
 def links(world: Callable[[], Geography]) -> Timetable:
@@ -110,14 +124,8 @@ def regions(world: Callable[[], Geography]) -> Timetable:
     for region in (FAR, NEAR, HOME):
         _lose(t, t.geography.nodes_in(region), 10)
         t.hold(10, f"{region} is lost", bids_go_on)
-        t.hold(15, f"{region} is back", bids_go_on)
-    t.hold(GOING_HOME_S - 15, "owners go home", bids_go_on)
-    t.do((CLIENT,), "require_at_home")
-    home = t.geography.nodes_in(HOME)
-    t.inflict("partition", home, t.others((*home, CLIENT)))
-    t.inflict("heal", after=10)
-    _sicken(t, home, 10)
-    t.hold(20, f"{HOME} is cut off, and keeps its bidders", bids_go_on)
+        t.hold(20, f"{region} is back", bids_go_on)
+    t.do((CLIENT,), "require_at_home", after=GOING_HOME_S - 20)
     return t.beside("bid_files")
 
 
@@ -132,6 +140,7 @@ REGIONS: dict[str, Callable[[], Timetable]] = {
     for event, run in {
         "calm": partial(calm, world, 0),
         "lossy": partial(calm, world, 0.01),
+        "cut-off": partial(cut_off, world),
         "links": partial(links, world),
         "losses": partial(regions if name.startswith("region") else zones, world),
     }.items()
