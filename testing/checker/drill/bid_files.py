@@ -19,6 +19,7 @@ LOTS = [str(number) for number in range(1, 11)]
 CLIENTS = [f"c{number}" for number in range(85)]
 ROWS = [(lot, who, 200 + 2 * STEP * n) for n, who in enumerate(CLIENTS) for lot in LOTS]
 ROUND_S, SETTING_UP_S, EARLY_S = 1.9, 4, 0.2
+ROUNDS_AT_ONCE = 3
 
 
 def _file(rows: list[tuple[str, str, int]]) -> bytes:
@@ -107,6 +108,8 @@ async def _play(line: Sideline) -> int:
             break
         tasks.append(asyncio.create_task(_round(line, number, token)))
         await asyncio.sleep(ROUND_S)
+        if len(under_way := [task for task in tasks if not task.done()]) >= ROUNDS_AT_ONCE:
+            await asyncio.wait(under_way, return_when=asyncio.FIRST_COMPLETED)
     rounds = await asyncio.gather(*tasks)
     covered = [it for it in rounds if it["covered"]]
     found = [*files_are_placed_once(rounds), *([] if covered else ["no file was in time"])]
