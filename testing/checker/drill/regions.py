@@ -86,6 +86,22 @@ def cut_off(world: Callable[[], Geography]) -> Timetable:
     return t.beside("bid_files")
 
 
+def owners(world: Callable[[], Geography]) -> Timetable:
+    """Over lossy links, the first ledger and the far entrances stall, and then ledgers fail."""
+    t, aim = _begin(world())
+    t.geography.loss = 0.01
+    for seconds in (0.4, 0.9):
+        for nodes in t.ledgers[:1], (t.gateways[-1], t.broadcasters[-1]):
+            t.do(nodes, "pause")
+            t.do(nodes, "wake", after=seconds)
+            _sicken(t, nodes, seconds)
+            t.hold(5, f"{nodes[0]} stalls for {seconds} s", aim)
+    for turn, node in enumerate(t.ledgers[:3]):
+        fail_over(t, (node,), killed=turn != 1)
+        t.hold(14, f"{node} fails", aim)
+    return t.beside("bid_files")
+
+
 def links(world: Callable[[], Geography]) -> Timetable:
     """The home's link to each other region is cut each way, and flaps."""
     t, aim = _begin(world())
@@ -141,6 +157,7 @@ REGIONS: dict[str, Callable[[], Timetable]] = {
         "calm": partial(calm, world, 0),
         "lossy": partial(calm, world, 0.01),
         "cut-off": partial(cut_off, world),
+        "owners": partial(owners, world),
         "links": partial(links, world),
         "losses": partial(regions if name.startswith("region") else zones, world),
     }.items()
