@@ -421,10 +421,7 @@ public final class Corrections {
         && !sale.isPaused()
         && lot.state.getEndsAt() < end
         && !lot.isOver(sale, workingSet.shard.movableAfter(sale))) {
-      // The version that the refusal names stays good.
-      long excused = lot.state.getClockVersions() + 1;
-      lot.newVersion();
-      lot.state.setEndsAt(end).setClockVersions(excused);
+      lot.extendTo(end, workingSet.shard.features());
       var event = History.byStaff(Event.Type.EXTENDED, command).setCode(overtaken.getCode());
       workingSet.history.add(sale, lot, event);
       workingSet.groups.extendWithCorrected(sale, lot);

@@ -75,8 +75,7 @@ public final class ClosingGroups {
     for (String id : places(sale, group)) {
       Lot lot = workingSet.findLot(sale, id);
       if (lot != null && isMember(lot, group) && lot.state.getEndsAt() < end && runs.test(lot)) {
-        lot.state.setEndsAt(end);
-        lot.newVersion();
+        lot.extendTo(end, workingSet.shard.features());
         var event = Event.newBuilder().setType(Event.Type.EXTENDED).setWithLot(extended.id());
         workingSet.history.add(sale, lot, event);
       }

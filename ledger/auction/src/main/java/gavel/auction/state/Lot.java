@@ -244,4 +244,11 @@ public final class Lot extends Cached {
     state.setRevision(state.getRevision() + 1).clearClockVersions();
     changedVisibly = true;
   }
+
+  /** Moves only the end, so a correction may still name the version before. */
+  public void extendTo(long end, FormatFeatures features) {
+    long excused = state.getClockVersions() + 1;
+    newVersion();
+    state.setEndsAt(end).setClockVersions(features.datesStaffCommands() ? excused : 0);
+  }
 }

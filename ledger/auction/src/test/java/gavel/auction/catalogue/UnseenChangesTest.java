@@ -83,6 +83,24 @@ class UnseenChangesTest {
   }
 
   @Test
+  void refusedWithdrawalsOfLinkedLotsDoNotSpoilEachOthersRepeats() {
+    room = Saleroom.of(terms(), lot("1").setClosingGroup("g"), lot("2").setClosingGroup("g"));
+    long seen = room.view("1").getVersion();
+    room.max("ada", "1", 320);
+    room.max("ada", "2", 320);
+    room.tickUntil(at("19:59:58"));
+    long named = room.send(erase("withdraw", seen)).getRefusal().getVersion();
+    room.tickUntil(at("19:59:59"));
+    var second = room.staff().setWithdraw(Withdraw.newBuilder().setLot("2").setVersion(seen));
+    assertThat(code(room.send(second))).isEqualTo("stale_version");
+
+    room.tickUntil(at("20:00:30"));
+    assertThat(code(room.send(second))).as("a copy").isEqualTo("stale_version");
+    assertThat(room.end("1")).isEqualTo(at("20:01:59"));
+    accepted(room.send(erase("withdraw", named)));
+  }
+
+  @Test
   void inFormat5ARefusedCorrectionMovesNoEnd() {
     room = Saleroom.inFormat(5).open(terms(), lot("1"));
     long seen = room.view("1").getVersion();
