@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -23,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -43,6 +45,7 @@ final class TrainingStorm {
   private static final int PAGES = 12;
   private static final int TURNS_A_PAGE = 6;
   private static final int BIDS_A_BURST = 16;
+  private static final int RETRIES = 5;
   private static final Duration LONGEST_ANSWER = Duration.ofSeconds(30);
   private static final String PAGE_LOTS =
       IntStream.range(0, 24).mapToObj("\"%s\""::formatted).collect(Collectors.joining(","));
@@ -176,7 +179,7 @@ final class TrainingStorm {
 
   private WebSocket connect(String server, List<String> greetings, Answers answers) {
     URI address = URI.create("wss://" + server + "/v1/stream");
-    WebSocket stream = http.newWebSocketBuilder().buildAsync(address, answers).join();
+    WebSocket stream = retried(() -> http.newWebSocketBuilder().buildAsync(address, answers));
     greetings.forEach(greeting -> stream.sendText(greeting, true).join());
     return stream;
   }
@@ -237,7 +240,16 @@ final class TrainingStorm {
             .header("Content-Type", body.equals(CATALOGUE) ? "text/csv" : "application/json")
             .header("Idempotency-Key", key())
             .timeout(LONGEST_ANSWER);
-    return http.sendAsync(request.build(), BodyHandlers.discarding()).join().statusCode();
+    return retried(() -> http.sendAsync(request.build(), BodyHandlers.discarding())).statusCode();
+  }
+
+  /** A starved server can drop a connection as it opens, and a page would then dial again. */
+  private static <T> T retried(Supplier<CompletableFuture<T>> attempt) {
+    CompletableFuture<T> result = attempt.get();
+    for (int retry = 0; retry < RETRIES; retry++) {
+      result = result.exceptionallyCompose(_ -> attempt.get());
+    }
+    return result.join();
   }
 
   /** Counts the answers to bids, which alone name a key. */
