@@ -9,6 +9,7 @@ import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.OtherPlatform;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Settlement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,7 @@ final class OtherPlatforms {
   private final Evidence evidence;
   private final Staff staff;
   private final List<Relayed> relayed = new ArrayList<>();
-  private final List<Lot> named = new ArrayList<>();
+  private final List<String> named = new ArrayList<>();
 
   OtherPlatforms(World world, Clients clients, Evidence evidence, Staff staff) {
     this.world = world;
@@ -55,16 +56,13 @@ final class OtherPlatforms {
     var command = Command.newBuilder().setActor(KEY).setSale(lot.sale()).setKey(clients.newKey());
     if (view.getStatus() == LotStatus.SOLD) {
       var results = command.getPlatformResultsBuilder().setPlatform(MART.getCode());
-      results
-          .addRowsBuilder()
-          .setLot(lot.id())
-          .setBuyer("ada")
-          .setHammer(view.getPrice() * Math.max(1, view.getQuantity()));
+      long hammer = view.getPrice() * Math.max(1, view.getQuantity());
+      results.addRowsBuilder().setLot(lot.id()).setBuyer("ada").setHammer(hammer);
       clients.insist(
           command.build(),
           answer -> {
             if (answer.getPlaced().getAccepted() > answer.getPlaced().getUnchanged()) {
-              named.add(lot);
+              named.add(purchase(lot.sale(), lot.id(), hammer));
             }
           });
       return;
@@ -105,11 +103,30 @@ final class OtherPlatforms {
         () -> "a platform named the buyers of " + named + ", but the histories have " + adjusted);
   }
 
-  /** The books must have each of those adjustments once. */
+  /** The books must have each of those adjustments once, at the price that the platform gave. */
   void check(Receiver receiver) {
-    long booked = receiver.export().stream().filter(it -> it.getBuyer().equals(BUYER)).count();
+    List<String> told = named.stream().sorted().toList();
+    List<String> booked =
+        receiver.export().stream()
+            .filter(it -> it.getBuyer().equals(BUYER))
+            .map(it -> purchase(it.getSale(), it.getLot(), it.getHammer()))
+            .sorted()
+            .toList();
     Check.ONE_SETTLEMENT.require(
-        booked == named.size(),
-        () -> "a platform named the buyers of " + named + ", but the books have " + booked);
+        told.equals(booked),
+        () -> "a platform named the buyers of " + told + ", but the books have " + booked);
+    for (Settlement naming : receiver.export()) {
+      if (naming.getBuyer().equals(BUYER)) {
+        Check.ONE_SETTLEMENT.require(
+            receiver.export().stream()
+                .filter(it -> it.getId().equals(naming.getAdjusts()))
+                .anyMatch(it -> it.getTotal() == naming.getTotal()),
+            () -> "naming a buyer changed the total: " + naming);
+      }
+    }
+  }
+
+  private static String purchase(String sale, String lot, long hammer) {
+    return sale + "/" + lot + " at " + hammer;
   }
 }

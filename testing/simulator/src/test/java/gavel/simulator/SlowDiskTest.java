@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -156,8 +158,16 @@ class SlowDiskTest {
     sale.world.run(20L * syncMillis);
     List<Long> tokens = sale.tokens();
     long most = mostOwned(left);
+    Set<Integer> offered = new HashSet<>();
+    sale.cluster.network.tap =
+        (_, _, message) -> {
+          if (message.getReplication().getRaft().hasTakeOver()) {
+            offered.add(message.getReplication().getShard());
+          }
+        };
     sale.world.run(20_000);
     long handedOver = most - mostOwned(left);
+    assertThat(offered).as("an election is no hand-over").hasSize((int) handedOver);
     if (handedOver > 0) {
       // That waits for about 10 s, however quick the disks are. Each takes one term.
       assertThat(sum(sale.tokens()) - sum(tokens)).isEqualTo(handedOver * left.size());
