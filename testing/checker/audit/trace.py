@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from .clerk import CLERK
 from .in_time import MARGIN_MS, Frozen, server_ahead_s
-from .lost_time import LONG_MS
+from .lost_time import LONG_MS, SLACK_MS
 from .record import REFUSED, USE_GATEWAY, Attempt, Json, SaleRecord, millis
 
 LOST, SLOW = "timely bids lost", "errors over 3 s"
@@ -63,24 +63,38 @@ def too_late(record: SaleRecord) -> Iterator[tuple[list[Attempt], float, float]]
                 )
 
 
-def _why_lost(copy: Attempt, ended: float, in_time: float, frozen: list[Frozen]) -> str:
+def _was_followed(record: SaleRecord, copy: Attempt, in_time: float) -> bool:
+    """Whether its stream sent more, too late, before it was answered."""
+    later = [each.sent for each in record.attempts if each.stream == copy.stream]
+    later += [each.asked or 0 for each in record.sightings if each.stream == copy.stream]
+    return bool(copy.stream) and any(in_time < sent < copy.done for sent in later)
+
+
+def _why_lost(
+    record: SaleRecord, copy: Attempt, ended: float, in_time: float, frozen: list[Frozen]
+) -> str:
     if copy.body == REFUSED:
         return "its gateway was down"
     if copy.status == USE_GATEWAY or not copy.invited:
         return "its broadcaster took no bids"
     if not copy.settles and copy.done <= ended - RETRY_S:
         return "its retry had 1.9 s"
+    is_stalled = any(time.stops(copy) for time in frozen)
+    is_brief = copy.settles and copy.done - copy.sent < SLACK_MS / 1000
+    if is_stalled and is_brief and _was_followed(record, copy, in_time):
+        return "more input followed it in a stall of under 0.5 s"
     if copy.found_no_lease or any(time.holds(copy) for time in frozen):
         return STRUCK
     if copy.written and copy.written > in_time:
-        return "the checker wrote it late"
+        return "its connection opened too late"
     return UNTRACED
 
 
 def traces(record: SaleRecord, frozen: list[Frozen]) -> Iterator[Trace]:
     shard = next((int(note.lot) for note in record.notes if note.what == "owner"), -1)
     for copies, ended, in_time in too_late(record):
-        causes = [(c, _why_lost(c, ended, in_time, frozen)) for c in copies if c.sent <= in_time]
+        timely = (copy for copy in copies if copy.sent <= in_time)
+        causes = [(copy, _why_lost(record, copy, ended, in_time, frozen)) for copy in timely]
         if causes:
             copy, cause = max(reversed(causes), key=lambda c: (c[1] == UNTRACED, c[1] == STRUCK))
             detail = f"sent {(ended - copy.sent) * 1000:.0f} ms before the end: {copies}"

@@ -10,13 +10,13 @@ from functools import cached_property
 from pathlib import Path
 from secrets import token_hex
 
-from .actions import Actions, run_command
+from .actions import STORM_RATE, Actions, run_command
 from .crowd import crowd
 from .hardware import Hardware, Switch
 from .site import AUTHORITY, Site
-from .timetable import Timetable
+from .timetable import ACCOUNTS, Timetable
 
-STORM_RATE, STORM_PAGES = 200, 300
+STORM_PAGES = 300
 SLOW_SYNC_MS = 450
 ISSUER_KEY = "ca.key"
 NEW_CERTIFICATE = "openssl req -x509 -noenc -newkey ec -pkeyopt ec_paramgen_curve:P-256".split()
@@ -43,6 +43,8 @@ class OneMachineActions(Actions):
         line, kind = self._site.command(name), name.partition("-")[0]
         if kind == "ledger" and self._timetable.archives:
             line += ["--archive", self._site.disk / "archive"]
+        if kind == ACCOUNTS:  # The tap drops the header that keeps ledgers announcing themselves.
+            line += ["--ledger", ",".join(map(self._site.address, self._site.ledgers))]
         if kind in ("gateway", "broadcaster"):
             if not self._certificate.exists():
                 self.renew_certificate()

@@ -29,7 +29,7 @@ class Processes:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                start_new_session=True,
+                process_group=0,  # In a session of its own, its niced threads would not give way.
             )
         (self._site.work / f"{name}.pid").write_text(f"{process.pid} {_birth(process.pid)}")
         return process

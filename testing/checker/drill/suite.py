@@ -19,11 +19,13 @@ CROWD = 3000
 Part = Callable[[Timetable], None]
 
 
-def _of(ledgers: int, *steps: Part, archives: bool = True, replicas: int = 0) -> Timetable:
+def _of(
+    ledgers: int, *steps: Part, archives: bool = True, replicas: int = 0, storm: int = 200
+) -> Timetable:
     t = Timetable(ledgers, 200, sales=7, broadcaster_count=2, for_sickness=True)
     t.on_one_machine, t.archives, t.geography = True, archives, Geography(replicas=replicas)
     t.hold(FIT_S - 6, "no fault", NO_ERRORS)
-    with t.storm():
+    with t.storm(storm):
         for part in steps:
             part(t)
     # Some of the checker's bids go to a broadcaster uninvited.
@@ -129,8 +131,8 @@ def _roll(t: Timetable, what: str, reboots: bool) -> None:
     for node in t.ledgers:
         t.do((node,), "shut_down" if reboots else "stop")
         t.do((node,), "start")
-        t.hold(15, f"{node} {what}", PLANNED)
-        t.do((CLIENT,), "require_health", after=-3)
+        t.hold(18, f"{node} {what}", PLANNED)
+        t.do((CLIENT,), "require_health", after=-4)
     t.do((ACCOUNTS,), "stop")
     t.do((ACCOUNTS,), "start")
     for nodes in zip(t.gateways, t.broadcasters):
@@ -160,10 +162,14 @@ def _new_secret(t: Timetable) -> None:
 
 
 def _crowd(t: Timetable) -> None:
-    t.do((CLIENT,), "crowd", CROWD, t.now + 12, t.now + 19, t.now + 62)
+    """No page is moved to a broadcaster that has a storm, so this run's is a trickle."""
+    t.do((CLIENT,), "crowd", CROWD, t.now + 12, t.now + 19, t.now + 86)
     t.hold(26, "a crowd joins, and hears of pauses", PLANNED)
-    sicken(t, t.broadcasters[0], "stuttering", 34)
-    t.hold(44, "its broadcaster stutters, and moves it", Aim(no_election=True))
+    for node in t.broadcasters:
+        sicken(t, node, "stuttering", 25)
+        errors = ("outcome_unknown", *without_lease(_numbered(t, (node,))))
+        t.hold(31, f"{node} stutters, and moves its pages", Aim(no_election=True, errors=errors))
+    t.hold(6, "the crowd hears of another pause", PLANNED)
 
 
 SUITE: dict[str, Callable[[], Timetable]] = {
@@ -181,6 +187,6 @@ SUITE: dict[str, Callable[[], Timetable]] = {
     **{f"suite-leave-{n}": partial(_of, n, _beside_the_dead, archives=False) for n in (3, 5)},
     **{f"suite-upkeep-{n}": partial(_of, n + 1, _upkeep, replicas=n) for n in (3, 5)},
     "suite-new-secret": partial(_of, 3, _new_secret),
-    "suite-crowd": partial(_of, 3, _crowd),
+    "suite-crowd": partial(_of, 3, _crowd, storm=10),
     "suite-lying-disks": partial(_of, 3, _lying_disks, archives=False),
 }

@@ -26,9 +26,6 @@ STORM_LEAD_IN_S = 10
 STRAY_S = 1
 # A gateway that runs again has 3 s to link, and must then be healthy for 2 s to regain a lease.
 REGAIN_S = 5
-# An outage lasts at least this long after its ledgers are started.
-START_S = 2
-FEWEST_LOTS_S = 40
 
 Action = Literal[
     "start",
@@ -202,13 +199,24 @@ class Timetable:
         if self.one_end:
             return self.one_end
         if self.on_one_machine:
-            starts = sum(period.aim.resumes and not period.aim.gap_ms for period in self.periods)
-            lost = sum(ended - began for began, ended in self.outages) + START_S * starts
-            return max(FEWEST_LOTS_S, self.now - 2 * lost)
+            return self._seconds_of_closes() + 5
         if self.for_sickness:
             return self.now
         spans = zip(self.periods, self.periods[1:])
         return self.now + 10 - 2 * sum(b.at - a.at for a, b in spans if a.name.startswith("!"))
+
+    def _seconds_of_closes(self) -> float:
+        """At most, since no lot closes in an outage, or for as long again after it."""
+        closing = outage = grace = 0.0
+        ends = [period.at for period in self.periods[1:]] + [self.now]
+        for period, end in zip(self.periods, ends):
+            length = end - period.at
+            if period.aim.resumes:
+                closing, outage, grace = closing + max(0, length - grace), 0, max(0, grace - length)
+            else:
+                outage += length
+                grace = max(grace, outage)
+        return closing
 
     @property
     def storm_lead_in(self) -> float:
@@ -262,10 +270,10 @@ class Timetable:
         return self
 
     @contextmanager
-    def storm(self) -> Iterator[None]:
+    def storm(self, *rate: int) -> Iterator[None]:
         """A hot-lot storm runs through everything that is added within."""
         launched = self.now - STORM_EARLY_S
         self.hold(self.storm_lead_in, "a storm begins", Aim())
         yield
         begins = launched + STORM_CONNECTS_S
-        self.steps.append(Step(launched, CLIENT, "storm", (self.now - begins, begins)))
+        self.steps.append(Step(launched, CLIENT, "storm", (self.now - begins, begins, *rate)))

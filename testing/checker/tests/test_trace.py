@@ -6,7 +6,7 @@ from audit.in_time import Frozen
 from audit.record import NO_ANSWER, REFUSED
 from audit.trace import LOST, SLOW, STRUCK, UNTRACED, LeaseChange, by_the_logs, traces
 
-from .sample import T, faultless
+from .sample import T, faultless, sighting
 
 STRIKE = [Frozen(0, T - 5, T + 5)]
 
@@ -37,6 +37,13 @@ class Traces(unittest.TestCase):
         self.fail_first(0.8, 0.81, REFUSED)
         self.assertEqual([(LOST, "its gateway was down")], self.causes([]))
         self.fail_first(0.7, 1.1)
+        self.assertEqual([(LOST, UNTRACED)], self.causes([]))
+
+    def test_a_short_stall_excuses_only_a_bid_that_more_input_followed(self) -> None:
+        self.record.attempts[-1] = self.late._replace(stream="s", sent=T + 0.8, done=T + 1.2)
+        self.assertEqual([(LOST, STRUCK)], self.causes(STRIKE))
+        self.record.sightings.append(sighting(1.3, 4, asked=T + 1.1))
+        self.assertIn("more input", self.causes(STRIKE)[0][1])
         self.assertEqual([(LOST, UNTRACED)], self.causes([]))
 
     def test_only_a_freeze_excuses_a_late_error(self) -> None:
