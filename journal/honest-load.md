@@ -100,3 +100,23 @@ receipt p99 was 7 and 40 times the release's in two rounds, and level in the thi
 
 The cause is not known, since nothing was profiled. It showed before leases existed, so they are not needed for it. Each gateway's one lane is about full in
 both builds, and the first suspect is the way in which [flow control](flow-control.md) shares a full lane between input and the sweep. [That was later confirmed, and mended](unread-input.md#bids-waited-behind-pings).
+
+## What the checker demands
+
+This is as of version 0.7.0. A client cannot see when its bid was read, so promise 7 is judged by a `closed` refusal's `received_at`, or else by when the bid was written.
+A bid that got a 503 counts if that came in the last 1.5 s before the end, and it was retried within 1 s. If the tool read the answer too late to tell, the run fails.
+
+Some faults demand more than the promises do:
+
+| Faults | Further demand |
+|---|---|
+| `kill-owner`, `kill-owner-closing`, `kill-owner-settling`, `receiver-down`, `receiver-slow`, `receiver-loses-replies` | No errors |
+| `pause-owner` | No errors, and another takes over |
+| `stall-owner`, `stall-followers` | Bids from over 100 ms after the end get `closed` |
+| `cut-owner`, `cut-owner-in`, `cut-owner-out` | Another takes over, and healing causes no election |
+| `no-quorum`, `no-quorum-twice`, `kill-all`, `two-crash`, `replica-empty`, `replica-old`, `replica-damaged` | Outage rules |
+| `kill-gateway`, `kill-zone-gateways` | Only `disconnected` and `overtaken` |
+| `flood` | No errors for the others |
+| `slip` | No errors, and a right re-offer |
+
+The *outage rules* say that without a quorum no bid is decided and no lot closes, that lots get the time back, and that every retry is answered afterwards.
