@@ -121,3 +121,7 @@ That gave 5,800 logs with 206,000 commands, in 1.5 MB. Folders, a backup and an 
 
 At first only logs that reached format 5 were kept, and none over 100 KB. The record then lacked four kinds of the directory's commands, since most of its tests agree on no format, and a staged recall is long. So the directory's logs are exempt from both rules.
 The features were not inverted one by one, as they were for format 4.
+
+## Format 6
+
+[It was compared with 0.6.0, and frozen,](upgrading-to-0.7.0.md) in the same way.
