@@ -50,9 +50,11 @@ class Cluster:
     def described(self) -> Json:
         return json.loads((self.folder / "cluster.json").read_text())
 
+    def pid(self, name: str) -> int:
+        return next(int(it["pid"]) for it in self.described()["nodes"] if it["name"] == name)
+
     def kill(self, name: str) -> None:
-        node = next(node for node in self.described()["nodes"] if node["name"] == name)
-        os.kill(node["pid"], signal.SIGKILL)
+        os.kill(self.pid(name), signal.SIGKILL)
         time.sleep(1)
 
     def lose_and_restore(self) -> None:

@@ -20,7 +20,14 @@ final class StoredArchives {
 
   /** Unpacks an archive, and starts a cluster on it. */
   static ClusterFile start(Path archive, Path dir) throws Exception {
-    return up(unpack(archive, dir), dir);
+    return up(withItsOwnArchive(unpack(archive, dir), dir), dir);
+  }
+
+  /** Likewise, with the database that has applied the log and sent its past to the cold store. */
+  static ClusterFile startFlushed(Path archive, Path dir) throws Exception {
+    ClusterFolder folder = withItsOwnArchive(unpack(archive, dir), dir);
+    replace(folder.dataDir("ledger-1").resolve("state"), dir.resolve("flushed-state"));
+    return up(folder, dir);
   }
 
   /** Likewise, but from the backup or the continuous archive in it. No house's books are asked. */
@@ -66,6 +73,20 @@ final class StoredArchives {
           folder.secretsFile(), secrets.replaceFirst("(?m)^archive=.*\n", Files.readString(kept)));
     }
     return folder;
+  }
+
+  /** From 0.7.0, the archive to restore from went on after the folder was copied. */
+  private static ClusterFolder withItsOwnArchive(ClusterFolder folder, Path dir)
+      throws IOException {
+    if (Files.exists(dir.resolve("folders-archive"))) {
+      replace(dir.resolve("archive"), dir.resolve("folders-archive"));
+    }
+    return folder;
+  }
+
+  private static void replace(Path folder, Path by) throws IOException {
+    Files.move(folder, by.resolveSibling("unused-" + folder.getFileName()));
+    Files.move(by, folder);
   }
 
   private static ClusterFile up(ClusterFolder folder, Path dir) throws Exception {

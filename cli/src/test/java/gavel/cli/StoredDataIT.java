@@ -76,6 +76,10 @@ class StoredDataIT {
     assertThat(books.get(1).get("id")).isEqualTo(saved("settlement").get("id"));
     assertThat(books.get(1).path("total").asLong()).isEqualTo(12_880);
 
+    if (Files.exists(dir.resolve("past.json"))) {
+      assertThat(staff.get("/v1/sales/past/lots/1/history").body()).isEqualTo(saved("past"));
+    }
+
     // Version 0.1.0 saved an import in one step.
     if (Files.exists(dir.resolve("staged.json"))) {
       onlyTheCommittedImportIsSaved(staff);

@@ -32,6 +32,7 @@ import tools.jackson.databind.JsonNode;
 class UnappliedLogIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int BEFORE_THE_ARCHIVE = 4;
+  private static final int BEFORE_THE_COLD_STORE = 6;
 
   /** A restore pauses the sales, and puts its epoch into counts and cursors. */
   private static final Set<String> CHANGED_BY_A_RESTORE =
@@ -52,6 +53,10 @@ class UnappliedLogIT {
             it -> Stream.of(arguments(it, "%s/backup"), arguments(it, "--archive=%s/archive")));
   }
 
+  static Stream<Path> withColdSales() throws IOException {
+    return archives().stream().skip(BEFORE_THE_COLD_STORE);
+  }
+
   @AfterEach
   void down() throws Exception {
     Run.discardCluster(dir);
@@ -66,7 +71,19 @@ class UnappliedLogIT {
   @ParameterizedTest
   @MethodSource("restores")
   void aRestoreKeepsEveryAnswer(Path archive, String source) throws Exception {
-    askEverythingAgain(StoredArchives.restore(archive, dir, source.formatted(dir)), true);
+    ClusterFile cluster = StoredArchives.restore(archive, dir, source.formatted(dir));
+    askEverythingAgain(cluster, true);
+    if (Files.exists(dir.resolve("home.json"))) {
+      var staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
+      assertThat(staff.get("/v1/house/home").body())
+          .isEqualTo(Json.MAPPER.readTree(dir.resolve("home.json")));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("withColdSales")
+  void coldSalesComeBack(Path archive) throws Exception {
+    askEverythingAgain(StoredArchives.startFlushed(archive, dir), false);
   }
 
   private void askEverythingAgain(ClusterFile cluster, boolean restored) throws Exception {

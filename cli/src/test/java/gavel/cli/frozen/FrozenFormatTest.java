@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class FrozenFormatTest {
   static IntStream formats() {
-    return IntStream.of(4, 5);
+    return IntStream.of(4, 5, 6);
   }
 
   @ParameterizedTest

@@ -5,8 +5,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import gavel.auction.AuctionMachine;
+import gavel.auction.state.Cache;
 import gavel.directory.DirectoryMachine;
 import gavel.ports.MemoryStore;
+import gavel.ports.Packs;
 import gavel.protocol.auction.Command;
 import gavel.protocol.directory.Change;
 import gavel.protocol.disk.Batch;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries that one state machine applied to an empty store, and what came of them.
@@ -28,6 +31,20 @@ import java.util.zip.CRC32C;
  */
 record RecordedLog(String origin, boolean ofDirectory, List<Entry> entries, long rows) {
   record Entry(long token, Batch batch, List<ByteString> answers) {}
+
+  /** No entry reads a pack, and the rows have each one's digest. */
+  private static final class NoPacks implements Packs {
+    @Override
+    public byte @Nullable [] get(ByteString id) {
+      return null;
+    }
+
+    @Override
+    public void put(ByteString id, byte[] pack) {}
+
+    @Override
+    public void delete(ByteString id) {}
+  }
 
   /** The same entries, with what this build makes of them. */
   RecordedLog replayed() {
@@ -52,7 +69,8 @@ record RecordedLog(String origin, boolean ofDirectory, List<Entry> entries, long
       var directory = new DirectoryMachine(store);
       return it -> directory.apply(it.token, it.batch.getStamp(), it.batch.getCommandsList());
     }
-    var auction = new AuctionMachine(store, AuctionMachine.Listener.NONE);
+    var cache = new Cache(Cache.DEFAULT_BYTES);
+    var auction = new AuctionMachine(store, new NoPacks(), AuctionMachine.Listener.NONE, cache);
     return it -> auction.apply(it.token, it.batch);
   }
 
