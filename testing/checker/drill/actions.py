@@ -123,15 +123,15 @@ class Actions:
                 "links", [sys.executable, "-m", Links.__module__, json.dumps(far)]
             )
 
-    def set_home(self) -> None:
-        """It is refused until a shard has moved into those regions."""
+    def _set_home(self) -> None:
+        """While the cluster forms it may get 503, but never 409."""
         give_up = time.monotonic() + PATIENCE_S
         while home := self._site.geography.home:
             try:
                 asyncio.run(self._as_staff("PUT", "/v1/house/home", {"regions": home}))
-                return self.await_health()
-            except RuntimeError:
-                if time.monotonic() > give_up:
+                return
+            except RuntimeError as error:
+                if ": 409 " in str(error) or time.monotonic() > give_up:
                     raise
                 time.sleep(1)
 
@@ -260,6 +260,7 @@ class Actions:
             except RuntimeError:
                 if time.monotonic() > give_up:
                     raise
+        self._set_home()
         self.await_health()
 
     def await_health(self) -> None:

@@ -41,7 +41,6 @@ def found(site: Site, timetable: Timetable) -> None:
             _actions(site, timetable, node).start()
     if CLIENT in site.here:
         Actions(site, CLIENT).found()
-        Actions(site, CLIENT).set_home()
         authority = _actions(site, timetable, CLIENT).authority()
         (site.work / AUTHORITY).write_bytes(authority)
 

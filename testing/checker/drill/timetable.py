@@ -191,7 +191,7 @@ class Timetable:
     @property
     def lead_in_s(self) -> float:
         """Each sale takes several commits to create, and those may cross oceans."""
-        return LEAD_IN_S + (3 * self.sales if self.geography.places else 0)
+        return LEAD_IN_S + (4 * self.sales if self.geography.places else 0)
 
     @property
     def seconds_of_lots(self) -> float:
