@@ -70,3 +70,15 @@ In storm 2 the starved machine's audience doubled, so its speed became unknown a
 In each storm one sound machine, probably the last in the sale's order, had only about 10,000 pages, since the others' tolerances add up there. That costs the rest under 2%.
 
 **A host that turns in the last 20 s is not caught.** One began to take 1.2 cores 5 s before the bids, and its pages waited 2.3 s.
+
+## Against the rule before it
+
+Two clusters of 18 broadcasters and 245,000 pages ran side by side, and then swapped rules. Each figure is a first storm. The older build also let the newest dials in first, which acts only on arrivals.
+
+| | Bid-to-screen p99, ms | The slowest broadcaster's | Receipt p99 | Thousands of pages moved |
+|---|---|---|---|---|
+| The older rule | 682, 687 | 812, 832 | 154, 157 | 7, 8 |
+| **This one** | 605, 730 | 743, 1,204 | 120, 149 | 12, 31 |
+
+**That is a tie,** on machines of which none got under seven tenths of an even share. The rule stays for the other kind. In [a trial](ten-evenings.md#before-the-full-size) in which hosts took 0.7 to 1.2 cores from five of 35, it left those 3,800 to 8,900 pages each, and their p99 was 710 to 1,030 ms, beside a median of 870.
+With even shares that would have been 1,200 to 3,800, by arithmetic. The older rule did not run there.

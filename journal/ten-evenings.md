@@ -138,3 +138,34 @@ No relay was built, since the owner had room with 220 lanes.
 
 **Questions,** written before the machines were borrowed. Do the last trial's mends hold on two-core broadcasters? Which machines give the errors, and what do healthy cells' closes wait for?
 Is sharing by a load test better than the rule before it? Why do pages dial six times when a third of the pool dies? All need a slowest of dozens of machines, and their real network.
+
+Both trials had three cells, 36 two-core broadcasters and 490,000 pages, with the full size's times, rates for each machine, and one sick node of each kind. Each is one first storm, on different machines. Neither broke a promise.
+
+| ms, the crowd's evening first | Two-core gateways | Four-core gateways, first pages dealt out, starved readers rested |
+|---|---|---|
+| All current, after the last was due | 14,190; 1,534; 17,242 | 826; 707; 747 |
+| Bid-to-screen p99 | 1,296; 1,340; 1,469 | 899; 889; 852 |
+| Receipt p99 | 3,443; 2,107; 2,656 | 383; 268; 275 |
+| Closes in the healthy cell: p50, p99 | 157; 1,222 | 53; 330 |
+| Errors at healthy machines | 1 lost connection, 3,326 overtaken copies | 0 |
+| `outcome_unknown` | 0 | 718, all at the stuttering gateway, which had lost its leases |
+
+The three changes were made together, so their gains are told apart only by `attempts.csv`, which was added for this.
+
+- **Gateways collapsed.** A third of the tool's requests are repeats over HTTP, 2,200 a second for each storm. Two hot lots fell in one cell, so each of its gateways got about 1,500 a second, at which two of these cores are full.
+  A late answer makes a browser open another connection, and the handshakes made all later: the mean was 0.9 to 1.9 s. Four cores answered as many in 46 to 68 ms.
+- **One broadcaster had most of a lot's bidders,** and their copies swamped a cell that had only one storm. [A sale's first pages](steering-to-broadcasters.md#a-sales-first-pages) are now dealt out.
+- **The late pages came at one reader's pace,** 200 to 300 a second. In the crowd, one of 16 such machines lost 2.4 of its four cores to its host. My first guess was the stuttering gateway, whose own times clear it. A ninth more readers are now started, and the most starved rest.
+- **The earlier 233 errors** were probably of the kind in the last row, since that storm's lots were in a stuttering gateway's cell too. A gateway without a lease answers so by design.
+
+### When a third of the pool dies
+
+Six of 18 broadcasters were killed in 16 s of bids, with 53,500 of 165,000 pages. **My guess was the order of the queue:** a survivor shakes hands with the oldest dial, which is about to give up. So a second build took the newest first once 256 waited. Each is one run.
+
+| | Current again, s: p50, p99, last | Dials a page |
+|---|---|---|
+| Oldest first | 7.6, 13.7, 34.0 | 5.1 |
+| Newest first, with the older rule for shares | 6.9, 13.9, 28.6 | 4.9 |
+
+It gained nothing, and was not kept. By the median, a survivor lets in about 310 pages a second while it sweeps, so its 4,460 need 14 s in any order, and 8 s would need 560 a second. The dials follow from that wait, since a page adds one every second or so, up to three.
+The last pages probably backed off among dead addresses, which the dialler has since stopped doing. That has not been run again.
