@@ -13,7 +13,6 @@ from sickness import SICKNESSES
 LEDGERS_A_CELL = 3
 PORTS_A_HOST = 200
 SICK_SHARE = 0.02
-SPARE_SHARE = 0.11
 
 
 class Machines:
@@ -67,7 +66,7 @@ def plan(args: argparse.Namespace) -> dict[str, Any]:
     bidders = iter(machines.hosts("parts of bidders", sum(bidding)))
     most = [args.crowd_pages_each] + [args.pages_each] * (args.evenings - 1)
     watching = [math.ceil(all / each) for all, each in zip(pages, most)]
-    spares = [round(SPARE_SHARE * count) for count in watching]
+    spares = [round(args.spares * count / 100) for count in watching]
     watching = [count + more for count, more in zip(watching, spares)]
     watchers = iter(machines.hosts("parts of watchers", sum(watching), args.watchers_each))
     cells = [
@@ -105,6 +104,7 @@ def main() -> None:
         ("crowd-bidders", 8, "the same for the first evening, which also plays the overload"),
         ("pages-each", 12_500, "at most, in a part that plays watchers"),
         ("crowd-pages-each", 10_000, "the same for the first evening, whose pages come faster"),
+        ("spares", 11, "for each hundred of those, of which the most starved then rest"),
         ("ledgers-each", 1, "on a machine"),
         ("gateways-each", 1, "on a machine"),
         ("broadcasters-each", 1, "on a machine"),
