@@ -81,4 +81,4 @@ Two clusters of 18 broadcasters and 245,000 pages ran side by side, and then swa
 | **This one** | 605, 730 | 743, 1,204 | 120, 149 | 12, 31 |
 
 **That is a tie,** on machines of which none got under seven tenths of an even share. The rule stays for the other kind. In [a trial](ten-evenings.md#before-the-full-size) in which hosts took 0.7 to 1.2 cores from five of 35, it left those 3,800 to 8,900 pages each, and their p99 was 710 to 1,030 ms, beside a median of 870.
-With even shares that would have been 1,200 to 3,800, by arithmetic. The older rule did not run there.
+With even shares that would have been 1,300 to 3,900, by arithmetic. The older rule did not run there.

@@ -1,6 +1,6 @@
 # Ten evenings
 
-The runs on 500 machines had no broadcasters. [Later trials](#with-broadcasters-on-111-machines) had.
+[The full size with broadcasters](#the-full-size) comes last. The first runs on 500 machines had none, and [trials](#with-broadcasters-on-111-machines) came between.
 
 **Question.** Do ten evenings hold at full size, with 2% of the cluster's machines sick throughout, within 1.5 times one evening's bid-to-screen p99?
 [A rehearsal on 260 machines](separate-machines.md#ten-cells-on-260-machines) had passed, but its gateways were nearly empty.
@@ -169,3 +169,61 @@ Six of 18 broadcasters were killed in 16 s of bids, with 53,500 of 165,000 pages
 
 It gained nothing, and was not kept. By the median, a survivor lets in about 310 pages a second while it sweeps, so its 4,460 need 14 s in any order, and 8 s would need 560 a second. The dials follow from that wait, since a page adds one every second or so, up to three.
 The last pages probably backed off among dead addresses, which the dialler has since stopped doing. That has not been run again.
+
+## The full size
+
+This is `4e46dc1a`, with default settings, TLS and no archive: 3 million pages, 400 sales, and 20,000 bids on each of ten lots in the same 3 s. A million of the pages came to one lot in 20 s.
+Ten cells each had three ledger nodes and three gateways of four cores, beside one pool of 220 two-core broadcasters. One ledger node, one gateway and five broadcasters flapped, stuttered or kept crashing, from before the pages came. Only Gavel kept pages off them.
+
+**No more than 500 machines could be had,** of the 596 planned. I kept the pages and the servers, and gave each six-core reader up to 16,000 pages, with 14 of 206 resting:
+
+    bench/ten-evenings plan --crowd-bidders 4 --crowd-pages-each 15200 --pages-each 16000 --spares 7
+    clocks up 'storm --lead 52' gather up 'storm --lead 52 --sick 2' gather
+
+The repeat had new processes on the same machines, and dealt the sicknesses differently. The checker passed all twenty evenings.
+
+| | Must | The run | The repeat | Verdict |
+|---|---|---|---|---|
+| The million are all current, after the last was due | 10 s | 16.7 s | 26.2 s | **Missed.** All got in, which none of three runs managed before |
+| The worst evening's bid-to-screen p99, which was the crowd's | 1.5 times one evening, or 1,000 ms | 4,375 ms | 10,363 ms | **Missed,** at 6.5 and 15.5 times |
+| The other nine | The same | 1,312 to 2,140 | 1,465 to 2,564 | Missed too |
+| Receipt p99, by evening | 200 ms | 314 to 613 | 321 to 1,035 | **Missed** |
+| Close lateness p99 in healthy cells | 200 ms | 1,176, with a median of 111 | Not told apart. By evening, 893 to 7,295 | **Missed** |
+| Violations, and unanswered bids | 0 | 0 | 0 | Met |
+| Errors at machines that were not made sick | 0 | 0 | 65 `outcome_unknown`, and 514 overtaken attempts | Met, then **missed** |
+| 200,000 bids on one lot | | | | **Not measured** |
+| Bid-to-screen p50, by evening | | 316 to 388 | 391 to 560 | |
+| Pages that lost their streams | | 53,165 | 79,441 | |
+| Lots that were given time | | 0 | 43 | |
+
+In the repeat, 23,058 of the crowd's pairs of a page and a price had not met when the tool stopped, and count as infinitely late. The first run had 340 million pairs, and none such.
+"One evening" is 668 ms, the mean of [two storms](sharing-by-speed.md#against-the-rule-before-it) of 245,000 pages on 18 broadcasters, on other machines and a slightly earlier build.
+
+### Why
+
+These come from the first run, whose [phases are tabled](where-the-time-goes.md#the-third-table-ten-evenings). **Two in a hundred machines were made sick, and their hosts starved eleven in a hundred.** The sick broadcasters never had a page. The starved ones set the tails.
+
+| Miss | Cause | Evidence |
+|---|---|---|
+| The last of the million | The load tool's machines | 48,000 to 50,000 a second came in, and 98.4% were in a second after the last was due. The wait for a list was 6.8 of the 7.4 s at p99, while no gateway used over one core of four. Four of 66 readers lost 2.9 to 3.6 of their six cores |
+| The crowd's screens | The same | Nine in ten of the tool's workers had a p99 of 1,456 ms or less. Four readers had 5,500 to 11,800. They lost 1.9 to 3.7 cores in the storm, and had 33,700 of the 42,700 lost streams |
+| Every evening's screens | Starved broadcasters, and bidders | The 180 that lost under 0.4 of a core had a median p99 of 690 ms, and the 24 that lost over 0.6 had 1,234. Six of the slowest twelve had 1,800 to 2,750 bids |
+| Receipts | Broadcasters' queues | Gateways answered 76,000 attempts in 98 ms on average, and broadcasters 128,000 in 162. Nearly all that took over 300 ms were at broadcasters, and three of those had 44% |
+| Closes | The slowest broadcaster of the sale | Owners named three that held a close, and each had lost a whole core. They named the sick gateway only in its own cell. Five hot lots that ended within 6 ms of each other all closed 1,080 to 1,095 ms late, so one machine probably held them all |
+| 13,400 lost streams | One broadcaster | Its host took 0.8 to 1.4 cores through the rush. It was given 14,700 pages, probably since arrivals put off its drills, and fell silent 15 s before the bids |
+
+**The repeat's errors** were at four broadcasters, but for one at a gateway in the crashing one's cell. Two of the four gave 45 of the 65, and 510 of the overtaken attempts. In the first run their hosts had taken over 0.8 of a core, and they had dropped packets.
+The other two had been sound. The repeat's logs and counters were not fetched, so starving is the likely cause and is not shown.
+
+### What would help
+
+- **A sale is on too many broadcasters.** One of 222,000 pages was on 208 of 215, where 16 could carry it, after the whole pool had filled at once and 390,000 pages had been moved. So each starved machine delays every evening's closes, and a cell's health makes no difference: sick cells had 1,184 ms. [Dealing out first pages](steering-to-broadcasters.md#a-sales-first-pages) pulls the same way for middling sales.
+- **A broadcaster is not measured during a rush,** which is when its share is set. The time that its handshakes take might serve.
+- **Bids do not count in a share,** and a broadcaster's receipts wait in its own tunnel behind its sweep.
+- Fewer pages on each: the median one was full, with 14% of its time idle, which is about what its quota leaves.
+
+### What went wrong in running it
+
+The machines cost 724 core-hours, of which 370 went on starting them and copying the build. The trials cost 138.
+I had planned 240 s for a run, and they took about 320 and 300: the cluster formed in 65 and 45 s, and the crowd's evening was judged some 70 s after its bids.
+That left nothing for the overload or for one evening on this build. The repeat ended with seconds to spare, so I kept only each evening's summary and its errors by server.

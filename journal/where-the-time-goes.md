@@ -170,3 +170,34 @@ Moving from lot to lot gained nothing in prices: the median broadcaster had 1,17
 2. **Hosts that turn without warning, for the tail.** The p99 of all pages is 1.2 to 1.5 times the median broadcaster's. In storm 1 the last one's stolen time went from nothing to over half a core within two seconds of the bids, and [moving pages then costs more than it saves](sharing-by-speed.md#the-options).
 3. **The broadcaster's queue, for receipts and closes.** The hot lot closes after its storm, and is on a first screen in 14 to 21 ms. Lots that close during it take 117 to 180 at p99, with the same ledgers.
    A cold owner adds to that: each ledger node's compiler took about 0.9 of a core, and the busiest thread waited for a core for a fifth of the time.
+
+## The third table: ten evenings
+
+This is the first of [two runs of 3 million pages](ten-evenings.md#the-full-size), at `4e46dc1a`. The bare loop did not run on these machines. At its earlier 75,000 writes a second, a lap of the mean broadcaster's 14,100 pages takes 190 ms.
+At the prototype's rate, 215 of them could admit a million in 4 s. Each cell gives an evening of 222,000 pages whose p99 was near the middle, and then the crowd of a million.
+
+| ms | The limit | Half of the broadcasters | 90% | The last | Request p50 | p99 |
+|---|---|---|---|---|---|---|
+| Pages arrive, due over 50 s and 20 s | 50,000; 20,000 | 47,000; 32,400 | 50,000; 35,500 | 50,400; 36,700 | | |
+| Tap to the owner's stamp | 3 | 32; 27 | 53; 55 | 99; 80 | 20; 17 | 68; 56 |
+| Stamp, commit, receipt | 7 | 136; 112 | 209; 182 | 590; 521 | 105; 92 | 460; 398 |
+| **Tap to receipt,** for accepted bids | 10 | 154; 127 | 231; 220 | 603; 526 | 129; 115 | **495; 415** |
+| Stamp, commit, a broadcaster's first screen | 7, and 13 for the owner's round of 215 | 319; 198 | 652; 325 | 1,278; 834 | 161; 114 | 658; 325 |
+| From that to each screen: the lap | 190 | 314; 3,455 | 868; 6,468 | 1,968; 9,413 | 209; 246 | 1,225; 4,248 |
+| **Tap to screen** | 215 | 613; 3,570 | 1,149; 6,615 | 2,249; 9,552 | 362; 379 | **1,438; 4,374** |
+| The hot lot's end, watermarks, the close's stamp | 0 | | | | 84; 90 | |
+| Its end to a broadcaster's first screen | 20 | 124; 149 | 242; 201 | 1,064; 704 | 124; 149 | 632; 483 |
+| **Its end to each screen** | 210 | 209; 6,660 | 356; 9,601 | 1,273; 14,205 | 225; 315 | **620; 7,033** |
+
+The crowd's laps are long on every broadcaster, because all of them write to the same four starved readers. Its medians are like the other evening's, and under twice the limit.
+
+| % of the cores during the bids | Computing | Its system calls | The tunnel and interrupts | Disk | Stolen by the host | Idle |
+|---|---|---|---|---|---|---|
+| The first 90% of broadcasters | 19 | 12 | 39 | 0 | 16 | 14 |
+| The last tenth | 20 | 10 | 33 | 0 | 25 | 13 |
+| Ledger nodes | 41 | 4 | 14 | 1 | 8 | 31 |
+| Gateways, of four cores | 16 | 3 | 10 | 0 | 12 | 59 |
+
+A broadcaster spends its time as it does for one evening, and the pool sent 11.6 million packets a second, where the bare loop would make 16 million writes.
+**What grew is the way from the stamp to a broadcaster,** from 31 ms at the median to over 110, and the receipt with it, from 34 to about 100. Bids through gateways took 98 ms too, so much of that is at the owner.
+The crowd's owner ran for 74% of the time and waited for a core for 17%, beside a compiler that took 0.85 of a core. It sent 42,000 packets a second. That was not profiled, so whether relays would now pay is open.
