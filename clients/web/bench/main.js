@@ -48,8 +48,8 @@ const PARTS = [
   timeJavaClient,
   timeSigningIn,
   timePhotographs,
-  timeCommands,
   timeNotices,
+  timeCommands,
 ];
 
 /** @param {number} lots */

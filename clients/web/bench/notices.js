@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { GAVEL } from "../e2e/cluster.js";
 import { until } from "../e2e/timing.js";
 import { NEVER, STEP, TERMS, upTo } from "./plan.js";
-import { caller, forAll } from "./wire.js";
+import { forAll } from "./wire.js";
 
 /** @import { Rig } from "./main.js" */
 
@@ -42,9 +42,7 @@ async function startMailServer(arrived) {
  * Times conditions of sale, and outbid notices from when each bid was due to be sent.
  * @param {Rig} rig
  */
-export async function timeNotices({ cluster, watch }) {
-  // A restore has ended the earlier tokens.
-  const staff = caller(cluster.gateways[0], cluster.gavel("token", "staff", "--role=admin").trim());
+export async function timeNotices({ cluster, staff, watch }) {
   const lots = upTo(RATE * SECONDS);
   await staff.send("PUT", SALE, { ...TERMS, registration: "open" });
   const specs = lots.map((lot) => ({ lot: `${lot}`, title: "Jug", opening: STEP, ends_at: NEVER }));
