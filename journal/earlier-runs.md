@@ -1,6 +1,6 @@
 # Earlier runs
 
-The manual gave these figures until 0.5.0 was [measured as finished](measuring-0.5.0.md). They are kept as they stood, because many were not run again:
+The manual gave these figures until 0.5.0 was [measured as finished](measuring-0.5.0.md), and [the last section's](#from-the-manual-of-060) until [0.7.0 was](measuring-0.7.0.md). They are kept as they stood, because many were not run again:
 the storm of 300,000 on one machine, other servers, a million watchers, 48 ledgers and 1,000 nodes.
 
 ## From the page on performance
@@ -507,3 +507,182 @@ Closing many lots at once:
 |---|---|---|
 | Close lateness p99, s | 0.74, 0.61, 0.57 | 0.86, 0.81, 0.73 |
 | All are settled after, s | 3.7, 3.0, 3.3 | 4.4, 4.0, 4.2 |
+
+## From the manual of 0.6.0
+
+Except for the ten evenings, all nodes and clients ran over loopback on one 32-vCPU AMD EPYC virtual machine, with Linux 6.18 and Temurin 25.
+Syncs and tokens were on. Systems that are compared ran side by side on cores of their own, and shared one disk. Each run had a new cluster unless the text says otherwise, and a list gives every run.
+`bench/storm` and `bench/arrivals` check every answer.
+
+### Pages on two-core gateways, before 0.7.0
+
+The full storm is 20,000 bids on one lot in 3 s, before 300,000 watchers on 24 gateways. This is a twelfth of it. Each of two gateways has two cores and 12,500 clients
+that [behave as the bidder's page does](../docs/load.md#clients), over TLS. The ledgers and the load tool have twelve other cores.
+
+    GAVEL_CORES=4 PIN=apart GATEWAYS=2 bench/storm hot-lot --watchers 25000 --bids 1667
+
+| 0.6.0, ms | Two whole cores | 12,500 pages with `PIN=starved` | 300,000 silent watchers without TLS, which fill the machine |
+|---|---|---|---|
+| Bid-to-screen p50 | 67, 73, 69 | 577, 658, 343 | 239, 228, 212 |
+| **Bid-to-screen p99** | **159, 170, 154** | 2,122, 2,630, 1,005 | 649, 633, 636 |
+| Receipt p99 | 18, 21, 15 | 245, 431, 81 | 1,379, 149, 180 |
+| Close lateness p99 | 11, 11, 11 | 10, 15, 15 | 215, 201, 267 |
+
+To [drive another version](../docs/load.md#comparing-two-builds), name its launcher in `CLUSTER`.
+
+### A crowd that arrives in a storm, before 0.7.0
+
+A two-core gateway serves 6,000 pages over TLS. While they bid and 100 lots close, 12,500 more dial it within one second.
+
+    bench/arrivals crowd
+
+| | 0.6.0 |
+|---|---|
+| Half of the newcomers are current after, s | 4.9, 4.0, 4.6 |
+| 99% of them, s | 10.2, 9.0, 9.3 |
+| Receipt p99, ms | 56, 50, 51 |
+| Close lateness p99, ms | 23, 26, 31 |
+
+### Ten evenings of 0.5.0
+
+Ten evenings have run at once only with 0.5.0, on 250 gateways and 30 ledger nodes in ten cells. Five gateways and one ledger node kept freezing or crashing, and the pages used the healthy gateways.
+In that **one run**, the evenings' bid-to-screen p99 was 1,118 to 1,851 ms, their receipts' 403 to 1,615 and their closes' 1,053 to 1,433, with no error or violation.
+When a million of the 3 million pages came to one lot while machines were sick, some were still not in after three minutes, in [three runs of three](ten-evenings.md).
+
+### Bids beside Valkey, before 0.7.0
+
+Each system has three replicas of two cores, and Gavel's gateway has two more. One driver sends them the same bids from 2,000 connections, without TLS, watchers or an archive.
+Valkey 9.1 runs a Lua script with synced replicas, and does far less for a bid. The driver counts answers and does not check them. [Its README](../bench/bids.d/README.md) has the method.
+
+    bench/bids gavel valkey
+
+| Bids a second, at a p99 of 100 ms or less | Version | Gavel | Valkey |
+|---|---|---|---|
+| One lot, on the stream | 0.6.0 | **62,200, 43,200, 62,200** | Under 20,800, then 25,000, 20,800 |
+| 40 uneven sales, on the stream | 0.5.0 | 89,500, 62,200, 74,600 | 20,800 each time |
+| One lot, over HTTP | 0.5.0 | 71,400, 71,400, 59,500 | |
+| One lot, 32 winning bids in each write | 0.5.0 | 89,500, 89,500, 154,700 | 30,000 twice, and once less |
+
+The rates that are tried are a fifth apart. The driver was itself full in four of the twelve runs of 0.5.0.
+
+| Cost | 0.5.0 | Valkey |
+|---|---|---|
+| Receipt p99 in a new cluster's first storm of 6,667 bids a second, ms | **21, 25, 15** | 5, 6, 8 |
+| The three replicas' CPU for a bid in that storm, µs | 406, 450, 422 | 143, 139, 140 |
+| The same once warm | 124, 116, 119 | 151, 147, 148 |
+| The gateway's, once warm | 77, 73, 77 | |
+| The replicas' at 30,000 a second, 32 in each write, once warm | 37, 36, 46 | 48, 53, 49 |
+| From start to ready, s | 3.3, 3.0, 2.8 | 0.3 each time |
+| A replica's memory when ready, MB | 213, 216, 228 | 13 each time |
+| Its idle CPU half a minute later (`bench/idle --settle 30`), % of a core | 4.4, 4.7, 4.8 | |
+
+A new cluster's CPU includes compiling, which runs at a low priority.
+
+#### With many bids stored, before 0.7.0
+
+    bench/bids gavel --stored 10000000 --skip 6
+
+This stores 10 million bids on one lot, and then kills and restarts every ledger. The last three of its four runs were on a very busy host.
+
+| | 0.5.0 |
+|---|---|
+| Bids a second when fresh, 32 in each write | 128,900. The other runs gave no figure |
+| With all stored, after the restart | 107,400, 107,400, 89,500, 107,400 |
+| Bytes that a replica then writes for a bid | 399, 420, 403, 373 |
+| Receipt p99 of the first storm after the restart, ms | 62, 31, 1,703, 146. In the third, 3,486 bids failed |
+
+`bench/bids gavel --soak 42` adds about 600,000 requests and 30,000 lots a minute. In one run on four shared cores, the largest ledger held 540 MB at minute 10, 581 at minute 30 and 584 at minute 42.
+
+### Past capacity, before 0.7.0
+
+    bench/overload
+
+This finds the most bids that a deliberately small cluster serves, and offers 2, 5 and 10 times that for 8 s. The limit is one core, which either the gateway has or all three ledgers share.
+The ranges cover three runs of builds shortly before 0.5.0, without TLS.
+
+| Limit | Bidders | Capacity, bids a second | Decided within 3 s, as a share of capacity |
+|---|---|---|---|
+| Gateway | 3,000 streams | 14,000 to 21,000 | 126 to 221% |
+| Gateway | 12,500 streams | 16,000 to 21,000 | 73 to 115% |
+| Gateway | 3,000 over HTTP | 7,000 to 10,000 | 76 to 133% |
+| Ledgers | 3,000 streams | 31,000 to 59,000 | 64 to 111% |
+| Ledgers | 3,000 over HTTP | 9,000 to 10,000 | 81 to 97% |
+
+An overloaded gateway can pass its capacity, because bids then share reads and writes. Within 3 s of the overload's end, every new bid was again decided in 3 s.
+The crowd's retries can keep answers slower than usual for over 5 s.
+
+### Beside another house's flood, before 0.7.0
+
+    bench/neighbours
+
+One house floods a gateway of one lane, without TLS. These are another house's closes in the same shard, in [two or three runs](errands.md). None had an error or a moved end.
+
+| Flood | Latest close, s | Median, ms |
+|---|---|---|
+| 60,000 bids a second on pages' streams | 0.2 to 0.3 | 176 to 210 |
+| 20,000 registrations a second, of which 5,000 to 7,000 are served | 0.7 to 1.1 | 168 to 234 |
+| One bidder on 15,000 connections | 0.3 to 0.5 | 11 to 14 |
+
+### Failovers and restarts, before 0.7.0
+
+    GAVEL_CORES=2 GATEWAYS=2 bench/storm hot-lot --bids 6000 --fault kill-owner    # or pause-owner
+    GAVEL_CORES=2 GATEWAYS=2 RUNS=3 bench/storm hot-lot --clients silent --fault restart --timers 2000000
+
+The second command kills and restarts every node of one cluster three times, without TLS. It holds 2 million pending lots, and about 9,000 are overdue at each start.
+
+| | Version | Result |
+|---|---|---|
+| Longest gap in receipts when the owner is killed, ms | 0.5.0 | 74, 81, 105 |
+| When it is frozen, ms | 0.6.0 | 388, 398, 402 |
+| From starting every node to the first receipt, s | 0.5.0 | 3.8, 3.8, 5.0 |
+| To the last overdue lot's close, s | 0.5.0 | 7.3, 7.2, 8.7 |
+| A ledger's peak memory after that start, MB | 0.5.0 | 307, 297, 288 |
+| To the first receipt as 12,500 pages return, s | Before 0.7.0 | 10.1, on a busy host |
+| To the first receipt with only 2,000 timers, s | 0.6.0 | 4.2 to 5.3, and 13 to 15 on a busy host |
+
+Each cluster of 0.5.0 had ten or eleven cores. On a saturated machine the [election timeout grows](../docs/consensus.md#failover), so a frozen owner costs more.
+
+### Closing many lots at once, before 0.7.0
+
+    GAVEL_CORES=2 GATEWAYS=2 bench/storm mass-close
+
+| 20,000 watched lots fall due in one millisecond | 0.5.0 |
+|---|---|
+| Close lateness p99, s | 0.74, 0.61, 0.57 |
+| All are settled after, s | 3.7, 3.0, 3.3 |
+
+### Restoring from the archive, before 0.7.0
+
+    GAVEL_CORES=2 bench/archive --running --cores 2 --lull 30 --onto 6 3 12
+
+Six ledgers stored 2 million lots and 10 million bids, rested for 30 s, and then lost every disk in a storm. The oldest lost receipt was 42 ms old.
+Every shard served again after **32, 26 and 22 s** on three, six and twelve empty two-core ledgers. That is one run, shortly before 0.5.0, with the archive in a local folder. A restore now also asks the old cluster through the store, which can add 6 s.
+A cluster that has had no rest has more log to replay, and [takes longer](archive.md#at-full-size).
+
+### Every feature, before 0.7.0
+
+`bench/features` times over 90 operations through HTTP, the stream, the commands and the pages, and checks their answers. These are medians of three runs of 0.5.0, each with two-core nodes on ten cores.
+Meanwhile it bids in another sale of the same owner. The slowest of those receipts took 227 ms, during the new cluster's first import.
+
+| ms | 500 lots, 200 bidders | 50,000 lots, 20,000 bidders |
+|---|---|---|
+| A pause, withdrawal, re-offer, cancellation, renumbering or commission bid | 6 to 23 | 5 to 28 |
+| Preview a CSV catalogue | 76 | 2,404 |
+| Import it | 54 | 4,538 |
+| Import a change to every lot | 166 | 7,196 |
+| Import 20 or 2,000 commission bids | 9 | 56 |
+| Strike one of a lot's 100 or 10,000 bids | 22 | 215 |
+| A bid that extends 100 linked lots | 17 | 17 |
+| Search for a lot | 4 | 5 |
+| Search for a bidder | 7 | 522 |
+| Read a watch list of 5 or 500 lots | 6 | 27 |
+| List every lot | 75 | 1,522 |
+| Export the results | 45 | 1,098 |
+| Read the sale's whole event feed | 164 | 3,926 |
+| Erase a bidder from every sale | 97 | 204 |
+| Revoke a bidder's tokens | 16 | 16 |
+| Open the bidder's page | 345 | 284 |
+| Open it for a dealer with bids on 50 or 5,000 lots | 586 | 1,305 |
+| Open the clerk's console | 393 | 381 |
+| `gavel backup`, of four such sales | 1,157 | 4,544 |
+| `gavel restore` | 2,279 | 10,108 |

@@ -30,6 +30,18 @@ A gap is time that grows with the sale although the answer does not. None of the
 
 Asking the ledger for just the next lots would also have spared the reading, but needed a new filter. Until the list is whole, the console never wraps round to a skipped lot, and says so if it cannot yet know the next.
 
+## The features of 0.7.0
+
+The benchmark gained charges, deletion, the Java client and a stranger's way from a link to a first bid. [Measuring 0.7.0](measuring-0.7.0.md#features) has the runs.
+**It could not run whole,** since each new part had only been run alone. One part barred a bidder whom two later ones used, and another began while a restore still held the sales.
+
+**The worst gap was a regression.** For a dealer who had won 4,500 lots, the bidder's page opened in 5.4 s where 0.6.0's took 1.3, and a search then took 4.0 s where it took 0.26.
+To announce prices that staff had changed, the page read the entry of every won lot. In a profile, those requests were 18 of its 20 s of drawing.
+A bidder's list of bids now has `adjusted_hammer` for a won lot, and the page reads that list after every adjustment anyway. Reading only the entries that an edition names would have missed changes made while the page was shut.
+
+**One client that repeats the same public read now waits 20 ms for each,** where 0.6.0 took 3 to 13. That is [the pacing of common reads](common-reads.md), which begins at the fifth in a row.
+It stays, since it is what bounds an owner's work under a crowd. `bench/search` now rests between its searches, so that it times them and not the pacing.
+
 ## Left as it is
 
 - A search for a bidder takes 0.5 s among 20,000, since bidders have no index as lots do. Only staff search them.
