@@ -9,6 +9,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +21,9 @@ import java.util.stream.Stream;
 public final class PlantedBugs {
   private static final int SEEDS_PER_BUG = 5000;
 
+  /** One bug leaves most cores idle while it loads its classes, and while its last seeds end. */
+  private static final int BUGS_AT_ONCE = 4;
+
   private PlantedBugs() {}
 
   /**
@@ -25,17 +31,25 @@ public final class PlantedBugs {
    * faults} and the checks that it {@code breaks}.
    */
   public static void main(String[] folders) throws Exception {
+    List<Callable<Boolean>> searches =
+        Stream.of(folders).<Callable<Boolean>>map(name -> () -> isCaught(Path.of(name))).toList();
     boolean allCaught = true;
-    for (String name : folders) {
-      Path folder = Path.of(name);
-      Optional<String> caught = catchingSeed(folder);
-      System.out.printf(
-          "%-28s %s%n",
-          folder.getFileName(),
-          caught.map("seed "::concat).orElse("NOT CAUGHT in " + SEEDS_PER_BUG + " seeds"));
-      allCaught &= caught.isPresent();
+    try (var threads = Executors.newFixedThreadPool(BUGS_AT_ONCE)) {
+      for (Future<Boolean> search : threads.invokeAll(searches)) {
+        allCaught &= search.get();
+      }
     }
     System.exit(allCaught ? 0 : 1);
+  }
+
+  private static boolean isCaught(Path folder) throws Exception {
+    Optional<String> caught = catchingSeed(folder);
+    System.out.println(
+        "%-28s %s"
+            .formatted(
+                folder.getFileName(),
+                caught.map("seed "::concat).orElse("NOT CAUGHT in " + SEEDS_PER_BUG + " seeds")));
+    return caught.isPresent();
   }
 
   /** The first seed that breaks a named check with the bug, and not without it. */
@@ -70,7 +84,8 @@ public final class PlantedBugs {
           return failure;
         }
       }
-      System.out.printf("%-28s passing over seed %s%n", folder.getFileName(), failure.get());
+      System.out.println(
+          "%-28s passing over seed %s".formatted(folder.getFileName(), failure.get()));
       first = seed + 1;
     }
   }
