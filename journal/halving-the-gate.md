@@ -25,3 +25,11 @@ have the whole machine again, in a third phase, which adds some minutes.
 
 The planted bugs were swapped in and out of one warm JVM by an agent. Once the owner had gained nested classes, one run ended in "attempted to change the class NestHost", and the next in a segmentation fault while the JVM
 resolved a nest host. Each bug now gets its own class loader, on the quick compiler, and only the libraries and the generated messages are shared. The step then took 17 minutes of CPU on a busy machine.
+
+## Steps that only compute share their cores
+
+By 0.7.0 the gate took 24.6 minutes, and a new format's tests were still to come. The planted bugs had twelve cores for 430 s, and the seeds with corrections a stage of their own for 116 s.
+Steps with no real nodes cannot be starved, so the planted bugs, the seeds and the models now share 22 cores. That stage took 474 s, which saved about 70.
+
+I had expected more. The seeds and the models were done after 350 s, and the planted bugs then used few of the cores, since each bug loads and compiles its classes afresh, and most are caught in their first seeds. So four bugs are now searched at once.
+The first arrangement also failed: it ran the packages' test after the lint, which cleans the tree.
