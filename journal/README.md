@@ -203,6 +203,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Pages with many busy lots](many-warm-lots.md)
 - [One round trip for a close](one-round-trip-a-close.md)
 - [Telling a crowd that its clocks have moved](moved-clocks.md)
+- [Measuring 0.7.0](measuring-0.7.0.md)
 
 ## Checking it
 
@@ -215,6 +216,9 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Checking 0.5.0 from outside](checking-0.5.0.md)
 - [Old bugs, tried on 0.5.0](old-bugs-on-0.5.0.md)
 - [Checking 0.6.0 from outside](checking-0.6.0.md)
+- [Checking 0.7.0 from outside](checking-0.7.0.md)
+- [Checking 0.7.0's regions, cells and features](checking-0.7.0-regions-cells-and-features.md)
+- [Upgrading to 0.7.0](upgrading-to-0.7.0.md)
 - [Checking 0.7.0's recoveries and tokens](checking-recoveries-and-tokens.md)
 - [Checking 0.7.0's fixes to the saleroom](checking-saleroom-fixes.md)
 - [Checking the saleroom's aids, other platforms and either/or bids](checking-the-saleroom.md)

@@ -18,6 +18,7 @@ import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.SaleTerms;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,6 +114,18 @@ class GapsTest {
     assertThat(room.end("2")).isEqualTo(at(second));
     assertThat(room.view("1").getVersion()).isEqualTo(first.equals("20:00:00") ? 1 : 2);
     accepted(room.max("A", "1", 200));
+  }
+
+  @ParameterizedTest(name = "gaps of {0} and {1} ms")
+  @Tag("known-limit")
+  @CsvSource({"15000, 0, 20:00:23", "11000, 4000, 20:00:15"})
+  void anOutageInTwoPartsLeavesLessGrace(long first, long second, String end) {
+    room.tickUntil(at("19:59:53"));
+    room.failOver(first);
+    room.failOver(second);
+    room.closeDue();
+
+    assertThat(room.end("1")).isEqualTo(at(end));
   }
 
   @ParameterizedTest(name = "a gap of {1} ms from {0}")
