@@ -239,7 +239,9 @@ export const BINDINGS = {
     await rival.write("POST", `${api}/lots/1/bids`, { amount: 20_000, kind: "max" });
     await withdrawal.release();
     await sees(page, "dialog .fault", "The lot has changed");
-    assert.match(await page.innerText("dialog .fault"), /^Not done, and the lot is still selling/);
+    const selling = /^Not done, and the lot is still selling until .*\d:\d\d:\d\d/;
+    assert.match(await page.innerText("dialog .fault"), selling);
+    await sees(page, "main table", "Bid accepted");
     await advance(page, 1000);
     await press();
     await dialogGone(page);

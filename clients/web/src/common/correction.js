@@ -1,7 +1,7 @@
 import { isPassing, newKey, path, Problem } from "../client/http.js";
 import { nameOf } from "./paddles.js";
 import { basedOn } from "./revisions.js";
-import { headline } from "./words.js";
+import { headline, when } from "./words.js";
 
 /** @import { Http } from "../client/http.js" */
 /** @import { LotEntry } from "../client/types.js" */
@@ -75,8 +75,9 @@ export class Correction {
           this.#despiteBids = true;
           const { label, figure } = headline(now, this.#money);
           const again = `To go ahead whatever else is bid, press ${this.#verb} again`;
+          const until = now.ends_at && !now.paused_at ? ` until ${when(now.ends_at)}` : "";
           const undone =
-            now.status === "open" ? "Not done, and the lot is still selling" : "Not done";
+            now.status === "open" ? `Not done, and the lot is still selling${until}` : "Not done";
           const words = `${undone}. The lot has changed. ${label} ${figure}. ${again}`;
           throw new Error(words, { cause: error });
         }

@@ -1,7 +1,7 @@
 import { bidChooser } from "./bid-chooser.js";
 import { chargedIn } from "./charged-in.js";
 import { sayHowItClosed } from "./closed-lots.js";
-import { Correction } from "./correction.js";
+import { Correction, isStale } from "./correction.js";
 import { ask, explain, field, h } from "./dom.js";
 import { amountCells, debt } from "./invoice.js";
 import { holder, limitWarning } from "./limits.js";
@@ -297,6 +297,9 @@ export class LotActions {
         return after;
       } catch (error) {
         system.askIfUnknown(error);
+        // A timed lot's page has no stream, and a dialog that is opened again would be as stale.
+        if (entry.ends_at && error instanceof Error && isStale(error.cause))
+          correction.readLot().then(this.#done).catch(console.warn);
         if (!isOvertaken(error)) return sayHowItClosed(this.#http, entry, error);
         await this.#done(await correction.readLot());
         throw new Error(`${explain(error)} Cancel, and look at the lot again`, { cause: error });
