@@ -45,6 +45,7 @@ public final class Checker {
                     new Replay(
                         lot,
                         recording.start(),
+                        finalState.firstVersion(lot.sale().id()),
                         finalState.lots().get(lot.index()).events(),
                         findings))
             .toList();

@@ -4,6 +4,7 @@ import gavel.client.Answer;
 import gavel.load.trace.State;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -13,8 +14,18 @@ import tools.jackson.databind.JsonNode;
  *
  * @param lots in the order of the workload's lots
  * @param retries by bid id, the answers to bids that were sent once more after the run
+ * @param tokens by sale, its owner's fencing token
  */
-public record FinalState(List<LotBook> lots, List<Booking> bookings, Map<Integer, Answer> retries) {
+public record FinalState(
+    List<LotBook> lots,
+    List<Booking> bookings,
+    Map<Integer, Answer> retries,
+    Map<String, Long> tokens) {
+
+  /** A lot begins at 1, but a recovery's epoch lies above the lowest 32 bits, as in a token. */
+  long firstVersion(String sale) {
+    return (Objects.requireNonNull(tokens.get(sale)) >>> 32 << 32) + 1;
+  }
 
   /** A lot's history, final state and settlement. */
   public record LotBook(List<Event> events, State state, @Nullable Settlement settlement) {}
@@ -32,7 +43,6 @@ public record FinalState(List<LotBook> lots, List<Booking> bookings, Map<Integer
       long price,
       long endsAt) {
 
-    public static final String CREATED = "lot_created";
     public static final String ACCEPTED = "bid_accepted";
     public static final String REFUSED = "bid_refused";
     public static final String EXTENDED = "extended";

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Works through one lot's history by the checker's own rules, noting where the two part. */
 public final class Replay {
+  private static final long TIME_TO_REPEAT_MILLIS = 120_000;
+
   /**
    * A bid that changed the lot.
    *
@@ -39,7 +41,7 @@ public final class Replay {
   private final Map<String, Decision> decisions = new HashMap<>();
   private final TreeMap<Long, Expected> versions = new TreeMap<>();
   private final List<Change> changes = new ArrayList<>();
-  private final List<Event> extendingBids = new ArrayList<>();
+  private final List<Event> ownExtensions = new ArrayList<>();
   private final List<Event> extendedWithOthers = new ArrayList<>();
   private long version;
   private long endsAt;
@@ -48,12 +50,12 @@ public final class Replay {
   private @Nullable Event close;
 
   /** {@code start} is the run's start, in microseconds since 1970. */
-  Replay(Lot lot, long start, List<Event> events, Findings findings) {
+  Replay(Lot lot, long start, long firstVersion, List<Event> events, Findings findings) {
     this.lot = lot;
     this.findings = findings;
     this.rules = new Rules(lot);
     this.endsAt = (start + lot.endsAt()) / 1000;
-    this.version = firstVersion(events);
+    this.version = firstVersion;
     remember("open");
     long time = 0;
     for (Event event : events) {
@@ -76,12 +78,6 @@ public final class Replay {
     }
   }
 
-  /** A lot begins at 1, but a recovered cluster adds its epoch above the lowest 32 bits. */
-  private static long firstVersion(List<Event> events) {
-    boolean created = !events.isEmpty() && events.getFirst().type().equals(Event.CREATED);
-    return created ? (events.getFirst().version() >>> 32 << 32) + 1 : 1;
-  }
-
   private void accepted(Event event) {
     String objection = rules.objection(event.bidder(), event.amount(), event.max());
     if (!objection.isEmpty()) {
@@ -98,7 +94,7 @@ public final class Replay {
     }
     if (softEnd > endsAt) {
       endsAt = softEnd;
-      extendingBids.add(event);
+      ownExtensions.add(event);
     }
     if (moved) {
       version++;
@@ -123,12 +119,21 @@ public final class Replay {
     }
   }
 
-  /** Its cause is in another lot's history. Time may have been given back just before it. */
+  /**
+   * Its cause is staff's correction that was refused with its code, or else is in another lot's
+   * history. Time may have been given back just before it.
+   */
   private void extended(Event event) {
-    if (!lot.sale().isLinked() || close != null || event.endsAt() <= endsAt) {
+    boolean isOwn = !event.code().isEmpty();
+    boolean mayBe =
+        isOwn
+            ? List.of("stale_version", "edited_meanwhile").contains(event.code())
+                && event.endsAt() == event.at() + TIME_TO_REPEAT_MILLIS
+            : lot.sale().isLinked();
+    if (!mayBe || close != null || event.endsAt() <= endsAt) {
       findings.add(RIGHT_ANSWERS, lot + " cannot have been extended: " + event);
     }
-    extendedWithOthers.add(event);
+    (isOwn ? ownExtensions : extendedWithOthers).add(event);
     endsAt = event.endsAt();
     version = Math.max(version + 1, event.version());
     remember("open");
@@ -240,11 +245,12 @@ public final class Replay {
 
   /** How many bids moved the end by the soft close. */
   public int extensions() {
-    return extendingBids.size();
+    return (int) ownExtensions.stream().filter(Event::isBid).count();
   }
 
-  List<Event> extendingBids() {
-    return extendingBids;
+  /** The bids and overtaken corrections that moved the end, and so must move its group's. */
+  List<Event> ownExtensions() {
+    return ownExtensions;
   }
 
   List<Event> extendedWithOthers() {

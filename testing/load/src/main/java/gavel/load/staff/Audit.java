@@ -45,11 +45,14 @@ public final class Audit {
     Map<Integer, Answer> retries = retry(bids);
     List<LotBook> lots = staff.each(workload.lots(), lot -> read(lot, deadline));
     List<Booking> bookings = new ArrayList<>();
+    Map<String, Long> tokens = new HashMap<>();
     for (Room room : workload.rooms()) {
-      bookings.addAll(new Bookings(staff, room.sale().id()).read());
+      String sale = room.sale().id();
+      bookings.addAll(new Bookings(staff, sale).read());
+      tokens.put(sale, staff.get(path(sale) + "/owner").path("fencing_token").asLong());
     }
     bookings.removeIf(it -> it.lot().equals(StrikeCheck.LOT) && it.total() == 0);
-    return new FinalState(lots, bookings, retries);
+    return new FinalState(lots, bookings, retries, tokens);
   }
 
   /** Sends a spread of the answered bids once more, now that their lots have closed. */

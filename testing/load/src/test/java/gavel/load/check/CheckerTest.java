@@ -67,20 +67,28 @@ class CheckerTest {
 
   @Test
   void passesALotOfARecoveredCluster() {
+    run.token += 7L << 32;
     createAndPass((7L << 32) + 1);
     assertThat(run.violations()).isEmpty();
   }
 
   @Test
   void catchesANewLotThatSkippedAVersion() {
+    run.token += 7L << 32;
     createAndPass((7L << 32) + 2);
+    assertCaught(RIGHT_ANSWERS, "should be at version");
+  }
+
+  @Test
+  void catchesANewLotInAnEpochThatItsOwnerIsNotIn() {
+    createAndPass((7L << 32) + 1);
     assertCaught(RIGHT_ANSWERS, "should be at version");
   }
 
   /** Replaces the run by one whose lot begins at this version, and gets no bid. */
   private void createAndPass(long version) {
     List.of(run.bids, run.history, run.sightings, run.notices, run.bookings).forEach(List::clear);
-    run.history.add(new Event(Event.CREATED, 0, "", "", 10_000, false, "", version, 0, 2_700));
+    run.history.add(new Event("lot_created", 0, "", "", 10_000, false, "", version, 0, 2_700));
     run.history.add(new Event(Event.CLOSED, 2_701, "", "", 0, false, "", version + 1, 0, 2_700));
     run.show(version, "open", 0, 2_700, 100);
     run.finalState = new State(version + 1, "passed", 0, 10_000, 0, true, 2_700);

@@ -1,5 +1,6 @@
 package gavel.load.check;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.load.check.FinalState.Event;
@@ -7,6 +8,8 @@ import gavel.load.plan.Lot;
 import gavel.load.trace.Violation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two linked lots of three pieces are due at 1,000 ms, and the first takes a bid at 900. */
 class GroupCheckTest {
@@ -34,6 +37,24 @@ class GroupCheckTest {
         .anyMatch(it -> it.contains("no cause"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "stale_version, 120900, 120900, ''",
+    "edited_meanwhile, 120900, 120900, ''",
+    "stale_version, 120900, 100000, behind",
+    "stale_version, 120901, 120901, cannot have been extended",
+    "closed, 120900, 120900, cannot have been extended"
+  })
+  void anOvertakenCorrectionLeavesItsGroupTwoMinutes(
+      String code, long end, long othersEnd, String fault) {
+    Replay corrected = replay(new Event(Event.EXTENDED, 900, "", "k", 0, false, code, 2, 0, end));
+    GroupCheck.run(List.of(corrected, replay(event(Event.EXTENDED, 900, 2, othersEnd))), findings);
+
+    String found = findings.examples().stream().map(Violation::detail).collect(joining());
+    assertThat(found).contains(fault);
+    assertThat(found.isEmpty()).isEqualTo(fault.isEmpty());
+  }
+
   private List<String> check(Event... second) {
     GroupCheck.run(List.of(first, replay(second)), findings);
     return findings.examples().stream().map(Violation::detail).toList();
@@ -41,7 +62,7 @@ class GroupCheckTest {
 
   private Replay replay(Event... events) {
     var lot = new Lot(0, new Lot.Sale("s", 500, true), "1", 100, 0, 1_000_000, false);
-    return new Replay(lot, 0, List.of(events), findings);
+    return new Replay(lot, 0, 1, List.of(events), findings);
   }
 
   private static Event event(String type, long at, long version, long endsAt) {

@@ -56,6 +56,7 @@ final class SampleRun {
           false,
           Arrivals.NONE);
 
+  long token = 1;
   final List<Placed> bids = new ArrayList<>();
   final List<Event> history = new ArrayList<>();
   final List<Sighting> sightings = new ArrayList<>();
@@ -190,7 +191,11 @@ final class SampleRun {
 
   Checker.Verdict verdict() {
     FinalState books =
-        new FinalState(List.of(new LotBook(history, finalState, settlement)), bookings, retries);
+        new FinalState(
+            List.of(new LotBook(history, finalState, settlement)),
+            bookings,
+            retries,
+            Map.of(SALE, token));
     return Checker.check(recording(), books, anySpeed);
   }
 }
