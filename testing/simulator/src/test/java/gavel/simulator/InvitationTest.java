@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -144,10 +145,19 @@ class InvitationTest extends ClosingLot {
     assertThat(answers).singleElement().matches(Result::hasReceipt);
   }
 
-  @Test
-  void oneThatHasDiedDelaysACloseOnlyAsAGatewayWould() {
+  @ParameterizedTest
+  @CsvSource({"true,false", "true,true", "false,false", "false,true"})
+  void oneThatHasLongBeenSilentDelaysACloseOnlyAsAGatewayWould(boolean isKilled, boolean heldBids) {
     attendAt(-6000, LOT.sale());
-    at(-3800, () -> broadcaster().process.kill(false));
+    if (heldBids) {
+      // Its last word names them.
+      at(-4600, () -> slow(50));
+      for (long time = -4400; time < -3800; time += 40) {
+        invitedBidAt(time);
+      }
+    }
+    SimProcess process = broadcaster().process;
+    at(-3800, isKilled ? () -> process.kill(false) : process::pause);
     LotEntry lot = closed();
     assertThat(lot.getView().getEndsAt()).isEqualTo(end);
     assertThat(lot.getSettlement().getSettlement().getClosedAt() - end)

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promise 7, for staff's commands. Lot 1 has a bid that buys it, and lot 2 may have a strike. */
 class StaffInTimeTest extends ClosingLot {
@@ -148,11 +149,12 @@ class StaffInTimeTest extends ClosingLot {
   }
 
   /** The failover gives time back, and a bid uses it first. */
-  @Test
-  void aWithdrawalThatABidOvertakesLeavesTimeToRepeatIt() {
+  @ParameterizedTest
+  @ValueSource(longs = {300, 2000})
+  void aWithdrawalThatABidOvertakesLeavesTimeToRepeatIt(long bid) {
     cause(Fault.LONG_STRIKE_AND_FAILOVER);
     List<Result> answers = act(-400, Act.WITHDRAW);
-    at(700, () -> send(command("1", 300).toByteString(), 1, new ArrayList<>()));
+    at(700, () -> send(command("1", bid).toByteString(), 1, new ArrayList<>()));
 
     assertThat(lotAt(15_000).getView().getStatus()).isEqualTo(LotStatus.OPEN);
     assertThat(answers.getFirst().getRefusal().getCode()).isEqualTo("stale_version");
