@@ -38,6 +38,14 @@ class PrepareIT {
   }
 
   @Test
+  void aServerThatIsNotYetPreparedPrintsOnlyItsHelp() throws Exception {
+    Path copy = copy();
+    Files.move(cacheIn(copy), folder.resolve("elsewhere"));
+
+    assertThat(run(copy, "", "gateway", "--help").succeeded()).startsWith("Usage: gavel gateway");
+  }
+
+  @Test
   void theRecordingReachedTheBidsAndTheSettlements() throws Exception {
     Path cache = cacheIn(Run.GAVEL.resolveSibling("."));
     assertThat(Files.readAllLines(cache.resolve("ledger.classes")))
