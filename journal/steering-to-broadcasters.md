@@ -123,6 +123,7 @@ Its pages took it for frozen, and their copies swamped the cell's gateways. I ha
 | Their mean time to a receipt there, ms | 497 | 66 |
 | Broadcasters that carry a sale of under 250 | 1 | 1 |
 | One of 12,000, in a light pool | 4 to 6 | 8 |
+| Bid-to-screen p99 [on one machine](measuring-0.7.0.md#changes-that-had-not-been-timed-against-their-parents), ms | 230, 211, 235 | 212, 210, 197 |
 | One of 3,750, while 260 fill in 30 s | 22 | 50 |
 
 The first two rows are single storms on different machines, and the rest are `PoolTest`. **The price is paid by middling sales,** whose closes wait for more broadcasters, and which more deaths give a gap.
