@@ -15,7 +15,7 @@ Eight other sales take random trade. In twelve more, staff pause, withdraw or sa
 | A gateway first, a ledger last | 80,000 | 0 | 0 | 8.9 s | 1 of 223 | 0 of 178 | 1,834, all alike | Passed `--check` |
 | As documented, on a later build, at first beside two other clusters | 100,000 | 0 | 0 | 18.4 s | 0 of 185 | 0 of 180 | 1,559, all alike | Passed `--check` |
 
-The gaps were not traced. The drill does not wait for one ledger to be back in its shards before it strikes another.
+The drill did not then wait for one ledger to be back in its shards before it struck another. [A later run](upgrading-to-0.7.0.md#real-clusters) traced such gaps.
 The first run ended on a mistake in the drill's own reading of the books, so its archive was checked by hand. In the others, all 577 closes outside the storm's own sales were booked once.
 
 ## Old clients and old data

@@ -20,7 +20,7 @@ But those two guards are all that there is, and ignoring is no second line. Only
 
 ## Freezing format 6
 
-`cli/src/test/stored/keep` writes all of this again, and takes about 20 minutes.
+`cli/src/test/stored/keep` writes all of this again, and runs most of the unit tests to do so.
 
 | Kept | Has |
 |---|---|
@@ -32,3 +32,31 @@ That day adds a sealed book, either/or bids in both kinds of sale, plus one, a p
 A local cluster's one ledger has no region, so only the backup and the archive have a home.
 
 **Found on the way.** A retry of `POST L/edit` does not get its first answer. The gateway sees that nothing would change, and shows the lot as it is now. It saves nothing, so the day does not repeat that key.
+
+## Real clusters
+
+[`roll`](../testing/upgrade-drills/README.md) now follows [the manual](../docs/upgrading.md): a backup, then each node stopped and started on the new build, and a wait for health. After each it kills a ledger or freezes one for 3 s, and does so four more times in format 6. It then adds a broadcaster in a storm from the new load tool, with one more fault.
+The other storms come from 0.6.0's tool, with 300 watchers. Twenty more sales take staff's trade, with an archive and settlement.
+
+| Build | Way | Faults | Requests in storms | Unanswered | Violations | Longest gap | Afterwards |
+|---|---|---|---|---|---|---|---|
+| `60963252` | The manual's, at 300 a second | 7 kills, 4 freezes | 120,000 | 0 | 0 | 0.29 s | 9,790 keys and reads were alike once. A time limit then ended the run, before the books and the archive |
+| `1f1ef051` | The same | 5 kills, 6 freezes | 102,000 | 0 | 0 | 0.57 s | 8,221 were alike with each ledger down in turn. 1,285 closes were booked once, and the archive passed `--check` |
+| `1f1ef051` | `HASTY`, at 1,000 a second, beside another cluster | 13 kills with the upgrades', 3 freezes | 130,000 | 0 | 0 | 52 s | Only its first storm is counted here |
+
+In the second run, 4 of staff's 1,069 last-moment commands lost to a close before the step, as format 5 allows. None of 683 did after it.
+
+**The long gaps** came back only when the drill did not wait for health. `gavel start` returns before a starved node listens, so the next kill took the quorum. Two ledgers were not ready in 11 of 15 looks during that run's gaps of 3.9 and 3.6 s.
+In its gap of 52 s the ledgers were killed seven times, and the gateways were starting again at its end.
+
+**About 20 s of that gap are not explained.** Two ledgers ran then, both of the new build and in format 5, with threads held up for 0.2 to 0.6 s. The directory got an owner after 6 s, but no other shard did until the third ledger was back and one of the two had been killed again.
+Killing all three of an idle cluster and starting two gave owners within 4 s.
+
+## Old clients and old data
+
+| Check | Build | Result |
+|---|---|---|
+| `clients`: 0.6.0's walk-through, and its Java and JavaScript clients while a gateway and a ledger are killed | `60963252` | Passed unchanged |
+| The stored folders and unapplied logs of 0.1.0 to 0.6.0, and the backups and archives of 0.5.0 and 0.6.0 | `39efbd20` | Every answer was as before |
+
+Backups from before 0.5.0 are not stored, and `data` was not run again to make fresh ones.
