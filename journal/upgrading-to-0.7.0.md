@@ -42,7 +42,7 @@ The other storms come from 0.6.0's tool, with 300 watchers. Twenty more sales ta
 |---|---|---|---|---|---|---|---|
 | `60963252` | The manual's, at 300 a second | 7 kills, 4 freezes | 120,000 | 0 | 0 | 0.29 s | 9,790 keys and reads were alike once. A time limit then ended the run, before the books and the archive |
 | `1f1ef051` | The same | 5 kills, 6 freezes | 102,000 | 0 | 0 | 0.57 s | 8,221 were alike with each ledger down in turn. 1,285 closes were booked once, and the archive passed `--check` |
-| `1f1ef051` | `HASTY`, at 1,000 a second, beside another cluster | 13 kills with the upgrades', 3 freezes | 130,000 | 0 | 0 | 52 s | Only its first storm is counted here |
+| `1f1ef051` | `HASTY`, at 1,000 a second, beside another cluster | 14 kills with the upgrades', 3 freezes | 170,000 | 0 | 0 | 52 s | Likewise, with 3,520 and 619 |
 
 In the second run, 4 of staff's 1,069 last-moment commands lost to a close before the step, as format 5 allows. None of 683 did after it.
 
@@ -57,6 +57,7 @@ Killing all three of an idle cluster and starting two gave owners within 4 s.
 | Check | Build | Result |
 |---|---|---|
 | `clients`: 0.6.0's walk-through, and its Java and JavaScript clients while a gateway and a ledger are killed | `60963252` | Passed unchanged |
+| 0.6.0's pages and their browser tests, with those pages put into the new gateways' jar | `1f1ef051` | 158 passed and none failed. Time limits ended the runs before the rest |
 | The stored folders and unapplied logs of 0.1.0 to 0.6.0, and the backups and archives of 0.5.0 and 0.6.0 | `39efbd20` | Every answer was as before |
 
 Backups from before 0.5.0 are not stored, and `data` was not run again to make fresh ones.
