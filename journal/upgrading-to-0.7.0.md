@@ -57,7 +57,7 @@ Killing all three of an idle cluster and starting two gave owners within 4 s.
 | Check | Build | Result |
 |---|---|---|
 | `clients`: 0.6.0's walk-through, and its Java and JavaScript clients while a gateway and a ledger are killed | `60963252` | Passed unchanged |
-| 0.6.0's pages and their browser tests, with those pages put into the new gateways' jar | `1f1ef051` | 158 passed and none failed. Time limits ended the runs before the rest |
+| 0.6.0's pages and their browser tests, with those pages put into the new gateways' jar | `1f1ef051` | 158 passed. One could not start, since the copy lacked the load tool's source. Time limits ended the runs before the rest, and one had stopped after 23 |
 | The stored folders and unapplied logs of 0.1.0 to 0.6.0, and the backups and archives of 0.5.0 and 0.6.0 | `39efbd20` | Every answer was as before |
 
 Backups from before 0.5.0 are not stored, and `data` was not run again to make fresh ones.
