@@ -4,7 +4,7 @@
 A separately run test, which wrote none of the product, gave [the outside checker](../testing/checker/README.md#regions) regions and two new kinds of traffic, and ran it on six cores of a busy machine. [Another](checking-0.7.0.md) took the seven promises in one cell.
 
 **Result.** No receipt was lost, no answer was wrong, and no bid or row that a working gateway read in time was refused. No product code was changed.
-**Times are shown only for three ledgers.** Five, with their gateways and relays, filled the cores, and [one such run](#five-replicas-on-full-cores) went 18 s without an owner.
+Closes of contested lots miss their aim. Five ledgers with their gateways and relays filled the six cores, and [one such run](#five-replicas-on-full-cores) took no bid for 18 s. On nine they met every aim of their drills.
 
 ## What is promised
 
@@ -32,12 +32,21 @@ Every run that was judged is listed. Requests are the checker's, with retries. F
 | | `errands` | The same | 68,568 | | Held. Only 6 floods, with 72 bids behind errands |
 | | `far-region-5-losses` | Each region dies; London is cut off | 140,727 | 88, 68 | Answers held. Full cores, and 13 missed aims |
 | `c802071c` | `far-region-5-losses` | Each region dies | 80,614 | 54, 46 | Answers held. Full cores, and 4 missed aims |
-| | `errands` | As above | 113,803 | | Answers held, for 22 floods and 239 bids. Full cores: no quorum for 22 s, and errors of 3.2 and 3.6 s |
+| | `errands` | As above | 113,803 | | Answers held, for 26 floods and 239 bids. Full cores: no quorum for 22 s, and errors of 3.2 and 3.6 s |
 | | `far-region-3-losses` | Each region dies | 35,422 | 18, 16 | Held |
 | | `far-zone-5-losses` | Three zones die, one freezes, Hong Kong dies | 37,589 | 23, 20 | Answers held. Another drill filled the cores, and three gaps were 2.4 to 3.6 s |
 | | `far-region-3-lossy` | 1% loss | 14,095 | 6, 6 | Held |
 | | `far-cells-links` | Cuts and flaps, with guests | 40,188 | 32, 21 | Held |
 | `4e46dc1a` | `far-region-3-owners` | 1% loss, four stalls, three failovers | 27,149 | 12, 11 | Held. Hong Kong's gateway then lost one shard's lease for 27 s, as its ledger caught up |
+| `f363602c` | `far-region-5-losses`, on nine cores | Each region dies | 35,453 | 20, 16 | Held |
+| | `far-zone-5-losses`, on nine | As above | 34,781 | 33, 29 | Held |
+| | `errands` | As above | 63,853 | | Held, with 69,000 registrations and 283 bids behind errands |
+| | `bid-files` | As above | 66,592 | 67, 61 | Held |
+| | `far-cells-calm` | None | 11,282 | 9, 9 | Held |
+| | `far-region-3-cut-off` | London is cut off with its bidders | 15,790 | 8, 7 | Held |
+
+The last two commits have the same servers. Only the last one's runs set the home while the cluster formed.
+Promise 7 leaves out a gateway that is dead or has lost its lease, and up to 59 timely bids a run were lost at those. The runs that traced such bids, from `far-region-3-losses` on, left none without that cause or a broadcaster's like one.
 
 | Commit | Drill | Compared | Verdict |
 |---|---|---|---|
@@ -46,8 +55,13 @@ Every run that was judged is listed. Requests are the checker's, with retries. F
 | | `past_sales.py kills` | 90 pages, 45 old keys, 1,537 events | Held |
 | | `cold_store_faults.py kills` | 60 pages and 32 old keys, after six faults and a restore | Held |
 | | `cold_store_faults.py periods` | Pages, old keys, backups and objects after 3 and 21 days | Held |
+| `f363602c` | `lost_cell.py two`, on three cores | Receipts and books, with the directory lost too | Answers held. **The other cell had a gap of 1.62 s,** against an aim of 1 |
+| | The same on six, to see when that gap falls | | Held. It was 0.55 s, late in the restore |
+| | `cold_store_faults.py cell` | 180 pages | Held |
+| | `cold_store.py` | 60 pages, as the store is down, rekeyed, restored from and lost | Held |
+| | `past_sales.py replaced-disks` | 30 pages | Held |
 
-Four more runs were stopped unjudged, one for too short a lead-in and three for want of cores.
+Five more runs ended unjudged, one for too short a lead-in and four for want of cores.
 
 ## Figures
 
@@ -59,6 +73,10 @@ Round trips are 80, 200 and 280 ms, plus up to 10, through a relay of packets. E
 | London dies, with a replica in each region | No receipt lost, bids in 2 s | None lost, and a gap of 1.49 s. Closes were up to 1.6 s late |
 | New York or Hong Kong dies | | Gaps of 0.6 and 0.9 s |
 | Closes, surviving a region, with lots contested to the end | 380 ms | Median 481 and worst 893, and 785 and 1,203 at 1% loss. **Missed** |
+| Closes, surviving a zone, likewise | 380 ms | Median 324 and worst 601, and 315 and 658 with guests. **Met at the median only** |
+| London dies, with five replicas as two, two and one | As above | None lost, and a gap of 1.53 s. Owners were home within 80 s of its return |
+| A zone dies or freezes, with five replicas | | Gaps of 0.6 to 1.1 s, and no error |
+| Receipts in London, New York and Hong Kong, surviving a region | | Medians of 108, 193 and 392 ms with three replicas, and 103, 188 and 393 with five |
 | A cell is lost | Its sales in 60 s, no gap over 1 s elsewhere | 23.8 s and 0.28 s |
 | The directory's cell is lost | A revocation and a new sale in 5 s | 2.6 and 3.1 s |
 
@@ -88,22 +106,24 @@ No bidder was far away, since a far bid cannot reach London's screens in under 1
 | A bid is dated from its arrival at the owner | The ledger | `bids in time are heard`, 6 times, and the aims of a calm run |
 | A house's home is ignored | The directory | A sale was found in Hong Kong |
 | Closes wait for no gateway | The ledger | `bid-files`: 4 of 4. **The record of single bids showed nothing** in 25 s, so the third plant was made |
+| A scan skips every fiftieth packed row | The ledger | `past_sales.py`: pages changed |
 | The checker's 20 standard violations | A real record from across regions | All 20 |
 | Two leads in an either/or group, a platform's name, a sealed bid that shows, a penny in a charge, a stale message, unaccepted conditions, a lost notice | Real records of those sales | All 7 |
 
 ## Five replicas on full cores
 
-New York's two ledgers had restarted 10 s before London died, and were still catching up, with stalls of up to 1.2 s. The three survivors then elected nobody for 15 s, while each used most of a core. Bids got `no_quorum` or `outcome_unknown`, and their time was given back.
-No disk was reported as slow. My guess is that ticks, which count the election's timeout, stretch on a busy loop. **The cause was not found.**
+New York's two ledgers had restarted 10 s before London died, and were still catching up, with stalls of up to 1.2 s. No shard then had an owner for 15 s, while each of the three survivors used most of a core. Bids got `no_quorum` or `outcome_unknown`, and their time was given back.
+My first guess was that elections stretch on a busy loop, but ticks are made up, and no disk was reported as slow. Hong Kong came to own every shard within two seconds, and the tokens that I compared had risen by only one.
+So it probably won early, and its first entry waited for both of New York's nodes to catch up, as it must. **That was not shown.**
 
-Before that, with New York dead, commits took over 0.5 s. Each late bid then [earns a gap](distance.md#ends-that-lost-packets-moved), so contested lots hardly closed for 30 s. With free cores and three replicas the same fault left closes 2.1 s late at worst.
+Before that, with New York dead, commits took over 0.5 s. Each late bid then [earns a gap](distance.md#ends-that-lost-packets-moved), so contested lots hardly closed for 30 s. With free cores the same fault left closes 2.1 s late at worst.
 That limit is 0.5 s at any distance, so a quorum that is 280 ms away has little to spare.
 
 ## The check's own mistakes
 
 - **The judge misread the server's clock.** It took the least of each stamp less its sending time. But a bid that an end overtakes is stamped with its date, which a long link makes early, so the shard seemed 125 ms slow and not 40.
-  A bid from 25 ms after an end then counted as 100 ms early. Such bids are now left out of that estimate. No limit changed, and the planted dating above was caught afterwards.
-- **Compilers starved the nodes.** A node lowers its compilers' priority, but Linux gives each session an equal share, and the drill began one for each node. They took 1.8 of the six cores. From `far-region-3-losses` on, the runs kept one session.
+  A bid from 25 ms after an end then counted as 100 ms early. Such bids are now left out of that estimate. No limit changed, the planted dating above was caught afterwards, and another separately run test found the check as strict.
+- **Compilers starved the nodes.** A node lowers its compilers' priority, but Linux gives each session an equal share, and the drill began one for each node. They took 1.8 of the six cores. From `far-region-3-losses` on the runs kept one session, as the drill now does.
 - Drills at a low priority beside a run made both worthless for times.
 
 ## Not covered
