@@ -219,6 +219,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Checking 0.7.0 from outside](checking-0.7.0.md)
 - [Checking 0.7.0's regions, cells and features](checking-0.7.0-regions-cells-and-features.md)
 - [Upgrading to 0.7.0](upgrading-to-0.7.0.md)
+- [Checking the last fixes](checking-the-last-fixes.md)
+- [A newcomer and 0.7.0](a-newcomer-and-0.7.0.md)
 - [Checking 0.7.0's recoveries and tokens](checking-recoveries-and-tokens.md)
 - [Checking 0.7.0's fixes to the saleroom](checking-saleroom-fixes.md)
 - [Checking the saleroom's aids, other platforms and either/or bids](checking-the-saleroom.md)

@@ -106,3 +106,15 @@ The load ran for 122 minutes on `1d16beab`, on two cores that the gate shared fo
 
 Files and threads were level: 117 to 129 and 41 to 49 in a ledger, and 89 to 91 and 24 to 27 in a gateway.
 A ledger's live objects level off within the hour, so it leaks none. The two ledgers that were never counted still gained about 0.8 MB a minute. That may be old garbage which nothing yet forces them to collect, but I did not show it.
+
+## Shortly before 0.7.0
+
+Finished sales are now packed, and I hoped that this would make the ledgers level. `testing/soak` ran on `60963252` for 113 minutes, on three cores that the gate and builds shared for about half an hour. Nothing was counted, so no collection was forced.
+Its 97 rounds broke no promise, and no process stopped.
+
+| Most resident MB in the ten minutes up to minute | 20 | 40 | 60 | 80 | 100 | 113 |
+|---|---|---|---|---|---|---|
+| The three ledgers | 395, 403, 393 | 502, 504, 512 | 553, 543, 568 | 569, 551, 580 | 586, 578, 585 | 595, 583, 586 |
+| The gateways | 499, 444 | 502, 476 | 503, 491 | 506, 497 | 516, 519 | 524, 519 |
+
+In the second hour the ledgers gained 0.3 to 0.8 MB a minute, and one was flat for the last half hour. That is a little less than before, but it is not level, and I still have not shown why.
