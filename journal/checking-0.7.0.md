@@ -153,7 +153,7 @@ In the overload, the storm's tool stalled for 3.7 s and read one error after 5.4
 | The platforms' audits | **Were looser.** A platform's adjustments were left out of the comparison with the books, and only counted. Their lots, prices and totals are now compared, and 1,150 seeds pass |
 | The checker's bounds on the server's clock | As strict. It leaves out only stamps that were no bounds |
 | The load tool's first version of a lot | Stricter: the epoch comes from the owner's token, and not from the version under test |
-| Both checkers' extension for an overtaken correction | **Narrowly looser, and left so.** Any extension of exactly two minutes with such a code passes, even where no correction was sent |
+| Both checkers' extension for an overtaken correction | **Was looser.** Any extension of exactly two minutes with such a code passed, even where no correction was sent. Neither checker's runs send one that can be overtaken, so both now report such an extension again |
 
 ## Not covered
 

@@ -45,7 +45,7 @@ The dialog now says until when the lot is selling, and the page is drawn afresh.
 | `StaffInTimeTest`, for an overtaken withdrawal | Stricter, since it had pinned the bug. But its rival no longer took the lead, so it now runs with both amounts |
 | `.ci/walkthrough` | Stricter, except that only the receiver's buyer and total were checked. The gateway's are again |
 
-Both checkers took the new `extended` event for a fault, and the audit's raised an exception. Each now accepts it with one of its two codes and exactly two minutes, and demands that the group follows. No drill or load scenario sends a stale version yet.
+Both checkers took the new `extended` event for a fault, and the audit's raised an exception. I made each accept it, with one of its two codes and exactly two minutes. That was taken out again: no drill or load scenario sends a stale version, so there such an event is a fault. The audit now reports it.
 
 ## Fixes that were undone
 

@@ -47,23 +47,6 @@ class Planted(unittest.TestCase):
         extended["ends_at"] = rfc3339(T + 1.3)
         self.assertIn("no cause", next(groups_extend_together(self.record)))
 
-    def test_overtaken_correction_that_extends_wrongly(self) -> None:
-        end = rfc3339(T + 120.2)
-        own = event("extended", 0.2, 2, None, code="stale_version", by="sam", ends_at=end)
-        self.record.lots["1"]["closing_group"] = "pair"
-        self.record.lots["2"] = self.record.lots["1"]
-        self.record.histories = {lot: [self.history[0]] for lot in "12"}
-        self.record.histories["1"].append(own)
-        self.assertIn("left lot 2 behind", next(groups_extend_together(self.record)))
-
-        self.record.histories["2"].append(
-            event("extended", 0.2, 2, None, with_lot="1", ends_at=end)
-        )
-        self.assertEqual([], list(groups_extend_together(self.record)))
-        for wrong in {"at": rfc3339(T + 0.3)}, {"code": "closed"}:
-            self.record.histories["1"][1] = own | wrong
-            self.assertIn("no cause", next(groups_extend_together(self.record)))
-
     def test_lost_receipt(self) -> None:
         del self.history[2]
         self.assert_found("1 answers are kept", "missing from the history")

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Checks that whatever extended a linked lot extended the others, and that nothing else did. */
+/** Checks that a bid which extended a linked lot extended the others, and that nothing else did. */
 final class GroupCheck {
   private GroupCheck() {}
 
@@ -20,12 +20,12 @@ final class GroupCheck {
   }
 
   private static void check(List<Replay> group, Findings findings) {
-    List<Event> causes = group.stream().flatMap(lot -> lot.ownExtensions().stream()).toList();
-    Set<Long> ends = causes.stream().map(Event::endsAt).collect(Collectors.toSet());
+    List<Event> bids = group.stream().flatMap(lot -> lot.extendingBids().stream()).toList();
+    Set<Long> ends = bids.stream().map(Event::endsAt).collect(Collectors.toSet());
     for (Replay replay : group) {
-      for (Event cause : causes) {
-        if (cause.at() < replay.endsAt() && replay.endsAt() < cause.endsAt()) {
-          findings.add(RIGHT_ANSWERS, replay.lot() + " was left behind by " + cause);
+      for (Event bid : bids) {
+        if (bid.at() < replay.endsAt() && replay.endsAt() < bid.endsAt()) {
+          findings.add(RIGHT_ANSWERS, replay.lot() + " was left behind by " + bid);
         }
       }
       for (Event event : replay.extendedWithOthers()) {

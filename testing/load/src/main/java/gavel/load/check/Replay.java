@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Works through one lot's history by the checker's own rules, noting where the two part. */
 public final class Replay {
-  private static final long TIME_TO_REPEAT_MILLIS = 120_000;
-
   /**
    * A bid that changed the lot.
    *
@@ -41,7 +39,7 @@ public final class Replay {
   private final Map<String, Decision> decisions = new HashMap<>();
   private final TreeMap<Long, Expected> versions = new TreeMap<>();
   private final List<Change> changes = new ArrayList<>();
-  private final List<Event> ownExtensions = new ArrayList<>();
+  private final List<Event> extendingBids = new ArrayList<>();
   private final List<Event> extendedWithOthers = new ArrayList<>();
   private long version;
   private long endsAt;
@@ -94,7 +92,7 @@ public final class Replay {
     }
     if (softEnd > endsAt) {
       endsAt = softEnd;
-      ownExtensions.add(event);
+      extendingBids.add(event);
     }
     if (moved) {
       version++;
@@ -119,21 +117,12 @@ public final class Replay {
     }
   }
 
-  /**
-   * Its cause is staff's correction that was refused with its code, or else is in another lot's
-   * history. Time may have been given back just before it.
-   */
+  /** Its cause is in another lot's history. Time may have been given back just before it. */
   private void extended(Event event) {
-    boolean isOwn = !event.code().isEmpty();
-    boolean mayBe =
-        isOwn
-            ? List.of("stale_version", "edited_meanwhile").contains(event.code())
-                && event.endsAt() == event.at() + TIME_TO_REPEAT_MILLIS
-            : lot.sale().isLinked();
-    if (!mayBe || close != null || event.endsAt() <= endsAt) {
+    if (!lot.sale().isLinked() || close != null || event.endsAt() <= endsAt) {
       findings.add(RIGHT_ANSWERS, lot + " cannot have been extended: " + event);
     }
-    (isOwn ? ownExtensions : extendedWithOthers).add(event);
+    extendedWithOthers.add(event);
     endsAt = event.endsAt();
     version = Math.max(version + 1, event.version());
     remember("open");
@@ -245,12 +234,11 @@ public final class Replay {
 
   /** How many bids moved the end by the soft close. */
   public int extensions() {
-    return (int) ownExtensions.stream().filter(Event::isBid).count();
+    return extendingBids.size();
   }
 
-  /** The bids and overtaken corrections that moved the end, and so must move its group's. */
-  List<Event> ownExtensions() {
-    return ownExtensions;
+  List<Event> extendingBids() {
+    return extendingBids;
   }
 
   List<Event> extendedWithOthers() {

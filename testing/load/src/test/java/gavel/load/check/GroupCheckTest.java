@@ -1,6 +1,5 @@
 package gavel.load.check;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.load.check.FinalState.Event;
@@ -8,8 +7,6 @@ import gavel.load.plan.Lot;
 import gavel.load.trace.Violation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two linked lots of three pieces are due at 1,000 ms, and the first takes a bid at 900. */
 class GroupCheckTest {
@@ -35,24 +32,6 @@ class GroupCheckTest {
   void catchesOneThatGoesFurther() {
     assertThat(check(event(Event.EXTENDED, 900, 2, 1_500), event(Event.CLOSED, 1_500, 3, 1_500)))
         .anyMatch(it -> it.contains("no cause"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "stale_version, 120900, 120900, ''",
-    "edited_meanwhile, 120900, 120900, ''",
-    "stale_version, 120900, 100000, behind",
-    "stale_version, 120901, 120901, cannot have been extended",
-    "closed, 120900, 120900, cannot have been extended"
-  })
-  void anOvertakenCorrectionLeavesItsGroupTwoMinutes(
-      String code, long end, long othersEnd, String fault) {
-    Replay corrected = replay(new Event(Event.EXTENDED, 900, "", "k", 0, false, code, 2, 0, end));
-    GroupCheck.run(List.of(corrected, replay(event(Event.EXTENDED, 900, 2, othersEnd))), findings);
-
-    String found = findings.examples().stream().map(Violation::detail).collect(joining());
-    assertThat(found).contains(fault);
-    assertThat(found.isEmpty()).isEqualTo(fault.isEmpty());
   }
 
   private List<String> check(Event... second) {
