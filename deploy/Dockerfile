@@ -1,5 +1,5 @@
-# In an unpacked release:  docker build -f deploy/Dockerfile -t gavel:0.7.0 .
-# In a built checkout:     docker build -f deploy/Dockerfile -t gavel:0.7.0 cli/target/dist
+# In an unpacked release:  docker build -f deploy/Dockerfile -t gavel:0.8.0 .
+# In a built checkout:     docker build -f deploy/Dockerfile -t gavel:0.8.0 cli/target/dist
 # The base needs Java 25, glibc, bash and util-linux.
 ARG BASE=docker.io/library/eclipse-temurin:25-jdk
 

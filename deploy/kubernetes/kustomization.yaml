@@ -9,4 +9,4 @@ resources:
 images:
   - name: gavel
     newName: registry.example.com/gavel
-    newTag: 0.7.0
+    newTag: 0.8.0

@@ -10,7 +10,7 @@
     <dependency>
       <groupId>gavel</groupId>
       <artifactId>client</artifactId>
-      <version>0.7.0</version>
+      <version>0.8.0</version>
     </dependency>
   </dependencies>
 </project>

@@ -17,10 +17,10 @@ public final class Release {
    * command or field, or another result of an old one, needs the next. A feature names the format
    * that it came with, and never this. See journal/rule-formats.md.
    */
-  public static final int FORMAT = 6;
+  public static final int FORMAT = 7;
 
-  public static final String PREVIOUS = "0.6.0";
-  public static final int PREVIOUS_FORMAT = 5;
+  public static final String PREVIOUS = "0.7.0";
+  public static final int PREVIOUS_FORMAT = 6;
 
   /** An owner takes an older shard to this format ahead of any client's command. */
   public static final int OLDEST_SERVED_FORMAT = 3;
@@ -36,6 +36,7 @@ public final class Release {
       case 0, 1, 2, 3 -> 500;
       case 4 -> 1500;
       case 5 -> 2000;
+      case 6 -> 3000;
       default -> Integer.MAX_VALUE;
     };
   }

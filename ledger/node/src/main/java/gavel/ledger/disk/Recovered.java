@@ -18,7 +18,7 @@ public final class Recovered {
    * The data folder's format. It rises with the shards' too, so that an older release refuses the
    * folder instead of replaying its log by the wrong rules.
    */
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
 
   /** One replica's log, and the keyspace that holds what it has applied. */
   public record Shard(SavedState state, long keyspace) {}
