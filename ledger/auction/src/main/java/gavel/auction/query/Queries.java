@@ -139,7 +139,7 @@ public final class Queries {
     Function<Lot, LotEntry.Builder> entry =
         lot -> Views.adjusted(views.entry(sale, lot, staff), lot);
     return switch (query.getKind()) {
-      case SALE -> Result.newBuilder().setSale(SaleViews.of(workingSet.shard, sale)).build();
+      case SALE -> Result.newBuilder().setSale(SaleViews.asRead(workingSet.shard, sale)).build();
       case CONDITIONS -> new SaleConditions(workingSet).read(sale, query.getConditionsVersion());
       case RUNNING_ORDER -> RunningOrders.answer(workingSet, sale, query.getLimit());
       case LOT -> lot(sale, query.getLot(), staff);

@@ -13,7 +13,7 @@ public final class CommandDigest {
       return command.getImportStep().getDigest();
     }
     var request = command.toBuilder().clearActor().clearBasedOn().clearReadAt().clearAsSent();
-    request.clearClientSaw();
+    request.clearClientSaw().clearFile();
     // The same request lacks these marks before an upgrade to format 3.
     request.clearGuardsLimits();
     if (command.hasClientBids()) {

@@ -514,6 +514,11 @@ public record FormatFeatures(
     return format >= 6;
   }
 
+  /** Every file's rows pass one gate, and none leaves to other goods what a lot's goods had. */
+  public boolean gatesFiles() {
+    return format >= 7;
+  }
+
   /** A live lot remembers where its leader's bid came from. */
   public boolean keepsLeaderSources() {
     return format >= 6;

@@ -286,6 +286,16 @@ public final class Keys {
     return new Keys('F').text(sale).text("bid").text(lot).text(bidder);
   }
 
+  /** The FileCells of a client's call, for the goods that were first offered as this lot. */
+  public static Keys callCells(String sale, String lot, String bidder) {
+    return new Keys('F').text(sale).text("call").text(lot).text(bidder);
+  }
+
+  /** The FileCells of the running order. */
+  public static Keys orderCells(String sale) {
+    return new Keys('F').text(sale).text("order");
+  }
+
   /** A lot's Lowerings. */
   public static Keys lowerings(String sale, String lot) {
     return new Keys('F').text(sale).text("lowered").text(lot);

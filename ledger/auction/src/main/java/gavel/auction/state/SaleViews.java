@@ -33,6 +33,11 @@ public final class SaleViews {
         .build();
   }
 
+  /** A platform may read no summary, and its files too must be marked. */
+  public static SaleView asRead(Shard shard, Sale sale) {
+    return of(shard, sale).toBuilder().setGatesFiles(shard.features().gatesFiles()).build();
+  }
+
   private static SaleTerms terms(Shard shard, Sale sale) {
     SaleTerms terms = sale.terms();
     return shard.features().showsVisibility()
@@ -45,7 +50,7 @@ public final class SaleViews {
     var summary =
         SaleSummary.newBuilder()
             .setSale(
-                of(shard, sale).toBuilder()
+                asRead(shard, sale).toBuilder()
                     .setKeepsDetails(shard.features().keepsDetails())
                     .setTakesParts(shard.features().takesParts())
                     .setKeepsReadings(shard.features().keepsReadings())
