@@ -524,6 +524,11 @@ public record FormatFeatures(
     return format >= 6;
   }
 
+  /** Sales retire during an erasure, and an adjustment that a sale has does not revive it. */
+  public boolean boundsRevivals() {
+    return format >= 7;
+  }
+
   /** The owner may log {@link Retirements}. */
   public boolean retiresSales() {
     return format >= 6;
