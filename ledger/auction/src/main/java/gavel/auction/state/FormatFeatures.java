@@ -514,6 +514,11 @@ public record FormatFeatures(
     return format >= 6;
   }
 
+  /** Gaps that follow one another are one outage, which has the effect of a single gap. */
+  boolean joinsGaps() {
+    return format >= 7;
+  }
+
   /** Every file's rows pass one gate, and none leaves to other goods what a lot's goods had. */
   public boolean gatesFiles() {
     return format >= 7;
