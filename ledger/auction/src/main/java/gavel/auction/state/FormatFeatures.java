@@ -524,6 +524,14 @@ public record FormatFeatures(
     return format >= 7;
   }
 
+  /**
+   * A bid counts alike whether it is placed or held, and each charge follows the bid that it stands
+   * for.
+   */
+  public boolean keepsStandings() {
+    return format >= 7;
+  }
+
   /** A live lot remembers where its leader's bid came from. */
   public boolean keepsLeaderSources() {
     return format >= 6;
