@@ -293,7 +293,6 @@ public final class VouchCommand implements Callable<Integer> {
 
   private void vouch(Vouching vouching, Ledgers ledgers, PrintWriter out)
       throws InterruptedException {
-    EpochLimit.check(vouching.epoch());
     if (!vouching.restored().isEmpty()) {
       watchArchive(vouching, ledgers, out);
     }
@@ -303,7 +302,9 @@ public final class VouchCommand implements Callable<Integer> {
           "Waiting until the lost nodes could not go on by themselves if they were started.");
       Thread.sleep(Absences.LONG_MILLIS);
     }
-    out.printf("Vouching for shards %s as epoch %d.%n", vouching.shards(), vouching.epoch());
+    long epoch = vouching.begin(ledgers.survey().statuses());
+    EpochLimit.check(epoch);
+    out.printf("Vouching for shards %s as epoch %d.%n", vouching.shards(), epoch);
     out.flush();
     int rounds = vouching.restored().isEmpty() ? 1 : LOADING_ROUNDS;
     while (!Poll.until(Ledgers.OWNER_WAIT, () -> repeat(vouching, ledgers))) {

@@ -21,6 +21,6 @@ class EpochLimitTest {
 
   private static long epochIn(int year) {
     Instant now = Instant.parse(year + "-01-01T00:00:00Z");
-    return new Vouching(List.of(), Map.of(), List.of(), 0, false, true, now).epoch();
+    return new Vouching(List.of(), Map.of(), List.of(), 0, false, true, now).begin(Map.of());
   }
 }

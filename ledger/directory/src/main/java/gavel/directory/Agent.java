@@ -57,6 +57,7 @@ public final class Agent {
   private final Mover mover;
   private final Reporter reporter;
   private final HouseAudit houseAudit;
+  private final PlacementAudit placementAudit;
   private final DirectoryShares shares;
   private final Inquiry inquiry;
   private final OldDiskCheck oldDiskCheck;
@@ -99,8 +100,9 @@ public final class Agent {
     client = new DirectoryClient(loop, calls, book);
     locator = new SaleLocator(copy, client, book);
     copier = new Copier(copy, host, calls, book, random, loop::millis);
-    spread = new RevocationSpread(loop, copy, calls, book);
+    spread = new RevocationSpread(loop, copy, host, calls, book);
     houseAudit = new HouseAudit(copy, host, client);
+    placementAudit = new PlacementAudit(copy, host, client);
     shares = new DirectoryShares(copy);
     targets = new TargetCache(loop, copy, client, copier, calls);
     mover = new Mover(settings.name(), host, loop::millis, this::zoneOf);
@@ -186,6 +188,7 @@ public final class Agent {
     Successors.of(status.getReplicasList()).forEach(host::nominate);
     reporter.tick(status);
     houseAudit.tick(status.getReplicasList());
+    placementAudit.tick(status.getReplicasList());
   }
 
   private String zoneOf(String name) {
@@ -276,7 +279,7 @@ public final class Agent {
 
   private void serve(Ask ask, Consumer<Answer> reply) {
     if (ask.getPull().getSavedRevocations()) {
-      reply.accept(ControlAnswers.of(spread.saved()));
+      reply.accept(spread.saved());
     } else if (ask.hasPull()) {
       reply.accept(ControlAnswers.of(copy.page(ask.getPull().getSince())));
     } else if (ask.hasInspect()) {
@@ -416,7 +419,7 @@ public final class Agent {
             self.toBuilder()
                 .setLacksArchive(
                     host.lacksArchive() && new DirectoryRules(agreedFormat()).knowsArchives()))
-        .addAllReplicas(host.replicas())
+        .addAllReplicas(host.replicas().stream().map(placementAudit::describe).toList())
         .setRevision(copy.revision())
         .setCopyIsStale(copier.isStale())
         .setLeaving(leaving)

@@ -151,6 +151,7 @@ final class Director {
       case STEER -> reply.accept(gateways.steer(ask.getSteer()));
       case FIND_SALE -> sales.find(ask.getFindSale(), reply);
       case LIST_SALES -> sales.list(ask.getListSales(), reply);
+      case PLACE_AGAIN -> sales.placeAgain(ask.getPlaceAgain(), reply);
       case RELIST -> sales.relist(ask.getRelist(), reply);
       case CLAIM_IDS -> houses.claim(ask.getClaimIds(), reply);
       case RELEASE_PREFIX -> houses.release(ask.getReleasePrefix(), reply);

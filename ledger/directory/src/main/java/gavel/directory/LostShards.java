@@ -78,8 +78,9 @@ final class LostShards {
   /** Why an unsettled shard's archive has not stood still. */
   static String obstacle(int shard, Map<String, NodeStatus> statuses) {
     if (archives(shard, statuses).anyMatch(archive -> archive.getLastStamp() > 0)) {
-      return ("shard %d is still being archived, so its old machines run and take bids; reconnect"
-              + " them, power them off, or take the archive's store away from them")
+      return ("shard %d is still being archived, so its old machines run and take bids; stop their"
+              + " replacements and reconnect them, or power them off, or take the archive's"
+              + " store away from them")
           .formatted(shard);
     }
     return "no replacement can read shard %d in the archive (%s)"

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,19 +187,23 @@ final class NodeReports {
     return shards.values().stream().anyMatch(shard -> shard.status.getAwaitsBooks());
   }
 
-  /**
-   * Whether every shard of sales has an owner in the directory's epoch, and none of them is held.
-   */
+  /** Whether the directory has every sale that a shard holds, which a recovery puts in doubt. */
+  boolean areAllSalesPlaced() {
+    return !records.mayLackSales()
+        || allOwned(owned -> owned.status.getSalesPlacedIn() >= Epoch.of(records.revision()));
+  }
+
+  /** Whether no shard or booking can still bring back a sale that the directory has lost. */
   boolean areAllReconciled() {
+    return areAllSalesPlaced() && allOwned(owned -> !owned.isHeld());
+  }
+
+  private boolean allOwned(Predicate<Owned> test) {
     return records.shards().stream()
         .filter(
             it -> it.getShard() != Shards.DIRECTORY && it.getState() == ShardRecord.State.FORMED)
         .map(shard -> owned(shard.getShard()))
-        .allMatch(
-            owned ->
-                owned != null
-                    && !owned.isHeld()
-                    && Epoch.of(owned.status.getFencingToken()) >= Epoch.of(records.revision()));
+        .allMatch(owned -> owned != null && test.test(owned));
   }
 
   Placement.Health health(String node) {
@@ -237,15 +242,35 @@ final class NodeReports {
   }
 
   /**
-   * A name takes a new address only once its old one has had time to report, and has not. But a
-   * process that was replaced can wake and take it in such a gap, and must then give it back.
+   * A name takes a new address only once its old one has had time to report, and has not. Between
+   * two processes that both run, it belongs to the one with the data, or else to the later holder:
+   * one that was replaced can wake and take it while its replacement stalls.
    */
   boolean mayMove(NodeStatus claimant) {
     NodeStatus current = status(claimant.getNode().getName());
-    return current == null
-        ? !fresh(since)
-        : current.getNode().getAddress().equals(claimant.getNode().getAddress())
-            || (current.getNamedAt() > 0 && claimant.getNamedAt() > current.getNamedAt());
+    if (current == null) {
+      return !fresh(since);
+    }
+    return current.getNode().getAddress().equals(claimant.getNode().getAddress())
+        || isEmptyBeside(current, claimant)
+        || (!isEmptyBeside(claimant, current)
+            && current.getNamedAt() > 0
+            && claimant.getNamedAt() > current.getNamedAt());
+  }
+
+  /** Whether only the other has any shard's log, and no vouch has put this one in its place. */
+  private static boolean isEmptyBeside(NodeStatus node, NodeStatus other) {
+    return !hasALog(node) && hasALog(other) && tokensEpoch(node) <= tokensEpoch(other);
+  }
+
+  private static boolean hasALog(NodeStatus node) {
+    return node.getReplicasList().stream()
+        .anyMatch(it -> it.getProven() || it.getVotersCount() > 0);
+  }
+
+  private static long tokensEpoch(NodeStatus node) {
+    return Epoch.of(
+        node.getReplicasList().stream().mapToLong(ReplicaStatus::getFencingToken).max().orElse(0));
   }
 
   /**

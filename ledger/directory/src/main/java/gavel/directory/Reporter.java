@@ -41,7 +41,14 @@ final class Reporter {
   void tick(NodeStatus status) {
     List<?> shape =
         status.getReplicasList().stream()
-            .map(r -> List.of(r.getShard(), r.getOwner(), r.getProven(), r.getChanging()))
+            .map(
+                r ->
+                    List.of(
+                        r.getShard(),
+                        r.getOwner(),
+                        r.getProven(),
+                        r.getChanging(),
+                        r.getSalesPlacedIn()))
             .toList();
     if (waiting || (loop.millis() < due && shape.equals(lastShape))) {
       return;

@@ -7,6 +7,7 @@ import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.wire.Node;
@@ -21,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back the answer to a revocation until most nodes of each shard with the house's sales have
- * it on their disks. A shard that is then cut off from the directory takes commands only while it
- * has one of those nodes, from which its gateways read the list. The archive must have it too. A
- * house's bar or erasure waits for the archive alone.
+ * it on their disks, beside a proven replica: an empty replacement says nothing of the machine that
+ * it replaces. A shard that is then cut off from the directory takes commands only while it has one
+ * of those nodes, from which its gateways read the list. The archive must have it too. A house's
+ * bar or erasure waits for the archive alone.
  */
 final class RevocationSpread {
   private static final long LOOK_NANOS = 40_000_000;
@@ -42,17 +44,19 @@ final class RevocationSpread {
 
   private final Loop loop;
   private final DirectoryRecords copy;
+  private final Host host;
   private final PeerCalls calls;
   private final AddressBook book;
   private final List<Wait> waits = new ArrayList<>();
   private final Set<String> asking = new HashSet<>();
 
-  /** By node, what its copy last said that it has saved. */
-  private final Map<String, Long> revisions = new HashMap<>();
+  /** By node, its last word on what it has {@link #saved}. */
+  private final Map<String, Answer> words = new HashMap<>();
 
   private long savedThrough = Long.MAX_VALUE;
 
-  RevocationSpread(Loop loop, DirectoryRecords copy, PeerCalls calls, AddressBook book) {
+  RevocationSpread(Loop loop, DirectoryRecords copy, Host host, PeerCalls calls, AddressBook book) {
+    this.host = host;
     this.loop = loop;
     this.copy = copy;
     this.calls = calls;
@@ -64,11 +68,16 @@ final class RevocationSpread {
   }
 
   /** What this node tells the directory's owner. */
-  Facts saved() {
-    return Facts.newBuilder()
-        .setThrough(Math.min(savedThrough, copy.revision()))
-        .setPartial(copy.isPartial())
-        .build();
+  Answer saved() {
+    var proven = Answer.ProvenShards.newBuilder();
+    host.replicas().stream()
+        .filter(ReplicaStatus::getProven)
+        .forEach(replica -> proven.addShards(replica.getShard()));
+    var facts =
+        Facts.newBuilder()
+            .setThrough(Math.min(savedThrough, copy.revision()))
+            .setPartial(copy.isPartial());
+    return Answer.newBuilder().setFacts(facts).setProven(proven).build();
   }
 
   void await(Answer answer, ArchivedRevisions archived, Consumer<Answer> reply) {
@@ -100,7 +109,7 @@ final class RevocationSpread {
   }
 
   private void look() {
-    revisions.put(book.self().getName(), saved().getThrough());
+    words.put(book.self().getName(), saved());
     List<Wait> all = List.copyOf(waits);
     waits.clear();
     List<Runnable> replies = new ArrayList<>();
@@ -130,14 +139,20 @@ final class RevocationSpread {
       ShardRecord shard = copy.shard(id);
       List<String> voters = shard == null ? List.of() : shard.getVotersList();
       List<String> lacking =
-          voters.stream()
-              .filter(it -> revisions.getOrDefault(it, 0L) < fact.getRevision())
-              .toList();
+          voters.stream().filter(it -> !hasSaved(it, id, fact.getRevision())).toList();
       if (2 * lacking.size() >= voters.size()) {
         laggards.addAll(lacking);
       }
     }
     return laggards;
+  }
+
+  /** A node of the previous release does not say which replicas it has. */
+  private boolean hasSaved(String node, int shard, long revision) {
+    Answer word = words.getOrDefault(node, Answer.getDefaultInstance());
+    return !word.getFacts().getPartial()
+        && word.getFacts().getThrough() >= revision
+        && (!word.hasProven() || word.getProven().getShardsList().contains(shard));
   }
 
   private void ask(String name) {
@@ -148,8 +163,7 @@ final class RevocationSpread {
           REVISION,
           answer -> {
             asking.remove(name);
-            Facts facts = answer.getFacts();
-            revisions.put(name, facts.getPartial() ? 0 : facts.getThrough());
+            words.put(name, answer);
           });
     }
   }

@@ -6,6 +6,7 @@ import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.Relist;
 import gavel.protocol.directory.SalePlacement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -32,12 +33,17 @@ final class SaleRequests {
   }
 
   void find(FindSale find, Consumer<Answer> reply) {
+    boolean isKnown = records.sale(find.getSale()) != null;
+    if (!isKnown && !nodeReports.areAllSalesPlaced()) {
+      reply.accept(ControlAnswers.unavailable("some shard has yet to say which sales it holds"));
+      return;
+    }
     if (!find.getPlace()) {
       log.confirm(
           DirectoryLog.answer(reply, () -> ControlAnswers.of(records.route(find.getSale()))));
       return;
     }
-    boolean isNew = !find.getBooked() && records.sale(find.getSale()) == null;
+    boolean isNew = !isKnown && !find.getBooked();
     if (isNew && nodeReports.lacksRoomFor(find.getHouse())) {
       reply.accept(ControlAnswers.refused("too_large"));
       return;
@@ -81,6 +87,17 @@ final class SaleRequests {
     return residence.holds(sale.getShard(), residence.homeOf(find.getHouse(), find.getHomeList()))
         ? ControlAnswers.of(records.route(find.getSale()))
         : ControlAnswers.refused(Residence.ELSEWHERE);
+  }
+
+  /** Takes back sales that are running, so neither a full disk nor a home can refuse them. */
+  void placeAgain(Change.Placements lost, Consumer<Answer> reply) {
+    List<Change> changes = new ArrayList<>();
+    if (records.rules().hasRegions()) {
+      // This also binds the shard to its house's home again.
+      lost.getSalesList().forEach(sale -> changes.add(Change.newBuilder().setAdmit(sale).build()));
+    }
+    changes.add(Change.newBuilder().setPlaceAll(lost).build());
+    log.propose(changes, DirectoryLog.answer(reply, () -> ControlAnswers.OK));
   }
 
   void relist(Relist relist, Consumer<Answer> reply) {

@@ -35,13 +35,20 @@ public final class Vouching {
   private final LostShards lostShards = new LostShards();
   private final Set<Integer> paused = new TreeSet<>();
 
+  /** Those whose survivors are shown to be current. */
+  private final Set<Integer> current = new TreeSet<>();
+
   /** Every node whose copy of the directory may hold sales that the directory itself has lost. */
   private final Set<String> copies = new TreeSet<>();
 
   private final boolean membersKnown;
-  private final long epoch;
+  private final Instant now;
   private final boolean fromArchive;
   private final boolean withBooks;
+  private long epoch;
+
+  /** Whether a node may have been told the epoch, after which it stays. */
+  private boolean begun;
 
   /**
    * Plans from the nodes' statuses and the shards in the newest copy of the directory.
@@ -61,6 +68,7 @@ public final class Vouching {
     this.withBooks = withBooks;
     this.fromArchive = fromArchive;
     this.lost = new TreeSet<>(lost);
+    this.now = now;
     epoch = Recoveries.next(Math.max(afterEpoch, lastEpoch(statuses)), now);
     Map<Integer, ShardRecord> recorded = new TreeMap<>();
     records.forEach(record -> recorded.put(record.getShard(), record));
@@ -71,7 +79,7 @@ public final class Vouching {
           ShardRecord record = recorded.getOrDefault(shard, ShardRecord.getDefaultInstance());
           if ((isStuck(replicas, statuses.keySet()) || isWhollyLost(record, replicas))
               && record.getState() != ShardRecord.State.ABANDONED) {
-            waivers.put(shard, plan(shard, record, replicas, now));
+            waivers.put(shard, plan(shard, record, replicas));
           }
         });
     if (outvoted.contains(Shards.DIRECTORY)) {
@@ -114,8 +122,22 @@ public final class Vouching {
     return paused;
   }
 
-  /** Every shard that is vouched for starts it, since a disk that is left may be an old copy. */
-  public long epoch() {
+  /**
+   * Chooses the epoch, once. Every shard that is vouched for starts it, since a disk that is left
+   * may be an old copy. An earlier vouch's may be in no disk that is left, so call it only when the
+   * replicas have read the archive.
+   */
+  public long begin(Map<String, NodeStatus> statuses) {
+    if (!begun) {
+      begun = true;
+      long archived =
+          statuses.values().stream()
+              .flatMap(status -> status.getReplicasList().stream())
+              .mapToLong(replica -> replica.getArchive().getHighestToken())
+              .max()
+              .orElse(0);
+      epoch = Math.max(epoch, Epoch.of(archived) + 1);
+    }
     return epoch;
   }
 
@@ -175,7 +197,7 @@ public final class Vouching {
       } else if (shard != Shards.DIRECTORY
           || !outvoted.contains(shard)
           || copiesAreLevel(statuses)) {
-        vouch.putShards(shard, waiver(shard));
+        vouch.putShards(shard, waiver(shard, begin(statuses)));
       }
     }
     return Optional.of(vouch.build()).filter(request -> request.getShardsCount() > 0);
@@ -235,8 +257,7 @@ public final class Vouching {
         .anyMatch(ReplicaStatus::hasArchive);
   }
 
-  private Waiver plan(
-      int shard, ShardRecord record, Map<String, ReplicaStatus> replicas, Instant now) {
+  private Waiver plan(int shard, ShardRecord record, Map<String, ReplicaStatus> replicas) {
     List<List<String>> electorates = new ArrayList<>(List.of(record.getVotersList()));
     Set<String> holders = new TreeSet<>(replicas.keySet());
     holders.addAll(record.getLearnersList());
@@ -249,7 +270,7 @@ public final class Vouching {
     if (electorates.stream().anyMatch(this::hasLostQuorum)) {
       outvoted.add(shard);
     }
-    boolean current =
+    boolean isCurrent =
         !withBooks
             && !outvoted.contains(shard)
             && electorates.stream()
@@ -257,7 +278,9 @@ public final class Vouching {
                 .filter(voter -> !lost.contains(voter))
                 .map(voter -> replicas.getOrDefault(voter, ReplicaStatus.getDefaultInstance()))
                 .allMatch(ReplicaStatus::getCurrent);
-    if (!current && shard != Shards.DIRECTORY) {
+    if (isCurrent) {
+      current.add(shard);
+    } else if (shard != Shards.DIRECTORY) {
       paused.add(shard);
     }
     if (holders.isEmpty() && isWhollyLost(record, replicas)) {
@@ -267,7 +290,6 @@ public final class Vouching {
         .addAllLost(lost)
         .addAllHolders(holders)
         .setFromArchive(fromArchive)
-        .setTerm(Recoveries.vouchedToken(epoch, now) - (current ? Epoch.VOUCHED : 0))
         .build();
   }
 
@@ -290,8 +312,11 @@ public final class Vouching {
         .allMatch(member -> member.getRevision() == newest);
   }
 
-  private Waiver waiver(int shard) {
-    return waivers.getOrDefault(shard, Waiver.getDefaultInstance());
+  private Waiver waiver(int shard, long in) {
+    long term = Recoveries.vouchedToken(in, now) - (current.contains(shard) ? Epoch.VOUCHED : 0);
+    return waivers.getOrDefault(shard, Waiver.getDefaultInstance()).toBuilder()
+        .setTerm(term)
+        .build();
   }
 
   private Set<Integer> ownerless(Map<String, NodeStatus> statuses) {

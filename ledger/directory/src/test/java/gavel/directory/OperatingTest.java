@@ -268,6 +268,7 @@ class OperatingTest {
     ToyNode old = cluster.node("n0003");
     old.up = false;
     ToyNode replacement = twinOf(cluster, "n0003", "elsewhere:1");
+    replacement.held.addAll(old.held);
     replacement.start();
     cluster.run(10_000);
 
@@ -278,6 +279,23 @@ class OperatingTest {
     replacement.up = true;
     assertThatThrownBy(() -> cluster.run(10_000))
         .hasMessage("n0003 is already running at elsewhere:1");
+  }
+
+  @Test
+  void aNodeThatWasOnlyCutOffTakesItsNameBackFromAnEmptyReplacement() {
+    ToyCluster cluster = serving(3, 3, 1);
+    cluster.add(2);
+    cluster.run(60_000);
+    ToyNode old = cluster.node("n0003");
+    old.up = false;
+    old.isHeard = false;
+    twinOf(cluster, "n0003", "elsewhere:1").start();
+    cluster.run(10_000);
+    assertThat(cluster.node(0).agent.addressOf("n0003")).isEqualTo("elsewhere:1");
+
+    old.up = true;
+    old.isHeard = true;
+    assertThatThrownBy(() -> cluster.run(10_000)).hasMessage("n0003 is already running at n0003:1");
   }
 
   private static ToyNode twinOf(ToyCluster cluster, String name, String address) {

@@ -99,6 +99,19 @@ class RevokingTest {
   }
 
   @Test
+  void aProcessWithNoReplicaConfirmsNothingForItsShard() {
+    ToyCluster cluster = cluster(Release.FORMAT);
+    int shard = cluster.locate(0, "spring", true, "h").getShard();
+    cluster.run(2_000);
+    cluster.nodes.values().forEach(node -> node.held.remove(shard));
+    assertThat(revoke(cluster, "one").getSpreadingToList()).hasSize(3);
+
+    cluster.nodes.values().forEach(node -> node.held.add(shard));
+    Answer again = revoke(cluster, "one");
+    assertThat(again.hasRevocation() && !again.getSpreading()).isTrue();
+  }
+
+  @Test
   void aNodeThatReachesOnlyOneFellowOfItsShardGetsARevocation() {
     ToyCluster cluster = cluster(Release.FORMAT);
     cluster.setFormat(Release.FORMAT);

@@ -35,6 +35,7 @@ final class ToyNode implements Host {
   final NavigableSet<Integer> held = new TreeSet<>();
   Agent agent;
   boolean up;
+  boolean isHeard = true;
   boolean takesOver = true;
 
   /** It answers pulls from a copy that gets nothing more, as if its disk hung. */
@@ -155,7 +156,9 @@ final class ToyNode implements Host {
 
   @Override
   public void send(Node to, Control control) {
-    cluster.node(to.getAddress().replace(":1", "")).deliver(this, control);
+    if (isHeard) {
+      cluster.node(to.getAddress().replace(":1", "")).deliver(this, control);
+    }
   }
 
   private void deliver(ToyNode from, Control control) {

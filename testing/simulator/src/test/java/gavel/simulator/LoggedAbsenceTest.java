@@ -4,7 +4,6 @@ import static gavel.simulator.ArchivedSale.A_WHILE_MILLIS;
 import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.ports.Release;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
@@ -336,8 +335,8 @@ class LoggedAbsenceTest {
   }
 
   @Test
-  void aClusterInMidUpgradeLogsNoAbsence() {
-    var trio = new Trio(0, cluster -> cluster.machines.getFirst().format = Release.PREVIOUS_FORMAT);
+  void aClusterInFormat5LogsNoAbsence() {
+    var trio = new Trio(0, cluster -> cluster.machines.getFirst().format = 5);
     trio.withCDead();
 
     assertThat(trio.sale.replicas()).allMatch(it -> it.getAbsentCount() == 0);

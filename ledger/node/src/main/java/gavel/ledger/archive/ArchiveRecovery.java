@@ -226,10 +226,14 @@ public final class ArchiveRecovery {
   void describe(Replica replica, ArchiveStatus.Builder status) {
     status.setTrouble(trouble(replica));
     Wait wait = waits.get(replica.shard());
-    if (wait != null && isWatched(wait) && wait.found != null && wait.found.tail().isPresent()) {
-      status
-          .setLastStamp(wait.found.stamp())
-          .setStillMs(Math.max(0, wait.stillUntil - wait.stillFrom));
+    Found found = wait == null ? null : wait.found;
+    if (wait == null || found == null) {
+      return;
+    }
+    status.setHighestToken(
+        Math.max(found.reached().getTerm(), found.controls().vouchedTokenOf(replica.shard())));
+    if (isWatched(wait) && found.tail().isPresent()) {
+      status.setLastStamp(found.stamp()).setStillMs(Math.max(0, wait.stillUntil - wait.stillFrom));
     }
   }
 
