@@ -14,9 +14,13 @@ import gavel.protocol.house.HousePage;
 import gavel.protocol.house.ReadHouse;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Asks shards' owners, and follows them through elections. */
 final class Owners {
+  private static final Logger LOG = LoggerFactory.getLogger(Owners.class);
+
   private final Ledgers ledgers;
   private Survey survey;
   private Answer last = Answer.getDefaultInstance();
@@ -26,9 +30,17 @@ final class Owners {
     this.survey = survey;
   }
 
-  /** Repeats the request until the owner agrees, and fails if that takes too long. */
+  /**
+   * Repeats the request until the owner agrees, and fails if that takes too long. A wait for room
+   * has no limit.
+   */
   Answer ask(int shard, Ask.Builder ask) throws InterruptedException {
-    Poll.until(Ledgers.OWNER_WAIT, () -> attempt(shard, ask.build()));
+    do {
+      Poll.until(Ledgers.OWNER_WAIT, () -> attempt(shard, ask.build()));
+      if (last.getAwaitsRoom()) {
+        LOG.atInfo().addKeyValue("cause", last.getDetail()).log("waiting");
+      }
+    } while (last.getAwaitsRoom());
     return Ledgers.accepted(last);
   }
 

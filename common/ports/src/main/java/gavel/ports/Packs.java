@@ -14,15 +14,6 @@ public interface Packs {
   /** For a machine that is given no entry which makes a pack. */
   Packs NONE = readOnly(_ -> null, _ -> {});
 
-  /** A read needs a pack that this replica lacks. */
-  final class MissingException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    public MissingException() {
-      super("a pack of past sales is missing", null, false, false);
-    }
-  }
-
   byte @Nullable [] get(ByteString id);
 
   /** A read is likely to need this one soon. */

@@ -21,7 +21,6 @@ import gavel.auction.state.Cache;
 import gavel.auction.state.Code;
 import gavel.auction.state.Description;
 import gavel.auction.state.FormatFeatures;
-import gavel.auction.state.Keys;
 import gavel.auction.state.Listings;
 import gavel.auction.state.PastSales;
 import gavel.auction.state.RetiredSale;
@@ -42,6 +41,7 @@ import gavel.ports.Store;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LeaseTable;
+import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
@@ -50,6 +50,7 @@ import gavel.protocol.disk.Batch;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,13 +215,18 @@ public final class AuctionMachine implements StateMachine {
    * next bid overwrites the outcome.
    */
   public @Nullable Outcome answered(BidRequest bid) {
-    try {
-      return shard.awaitsBooksOf(bid.house) ? null : commands.answered(bid);
-    } catch (Packs.MissingException _) {
+    if (shard.awaitsBooksOf(bid.house)) {
       return null;
-    } finally {
-      workingSet.trim();
     }
+    if (past().isRetired(bid.sale)) {
+      return past()
+          .read(() -> Optional.ofNullable(commands.answered(bid)))
+          .flatMap(it -> it)
+          .orElse(null);
+    }
+    Outcome known = commands.answered(bid);
+    workingSet.trim();
+    return known;
   }
 
   /** Likewise for a command, if it is a flat bid. A shard that is recovering knows no answers. */
@@ -259,19 +265,18 @@ public final class AuctionMachine implements StateMachine {
 
   @Override
   public ByteString query(ByteString query) {
-    Result result;
+    Query asked;
     try {
-      Query asked = Query.parseFrom(query);
-      boolean withheld = awaitsBooksFor(asked) && !showsNoLot(asked);
-      result = withheld ? Reconciliation.AWAITING_BOOKS : queries.answer(asked);
+      asked = Query.parseFrom(query);
     } catch (InvalidProtocolBufferException _) {
-      result = Code.INVALID.result("the query cannot be decoded");
-    } catch (Packs.MissingException _) {
-      return PACK_MISSING;
-    } finally {
-      workingSet.trim();
+      return Code.INVALID.result("the query cannot be decoded").toByteString();
     }
-    return result.toByteString();
+    return past().read(() -> answer(asked).toByteString()).orElse(PACK_MISSING);
+  }
+
+  private Result answer(Query query) {
+    boolean withheld = awaitsBooksFor(query) && !showsNoLot(query);
+    return withheld ? Reconciliation.AWAITING_BOOKS : queries.answer(query);
   }
 
   private boolean awaitsBooksFor(Query query) {
@@ -321,16 +326,26 @@ public final class AuctionMachine implements StateMachine {
     };
   }
 
-  /**
-   * A topic's LotView, with its leader, or null if there is no such lot.
-   *
-   * @throws Packs.MissingException if it is of a past sale that this replica has yet to copy
-   */
+  /** A topic's LotView, with its leader, or {@link #PACK_MISSING}. Null if there is no such lot. */
   public @Nullable ByteString view(String saleId, String lotId) {
-    Sale sale = workingSet.findSale(saleId);
-    var view = sale == null ? null : views.watched(sale, lotId);
+    return past()
+        .read(() -> watched(saleId, lotId).map(LotView::toByteString))
+        .orElse(Optional.of(PACK_MISSING))
+        .orElse(null);
+  }
+
+  private Optional<LotView> watched(String saleId, String lotId) {
+    return Optional.ofNullable(workingSet.findSale(saleId)).map(it -> views.watched(it, lotId));
+  }
+
+  /**
+   * It is 0 for a lot that is missing or not timed, and in a past sale, which has no end to race.
+   */
+  public long endOf(String saleId, String lotId) {
+    long end =
+        past().isRetired(saleId) ? 0 : watched(saleId, lotId).map(LotView::getEndsAt).orElse(0L);
     workingSet.trim();
-    return view == null ? null : view.toByteString();
+    return end;
   }
 
   /**
@@ -464,27 +479,16 @@ public final class AuctionMachine implements StateMachine {
 
   /** Whether its lot's pack is missing, which is then fetched. */
   public boolean lacksPackFor(Settlement booking) {
-    try {
-      if (past().isRetired(booking.getSale())) {
-        var _ =
-            workingSet
-                .records
-                .store()
-                .get(Keys.lots(booking.getSale()).lot(booking.getLot()).bytes());
-      }
-      return false;
-    } catch (Packs.MissingException _) {
-      return true;
-    }
+    return past().isRetired(booking.getSale()) && hasPacked(booking).isEmpty();
   }
 
   /** A recovery is given every booking that there has ever been, and few of them are news. */
   public boolean needsRevival(Settlement booking) {
-    boolean needs =
-        past().isRetired(booking.getSale())
-            && !new Comparison(workingSet, reconciliation).repeatsItsClose(booking);
-    workingSet.trim();
-    return needs;
+    return past().isRetired(booking.getSale()) && !hasPacked(booking).orElse(false);
+  }
+
+  private Optional<Boolean> hasPacked(Settlement booking) {
+    return past().read(() -> new Comparison(workingSet, reconciliation).isKnown(booking));
   }
 
   public PastSales past() {

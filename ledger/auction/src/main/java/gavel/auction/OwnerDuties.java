@@ -91,7 +91,9 @@ final class OwnerDuties {
         }
       }
       case BOOKED -> {
-        if ((command.getBookedAsPacked() && command.getBooked().getAdjusts().isEmpty())
+        boolean mayBePacked =
+            command.getBooked().getAdjusts().isEmpty() || shard.features().boundsRevivals();
+        if ((command.getBookedAsPacked() && mayBePacked)
             || workingSet.deletions.isDeleted(command.getBooked().getSale())) {
           workingSet.houses.recovered(command.getBooked());
           return Result.getDefaultInstance();

@@ -102,13 +102,9 @@ class RetirementPropertyTest {
     <T> T insist(Supplier<T> read) {
       while (true) {
         asked.clear();
-        try {
-          T found = read.get();
-          if (!fetch()) {
-            return found;
-          }
-        } catch (MissingException e) {
-          assertThat(fetch()).as("it has asked for what it lacks").isTrue();
+        T found = read.get();
+        if (!fetch()) {
+          return found;
         }
       }
     }
@@ -420,8 +416,7 @@ class RetirementPropertyTest {
       Settlement close =
           parse(twin.query(query.build().toByteString())).getSettlement().getSettlement();
       boolean spared =
-          booking.getHammer() == close.getHammer()
-              && sent.getAdjusts().isEmpty()
+          booking.getHammer() == (sent.getAdjusts().isEmpty() ? close : sent).getHammer()
               && owner.past().isRetired(sent.getSale());
       assertThat(!chosen.equals(plain)).isEqualTo(spared);
       if (spared) {
@@ -450,6 +445,13 @@ class RetirementPropertyTest {
       while (owner.houses().isErasing()) {
         List<String> wanted = new ArrayList<>();
         var step = owner.houses().eraseStep(1 + random.nextInt(20), wanted::add);
+        // Such a sale may have been read as running, or be half erased.
+        if (random.nextInt(4) == 0) {
+          log(
+              List.of(
+                  PastSales.retire(PastUnit.newBuilder().setSale(pick(SALES)).build(), 1 << 20)),
+              List.of());
+        }
         step.ifPresent(it -> log(List.of(HouseDesk.command(it)), List.of(whole)));
         wanted.forEach(this::revive);
         packs.fetch();
@@ -539,6 +541,7 @@ class RetirementPropertyTest {
       }
       String lot = lotOf(sale);
       assertThat(packs.insist(() -> owner.view(sale, lot))).isEqualTo(twin.view(sale, lot));
+      assertThat(blank.endOf(sale, lot)).isIn(0L, twin.endOf(sale, lot));
     }
 
     /** A replica that lacks packs gives the right answer or none. */

@@ -64,11 +64,8 @@ class RevivalTest {
 
     packs.isCold = true;
     for (int round = 0; round < 100 && machine.past().isRetired(SALE); round++) {
-      try {
-        machine.apply(1, room.now, machine.past().revival(SALE, 1 << 20));
-      } catch (Packs.MissingException _) {
-        packs.fetched = packs.missed;
-      }
+      machine.apply(1, room.now, machine.past().revival(SALE, 1 << 20));
+      packs.fetched = packs.missed;
     }
     assertThat(machine.past().isRetired(SALE)).isFalse();
   }

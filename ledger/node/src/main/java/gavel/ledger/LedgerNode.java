@@ -198,7 +198,8 @@ public final class LedgerNode implements Link.Listener {
     requests = new GatewayRequests(loop, replicas, diskShares, peers, () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     houseWork = new HouseWork(replicas, services, rehearsalGuard);
-    ColdPacks coldPacks = archive == null ? null : new ColdPacks(archive, cluster);
+    ColdPacks coldPacks =
+        archive == null ? null : new ColdPacks(archive, cluster, services.keyspaces());
     exports = new Exports(replicas, coldPacks, settings.snapshotChunkBytes());
     retirer = new Retirer(services, settings.retiring());
     packCopier =

@@ -178,6 +178,7 @@ final class Clients {
         && !result.equals(AuctionMachine.UNARCHIVED)
         && !result.equals(AuctionMachine.PACK_MISSING)
         && !result.equals(RetiredSale.RETRY)
+        && !result.equals(RetiredSale.NO_ROOM)
         && !result.equals(AuctionMachine.AWAITING_BOOKS);
   }
 

@@ -29,7 +29,7 @@ final class SimDisk implements Witness {
   private long delayNanos;
 
   /** What it reports. It never fills. */
-  Database.Space space = new Database.Space(0, 0);
+  Database.Space space = new Database.Space(1L << 40, 1L << 40);
 
   SimDisk(World world, long slowestNanos) {
     this.world = world;

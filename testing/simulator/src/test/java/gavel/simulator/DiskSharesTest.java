@@ -11,7 +11,6 @@ import gavel.protocol.auction.Result;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,15 +95,17 @@ class DiskSharesTest {
         .allSatisfy(command -> assertThat(refusal(command)).isEmpty());
   }
 
-  /** An open bug. The node may only be restarting, which must pause no sale. */
   @Test
-  @Tag("known-limit")
-  void aHouseCanStillFillOneDiskWhileAnotherNodeIsDown() {
+  void aNodeThatStaysDownHasNoRoomButOneThatRestartsPausesNoSale() {
     calm.cluster.machines.get(1).stop(true);
     report(0, NEARLY_FULL);
     calm.world.run(5_000);
     assertThat(refusal(bid("big"))).isEmpty();
     assertThat(refusal(bid("big"))).isEqualTo("already_leading");
+
+    calm.world.run(30_000);
+    assertThat(refusal(bid("big"))).isEqualTo("paused");
+    assertThat(refusal(bid("big"))).isEqualTo("too_large");
   }
 
   private List<String> namedInStatus(int machine) {

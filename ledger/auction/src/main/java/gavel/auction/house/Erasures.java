@@ -7,7 +7,6 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
-import gavel.ports.Packs;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Call;
 import gavel.protocol.auction.Registration;
@@ -58,7 +57,7 @@ final class Erasures {
 
   /**
    * For the owner. Applying a step may read no pack, so this reads ahead in the retired sales, and
-   * says which the step can pass over. None retires during an erasure, so that stays true.
+   * says which the step can pass over. That holds until the next pack is made.
    */
   Optional<HouseCommand.Builder> nextStep(int rows, Consumer<String> revive) {
     var step = HouseCommand.newBuilder().setEraseStep(rows);
@@ -66,7 +65,14 @@ final class Erasures {
     if (erasure == null) {
       return Optional.of(step);
     }
+    if (isHalfwayInRetiredSale(erasure)) {
+      revive.accept(erasure.getSale());
+      return Optional.empty();
+    }
     var unnamed = step.getUnnamedBuilder();
+    if (workingSet.shard.features().boundsRevivals()) {
+      unnamed.setLastPack(workingSet.shard.state.getLastPack());
+    }
     unnamed.setHouse(erasure.getHouse()).setBidder(erasure.getBidder());
     unnamed.setAfter(erasure.getSale()).setThrough(erasure.getSale());
     int[] left = {rows, RETIRED_SALES_A_STEP};
@@ -95,17 +101,15 @@ final class Erasures {
 
   /** It looks at every row that {@link #begin} starts from. */
   private boolean isUnnamedIn(String sale, String bidder, Consumer<String> revive) {
-    try {
-      if (Stream.of(
-              Keys.bidder(sale, bidder), Keys.listed(sale, bidder), Keys.importRow(sale, bidder))
-          .allMatch(key -> records.store().get(key.bytes()) == null)) {
-        return true;
-      }
+    var rows =
+        Stream.of(
+            Keys.bidder(sale, bidder), Keys.listed(sale, bidder), Keys.importRow(sale, bidder));
+    Optional<Boolean> named =
+        workingSet.past.read(() -> rows.anyMatch(key -> records.store().get(key.bytes()) != null));
+    if (named.orElse(false)) {
       revive.accept(sale);
-      return false;
-    } catch (Packs.MissingException _) {
-      return false;
     }
+    return !named.orElse(true);
   }
 
   private @Nullable Erasure first() {
@@ -122,9 +126,17 @@ final class Erasures {
         && records.get(Keys.saleState(sale), SaleState.parser()).getRetired();
   }
 
-  private static boolean covers(
-      HouseCommand.Unnamed unnamed, Erasure.Builder erasure, byte[] sale) {
-    return unnamed.getHouse().equals(erasure.getHouse())
+  private boolean isHalfwayInRetiredSale(ErasureOrBuilder erasure) {
+    return workingSet.shard.features().boundsRevivals()
+        && !erasure.getNextAnswer().isEmpty()
+        && isRetired(erasure.getSale())
+        && !workingSet.deletions.isDeleted(erasure.getSale());
+  }
+
+  private boolean covers(HouseCommand.Unnamed unnamed, Erasure.Builder erasure, byte[] sale) {
+    return (!workingSet.shard.features().boundsRevivals()
+            || unnamed.getLastPack() == workingSet.shard.state.getLastPack())
+        && unnamed.getHouse().equals(erasure.getHouse())
         && unnamed.getBidder().equals(erasure.getBidder())
         && Arrays.compareUnsigned(Keys.sale(unnamed.getAfter()).bytes(), sale) < 0
         && Arrays.compareUnsigned(sale, Keys.sale(unnamed.getThrough()).bytes()) <= 0;
@@ -151,6 +163,9 @@ final class Erasures {
 
   /** Returns whether it has finished. */
   private boolean advance(Erasure.Builder erasure, HouseCommand.Unnamed unnamed) {
+    if (isHalfwayInRetiredSale(erasure)) {
+      budget = 0;
+    }
     for (; budget > 0; budget--) {
       if (!erasure.getNextAnswer().isEmpty()) {
         Keys answers = Keys.commandKeys(erasure.getSale(), true);

@@ -11,7 +11,6 @@ import gavel.auction.state.Sale;
 import gavel.auction.state.Strikes;
 import gavel.auction.state.WorkingSet;
 import gavel.auction.view.EventFeed;
-import gavel.ports.Packs;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
@@ -95,11 +94,10 @@ public final class HouseDesk {
     Keys key =
         Keys.commandKey(
             command.getSale(), staff, command.getActor().getSubject(), command.getKey());
-    try {
-      return workingSet.records.find(key, CommandRecord.parser()) != null;
-    } catch (Packs.MissingException _) {
-      return false;
-    }
+    return workingSet
+        .past
+        .read(() -> workingSet.records.find(key, CommandRecord.parser()) != null)
+        .orElse(false);
   }
 
   /** Whether this is a sale of the house's in which a lot could be won just now. */
@@ -190,13 +188,10 @@ public final class HouseDesk {
   /** A page of a house's events for a webhook. It is empty while one of its packs is missing. */
   public FeedPage events(
       String house, FeedPosition after, int limit, Predicate<Event.Type> wanted) {
-    try {
-      return feed.read(house, after, limit, wanted);
-    } catch (Packs.MissingException _) {
-      return FeedPage.newBuilder().setNext(after).build();
-    } finally {
-      workingSet.trim();
-    }
+    return workingSet
+        .past
+        .read(() -> feed.read(house, after, limit, wanted))
+        .orElse(FeedPage.newBuilder().setNext(after).build());
   }
 
   public boolean hasEventsBefore(String house, long time) {

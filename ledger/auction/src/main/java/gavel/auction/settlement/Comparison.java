@@ -3,9 +3,9 @@ package gavel.auction.settlement;
 import gavel.auction.state.Code;
 import gavel.auction.state.Installation;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Shard;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
-import gavel.ports.Packs;
 import gavel.protocol.auction.Dispute;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
@@ -19,6 +19,7 @@ public final class Comparison {
   private static final Set<String> CONTRADICTIONS =
       Set.of(Code.BOOKING_DIFFERS.word(), Code.NOT_SOLD.word());
 
+  private final Shard shard;
   private final Reconciliation reconciliation;
   private final Reoffers reoffers;
   private final KeptBookings kept;
@@ -26,29 +27,31 @@ public final class Comparison {
 
   public Comparison(WorkingSet workingSet, Reconciliation reconciliation) {
     this.reconciliation = reconciliation;
+    shard = workingSet.shard;
     reoffers = new Reoffers(workingSet);
     kept = new KeptBookings(workingSet);
     disputes = new Disputes(workingSet);
   }
 
   /**
-   * Whether the booking is a close that a settled sale has already, so that {@link #booked} would
-   * change nothing. False if the lot's pack is missing.
+   * Whether a settled sale has the booking already, so that {@link #booked} would change nothing.
    */
-  public boolean repeatsItsClose(Settlement booking) {
-    try {
-      Lot lot = reoffers.find(booking.getSale(), booking.getLot());
-      if (lot == null || !lot.isClosed()) {
-        return false;
-      }
-      Settlement known = lot.state.getSettlement();
-      return PendingSettlements.told(known) != 0
-          && Disputes.asBooked(known).equals(Disputes.asBooked(booking))
-          && (known.getAddressGivenAt() == 0
-              || known.getAddressGivenAt() >= booking.getAddressGivenAt());
-    } catch (Packs.MissingException _) {
+  public boolean isKnown(Settlement booking) {
+    Lot lot = reoffers.find(booking.getSale(), booking.getLot());
+    if (lot == null || !lot.isClosed()) {
       return false;
     }
+    Settlement close = lot.state.getSettlement();
+    boolean leavesTheRest =
+        booking.getAdjusts().isEmpty()
+            ? close.getAddressGivenAt() == 0
+                || close.getAddressGivenAt() >= booking.getAddressGivenAt()
+            : shard.features().boundsRevivals();
+    return leavesTheRest
+        && Settlements.asSent(lot)
+            .filter(known -> PendingSettlements.told(known) != 0)
+            .map(Disputes::asBooked)
+            .anyMatch(Disputes.asBooked(booking)::equals);
   }
 
   public Result booked(Settlement booking, Installation installation) {

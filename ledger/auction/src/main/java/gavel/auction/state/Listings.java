@@ -63,7 +63,8 @@ public final class Listings {
   }
 
   public static long settledLots(SaleStateOrBuilder state) {
-    return Math.max(0, Sale.closedLots(state) - state.getUnsettled());
+    // No resend can supply a deleted sale's bookings, and it cannot be sold again.
+    return state.getDeleted() ? 0 : Math.max(0, Sale.closedLots(state) - state.getUnsettled());
   }
 
   private <T> void forEach(Keys table, Parser<T> parser, BiConsumer<String, T> each) {

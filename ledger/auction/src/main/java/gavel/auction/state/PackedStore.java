@@ -15,17 +15,29 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's store, in which packed rows can still be read under their own keys. Such a read throws
- * {@link Packs.MissingException} if the replica lacks the pack.
+ * A shard's store, in which packed rows can still be read under their own keys, but only inside
+ * {@link #readPast}.
  */
 final class PackedStore implements Store {
   private static final int UNITS_KEPT = 1024;
   private static final int PACKS_KEPT = 8;
   private static final int NEIGHBOURS = 12;
+  private static final String STRAY_READ = "a packed row was read outside PastSales.read";
+
+  /** Ends a {@link #readPast}, and is seen nowhere else. */
+  private static final class MissingPack extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    MissingPack() {
+      super(null, null, false, false);
+    }
+  }
 
   /** Without the packed rows. */
   final Store running;
@@ -37,9 +49,23 @@ final class PackedStore implements Store {
   /** Until then a read that finds nothing need look no further. */
   boolean hasPacks;
 
+  private int readsOfThePast;
+
   PackedStore(Store running, Packs packs) {
     this.running = running;
     this.packs = packs;
+  }
+
+  /** Empty if the read needs a pack that this replica lacks, which is then asked for. */
+  <T> Optional<T> readPast(Supplier<T> read) {
+    readsOfThePast++;
+    try {
+      return Optional.of(read.get());
+    } catch (MissingPack _) {
+      return Optional.empty();
+    } finally {
+      readsOfThePast--;
+    }
   }
 
   @Override
@@ -135,7 +161,7 @@ final class PackedStore implements Store {
           .subList(
               Math.max(0, index - NEIGHBOURS), Math.min(packed.getPacksCount(), index + NEIGHBOURS))
           .forEach(it -> packs.expect(it.getId()));
-      throw new Packs.MissingException();
+      throw readsOfThePast > 0 ? new MissingPack() : new IllegalStateException(STRAY_READ);
     }
     return pack;
   }
@@ -181,6 +207,8 @@ final class PackedStore implements Store {
   }
 
   private PackRows rows(Packed packed, int index) {
+    // Tests and the simulator so catch a stray read even while the pack is at hand.
+    assert readsOfThePast > 0 : STRAY_READ;
     ByteString id = packed.getPacks(index).getId();
     PackRows rows = decoded.get(id);
     if (rows == null) {

@@ -2,7 +2,6 @@ package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import gavel.ports.Packs;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.PastUnit;
@@ -18,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What an owner reads to decide on {@link Retirements}, and the commands that it then logs. */
@@ -40,6 +41,18 @@ public final class PastSales {
     this.workingSet = workingSet;
     this.store = store;
     this.retirements = retirements;
+  }
+
+  /**
+   * The only way to a packed row. It is empty if the replica lacks a pack, which is then fetched.
+   * Not for use in the middle of an entry.
+   */
+  public <T> Optional<T> read(Supplier<T> read) {
+    try {
+      return store.readPast(read);
+    } finally {
+      workingSet.trim();
+    }
   }
 
   public boolean isRetired(String id) {
@@ -83,7 +96,39 @@ public final class PastSales {
 
   /** Whether steps would be taken now. */
   public boolean mayRetireAny() {
-    return workingSet.shard.features().retiresSales() && retirements.isCalm();
+    return workingSet.shard.features().retiresSales() && retirements.mayRetireAny();
+  }
+
+  /** Whether a recovery awaits the books, and so lets no sale retire. */
+  public boolean isRecovering() {
+    return retirements.isRecovering();
+  }
+
+  /** A sale's own unit, and then the blocks of its events that have packs. */
+  public List<PastUnit> unitsOf(String id) {
+    List<PastUnit> units = new ArrayList<>(List.of(PastUnits.sale(id)));
+    // The sale's own rows say where its events are.
+    Sale sale = Objects.requireNonNull(workingSet.findUnfoldedSale(id));
+    read(() -> retirements.packedBlocks(sale)).ifPresent(units::addAll);
+    return units;
+  }
+
+  public List<ByteString> packsOf(PastUnit unit) {
+    return store.packed(unit).getPacksList().stream().map(Packed.Pack::getId).toList();
+  }
+
+  /** Whether it has rows left to pack, and a step would take them. */
+  public boolean mayPack(String id) {
+    Sale sale = Objects.requireNonNull(workingSet.findUnfoldedSale(id));
+    workingSet.trim();
+    return !sale.state.getPacked() && Retirements.mayRetire(sale.state);
+  }
+
+  /** Whether it has no open lot and has not been deleted, and so will retire. */
+  public boolean isFinished(String id) {
+    Sale sale = Objects.requireNonNull(workingSet.findUnfoldedSale(id));
+    workingSet.trim();
+    return Listings.isFinished(sale.state) && !sale.state.getDeleted();
   }
 
   /** How many packs a unit has so far, or -1 once it has no step left. */
@@ -99,34 +144,29 @@ public final class PastSales {
   }
 
   /**
-   * The next commands that revive a retired sale, up to about this size.
-   *
-   * @throws Packs.MissingException if this replica lacks a pack that the first needs
+   * The next commands that revive a retired sale, up to about this size. There are none while this
+   * replica lacks the pack that the first needs.
    */
   public List<ByteString> revival(String id, int bytes) {
     List<ByteString> steps = new ArrayList<>();
+    // Those before a missing pack are kept, or they may have turned cold again when it comes.
+    var _ = read(() -> addSteps(id, bytes, steps));
+    return steps;
+  }
+
+  private int addSteps(String id, int bytes, List<ByteString> steps) {
     PastUnit own = PastUnits.sale(id);
-    try {
-      int room = addSteps(own, bytes, steps);
-      if (room > 0) {
-        Sale sale = Objects.requireNonNull(workingSet.findUnfoldedSale(id));
-        for (PastUnit block : retirements.packedBlocks(sale)) {
-          room = addSteps(block, room, steps);
-        }
+    int room = addSteps(own, bytes, steps);
+    if (room > 0) {
+      Sale sale = Objects.requireNonNull(workingSet.findUnfoldedSale(id));
+      for (PastUnit block : retirements.packedBlocks(sale)) {
+        room = addSteps(block, room, steps);
       }
-      if (room > 0) {
-        steps.add(revive(own, ByteString.EMPTY));
-      }
-      return steps;
-    } catch (Packs.MissingException missing) {
-      // Those that are here may have turned cold again by the time that the rest have come.
-      if (steps.isEmpty()) {
-        throw missing;
-      }
-      return steps;
-    } finally {
-      workingSet.trim();
     }
+    if (room > 0) {
+      steps.add(revive(own, ByteString.EMPTY));
+    }
+    return room;
   }
 
   private int addSteps(PastUnit unit, int bytes, List<ByteString> steps) {

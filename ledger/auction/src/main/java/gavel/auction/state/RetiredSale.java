@@ -16,6 +16,13 @@ public final class RetiredSale extends RuntimeException implements Results.Defer
           .result("this past sale's records are being fetched; retry with the same key")
           .toByteString();
 
+  /** For a sender whose share of the disks other revived sales have taken. */
+  public static final ByteString NO_ROOM =
+      Code.OUTCOME_UNKNOWN
+          .result(
+              "the ledgers have no room to change another past sale yet; retry later with the same key")
+          .toByteString();
+
   private final String sale;
 
   RetiredSale(String sale) {

@@ -56,7 +56,7 @@ public final class Retirements {
   private void take(Retire step) {
     PastUnit unit = step.getUnit();
     Packed packed = store.packed(unit);
-    if (workingSet.deletions.dropIfUnused(unit) || packed.getComplete() || !isCalm()) {
+    if (workingSet.deletions.dropIfUnused(unit) || packed.getComplete() || !mayRetireAny()) {
       return;
     }
     if (PastUnits.isSale(unit)) {
@@ -81,16 +81,24 @@ public final class Retirements {
     }
   }
 
-  /**
-   * An erasure relies on what the owner has read in packs. A recovery is about to need the sales.
-   * And a kept booking that is being resent reads its lot, though no sale counts it.
-   */
+  /** Whether no erasure or recovery is under way. */
   public boolean isCalm() {
+    return !workingSet.shard.state.getErasing() && mayRetireAny();
+  }
+
+  boolean isRecovering() {
+    return workingSet.shard.state.getAwaitsBooks() || workingSet.shard.state.hasHeldHouses();
+  }
+
+  /**
+   * A recovery is about to need the sales. A kept booking that is being resent reads its lot,
+   * though no sale counts it. And before format 7, an erasure relies on none retiring.
+   */
+  boolean mayRetireAny() {
     var shard = workingSet.shard.state;
     Keys kept = Keys.pendingKept();
-    return !shard.getErasing()
-        && !shard.getAwaitsBooks()
-        && !shard.hasHeldHouses()
+    return (!shard.getErasing() || workingSet.shard.features().boundsRevivals())
+        && !isRecovering()
         && (shard.getUnsettled() == 0
             || workingSet.records.first(kept, ByteString.copyFrom(kept.bytes())) == null);
   }

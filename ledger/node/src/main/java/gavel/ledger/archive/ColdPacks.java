@@ -1,6 +1,7 @@
 package gavel.ledger.archive;
 
 import com.google.protobuf.ByteString;
+import gavel.ledger.disk.Keyspaces;
 import gavel.ledger.disk.ShardPacks;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.ShardState;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +31,9 @@ public final class ColdPacks {
   /** What requests have fetched stays on the disk until there is more than this. */
   private static final long BORROWED_BYTES = 256 << 20;
 
+  /** Or than this part of what the disk has left. */
+  private static final int BORROWED_PART = 8;
+
   private record Wanted(int shard, ByteString id) {}
 
   private record Borrowed(Replica replica, ByteString id, int bytes) {}
@@ -41,11 +46,13 @@ public final class ColdPacks {
 
   private final Archive archive;
   private final OwnCluster cluster;
+  private final Keyspaces keyspaces;
   private final Set<Wanted> fetching = new HashSet<>();
   private final Queue<Borrowed> borrowed = new ArrayDeque<>();
   private long borrowedBytes;
 
-  public ColdPacks(Archive archive, OwnCluster cluster) {
+  public ColdPacks(Archive archive, OwnCluster cluster, Keyspaces keyspaces) {
+    this.keyspaces = keyspaces;
     this.archive = archive;
     this.cluster = cluster;
   }
@@ -94,11 +101,23 @@ public final class ColdPacks {
       borrowed.add(new Borrowed(replica, id, found.pack().length));
       borrowedBytes += found.pack().length;
     }
-    while (borrowedBytes > BORROWED_BYTES) {
+    // A long read sees only what the database has.
+    replica.state().packs().whenWritten(() -> {});
+    if (borrowedBytes > Math.min(BORROWED_BYTES, keyspaces.space().free() / BORROWED_PART)) {
+      giveBack();
+    }
+  }
+
+  /** It drops half at a time, since each reclaim makes the database flush. */
+  private void giveBack() {
+    Set<ShardPacks> lightened = new LinkedHashSet<>();
+    for (long kept = borrowedBytes / 2; borrowedBytes > kept && borrowed.size() > MOST_FETCHES; ) {
       Borrowed oldest = borrowed.remove();
       borrowedBytes -= oldest.bytes();
       oldest.replica().state().packs().dropIfShelved(oldest.id());
+      lightened.add(oldest.replica().state().packs());
     }
+    lightened.forEach(ShardPacks::reclaim);
   }
 
   /**

@@ -13,7 +13,6 @@ import gavel.ledger.proposing.Completion;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.auction.Command;
-import gavel.protocol.auction.LotView;
 import gavel.protocol.bids.FlatBid;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
@@ -271,7 +270,7 @@ public final class Undecided {
       return auction.hasEndBetween(command.getSale(), from, until - 1);
     }
     return lotsRaced(command, description)
-        .mapToLong(lot -> endOf(command.getSale(), lot))
+        .mapToLong(lot -> auction.endOf(command.getSale(), lot))
         .anyMatch(end -> end > from && end < until);
   }
 
@@ -281,16 +280,6 @@ public final class Undecided {
     }
     boolean bids = description.awaits() == Description.Awaits.BIDS && !description.isDryRun();
     return bids || description.isDated() ? description.lots().stream().distinct() : Stream.empty();
-  }
-
-  /** It is 0 for a lot that is missing or not timed. */
-  private long endOf(String sale, String lot) {
-    try {
-      ByteString view = auction.view(sale, lot);
-      return view == null ? 0 : LotView.parseFrom(view).getEndsAt();
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a lot cannot be decoded", e);
-    }
   }
 
   private static boolean isForAClient(CommandQueue.Waiting waiting) {

@@ -116,6 +116,11 @@ public final class ShardPacks implements Packs {
     keyspace.delete(key(MARK, id));
   }
 
+  /** Whether the pack takes room that it will give up, by going cold. */
+  public boolean isLeaving(ByteString id) {
+    return place != 0 && holds(id);
+  }
+
   public boolean holds(ByteString id) {
     return copyOf(id).isOnDisk();
   }

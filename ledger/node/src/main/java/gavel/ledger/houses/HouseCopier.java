@@ -8,6 +8,7 @@ import gavel.auction.state.FormatFeatures;
 import gavel.directory.HouseRecords;
 import gavel.directory.Shards;
 import gavel.ledger.owning.AuctionOwner;
+import gavel.ledger.owning.Revivals;
 import gavel.ledger.services.Services;
 import gavel.ledger.settlement.HandOver;
 import gavel.protocol.house.HouseChange;
@@ -55,7 +56,7 @@ final class HouseCopier {
     copy();
     if (desk.isEmptying()) {
       log(HouseCommand.newBuilder().setRemoveRows(true));
-    } else if (desk.isErasing()) {
+    } else if (desk.isErasing() && !reviving) {
       desk.eraseStep(ROWS_AN_ERASE_STEP, this::revive).ifPresent(this::log);
     }
     if (services.loop().millis() >= nextReportAt) {
@@ -65,19 +66,17 @@ final class HouseCopier {
   }
 
   private void revive(String sale) {
-    if (!reviving) {
-      reviving = true;
-      owner
-          .revivals()
-          .revive(
-              sale,
-              revived -> {
-                reviving = false;
-                if (revived) {
-                  tick();
-                }
-              });
-    }
+    reviving = true;
+    owner
+        .revivals()
+        .revive(
+            sale,
+            end -> {
+              reviving = false;
+              if (end == Revivals.End.REVIVED) {
+                tick();
+              }
+            });
   }
 
   private void copy() {

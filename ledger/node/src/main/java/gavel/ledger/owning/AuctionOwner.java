@@ -49,6 +49,7 @@ public final class AuctionOwner implements Owner {
   private final Finality finality;
   private final Undecided undecided;
   private final HousesOutOfRoom outOfRoom;
+  private final RevivalBudget revivalBudget;
   private final Revivals revivals;
   private final SlowNews slowNews;
   private final HammerQueue hammers;
@@ -87,7 +88,8 @@ public final class AuctionOwner implements Owner {
     finality = new Finality(proposer, auction, replica.clock(), loop, services.publisher());
     undecided = new Undecided(auction, finality, proposer.queue(), replica.clock(), loop);
     outOfRoom = new HousesOutOfRoom(proposer, auction);
-    revivals = new Revivals(proposer, auction.past(), loop);
+    revivalBudget = new RevivalBudget(replica, auction, services);
+    revivals = new Revivals(proposer, auction.past(), revivalBudget, loop);
     slowNews = new SlowNews(finality, replica.clock());
     hammers = new HammerQueue(finality, proposer.queue(), loop);
     closer = new Closer(proposer, auction, finality, replica.clock(), loop, closedLate);
@@ -132,6 +134,10 @@ public final class AuctionOwner implements Owner {
 
   public Revivals revivals() {
     return revivals;
+  }
+
+  RevivalBudget revivalBudget() {
+    return revivalBudget;
   }
 
   public Settler settler() {

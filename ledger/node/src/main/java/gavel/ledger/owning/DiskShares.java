@@ -10,6 +10,7 @@ import gavel.protocol.wire.PeerHeartbeat;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +43,12 @@ public final class DiskShares {
 
   private static final long REVIEW_MILLIS = 1_000;
 
+  /** Longer than a restart, which must pause no sale. */
+  private static final long GONE_MILLIS = 30_000;
+
   private final Services services;
   private final Collection<Replica> replicas;
+  private final Map<String, Long> silentSince = new HashMap<>();
   private List<String> overShare = List.of();
   private List<String> outOfRoom = List.of();
   private Database.Space space = new Database.Space(0, 0);
@@ -77,6 +82,7 @@ public final class DiskShares {
           .log("the disk is nearly full; these houses' sales pause if most replicas' are");
     }
     outOfRoom = full;
+    noteSilences(now);
     for (Replica replica : replicas) {
       if (replica.owner() instanceof AuctionOwner owner) {
         owner.setOutOfRoom(outOfRoom(replica));
@@ -106,6 +112,7 @@ public final class DiskShares {
 
   public void describe(PeerHeartbeat.Builder heartbeat) {
     heartbeat.addAllHousesOverShare(overShare).addAllHousesOutOfRoom(outOfRoom);
+    heartbeat.setRevivalRoom(RevivalBudget.roomOn(space, replicas));
   }
 
   /** The houses for which no quorum of the shard has room. A minority's full disks stop nobody. */
@@ -113,9 +120,27 @@ public final class DiskShares {
     List<String> voters = replica.raft().membership().getVotersList();
     List<String> named = new ArrayList<>(outOfRoom);
     heartbeats(replica).forEach(heard -> named.addAll(heard.getHousesOutOfRoomList()));
+    long gone = voters.stream().filter(this::isGone).count();
     Set<String> houses = new HashSet<>(named);
-    houses.removeIf(house -> 2 * Collections.frequency(named, house) < voters.size());
+    houses.removeIf(house -> 2 * (Collections.frequency(named, house) + gone) < voters.size());
     return houses;
+  }
+
+  /** It stores nothing, and so leaves the quorum to the other disks. */
+  private boolean isGone(String voter) {
+    Long since = silentSince.get(voter);
+    return since != null && services.loop().millis() - since >= GONE_MILLIS;
+  }
+
+  private void noteSilences(long now) {
+    Set<String> silent = new HashSet<>();
+    replicas.stream()
+        .filter(replica -> replica.owner() != null)
+        .flatMap(replica -> replica.raft().peers().stream())
+        .filter(peer -> !peer.active())
+        .forEach(peer -> silent.add(peer.name()));
+    silentSince.keySet().retainAll(silent);
+    silent.forEach(name -> silentSince.putIfAbsent(name, now));
   }
 
   private Stream<PeerHeartbeat> heartbeats(Replica replica) {

@@ -32,9 +32,10 @@ public final class Retirer {
    */
   public record Settings(long afterMillis, int packBytes) {
     public static final long DEFAULT_AFTER_MILLIS = 3_600_000;
+    static final int PACK_BYTES = 128 << 10;
 
     public static Settings after(long millis) {
-      return new Settings(millis, 128 << 10);
+      return new Settings(millis, PACK_BYTES);
     }
   }
 
@@ -45,7 +46,11 @@ public final class Retirer {
   private static final int FIRST_WALK_SOONER = 16;
 
   /** A unit, and how many packs it had when its last step was logged. */
-  private record Begun(PastUnit unit, int packs) {}
+  private record Begun(PastUnit unit, int packs) {
+    static Begun of(PastUnit unit) {
+      return new Begun(unit, Integer.MIN_VALUE);
+    }
+  }
 
   private static final class Owned {
     final Replica replica;
@@ -83,7 +88,11 @@ public final class Retirer {
     for (Replica replica : services.replicas().get()) {
       if (replica.owner() instanceof AuctionOwner owner && owner.isEstablished()) {
         long first = loop.millis() + settings.afterMillis() / FIRST_WALK_SOONER;
-        byShard.computeIfAbsent(replica.shard(), _ -> new Owned(replica, owner, first));
+        Owned shard =
+            byShard.computeIfAbsent(replica.shard(), _ -> new Owned(replica, owner, first));
+        if (shard.units.isEmpty() && shard.owner.equals(owner)) {
+          owner.revivalBudget().takeUnitsToPack().forEach(it -> shard.units.add(Begun.of(it)));
+        }
       }
     }
     if (!working) {
@@ -122,11 +131,11 @@ public final class Retirer {
     shard.owner.enqueue(
         HouseDesk.command(HouseCommand.newBuilder().setExpire(sale)),
         (status, _) -> {
-          if (status == Status.OK && shard.past.isPartlyErased(sale)) {
+          boolean goesOn = status == Status.OK && !shard.owner.auction().houses().isErasing();
+          if (goesOn && shard.past.isPartlyErased(sale)) {
             shard.expired.addFirst(sale);
-          } else if (status == Status.OK && shard.past.isErasedAndUnpacked(sale)) {
-            shard.units.add(
-                new Begun(PastUnit.newBuilder().setSale(sale).build(), Integer.MIN_VALUE));
+          } else if (goesOn && shard.past.isErasedAndUnpacked(sale)) {
+            shard.units.add(Begun.of(PastUnit.newBuilder().setSale(sale).build()));
           }
           rest(REST_MILLIS / 4);
         });
@@ -152,7 +161,7 @@ public final class Retirer {
     PastSales.Walk walk = shard.walk == null ? shard.past.walk() : shard.walk;
     long now = shard.replica.clock().now();
     walk.step(now - settings.afterMillis(), Math.min(now, shard.replica.wallTime()))
-        .forEach(unit -> shard.units.add(new Begun(unit, Integer.MIN_VALUE)));
+        .forEach(unit -> shard.units.add(Begun.of(unit)));
     shard.expired.addAll(walk.takeExpired());
     shard.walk = walk.isOver() ? null : walk;
     shard.walkAt = loop.millis() + settings.afterMillis();

@@ -7,7 +7,6 @@ import gavel.ledger.proposing.CommandQueue;
 import gavel.ledger.proposing.Proposer;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
-import gavel.ports.Packs;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,9 +27,17 @@ public final class Revivals {
   private static final long MISSING_MILLIS = 500;
 
   private static final long LOOK_MILLIS = 25;
+  private static final long NO_ROOM_MILLIS = 250;
 
-  /** {@code revived} hears once whether the sale has been. */
-  private record Waiter(long until, Consumer<Boolean> revived) {}
+  /** How a wait for a sale ends. */
+  public enum End {
+    REVIVED,
+    /** A pack stays missing, a client has waited too long, or the owner is deposed. */
+    UNAVAILABLE,
+    NO_ROOM
+  }
+
+  private record Waiter(long until, Consumer<End> ended) {}
 
   private static final class Wanted {
     final List<Waiter> waiters = new ArrayList<>();
@@ -39,6 +46,7 @@ public final class Revivals {
 
   private final Proposer proposer;
   private final PastSales past;
+  private final RevivalBudget budget;
   private final Loop loop;
 
   /** The sale whose turn is next comes first. */
@@ -48,7 +56,8 @@ public final class Revivals {
   private boolean working;
   private boolean deposed;
 
-  Revivals(Proposer proposer, PastSales past, Loop loop) {
+  Revivals(Proposer proposer, PastSales past, RevivalBudget budget, Loop loop) {
+    this.budget = budget;
     this.proposer = proposer;
     this.past = past;
     this.loop = loop;
@@ -61,12 +70,14 @@ public final class Revivals {
   /** Logs a command again once its sale is back. A client is told to retry before it gives up. */
   void hold(CommandQueue.Waiting command, RetiredSale why) {
     boolean own = command.sender().equals(CommandQueue.Sender.OWNER);
-    Consumer<Boolean> then =
-        revived -> {
+    Consumer<End> then =
+        end -> {
           if (deposed) {
             command.answer().fail(Status.NOT_OWNER);
-          } else if (!revived) {
-            command.answer().give(Status.OK, why.bytes());
+          } else if (end != End.REVIVED) {
+            command
+                .answer()
+                .give(Status.OK, end == End.NO_ROOM ? RetiredSale.NO_ROOM : why.bytes());
           } else if (own) {
             proposer.enqueue(command.command(), command.answer());
           } else {
@@ -74,21 +85,36 @@ public final class Revivals {
             proposer.offer(command.command(), command.readAt(), sender, command.answer());
           }
         };
-    if (own || waiting < MAX_WAITING) {
-      add(why.sale(), new Waiter(own ? Long.MAX_VALUE : command.readAt() + Deadlines.GAP, then));
+    if (own) {
+      revive(why.sale(), then);
+    } else if (waiting < MAX_WAITING) {
+      var waiter = new Waiter(command.readAt() + Deadlines.GAP, then);
+      add(why.sale(), RevivalBudget.Asker.of(command.command()), waiter);
     } else {
-      then.accept(false);
+      then.accept(End.UNAVAILABLE);
     }
   }
 
-  /** {@code revived} hears false only if a pack stays missing, or the owner is deposed. */
-  public void revive(String sale, Consumer<Boolean> revived) {
-    add(sale, new Waiter(Long.MAX_VALUE, revived));
+  /** For the owner's own work, which asks again at once, and so hears of no room after a rest. */
+  public void revive(String sale, Consumer<End> ended) {
+    Consumer<End> rested =
+        end -> {
+          if (end == End.NO_ROOM) {
+            loop.schedule(NO_ROOM_MILLIS * 1_000_000, () -> ended.accept(end));
+          } else {
+            ended.accept(end);
+          }
+        };
+    add(sale, RevivalBudget.Asker.OWNER, new Waiter(Long.MAX_VALUE, rested));
   }
 
-  private void add(String sale, Waiter waiter) {
+  private void add(String sale, RevivalBudget.Asker asker, Waiter waiter) {
     if (deposed) {
-      waiter.revived().accept(false);
+      waiter.ended().accept(End.UNAVAILABLE);
+      return;
+    }
+    if (past.isRetired(sale) && !budget.admit(sale, asker)) {
+      waiter.ended().accept(End.NO_ROOM);
       return;
     }
     Wanted wanted = bySale.computeIfAbsent(sale, _ -> new Wanted());
@@ -111,44 +137,46 @@ public final class Revivals {
     Wanted wanted = next.getValue();
     bySale.put(next.getKey(), wanted);
     if (!past.isRetired(next.getKey())) {
-      end(next.getKey(), true);
+      end(next.getKey(), End.REVIVED);
       loop.execute(this::step);
       return;
     }
     long now = loop.millis();
-    tell(wanted, waiter -> now >= waiter.until(), false);
-    try {
-      List<ByteString> round = past.revival(next.getKey(), ROUND_BYTES);
-      ByteString last = round.removeLast();
-      round.forEach(command -> proposer.enqueue(command, (_, _) -> {}));
-      proposer.enqueue(
-          last,
-          (_, _) -> {
-            wanted.progressAt = loop.millis();
-            loop.execute(this::step);
-          });
-    } catch (Packs.MissingException _) {
+    tell(wanted, waiter -> now >= waiter.until(), End.UNAVAILABLE);
+    List<ByteString> round = past.revival(next.getKey(), ROUND_BYTES);
+    if (round.isEmpty()) {
       if (loop.millis() - wanted.progressAt >= MISSING_MILLIS) {
-        end(next.getKey(), false);
+        end(next.getKey(), End.UNAVAILABLE);
       }
       loop.schedule(LOOK_MILLIS * 1_000_000 / Math.max(1, bySale.size()), this::step);
+      return;
     }
+    budget.charge(next.getKey(), round.stream().mapToLong(ByteString::size).sum());
+    ByteString last = round.removeLast();
+    round.forEach(command -> proposer.enqueue(command, (_, _) -> {}));
+    proposer.enqueue(
+        last,
+        (_, _) -> {
+          wanted.progressAt = loop.millis();
+          loop.execute(this::step);
+        });
   }
 
-  private void end(String sale, boolean revived) {
-    tell(Objects.requireNonNull(bySale.remove(sale)), _ -> true, revived);
+  private void end(String sale, End end) {
+    budget.ended(sale);
+    tell(Objects.requireNonNull(bySale.remove(sale)), _ -> true, end);
   }
 
-  private void tell(Wanted wanted, Predicate<Waiter> whom, boolean revived) {
+  private void tell(Wanted wanted, Predicate<Waiter> whom, End end) {
     List<Waiter> told = wanted.waiters.stream().filter(whom).toList();
     wanted.waiters.removeIf(whom);
     waiting -= told.size();
-    told.forEach(waiter -> waiter.revived().accept(revived));
+    told.forEach(waiter -> waiter.ended().accept(end));
     proposer.wake();
   }
 
   void abandon() {
     deposed = true;
-    List.copyOf(bySale.keySet()).forEach(sale -> end(sale, false));
+    List.copyOf(bySale.keySet()).forEach(sale -> end(sale, End.UNAVAILABLE));
   }
 }

@@ -2,7 +2,6 @@ package gavel.ledger.publishing;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
-import gavel.ports.Packs;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Topic;
 import gavel.protocol.wire.Update;
@@ -183,12 +182,8 @@ public final class Watches implements AuctionMachine.Listener {
    * A topic's LotView, or no bytes if there is no such lot, or {@link AuctionMachine#PACK_MISSING}.
    */
   public ByteString view(Topic topic) {
-    try {
-      ByteString view = auction == null ? null : auction.view(topic.getSale(), topic.getLot());
-      return view == null ? ByteString.EMPTY : view;
-    } catch (Packs.MissingException _) {
-      return AuctionMachine.PACK_MISSING;
-    }
+    ByteString view = auction == null ? null : auction.view(topic.getSale(), topic.getLot());
+    return view == null ? ByteString.EMPTY : view;
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
 import gavel.auction.settlement.SettlementCommands;
+import gavel.auction.state.RetiredSale;
 import gavel.ledger.owning.AuctionOwner;
 import gavel.ledger.replication.Replicas;
 import gavel.ledger.restore.BookingRemarks;
@@ -103,6 +104,9 @@ public final class Reconciler {
 
   /** Its remarks are the lots that were left out. */
   private static Answer resent(Reconcile request, Result result) {
+    if (result.toByteString().equals(RetiredSale.NO_ROOM)) {
+      return awaitsRoom(request, request.getResend());
+    }
     if (result.hasRefusal()) {
       return lacksPacks(request, request.getResend());
     }
@@ -155,11 +159,11 @@ public final class Reconciler {
         .revivals()
         .revive(
             sale,
-            revived -> {
-              if (revived) {
-                reviveInTurn(owner, sales);
-              } else {
-                reply.accept(lacksPacks(request, sale));
+            end -> {
+              switch (end) {
+                case REVIVED -> reviveInTurn(owner, sales);
+                case UNAVAILABLE -> reply.accept(lacksPacks(request, sale));
+                case NO_ROOM -> reply.accept(awaitsRoom(request, sale));
               }
             });
   }
@@ -268,6 +272,12 @@ public final class Reconciler {
   private static Answer lacksPacks(Reconcile request, String sale) {
     return unavailable(
         request, "has yet to copy the past sale %s; try again once it has".formatted(sale));
+  }
+
+  private static Answer awaitsRoom(Reconcile request, String sale) {
+    String why =
+        "has no room for the past sale %s until others have been packed and have left the disks";
+    return unavailable(request, why.formatted(sale)).toBuilder().setAwaitsRoom(true).build();
   }
 
   private static Answer unavailable(Reconcile request, String why) {

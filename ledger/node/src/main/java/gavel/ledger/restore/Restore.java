@@ -184,6 +184,9 @@ public final class Restore {
     var auction = (AuctionMachine) state.machine();
     while (auction.needsRevival(booked)) {
       List<ByteString> steps = auction.past().revival(booked.getSale(), Work.STEP_BYTES);
+      if (steps.isEmpty()) {
+        throw new IllegalStateException("the store lacks the past sale " + booked.getSale());
+      }
       apply(state, steps.toArray(ByteString[]::new));
       breathe.run();
     }
