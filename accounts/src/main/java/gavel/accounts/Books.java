@@ -173,37 +173,40 @@ final class Books {
   }
 
   /**
-   * A settlement and its adjustments may arrive in any order. The latest stands: it reverses the
-   * one that stood before it, and one that is already superseded posts nothing.
+   * A settlement and its adjustments may arrive in any order. The latest stands: it reverses what
+   * was posted before it, and one that is already superseded posts nothing.
    */
   private List<Posting> postings(Charge charge) throws SQLException {
-    Charge standing =
+    Long superseding =
         database.first(
-            "SELECT body FROM bookings WHERE settlement = ? ORDER BY sequence DESC LIMIT 1",
-            row -> Charge.read(row.getString(1)),
-            charge.settlement());
-    var postings = new ArrayList<Posting>();
-    if (standing != null) {
-      if (standing.sequence() >= charge.sequence()) {
-        return postings;
-      }
-      post(postings, standing, -1);
+            "SELECT number FROM bookings WHERE settlement = ? AND sequence >= ? LIMIT 1",
+            row -> row.getLong(1),
+            charge.settlement(),
+            charge.sequence());
+    if (superseding != null) {
+      return List.of();
     }
-    post(postings, charge, 1);
+    var postings = new ArrayList<>(reversal(charge.settlement()));
+    String currency = charge.currency();
+    postings.add(new Posting("buyer:" + charge.buyer(), currency, charge.total()));
+    postings.add(new Posting("sellers", currency, -charge.hammer()));
+    long premium = charge.premium();
+    for (Charge.Line other : charge.otherCharges()) {
+      postings.add(new Posting("charge:" + other.code(), currency, -other.amount()));
+      premium -= other.amount();
+    }
+    postings.add(new Posting("premium", currency, -premium));
+    postings.add(new Posting("tax", currency, -charge.tax()));
+    postings.removeIf(posting -> posting.amount() == 0);
     return postings;
   }
 
-  private static void post(List<Posting> postings, Charge charge, int sign) {
-    String currency = charge.currency();
-    postings.add(new Posting("buyer:" + charge.buyer(), currency, sign * charge.total()));
-    postings.add(new Posting("sellers", currency, -sign * charge.hammer()));
-    long premium = charge.premium();
-    for (Charge.Line other : charge.otherCharges()) {
-      postings.add(new Posting("charge:" + other.code(), currency, -sign * other.amount()));
-      premium -= other.amount();
-    }
-    postings.add(new Posting("premium", currency, -sign * premium));
-    postings.add(new Posting("tax", currency, -sign * charge.tax()));
-    postings.removeIf(posting -> posting.amount() == 0);
+  /** It is read from the postings, since an earlier release may have posted a body otherwise. */
+  private List<Posting> reversal(String settlement) throws SQLException {
+    return database.rows(
+        "SELECT account, currency, -sum(amount) FROM bookings JOIN postings ON booking = number"
+            + " WHERE settlement = ? GROUP BY account, currency ORDER BY account, currency",
+        row -> new Posting(row.getString(1), row.getString(2), row.getLong(3)),
+        settlement);
   }
 }

@@ -45,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  * requests in turn, on virtual threads.
  */
 public final class HttpPort implements AutoCloseable {
-  private static final int MAX_BODY_BYTES = 16 << 10;
+  /** The longest settlement that the rules allow has about 25 KiB. */
+  private static final int MAX_BODY_BYTES = 32 << 10;
 
   /** Of an unfinished body, before they are joined. Each takes several objects. */
   private static final int MAX_PIECES = 32;

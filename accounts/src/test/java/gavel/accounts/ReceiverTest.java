@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Settlement;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -105,6 +106,41 @@ class ReceiverTest extends ReceiverFixture {
     assertThat(send(2, sold(1).setBuyer("bob"))).isEqualTo(CONFLICT);
     assertThat(balances()).containsKey("buyer:ann").doesNotContainKey("buyer:bob");
     assertThat(report("conflicts").findValuesAsString("buyer")).containsExactly("bob");
+  }
+
+  @Test
+  void anAdjustmentReversesWhatAnEarlierReleasePosted() throws Exception {
+    assertThat(send(1, sold(1))).isEqualTo(BOOKED);
+    try (var books = SqliteDatabase.open(data)) {
+      books.update("UPDATE postings SET account = 'fees' WHERE account = 'premium'");
+    }
+    assertThat(send(1, sold(2).setAdjusts("st_1"))).isEqualTo(BOOKED);
+    assertThat(balances()).containsEntry("premium", -2_400L);
+    assertThat(balances().getOrDefault("fees", 0L)).isZero();
+  }
+
+  /** Every text is at its limit, in the character that takes most bytes there. */
+  @Test
+  void theLongestSettlementThatTheRulesAllowIsBooked() throws Exception {
+    String widest = "\uD83D\uDE00";
+    String escaped = "\u0001";
+    String id = widest.repeat(128);
+    Settlement.Builder longest =
+        sold(2).setAdjusts("st_1").setHouse(id).setSale(id).setLot(id).setBuyer(id);
+    longest.setConsignor(escaped.repeat(1000));
+    longest.addLinesBuilder().setCode("premium").setTitle(escaped.repeat(60)).setAmount(1_200);
+    for (int i = 0; i < 12; i++) {
+      longest
+          .addLinesBuilder()
+          .setCode("c".repeat(30) + i)
+          .setTitle(escaped.repeat(60))
+          .setAmount(100);
+    }
+    longest.addLinesBuilder().setCode("tax").setTitle(escaped.repeat(60)).setAmount(480);
+    for (int i = 0; i < 10; i++) {
+      longest.addMetadata(widest.repeat(60) + ": " + widest.repeat(200));
+    }
+    assertThat(send(1, longest)).isEqualTo(BOOKED);
   }
 
   @ParameterizedTest
