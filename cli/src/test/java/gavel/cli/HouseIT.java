@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -262,6 +263,8 @@ class HouseIT extends TwoHouses {
       withdraw(north, "n", 2);
       await(() -> isSettled("2") && failure("/v1/house").contains("with --house north"));
       gavel("resend", "--dir", dir).succeeded();
+      var tooLate = gavel("resend", "--dir", dir, "--house", "north", "--since", Instant.now());
+      assertThat(tooLate.succeeded()).contains("the status goes on saying so");
       LocalCluster.stop(folder, "ledger-1");
       gavel("start", "ledger-1", "--dir", dir).succeeded();
       ArchiveIT.awaitStatus(dir, "with --house north");

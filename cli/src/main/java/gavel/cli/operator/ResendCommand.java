@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -48,7 +49,7 @@ public final class ResendCommand implements Callable<Integer> {
       names = "--since",
       paramLabel = "TIME",
       description =
-          "With --house: only what its receivers were given from then on, as in 2030-03-17T18:00:00Z.")
+          "With --house: only the lots that closed from then on. Give the time at which its present system took over, as in 2030-03-17T18:00:00Z.")
   @Nullable Instant since;
 
   @Option(
@@ -97,11 +98,11 @@ public final class ResendCommand implements Callable<Integer> {
         others.add(each);
       }
     }
-    announce(owners, true);
+    announce(owners, true, OptionalLong.of(0));
     for (SalePlacement sale : owners.sales()) {
       resend(owners, sale);
     }
-    announce(owners, false);
+    announce(owners, false, OptionalLong.of(0));
     for (String each : others) {
       spec.commandLine()
           .getOut()
@@ -122,13 +123,30 @@ public final class ResendCommand implements Callable<Integer> {
                   + " twice; give --since with the time at which its present system first took over: %s")
               .formatted(addresses.stream().map(ResendCommand::describe).collect(joining(", "))));
     }
-    announce(owners, true);
+    OptionalLong wholeFrom = firstAddressFrom(sinceMillis(), addresses);
+    announce(owners, true, wholeFrom);
     for (SalePlacement sale : owners.sales()) {
       if (houses(sale).anyMatch(house::equals)) {
         resend(owners, sale);
       }
     }
-    announce(owners, false);
+    announce(owners, false, wholeFrom);
+    if (wholeFrom.isEmpty()) {
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Its receiver was given lots that closed before that time too. If it lacks any bookings, the status goes on saying so until you resend all: %s.%n",
+              describe(addresses.getLast()));
+    }
+  }
+
+  /** When the first of the addresses was given that a resend from this time covers whole. */
+  private static OptionalLong firstAddressFrom(long since, List<HouseChange> addresses) {
+    return addresses.stream().mapToLong(HouseChange::getAt).filter(at -> at >= since).min();
+  }
+
+  private long sinceMillis() {
+    return since == null ? 0 : since.toEpochMilli();
   }
 
   private static void requireFormat(int format) {
@@ -166,10 +184,17 @@ public final class ResendCommand implements Callable<Integer> {
     return Stream.concat(Stream.of(sale.getHouse()), sale.getClaimantsList().stream());
   }
 
-  /** Only a resend that ran to its end lets the shards stop reporting lost books. */
-  private void announce(Owners owners, boolean begins) throws InterruptedException {
+  /**
+   * Only a resend that ran to its end lets the shards stop reporting lost books, and only those of
+   * the addresses that were sent all of their charges again.
+   */
+  private void announce(Owners owners, boolean begins, OptionalLong wholeFrom)
+      throws InterruptedException {
+    if (wholeFrom.isEmpty()) {
+      return;
+    }
     for (int shard : owners.shardsForSales()) {
-      var word = request(shard).setResending(begins);
+      var word = request(shard).setResending(begins).setResendSince(wholeFrom.getAsLong());
       owners.ask(shard, Ask.newBuilder().setReconcile(word));
     }
   }
@@ -179,7 +204,7 @@ public final class ResendCommand implements Callable<Integer> {
         .setShard(shard)
         .setResendHouse(house == null ? "" : house)
         .setResendDoubtful(includeDoubtful)
-        .setResendSince(since == null ? 0 : since.toEpochMilli());
+        .setResendSince(sinceMillis());
   }
 
   private void resend(Owners owners, SalePlacement sale) throws InterruptedException {
