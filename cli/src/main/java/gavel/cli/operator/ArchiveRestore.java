@@ -245,7 +245,8 @@ final class ArchiveRestore {
     RestorePlan.Builder plan =
         holdings
             .plan(nodes, replicas, known, Instant.now(), new SecureRandom())
-            .setCallsHouses(options.callHouses);
+            .setCallsHouses(options.callHouses)
+            .setSpareAccounts(options.spareAccounts);
     if (books != null) {
       plan.addAllBookings(books.toRestore());
       plan.setToConfirm(options.shortfall.toConfirm(books));

@@ -105,7 +105,8 @@ final class FileRestore {
         backup.facts.replaceAll(RehearsalGuard::ofACopy);
       }
       boolean calls = options.takeOver || options.callHouses || (inPlace && backup.signed);
-      backup.facts.replaceAll(fact -> RehearsalGuard.callingAs(calls ? clusterId : "", fact));
+      backup.facts.replaceAll(
+          fact -> RehearsalGuard.callingAs(calls ? clusterId : "", options.spareAccounts, fact));
       backup.facts.add(Recoveries.revocationOfAll(Instant.now()));
       digest(() -> restore.begin(epoch, Instant.now(), backup.facts, workspace::breathe));
       int unknown = 0;

@@ -91,8 +91,15 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--call-houses",
       description =
-          "Your word that this is no rehearsal. Without it, the new cluster calls no house's own accounts system or webhook.")
+          "Your word that this is no rehearsal. Without it, the new cluster calls no webhook, and no accounts system but the bundled one.")
   boolean callHouses;
+
+  @Option(
+      names = "--spare-accounts",
+      paramLabel = "URL",
+      description =
+          "In a rehearsal: the ledgers' --accounts, if that is a spare receiver other than the bundled one.")
+  String spareAccounts = "";
 
   @Option(
       names = "--bookings",
@@ -171,7 +178,7 @@ public final class RestoreCommand implements Callable<Integer> {
   void sayHowToCallHouses(String cluster) {
     out()
         .printf(
-            "It may be a rehearsal, so it calls no house's own accounts system or webhook. If it is none, %s.%n",
+            "It may be a rehearsal, so it calls no house's own accounts system or webhook, and charges only a bundled or a spare --accounts. If it is none, %s.%n",
             isLocal()
                 ? "move the ledgers' folders away, and restore again with --call-houses"
                 : "start its ledgers with --call-houses " + cluster);

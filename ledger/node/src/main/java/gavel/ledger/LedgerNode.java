@@ -168,7 +168,7 @@ public final class LedgerNode implements Link.Listener {
             this::allReplicas,
             replica -> archiver().archived(replica),
             replica -> archiver().mayCallReceiver(replica),
-            accounts);
+            rehearsalGuard.guard(accounts));
     var replication =
         new ReplicaServices(
             name,

@@ -7,14 +7,16 @@ import gavel.protocol.auction.FeedEvent;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.HouseCaller;
 import gavel.protocol.directory.Policy;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a rehearsed restore from calling the houses, whose URLs and secrets it has from the backup
- * or the archive. The directory records which cluster calls them, and a restored one takes that
- * over only on its operator's word.
+ * or the archive, and the real accounts system, which an operator may give it by a slip. The
+ * directory records which cluster calls them, and a restored one takes that over only on its
+ * operator's word.
  */
 public final class RehearsalGuard implements HouseCalls {
   private final HouseCalls calls;
@@ -33,10 +35,13 @@ public final class RehearsalGuard implements HouseCalls {
   }
 
   /**
-   * A fact as a restore takes it. {@code cluster} is the restored one if it is real, or else "".
+   * A fact as a restore takes it.
+   *
+   * @param cluster the restored one if it is real, or else ""
+   * @param spareAccounts the URL that it may charge even so, or ""
    */
-  public static Fact callingAs(String cluster, Fact fact) {
-    HouseCaller.Builder caller = HouseCaller.newBuilder().setClusterId(cluster);
+  public static Fact callingAs(String cluster, String spareAccounts, Fact fact) {
+    var caller = HouseCaller.newBuilder().setClusterId(cluster).setSpareAccounts(spareAccounts);
     return fact.hasPolicy()
         ? fact.toBuilder().setPolicy(fact.getPolicy().toBuilder().setHouseCaller(caller)).build()
         : fact;
@@ -69,6 +74,20 @@ public final class RehearsalGuard implements HouseCalls {
         : "not called, since this restored cluster may be a rehearsal; if it"
             + " is none, start the ledgers with --call-houses "
             + now.getClusterId();
+  }
+
+  /** The cluster's own receiver, behind this guard. */
+  public SettlementSink guard(SettlementSink accounts) {
+    return new GuardedAccounts(accounts, () -> obstacleTo(accounts));
+  }
+
+  /** A bundled receiver needs no guard, since it serves only one cluster. */
+  private @Nullable String obstacleTo(SettlementSink accounts) {
+    HouseCaller caller =
+        Objects.requireNonNullElse(policy.get(), Policy.getDefaultInstance()).getHouseCaller();
+    boolean isSpare = !accounts.url().isEmpty() && accounts.url().equals(caller.getSpareAccounts());
+    boolean unguarded = policy.get() != null && !caller.hasSpareAccounts();
+    return unguarded || isSpare || accounts.isBundled() ? null : obstacle();
   }
 
   @Override

@@ -140,7 +140,10 @@ public final class NodeRestore {
       }
       placed.add(fact.getSale().getSale());
       facts.add(
-          RehearsalGuard.callingAs(plan.getCallsHouses() ? plan.getClusterId() : "", next.build()));
+          RehearsalGuard.callingAs(
+              plan.getCallsHouses() ? plan.getClusterId() : "",
+              plan.getSpareAccounts(),
+              next.build()));
     }
     for (int shard = Recoveries.shards(facts).size(); shard < plan.getShardsCount(); shard++) {
       facts.add(Fact.newBuilder().setShard(ShardRecord.newBuilder().setShard(shard)).build());

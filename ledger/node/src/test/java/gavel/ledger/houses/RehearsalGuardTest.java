@@ -9,11 +9,16 @@ import gavel.protocol.auction.FeedEvent;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.HouseCaller;
 import gavel.protocol.directory.Policy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RehearsalGuardTest {
+  private static final String SPARE = "https://spare.example/charges";
+  private static final String REAL = "https://real.example/charges";
+
   private final Policy.Builder policy = Policy.newBuilder().setClusterId("first");
   private int calls;
 
@@ -35,9 +40,56 @@ class RehearsalGuardTest {
     assertThat(callsWith("restored")).isFalse();
   }
 
+  @Test
+  void aRehearsalChargesOnlyASpareOrABundledReceiver() {
+    assertThat(charges(REAL, false)).isTrue();
+    restore("copy", "");
+    assertThat(charges(REAL, false)).isFalse();
+    assertThat(charges(REAL, true)).isTrue();
+    assertThat(charges(SPARE, false)).isTrue();
+    assertThat(callsWith("copy")).isTrue();
+    assertThat(charges(REAL, false)).isTrue();
+  }
+
+  @Test
+  void aClusterThatAnEarlierReleaseRestoredGoesOnChargingItsOwnReceiver() {
+    policy.setHouseCaller(HouseCaller.getDefaultInstance());
+    assertThat(callsWith("")).isFalse();
+    assertThat(charges(REAL, false)).isTrue();
+  }
+
+  private boolean charges(String url, boolean bundled) {
+    var receiver =
+        new SettlementSink() {
+          @Override
+          public void deliver(
+              int shard, long token, long time, ByteString body, Consumer<Outcome> done) {
+            done.accept(Outcome.BOOKED);
+          }
+
+          @Override
+          public boolean isBundled() {
+            return bundled;
+          }
+
+          @Override
+          public String url() {
+            return url;
+          }
+        };
+    List<SettlementSink.Outcome> outcomes = new ArrayList<>();
+    new RehearsalGuard(new Counted(""), policy::build)
+        .guard(receiver)
+        .deliver(1, 1, 0, ByteString.EMPTY, outcomes::add);
+    return outcomes.getFirst() == SettlementSink.Outcome.BOOKED;
+  }
+
   private void restore(String as, String caller) {
     Fact saved = Fact.newBuilder().setPolicy(policy).build();
-    policy.clear().mergeFrom(RehearsalGuard.callingAs(caller, saved).getPolicy()).setClusterId(as);
+    policy
+        .clear()
+        .mergeFrom(RehearsalGuard.callingAs(caller, SPARE, saved).getPolicy())
+        .setClusterId(as);
   }
 
   /** Runs the directory's owner with this {@code --call-houses}. */
