@@ -38,11 +38,15 @@ public final class BidList {
   private static final Pattern NUMBERED =
       Pattern.compile("(?s)(?=.*[#№(\\[])\\P{L}*bidder(?!\\P{L}*id).*");
 
+  private static final String YES_OR_NO =
+      "may be a yes or no; give the bids of one group the same name, such as A, and leave the others empty";
+
   private final Table table;
   private final Amounts amounts;
   private final Ids lots;
   private final Ids bidders;
   private final boolean marksNumbers;
+  private final boolean hasOnlyZerosAndOnes;
 
   private BidList(Table table, SaleView sale, Hints hints) {
     this.table = table;
@@ -50,6 +54,9 @@ public final class BidList {
     lots = new Ids(table, LOT, amounts, /* lots= */ true);
     bidders = new Ids(table, BIDDER, amounts, /* lots= */ false);
     marksNumbers = sale.getWeighsCells();
+    List<String> groups = table.cells(List.of(EITHER_OR)).map(SheetCell::bare).toList();
+    hasOnlyZerosAndOnes =
+        groups.contains("0") && groups.stream().allMatch(it -> it.matches("(0|-?1)?"));
   }
 
   /** The file's bids, in its order. */
@@ -107,20 +114,33 @@ public final class BidList {
     table.value(row, EITHER_OR, cell -> bid.setEitherOr(group(cell)));
     table.value(row, BUY, cell -> bid.setBuy(count(cell)));
     amounts.requireOurCurrency(row);
+    refuseTicks(row, bid);
     return bid.build();
+  }
+
+  /** Among zeros and ones, a 1 may be a yes. */
+  private void refuseTicks(Row row, ClientBid.Builder bid) {
+    if (hasOnlyZerosAndOnes && !bid.getEitherOr().isEmpty()) {
+      table.refuse(row, EITHER_OR, YES_OR_NO);
+    }
   }
 
   /** A column of ticks would make one group of all a client's lots, or two of its yes and no. */
   private static String group(SheetCell cell) throws Unreadable {
-    if (cell.word().matches("yes|y|no|n|true|false|x|or")) {
-      throw new Unreadable(
-          "may be a yes or no; give the bids of one group the same name, such as A, and leave the others empty");
+    if (Placeholders.saysNone(cell) || cell.bare().equals("0")) {
+      return "";
     }
-    return Placeholders.saysNone(cell) ? "" : cell.text().toLowerCase(Locale.ROOT);
+    if (Placeholders.saysUndecided(cell.text())) {
+      throw new Unreadable("names no group; give one, such as A, or clear this");
+    }
+    if (Placeholders.mayBeYesOrNo(cell) || cell.word().matches("or|either/or")) {
+      throw new Unreadable(YES_OR_NO);
+    }
+    return cell.text().toLowerCase(Locale.ROOT);
   }
 
   private static int count(SheetCell cell) throws Unreadable {
-    if (!cell.bare().matches("[1-9][0-9]?")) {
+    if (!cell.bare().matches("0|[1-9][0-9]?")) {
       throw new Unreadable("is not a number of lots");
     }
     return Integer.parseInt(cell.bare());

@@ -99,8 +99,10 @@ public final class BidderList {
 
   /** The file's bidders, in its order. */
   public static Listing<BidderSpec> read(byte[] file, SaleView sale, Hints hints) throws BadFile {
+    List<Field> fields =
+        Catalogue.fieldsOfSale(FIELDS, BUYER_CLASS, sale.getTerms().getBuyerClassesCount(), hints);
     Table table =
-        Table.read(file, hints, new Headings(FIELDS, Platform.OF_BIDDER_LISTS, hints.columns()));
+        Table.read(file, hints, new Headings(fields, Platform.OF_BIDDER_LISTS, hints.columns()));
     table.refuseDataAbove(BIDDER, _ -> true);
     var list = new BidderList(table, sale, hints);
     List<BidderSpec> bidders = table.rows().stream().map(list::bidder).toList();

@@ -38,9 +38,9 @@ public final class CallList {
     for (Row row : table.rows()) {
       var call =
           Call.newBuilder()
-              .setLot(lots.exactReference(row))
-              .setBidder(bidders.exactReference(row))
-              .setCaller(table.line(row, CALLER));
+              .setLot(lots.reference(row, sale))
+              .setBidder(bidders.reference(row, sale))
+              .setCaller(Table.unlessNone(table.line(row, CALLER)));
       table.value(row, BidList.PADDLE, cell -> call.setPaddle(BidderList.paddle(cell)));
       table.value(row, TELEPHONE, cell -> call.setTelephone(telephone(cell)));
       calls.add(call.build());
@@ -52,9 +52,16 @@ public final class CallList {
   }
 
   private static String telephone(SheetCell cell) throws Unreadable {
-    if (cell.kind() == SheetCell.Kind.NUMBER || cell.text().matches("(?i)\\d([.,]\\d+)?E\\+\\d+")) {
+    if (cell.kind() == SheetCell.Kind.NUMBER || Ids.EXPONENT.matcher(cell.text()).matches()) {
       throw new Unreadable(
           "was made a number by the spreadsheet; format the column as text and retype it");
+    }
+    if (Placeholders.saysNone(cell)) {
+      return "";
+    }
+    if (!cell.text().matches("(?s).*[1-9].*")) {
+      throw new Unreadable(
+          "is not a telephone number; give one, or clear this to keep the client's");
     }
     return cell.text().replaceFirst("^'", "");
   }

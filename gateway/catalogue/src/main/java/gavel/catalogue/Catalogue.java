@@ -129,6 +129,8 @@ public final class Catalogue {
   private final Ids codes;
   private final Field seller;
   private final boolean onesAreMeant;
+  private final List<String> attributeNames;
+  private final List<String> metadataNames;
 
   private Catalogue(Table table, SaleView sale, Hints hints) {
     this.table = table;
@@ -136,6 +138,9 @@ public final class Catalogue {
     onesAreMeant = onesAreMeant(table.cells(List.of(OPENING)).map(SheetCell::text).toList());
     times = new ClosingTimes(table.cells(List.of(ENDS, END_DATE)), zone(sale, hints), hints);
     ids = new Ids(table, LOT, amounts, /* lots= */ true);
+    // Before format 7 a ledger would keep the lot's own spelling beside the usual one.
+    attributeNames = table.names(ATTRIBUTES, sale.getGatesFiles());
+    metadataNames = table.names(METADATA, sale.getGatesFiles());
     seller = table.has(CONSIGNOR) ? CONSIGNOR : CONSIGNOR_CODE;
     codes = new Ids(table, seller, amounts, /* lots= */ false);
     if (table.has(CONSIGNOR)) {
@@ -158,11 +163,7 @@ public final class Catalogue {
 
   /** The file's lots: in its order, or for a timed sale in theirs. */
   public static Listing<LotSpec> read(byte[] file, SaleView sale, Hints hints) throws BadFile {
-    List<Field> fields =
-        FIELDS.stream()
-            .filter(
-                it -> sale.getKeepsDetails() || !List.of(ATTRIBUTES, METADATA, NOTICE).contains(it))
-            .toList();
+    List<Field> fields = fieldsOfSale(FIELDS, CHARGES, sale.getTerms().getChargesCount(), hints);
     Table table =
         Table.read(file, hints, new Headings(fields, Platform.OF_CATALOGUES, hints.columns()));
     table.refuseDataAbove(LOT, row -> mayBeLot(table, row));
@@ -195,6 +196,15 @@ public final class Catalogue {
         lots,
         Command.newBuilder().setPutLots(put),
         (read, ends) -> Preview.ofLots(read, sale, zone, firstClose, ends));
+  }
+
+  /**
+   * Where the sale has none of a field's codes, its heading is one of those that may be skipped.
+   */
+  static List<Field> fieldsOfSale(List<Field> all, Field ofCodes, int codes, Hints hints) {
+    return codes == 0 && hints.columns().skipsUnknown()
+        ? all.stream().filter(field -> !field.equals(ofCodes)).toList()
+        : all;
   }
 
   /** A lot has an amount, and a number too if the file's lots are numbered. */
@@ -260,8 +270,8 @@ public final class Catalogue {
     var about = CatalogueFile.newBuilder().setImageColumns(table.count(IMAGES));
     about.setHasQuantities(table.has(QUANTITY)).setHasCharges(table.has(CHARGES));
     about
-        .addAllAttributeNames(table.names(ATTRIBUTES))
-        .addAllMetadataNames(table.names(METADATA))
+        .addAllAttributeNames(attributeNames)
+        .addAllMetadataNames(metadataNames)
         .setHasNotices(table.has(NOTICE));
     boolean range = table.has(ESTIMATE) && !table.has(LOW) && !table.has(HIGH);
     for (Field field : List.of(RESERVE, LOW, HIGH, DESCRIPTION, CONDITION, CONSIGNOR, TAX_CODE)) {
@@ -300,9 +310,11 @@ public final class Catalogue {
             .addAllCharges(charges(row))
             .setQuantity(
                 Objects.requireNonNullElse(table.value(row, QUANTITY, Catalogue::quantity), 0))
-            .addAllAttributes(table.namedValues(row, ATTRIBUTES))
-            .addAllMetadata(table.namedValues(row, METADATA))
-            .setNotice(table.text(row, NOTICE))
+            .addAllAttributes(
+                table.namedValues(row, ATTRIBUTES, attributeNames, cell -> Ids.asShown(cell, true)))
+            .addAllMetadata(
+                table.namedValues(row, METADATA, metadataNames, cell -> Ids.asShown(cell, false)))
+            .setNotice(Table.unlessNone(table.text(row, NOTICE)))
             .addAllImages(table.texts(row, IMAGES));
     if (table.has(LOW) || table.has(HIGH)) {
       lot.setLowEstimate(amount(row, LOW, amounts::optional));

@@ -122,6 +122,17 @@ final class Columns {
     return byField.getOrDefault(field, List.of());
   }
 
+  /**
+   * Those of the field that a ledger objects to, which may be one attribute or item of metadata.
+   */
+  List<Integer> blamedFor(String field) {
+    return byField.containsKey(field)
+        ? of(field)
+        : Stream.concat(of("attributes").stream(), of("metadata").stream())
+            .filter(column -> Headings.key(heading(column)).equals(Headings.key(field)))
+            .toList();
+  }
+
   /** Whether the field's column is headed as that field, and not merely mapped to it. */
   boolean isHeadedAs(Field field) {
     return of(field.name()).stream().allMatch(i -> field.equals(headings.known(heading(i))));

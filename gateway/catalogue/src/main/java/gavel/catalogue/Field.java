@@ -26,6 +26,15 @@ record Field(String name, Use use, List<String> headings) {
     return new Field(name, use, List.of(headings.split(", ", 0)));
   }
 
+  /** One of its headings, if this differs from that only in case, spaces and punctuation. */
+  String usualSpelling(String heading) {
+    return headings.stream()
+        .filter(usual -> Headings.remark(heading).isEmpty())
+        .filter(usual -> Headings.key(usual).equals(Headings.key(heading)))
+        .findFirst()
+        .orElse(heading);
+  }
+
   String label() {
     return headings.getFirst();
   }

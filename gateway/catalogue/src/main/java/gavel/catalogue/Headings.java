@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,13 @@ final class Headings {
   private static final Pattern REMARK = Pattern.compile("\\(.*\\)|\\[.*]");
   private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\d]");
   private static final Pattern NUMBERED = Pattern.compile("\\d+$");
+
+  private static final Pattern PRIVATE =
+      Pattern.compile(
+          "(?i)\\b(private|internal|confidential|secret|hidden|hide|staff|office|unpublished"
+              + "|(not|never|don.?t)\\b.*\\b(publi|show|print|display|web|online))");
+  private static final Set<String> PUBLISHED =
+      Set.of("attributes", "description", "condition", "notice", "images");
 
   private final List<Field> fields;
   private final List<Platform> platforms;
@@ -96,17 +104,25 @@ final class Headings {
 
   /**
    * Whether a heading's remark names another optional field, as in "Estimate (reserve)". A required
-   * column can be nothing else, so "Username (email)" is not in doubt.
+   * column can be nothing else, so "Username (email)" is not in doubt. A remark may also say that a
+   * column which would be published is private.
    */
   boolean isAmbiguous(String heading) {
     if (heading.length() > MAX_HEADING_CHARS) {
       return false;
+    }
+    if (PRIVATE.matcher(remark(heading)).find() && isPublished(known(heading))) {
+      return true;
     }
     Field other = known(PUNCTUATION.matcher(remark(heading)).replaceAll(" "));
     return other != null
         && other.use() == Field.Use.OPTIONAL
         && !other.equals(known(heading))
         && !isRequired(heading);
+  }
+
+  private static boolean isPublished(@Nullable Field field) {
+    return field != null && PUBLISHED.contains(field.name());
   }
 
   /** Whether the usual headings, with nothing mapped, give every required field a column. */

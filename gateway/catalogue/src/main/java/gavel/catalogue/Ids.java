@@ -2,6 +2,7 @@ package gavel.catalogue;
 
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Spellings;
+import gavel.protocol.auction.SaleView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -15,12 +16,19 @@ import java.util.regex.Pattern;
 final class Ids {
   private static final String MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)";
 
+  private static final String DRESSED =
+      "is a number that its format shows with more; format the column as text and retype it";
+  private static final String CHANGED =
+      "was changed by the spreadsheet; format the column as text and retype it";
+
+  static final Pattern EXPONENT = Pattern.compile("(?i)\\d([.,]\\d+)?E\\+\\d+");
+
   /** What becomes of a long number, of 1-2, 1-45, 1/2 and 1.10, and of 3 A. */
   private static final Pattern MANGLED =
       Pattern.compile(
           String.join(
               "|",
-              "\\d([.,]\\d+)?E\\+\\d+",
+              EXPONENT.pattern(),
               "\\d\\d?-" + MONTH,
               MONTH + "-\\d\\d",
               "\\d\\d?/\\d\\d?/(19|20)?\\d\\d",
@@ -114,7 +122,11 @@ final class Ids {
         && text.charAt(0) == '\''
         && (allGuarded
             || !Character.isLetter(text.codePointAt(1))
-            || Placeholders.saysUndecided(text.substring(1)));
+            || isPlaceholder(text.substring(1)));
+  }
+
+  private static boolean isPlaceholder(String text) {
+    return Placeholders.saysNone(text) || Placeholders.saysUndecided(text);
   }
 
   /** Whether the row's id is a number that a spreadsheet may have written in its own way. */
@@ -137,14 +149,12 @@ final class Ids {
               .formatted(table.assumedEncoding()));
     }
     if (cell.dressed()) {
-      throw new Unreadable(
-          "is a number that its format shows with more; format the column as text and retype it");
+      throw new Unreadable(DRESSED);
     }
     if (cell.kind() == SheetCell.Kind.DATE
         || (MANGLED.matcher(id).matches() && !isGuarded(cell) && !table.isExport())
         || (cell.kind() == SheetCell.Kind.NUMBER && ROUNDED.matcher(id).matches())) {
-      throw new Unreadable(
-          "was changed by the spreadsheet; format the column as text and retype it");
+      throw new Unreadable(CHANGED);
     }
     return id;
   }
@@ -152,16 +162,43 @@ final class Ids {
   /** An id that the sale has already, so that many rows may name it. */
   String reference(Row row) {
     String id = table.value(row, field, this::code);
+    if (id != null && mayBeRespelt(row)) {
+      table.markAsNumber(lots, id);
+    }
     return id == null ? "" : id;
   }
 
-  /** The same for a list whose ledger does not ask whether 1.1 was once 1.10. */
-  String exactReference(Row row) {
+  /** An id that many rows may share, and that the sale need not have. */
+  String shared(Row row) {
+    SheetCell cell = table.cell(row, field);
+    if (!cell.isEmpty() && Placeholders.namesNobody(cell.text())) {
+      table.refuse(row, field, "names nobody; give each person an id of their own");
+      return "";
+    }
+    return reference(row);
+  }
+
+  /** The same for a list whose ledger, before format 7, does not ask whether 1.1 was once 1.10. */
+  String reference(Row row, SaleView sale) {
     String id = reference(row);
-    if (mayBeRespelt(row) && id.matches("\\d+[.,]\\d+")) {
+    if (!sale.getGatesFiles() && mayBeRespelt(row) && id.matches("\\d+[.,]\\d+")) {
       table.refuse(row, field, "may have lost a zero in the spreadsheet; put an apostrophe first");
     }
     return id;
+  }
+
+  /** Text that is kept as it is shown, such as a stock number. A date in figures may be meant. */
+  static String asShown(SheetCell cell, boolean mayBeDate) throws Unreadable {
+    boolean changed =
+        switch (cell.kind()) {
+          case DATE -> !mayBeDate;
+          case NUMBER -> ROUNDED.matcher(cell.text()).matches();
+          default -> EXPONENT.matcher(cell.text()).matches();
+        };
+    if (changed || cell.dressed()) {
+      throw new Unreadable(cell.dressed() ? DRESSED : CHANGED);
+    }
+    return cell.text();
   }
 
   private String read(SheetCell cell, Row row) throws Unreadable {
@@ -170,6 +207,7 @@ final class Ids {
     }
     String id = code(cell);
     if (NOT_AN_ID.matcher(id).matches()
+        || (!isGuarded(cell) && isPlaceholder(id))
         || COUNT.matcher(id).matches()
         || (lots && TOTAL_OF_LOTS.matcher(id).matches())) {
       throw new Unreadable("is not an id; delete any row of totals or notes");

@@ -49,6 +49,11 @@ public final class Listing<T> {
     return command;
   }
 
+  /** Finishes a command whose items name the sale's lots and clients, for the ledger's gate. */
+  public Command.Builder marked(Command.Builder command, SaleView sale) {
+    return sale.getGatesFiles() ? command.setFile(table.marks()) : command;
+  }
+
   /** The row of the item at this index, as a spreadsheet numbers it. */
   public int row(int index) {
     return rows.get(index).number();

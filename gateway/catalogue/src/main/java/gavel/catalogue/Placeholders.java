@@ -15,10 +15,23 @@ final class Placeholders {
           "(?i)[(\\[]?(t[./]?b[./]?[acd]|to be (advised|announced|confirmed|decided|determined)"
               + "|unknown|not known|unassigned|pending)[.?)\\]]*");
 
+  private static final Pattern ANYBODY =
+      Pattern.compile(
+          "(?i)0+([.,]0+)?|na|nan|guest|anon(ymous)?|ditto|(same )?as above|[^\\p{L}\\p{N}]+");
+
   private Placeholders() {}
 
   static boolean saysNone(SheetCell cell) {
-    return NONE.matcher(cell.text()).matches();
+    return saysNone(cell.text());
+  }
+
+  static boolean saysNone(String text) {
+    return NONE.matcher(text).matches();
+  }
+
+  /** Whether a cell for an id stands for nobody in particular, so that many may share it. */
+  static boolean namesNobody(String text) {
+    return saysNone(text) || saysUndecided(text) || ANYBODY.matcher(text).matches();
   }
 
   /** Whether it says that there is one, which has yet to be given. */

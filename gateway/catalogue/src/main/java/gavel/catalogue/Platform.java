@@ -23,7 +23,7 @@ record Platform(Set<String> signature, Map<String, String> fields, Set<String> u
           "settlement_status",
           Map.of(),
           "status, buyer, paddle, hammer, premium, tax, total, price, bids, closed_at, settlement,"
-              + " settlement_status, buyer_name, invoice, lines");
+              + " settlement_status, buyer_name, invoice, lines, platform");
 
   /** What the upload templates of LiveAuctioneers, HiBid and their like say of the goods. */
   private static final Platform ANY_CATALOGUE =

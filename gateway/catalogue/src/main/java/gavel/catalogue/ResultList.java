@@ -6,7 +6,9 @@ import static gavel.catalogue.Field.Use.REQUIRED;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.PlatformResults;
 import gavel.protocol.auction.SaleView;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Reads another platform's results: the lots that its users won, and who they are. */
@@ -44,6 +46,9 @@ public final class ResultList {
   private final Ids lots;
   private final Ids buyers;
 
+  /** What the rows so far have said of each buyer. */
+  private final Map<String, PlatformResults.Row.Builder> people = new HashMap<>();
+
   private ResultList(Table table, SaleView sale, Hints hints) {
     this.table = table;
     amounts = new Amounts(table, List.of(HAMMER), sale, hints);
@@ -78,12 +83,37 @@ public final class ResultList {
         PlatformResults.Row.newBuilder()
             .setRow(row.number())
             .setLot(lots.of(row))
-            .setBuyer(buyers.reference(row))
-            .setName(BidderList.name(table, row, NAME))
-            .setEmail(table.text(row, BidderList.EMAIL));
+            .setBuyer(buyers.shared(row))
+            .setName(Table.unlessNone(BidderList.name(table, row, NAME)))
+            .setEmail(Table.unlessNone(table.text(row, BidderList.EMAIL)));
+    if (lots.mayBeRespelt(row)) {
+      table.markAsNumber(/* lot= */ true, result.getLot());
+    }
+    refuseTwoPeople(row, result);
     table.value(row, HAMMER, cell -> result.setHammer(amounts.read(cell)));
     table.value(row, BidderList.PADDLE, cell -> result.setPaddle(BidderList.paddle(cell)));
     amounts.requireOurCurrency(row);
     return result.build();
+  }
+
+  /** One Buyer is one invoice. An email says more than a name. */
+  private void refuseTwoPeople(Row row, PlatformResults.Row.Builder result) {
+    if (result.getBuyer().isEmpty()) {
+      return;
+    }
+    PlatformResults.Row.Builder known =
+        people.computeIfAbsent(result.getBuyer(), _ -> result.clone());
+    boolean byEmail = !known.getEmail().isEmpty() && !result.getEmail().isEmpty();
+    String earlier = byEmail ? known.getEmail() : known.getName();
+    String given = byEmail ? result.getEmail() : result.getName();
+    if (!earlier.isEmpty() && !given.isEmpty() && !earlier.equalsIgnoreCase(given)) {
+      table.refuse(
+          row,
+          BUYER,
+          "has another %s in an earlier row; give each person an id of their own"
+              .formatted(byEmail ? "email" : "name"));
+    }
+    known.setName(known.getName().isEmpty() ? result.getName() : known.getName());
+    known.setEmail(known.getEmail().isEmpty() ? result.getEmail() : known.getEmail());
   }
 }

@@ -43,7 +43,7 @@ public final class RunningOrderList {
       table.add(Fault.ofRow(table.header().number(), "no lot has a place"));
     }
     var ids = new Ids(table, LOT, new Amounts(table, List.of(), sale, hints), /* lots= */ true);
-    List<String> lots = rows.stream().map(ids::exactReference).toList();
+    List<String> lots = rows.stream().map(row -> ids.reference(row, sale)).toList();
     var command = Command.newBuilder();
     command.getPutRunningOrderBuilder().addAllLots(lots);
     return new Listing<>(table, rows, lots, command, (read, _) -> read.ends(lot -> "lot " + lot));

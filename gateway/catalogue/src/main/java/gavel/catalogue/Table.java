@@ -1,8 +1,11 @@
 package gavel.catalogue;
 
 import gavel.protocol.NamedValue;
+import gavel.protocol.auction.FileMarks;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -31,6 +34,8 @@ final class Table {
   private final Faults faults;
   private final Columns columns;
   private final boolean export;
+  private final Set<String> lotsAsNumbers = new LinkedHashSet<>();
+  private final Set<String> biddersAsNumbers = new LinkedHashSet<>();
   private @Nullable TextShape shape;
 
   private Table(
@@ -91,7 +96,8 @@ final class Table {
     for (Row row : above) {
       String name = "row " + row.number();
       String first = cell(row, id).text();
-      boolean title = row.filled() == 1 || first.isEmpty() || first.endsWith(":");
+      boolean alone = row.filled() == 1 && !(header.filled() == 1 && first.matches("\\S*\\d\\S*"));
+      boolean title = alone || first.isEmpty() || first.endsWith(":");
       if (!title && test.test(row) && !hints.columns().skips(name)) {
         add(
             Fault.ofRow(
@@ -121,6 +127,20 @@ final class Table {
         Fault.ofRow(
             row.number(),
             "the row is hidden; show or delete it, or say whether to skip or import hidden rows"));
+  }
+
+  /** Notes an id of a lot, or else of a bidder, that a spreadsheet may have respelt. */
+  void markAsNumber(boolean lot, String id) {
+    (lot ? lotsAsNumbers : biddersAsNumbers).add(id);
+  }
+
+  /** What a ledger must know of the file, besides its rows. */
+  FileMarks marks() {
+    return FileMarks.newBuilder()
+        .setOnEdits(hints.edits())
+        .addAllLotsAsNumbers(lotsAsNumbers)
+        .addAllBiddersAsNumbers(biddersAsNumbers)
+        .build();
   }
 
   List<Row> rows() {
@@ -210,22 +230,26 @@ final class Table {
     return text == null ? "" : text;
   }
 
-  /** The names under which a field's columns are saved, from their headings. */
-  List<String> names(Field field) {
-    return columns.of(field.name()).stream().map(this::name).toList();
+  /** The text, unless it only says that there is none. */
+  static String unlessNone(String text) {
+    return Placeholders.saysNone(text) ? "" : text;
   }
 
-  private String name(int column) {
-    return columns.heading(column).replaceAll("[\\s:]+", " ").strip();
+  /** The names under which a field's columns are saved: as headed, or in their usual spelling. */
+  List<String> names(Field field, boolean usual) {
+    return columns.of(field.name()).stream()
+        .map(column -> columns.heading(column).replaceAll("[\\s:]+", " ").strip())
+        .map(name -> usual ? field.usualSpelling(name) : name)
+        .toList();
   }
 
   /** The cells of such a field that are not empty, each as a line with its name. */
-  List<String> namedValues(Row row, Field field) {
+  List<String> namedValues(Row row, Field field, List<String> names, Reader<String> reader) {
     var lines = new ArrayList<String>();
-    for (int column : columns.of(field.name())) {
-      String text = value(row, column, field, SheetCell::text);
+    for (int i = 0; i < names.size(); i++) {
+      String text = value(row, columns.of(field.name()).get(i), field, reader);
       if (text != null && !text.isBlank()) {
-        lines.add(new NamedValue(name(column), text.replaceAll("\\s+", " ")).line());
+        lines.add(new NamedValue(names.get(i), text.replaceAll("\\s+", " ")).line());
       }
     }
     return lines;
@@ -280,7 +304,7 @@ final class Table {
 
   /** A fault in the column of the field with this name, or in the row if there is none. */
   Fault fault(Row row, String field, String message) {
-    List<Integer> found = columns.of(field);
+    List<Integer> found = columns.blamedFor(field);
     return found.isEmpty()
         ? Fault.ofRow(row.number(), message)
         : faults.at(row, found.getFirst(), message);

@@ -146,7 +146,11 @@ class ColumnsTest {
         "lot,title,opening,reserve,status,price,settlement_status"
       })
   void theUsualColumnsOfAPlatformNeedNoOption(String header) throws BadFile {
-    assertThat(lots(header + "\n1,Clock,100.00,900,a,b,c\n", LIVE)).isEqualTo(lots(CLEAN, LIVE));
+    var lot = lots(CLEAN, LIVE).getFirst().toBuilder();
+    if (header.contains("Style & Period")) {
+      lot.addAttributes("Style & Period: b");
+    }
+    assertThat(lots(header + "\n1,Clock,100.00,900,a,b,c\n", LIVE)).containsExactly(lot.build());
   }
 
   @Test

@@ -40,6 +40,10 @@ public final class Answers {
     if (first.hasReason() && !first.getReason().equals(command.getActor().getReason())) {
       return false;
     }
+    // A part of a file, unlike the first of a file of bids, need not have all its rows.
+    if (command.hasFile() && !command.hasClientBids() && !first.getAsSent().isEmpty()) {
+      return first.getAsSent().equals(command.getAsSent());
+    }
     return first.getDigest().equals(CommandDigest.of(command))
         || (!first.getAsSent().isEmpty() && first.getAsSent().equals(command.getAsSent()));
   }

@@ -44,6 +44,7 @@ import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.ImportStep;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.PlatformResults;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.Result;
@@ -297,7 +298,15 @@ final class Descriptions {
             .runOn(workingSet, lot, corrections::lowerMaximum);
       }
       case PLATFORM_RESULTS ->
-          describe(orPlatform(ADMIN, command), Stage.PUBLISHED, Awaits.NO_END, Revision.NONE)
+          describe(
+                  orPlatform(ADMIN, command),
+                  Stage.PUBLISHED,
+                  Awaits.NO_END,
+                  features().gatesFiles() ? Revision.READS_LOTS : Revision.NONE)
+              .lots(
+                  command.getPlatformResults().getRowsList().stream()
+                      .map(PlatformResults.Row::getLot)
+                      .toList())
               .dryRun(command.getPlatformResults().getDryRun())
               .run(platformBuyers::name);
       case ADJUST ->

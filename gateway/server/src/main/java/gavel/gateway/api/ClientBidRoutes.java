@@ -101,7 +101,12 @@ final class ClientBidRoutes {
     Request request = call.request();
     try {
       Listing<ClientBid> listing = BidList.read(request.body(), sale, hints);
-      Command.Builder command = request.command().mergeFrom(listing.command());
+      Command.Builder command =
+          listing.marked(request.command().mergeFrom(listing.command()), sale);
+      if (command.hasFile()) {
+        // A bid's row bears its own marks.
+        command.getFileBuilder().clearLotsAsNumbers().clearBiddersAsNumbers();
+      }
       command
           .getClientBidsBuilder()
           .setDryRun(request.flag("dry_run"))

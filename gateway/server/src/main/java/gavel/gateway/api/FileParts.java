@@ -88,6 +88,9 @@ final class FileParts<T> {
       byte[] name = (from + " " + key).getBytes(StandardCharsets.UTF_8);
       Command.Builder part = partOf.apply(listing.items().subList(from, to));
       part.clearBasedOn().setKey(UUID.nameUUIDFromBytes(name).toString());
+      if (part.hasFile()) {
+        part.getFileBuilder().setLaterPart(true);
+      }
       call.sendPart(
           part.build().toByteString(),
           to == rows(),

@@ -1,5 +1,7 @@
 package gavel.gateway.api;
 
+import static java.util.stream.Collectors.toSet;
+
 import gavel.auction.bidding.PlatformBuyers;
 import gavel.auction.state.Access;
 import gavel.catalogue.BadFile;
@@ -19,6 +21,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.SaleView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** What another platform sends: its bids, and its results. */
@@ -70,9 +73,11 @@ final class PlatformRoutes {
           PlatformResults.newBuilder()
               .setPlatform(request.id("platform"))
               .setDryRun(request.flag("dry_run"));
-      Command blank = request.command().build();
+      Command.Builder command = listing.marked(request.command(), sale);
+      // No part has every row, so only this tells two files apart under one key.
+      Command blank = (command.hasFile() ? command.setAsSent(request.digest()) : command).build();
       Function<List<PlatformResults.Row>, Command.Builder> partOf =
-          rows -> blank.toBuilder().setPlatformResults(results.clone().addAllRows(rows));
+          rows -> withOwnMarks(blank, rows).setPlatformResults(results.clone().addAllRows(rows));
       int size = PlatformBuyers.MAX_ROWS;
       Command.Builder first = partOf.apply(listing.items().stream().limit(size).toList());
       return new FileParts<>(call, listing, size, first, partOf)::send;
@@ -80,5 +85,19 @@ final class PlatformRoutes {
       FullHttpResponse refusal = ImportAnswers.of(bad);
       return () -> call.reply(refusal);
     }
+  }
+
+  /** A part repeats only the marks of its own rows. */
+  private static Command.Builder withOwnMarks(Command blank, List<PlatformResults.Row> rows) {
+    Command.Builder part = blank.toBuilder();
+    if (blank.hasFile()) {
+      Set<String> lots = rows.stream().map(PlatformResults.Row::getLot).collect(toSet());
+      part.getFileBuilder()
+          .clearBiddersAsNumbers()
+          .clearLotsAsNumbers()
+          .addAllLotsAsNumbers(
+              blank.getFile().getLotsAsNumbersList().stream().filter(lots::contains).toList());
+    }
+    return part;
   }
 }

@@ -158,7 +158,7 @@ final class RostrumAidRoutes {
                 () -> {
                   try {
                     Listing<?> listing = reader.read(request.body(), sale, hints);
-                    finish.accept(command.mergeFrom(listing.command()));
+                    finish.accept(listing.marked(command.mergeFrom(listing.command()), sale));
                     ByteString whole = request.readBy(sale, command).toByteString();
                     Consumer<ByteString> answer =
                         bytes ->

@@ -133,7 +133,7 @@ class CatalogueApiTest extends ApiFixture {
         lots.stream()
             .map(n -> "%d,Coin,%d,Mint %d%n".formatted(n, 100 + n % 7, n % 2))
             .collect(joining());
-    importFile("Lot,Title,Opening,Origin\n" + rows, "").is(200);
+    importFile("Lot,Title,Opening,Origin\n" + rows, "?same_goods=true").is(200);
     get(SALE + "/lots?sort=estimate", NOBODY).is(200, "lots=[]", "next=1");
     assertThat(found("sort=-estimate&attribute=Origin:Mint+1&limit=170"))
         .isEqualTo(

@@ -34,6 +34,11 @@ class FilesAndEditsApiTest extends ApiFixture {
     return post(SALE + "/catalogue" + query, admin, file);
   }
 
+  /** Or a file without their columns could not give the lots' numbers to other goods. */
+  private void clearCodes() {
+    lots("", LOTS.replaceAll("M,V\\d", ",")).is(200, "updated=2");
+  }
+
   private Reply bidders(String query, String file) {
     return post(SALE + "/bidders/import" + query, admin, file);
   }
@@ -91,6 +96,7 @@ class FilesAndEditsApiTest extends ApiFixture {
 
   @Test
   void anEditDoesNotPassToOtherGoodsThatTakeTheNumber() {
+    clearCodes();
     post(LOT + "/reserve", admin, "{'reserve':12000}").is(200);
     String swapped = "Lot,Title,Opening,Reserve\n1,Desk,100,500\n2,Vase,100,120\n";
     lots("", swapped.replace("120", "500")).is(422, "errors/0/cell=D2");
@@ -101,6 +107,7 @@ class FilesAndEditsApiTest extends ApiFixture {
 
   @Test
   void norIsItKeptForThem() {
+    clearCodes();
     post(LOT + "/reserve", admin, "{'reserve':30000}").is(200);
     String file = "Lot,Title,Opening,Reserve\n1,Lamp,20,\n3,Vase,100,500\n";
     assertThat(lots("?edits=keep", file).is(422, "errors/0/cell=D2", "needs_same_goods=").text())
@@ -121,6 +128,7 @@ class FilesAndEditsApiTest extends ApiFixture {
 
   @Test
   void anEditDoesNotPassToOtherGoodsOfTheSameTitle() {
+    clearCodes();
     String header = "Lot,Title,Opening,Reserve,Description\n";
     lots("", header + "1,Vase,100,500,Glass").is(200);
     post(LOT + "/reserve", admin, "{'reserve':12000}").is(200);
@@ -260,7 +268,7 @@ class FilesAndEditsApiTest extends ApiFixture {
   @Test
   void swappedLotsThatAFileCannotTellApartNeedStaffsWordForAChange() {
     String file = "Lot,Title,Opening\n1,Chair,100\n2,Chair,100";
-    lots("", file).is(200);
+    lots("?same_goods=true", file).is(200);
     renumber("1", "9");
     renumber("9", "1");
     lots("?dry_run=true", file.replace("1,Chair,100", "1,Chair,200")).is(200);
@@ -286,6 +294,7 @@ class FilesAndEditsApiTest extends ApiFixture {
 
   @Test
   void orUnderOneThatTheFileGives() {
+    clearCodes();
     String file = "Lot,Title,Opening,Reserve\n%s,Vase,100,500\n%s,Desk,100,";
     lots("", file.formatted(1, 2)).is(200);
     post(LOT + "/reserve", admin, "{'reserve':0}").is(200);
@@ -392,6 +401,7 @@ class FilesAndEditsApiTest extends ApiFixture {
 
   @Test
   void anEditDoesNotPassToATwinFarDownALongFile() {
+    clearCodes();
     String jugs =
         IntStream.range(3, 400).mapToObj("%s,Jug,5,,\n"::formatted).collect(Collectors.joining());
     String file =

@@ -1,5 +1,6 @@
 package gavel.auction.bidding;
 
+import gavel.auction.bidders.EitherOrs;
 import gavel.auction.catalogue.Cells;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
@@ -7,6 +8,7 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.OwnBids;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.OnEdits;
@@ -14,6 +16,7 @@ import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.store.OwnBid;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Weighs the {@link Cells} of a row of clients' bids against what was lowered, cut or struck. */
@@ -22,6 +25,12 @@ final class BidCells {
 
   /** No field has this number. It keeps the amounts that were cut. */
   private static final int CUT = 0;
+
+  /** It keeps the amounts that no file gave. Others, of which nothing is known, may lie below. */
+  private static final int UNLISTED = 1;
+
+  /** It keeps the names of the client's groups that staff ended while they had the lot. */
+  private static final int ENDED_GROUPS = ClientBid.EITHER_OR_FIELD_NUMBER;
 
   /** Bounds the walk along a lot's re-offers. */
   private static final int MAX_OFFERS = 100;
@@ -130,6 +139,7 @@ final class BidCells {
     boolean above = known.stream().anyMatch(other -> other > standing && !cut.contains(other));
     boolean corrected =
         standing == 0 ? known.size() == MAX_AMOUNTS : above || wasLoweredUnrecorded();
+    corrected |= cells.all(UNLISTED).stream().anyMatch(other -> other > amount);
     return corrected || isHeldByACut() || (dropped > standing && !known.contains(dropped))
         ? cells.doubt()
         : Cells.Verdict.APPLIES;
@@ -209,9 +219,50 @@ final class BidCells {
     if (wasLoweredUnrecorded()) {
       cells.add(AMOUNT, UNKNOWN, MAX_AMOUNTS);
     }
+    if (workingSet.shard.features().gatesFiles()
+        && latest != 0
+        && !cells.all(AMOUNT).contains(latest)) {
+      cells.add(UNLISTED, latest, 2);
+    }
     cut.forEach(each -> cells.add(CUT, each, MAX_AMOUNTS));
     cells.add(AMOUNT, amount, MAX_AMOUNTS);
     workingSet.records.put(key, cells.toKeep());
+  }
+
+  /** Call when staff end a group that has the lot. */
+  static void rememberEndedGroup(
+      WorkingSet workingSet, Sale sale, Lot lot, Bidder client, String name) {
+    if (workingSet.shard.features().gatesFiles()) {
+      var lowerings = new OlderLowerings(workingSet, sale);
+      var bid = new BidCells(workingSet, sale, lot, client, lowerings, OnEdits.REFUSE_FILE);
+      bid.cells.add(ENDED_GROUPS, mark(name), MAX_AMOUNTS);
+      workingSet.records.put(bid.key, bid.cells.toKeep());
+    }
+  }
+
+  /** Refuses a row that would put the lot back in a group that staff have ended. */
+  Refusal.@Nullable Builder refuseEndedGroup(String name) {
+    boolean hasItAgain =
+        client.state.getEitherOrsList().stream()
+            .filter(group -> mark(group.getName()) == mark(name))
+            .flatMap(group -> group.getLotsList().stream())
+            .anyMatch(
+                id ->
+                    new EitherOrs(workingSet)
+                        .lastOffering(sale, id)
+                        .id()
+                        .equals(offers.getFirst().id()));
+    return hasItAgain
+            || !cells.all(ENDED_GROUPS).contains(mark(name))
+            || cells.doubt() == Cells.Verdict.APPLIES
+        ? null
+        : Code.EDITED_MEANWHILE.refusal(
+            "the client's group %s has been ended, which may be newer than this row; %s"
+                .formatted(SizeLimits.quote(name), Cells.REMEDY));
+  }
+
+  private static long mark(String group) {
+    return Cells.mark(group.toLowerCase(Locale.ROOT));
   }
 
   /** Whether a row was refused only because the client has bid as much. */

@@ -2,6 +2,8 @@ package gavel.auction.bidding;
 
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidders.Registry;
+import gavel.auction.catalogue.FileGate;
+import gavel.auction.settlement.Reoffers;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Calls;
 import gavel.auction.state.Code;
@@ -21,12 +23,12 @@ import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
-import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow.Effect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +61,10 @@ public final class CallBookings {
     if (sale.isTimed() || problems.any()) {
       return sale.isTimed() ? NOT_LIVE : problems.refusal();
     }
-    Bidder bidder = registry.find(sale, call.getBidder(), call.getPaddle());
+    Bidder bidder =
+        workingSet.shard.features().gatesFiles()
+            ? new Eligibility(workingSet).named(registry, sale, call.getBidder(), call.getPaddle())
+            : registry.find(sale, call.getBidder(), call.getPaddle());
     if (bidder == null) {
       return Code.noSuchBidder();
     }
@@ -69,6 +74,10 @@ public final class CallBookings {
       return Code.result(refusal);
     }
     save(sale, booking, command);
+    FileGate.noteEdit(workingSet, sale, cells(sale, booking.lot(), bidder));
+    if (!call.getTelephone().isEmpty()) {
+      FileGate.noteEdit(workingSet, sale, Keys.bidderCells(sale.id, bidder.id));
+    }
     return shown(booking.lot(), bidder, caller(sale, booking));
   }
 
@@ -86,6 +95,7 @@ public final class CallBookings {
     }
     String caller = calls.remove(at).getCaller();
     Calls.save(workingSet.records, sale, lot, calls);
+    FileGate.noteEdit(workingSet, sale, cells(sale, lot, bidder), FileGate.WHOLE);
     workingSet.history.add(
         sale, lot, History.byStaff(Event.Type.CALL_CANCELLED, command).setBidder(bidder.id));
     return shown(lot, bidder, caller);
@@ -101,19 +111,24 @@ public final class CallBookings {
     }
     var problems = new Problems();
     var counts = Imported.newBuilder().setDryRun(list.getDryRun());
-    List<Booking> bookings = checkAll(sale, list.getCallsList(), counts, problems);
-    if (problems.any()) {
-      return problems.refusal();
+    var gate = new FileGate(workingSet, sale, command);
+    List<Booking> bookings = checkAll(sale, list.getCallsList(), gate, counts, problems);
+    Result refusal = gate.refusal(problems);
+    if (refusal != null) {
+      return refusal;
     }
+    counts.setUnchanged(list.getCallsCount() - bookings.size()).setKeptEdits(gate.keptEdits());
     bookings.forEach(booking -> ImportRows.count(effect(sale, booking), counts));
     if (!list.getDryRun()) {
       bookings.forEach(booking -> save(sale, booking, command));
+      gate.keepCells();
     }
     return Result.newBuilder().setImported(counts).build();
   }
 
+  /** The rows that are to be saved, without what staff have changed or erased since. */
   private List<Booking> checkAll(
-      Sale sale, List<Call> calls, Imported.Builder counts, Problems problems) {
+      Sale sale, List<Call> calls, FileGate gate, Imported.Builder counts, Problems problems) {
     List<Booking> bookings = new ArrayList<>();
     Set<List<String>> listed = new HashSet<>();
     Map<String, Integer> added = new HashMap<>();
@@ -122,20 +137,18 @@ public final class CallBookings {
       Call call = calls.get(i);
       problems.at(i, call.getLot());
       checkFields(call, problems);
-      Lot named = workingSet.findLot(sale, call.getLot());
-      Bidder bidder = registry.find(sale, call.getBidder(), call.getPaddle());
-      String who = call.getBidder().isEmpty() ? "paddle" : "bidder";
-      problems.require(named != null, "lot", "is not in the sale");
-      problems.require(bidder != null, who, "is not registered for the sale");
-      if (named == null || bidder == null) {
+      FileGate.Named named =
+          gate.lotAndClient(registry, call.getLot(), call.getBidder(), call.getPaddle(), problems);
+      Bidder bidder = named.client();
+      if (named.lot() == null || bidder == null) {
         continue;
       }
-      Lot lot = FirstLot.latest(workingSet, sale, named);
-      if (!call.getTelephone().isEmpty() && isErased(sale, bidder)) {
+      Lot lot = FirstLot.latest(workingSet, sale, named.lot());
+      if (!call.getTelephone().isEmpty() && gate.isErased(bidder)) {
         call = call.toBuilder().clearTelephone().build();
         counts.setStillErased(counts.getStillErased() + 1);
       }
-      var booking = new Booking(lot, bidder, call);
+      String who = call.getBidder().isEmpty() ? "paddle" : "bidder";
       problems.require(
           listed.add(List.of(lot.id(), bidder.id)), who, "is listed twice for this lot");
       String telephone = call.getTelephone();
@@ -144,8 +157,15 @@ public final class CallBookings {
               || telephones.computeIfAbsent(bidder.id, _ -> telephone).equals(telephone),
           "telephone",
           "differs from the bidder's in an earlier row");
+      Booking booking = weigh(sale, new Booking(lot, bidder, call), gate, problems);
+      if (booking == null || (gate.isInForce() && effect(sale, booking) == Effect.NONE)) {
+        continue;
+      }
       var refusal = check(sale, booking, added.getOrDefault(lot.id(), 0));
-      if (refusal != null) {
+      if (gate.isInForce() && lot.isClosed()) {
+        String status = lot.state.getStatus().name().toLowerCase(Locale.ROOT);
+        problems.conflict(Code.LOT_CONFLICT, "lot", "is " + status + "; delete the row");
+      } else if (refusal != null) {
         problems.conflict(Code.LOT_CONFLICT, who, "cannot be booked: " + refusal.getDetail());
       } else if (effect(sale, booking) == Effect.CREATE) {
         added.merge(lot.id(), 1, Integer::sum);
@@ -155,11 +175,38 @@ public final class CallBookings {
     return bookings;
   }
 
-  /** No file brings back what has been erased. */
-  private boolean isErased(Sale sale, Bidder bidder) {
-    FileCells cells =
-        workingSet.records.find(Keys.bidderCells(sale.id, bidder.id), FileCells.parser());
-    return cells != null && cells.getErased();
+  /** A row without the cells that edits by hand have outdated, or null if it has been cancelled. */
+  private @Nullable Booking weigh(Sale sale, Booking row, FileGate gate, Problems problems) {
+    List<Call> calls = Calls.of(workingSet.records, sale, row.lot());
+    int at = indexOf(calls, row.bidder());
+    Keys key = cells(sale, row.lot(), row.bidder());
+    if (!gate.admits(key, FileGate.WHOLE, "the call", 1, at < 0 ? 0 : 1, problems)) {
+      return null;
+    }
+    Call.Builder call = row.given().toBuilder();
+    String caller = call.getCaller();
+    String present = at < 0 ? caller : calls.get(at).getCaller();
+    if (!caller.isEmpty()
+        && !gate.admits(key, Call.CALLER_FIELD_NUMBER, "caller", caller, present, problems)) {
+      call.clearCaller();
+    }
+    if (!call.getTelephone().isEmpty()
+        && !gate.admits(
+            Keys.bidderCells(sale.id, row.bidder().id),
+            Call.TELEPHONE_FIELD_NUMBER,
+            "telephone",
+            call.getTelephone(),
+            row.bidder().state.getTelephone(),
+            problems)) {
+      call.clearTelephone();
+    }
+    return new Booking(row.lot(), row.bidder(), call.build());
+  }
+
+  /** They go with the goods to a re-offer, as the calls do. */
+  private Keys cells(Sale sale, Lot lot, Bidder bidder) {
+    String goods = new Reoffers(workingSet).chain(sale.id, lot.id()).getFirst();
+    return Keys.callCells(sale.id, goods, bidder.id);
   }
 
   private static void checkFields(Call call, Problems problems) {
@@ -217,6 +264,9 @@ public final class CallBookings {
       return;
     }
     Bidder bidder = booking.bidder();
+    if (workingSet.shard.features().gatesFiles()) {
+      registry.admitIfOpen(sale, bidder);
+    }
     if (!booking.given().getTelephone().isEmpty()) {
       bidder.state.setTelephone(booking.given().getTelephone());
       sale.changed(bidder);

@@ -4,6 +4,7 @@ import gavel.auction.bidders.Consent;
 import gavel.auction.bidders.EitherOrs;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidders.Registry;
+import gavel.auction.catalogue.FileGate;
 import gavel.auction.catalogue.Respellings;
 import gavel.auction.state.Answer;
 import gavel.auction.state.Answer.Decided;
@@ -24,6 +25,7 @@ import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.ClientBids;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.OtherPlatform;
 import gavel.protocol.auction.PlacedBids;
 import gavel.protocol.auction.Receipt;
@@ -154,7 +156,8 @@ public final class OnCommission {
           Code.TOO_LARGE.result("a list may have " + SizeLimits.MAX_CLIENT_BIDS + " bids"));
     }
     List<ClientBid> rows = new Respellings(workingSet).asStored(sale, given);
-    Problems problems = check(sale, given.toBuilder().clearBids().addAllBids(rows).build());
+    Problems problems =
+        check(sale, command, given.toBuilder().clearBids().addAllBids(rows).build());
     if (problems.any()) {
       return new Decided(problems.refusal());
     }
@@ -174,7 +177,10 @@ public final class OnCommission {
     for (ClientBid bid : list.getBidsList()) {
       Lot lot = lotOfRow(sale, workingSet.lot(sale, bid.getLot()));
       Bidder client = Objects.requireNonNull(client(sale, bid));
-      var refusal = join(sale, lot, client, bid, list.getDryRun());
+      var refusal = refuseOldGroup(sale, lot, client, bid, list.getOnEdits(), lowerings);
+      if (refusal == null) {
+        refusal = join(sale, lot, client, bid, list.getDryRun());
+      }
       if (refusal == null) {
         refusal =
             row(sale, lot, client, event(sale, bid, client, command), list, lowerings, readAt);
@@ -193,6 +199,17 @@ public final class OnCommission {
       }
     }
     return new Decided(Result.newBuilder().setPlaced(placed).build());
+  }
+
+  /** An old row must not put its lot back in a group. */
+  private Refusal.@Nullable Builder refuseOldGroup(
+      Sale sale, Lot lot, Bidder client, ClientBid bid, OnEdits told, OlderLowerings lowerings) {
+    if (bid.getEitherOr().isEmpty() || !workingSet.shard.features().gatesFiles()) {
+      return null;
+    }
+    var cells = new BidCells(workingSet, sale, lot, client, lowerings, told);
+    var refusal = cells.refuseOld(bid.getAmount());
+    return refusal == null ? cells.refuseEndedGroup(bid.getEitherOr()) : refusal;
   }
 
   /** If this is too much for one entry, the list's sender repeats it, and the reading goes on. */
@@ -282,22 +299,22 @@ public final class OnCommission {
             + " lot, and take that out");
   }
 
-  private Problems check(Sale sale, ClientBids list) {
+  private Problems check(Sale sale, Command command, ClientBids list) {
     List<ClientBid> bids = list.getBidsList();
-    var respellings = new Respellings(workingSet);
+    var gate = new FileGate(workingSet, sale, command);
+    var groups = new ListedGroups();
     var problems = new Problems();
     for (int i = 0; i < bids.size(); i++) {
       ClientBid bid = bids.get(i);
       problems.at(i, bid.getLot());
       checkForm(bid, problems);
-      problems.require(workingSet.findLot(sale, bid.getLot()) != null, "lot", "is not in the sale");
-      problems.require(
-          client(sale, bid) != null,
-          bid.getBidder().isEmpty() ? "paddle" : "bidder",
-          bid.getBidder().isEmpty() || bid.getPaddle() == 0
-              ? "is not registered for the sale"
-              : "is not registered with that paddle");
-      respellings.bid(sale, bid, problems);
+      Bidder client = gate.lotAndClient(registry, bid, problems).client();
+      if (client != null) {
+        groups.add(i, bid, client);
+      }
+    }
+    if (gate.isInForce() && !command.getFile().getLaterPart()) {
+      groups.refuseIdle(workingSet, sale, problems);
     }
     if (list.getBasis() != AmountBasis.AS_PRICED) {
       checkBasis(sale, list, problems);

@@ -140,6 +140,7 @@ public final class WaitingBids {
             client,
             History.byStaff(Event.Type.BID_CANCELLED, command).setCode("struck"));
       }
+      BidCells.rememberEndedGroup(workingSet, sale, lot, client, end.getName());
     }
     client.state.removeEitherOrs(index);
     sale.changed(client);

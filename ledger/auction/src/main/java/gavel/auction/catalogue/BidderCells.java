@@ -8,6 +8,7 @@ import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Call;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.RegistrationStatus;
@@ -59,7 +60,7 @@ public final class BidderCells {
     records.put(Keys.bidderCells(sale.id, bidder.id), cells.toKeep());
   }
 
-  /** Cells without the name and email, which no file may then put back. */
+  /** Cells without the name, email and telephone number, which no file may then put back. */
   public static FileCells erased(FileCells cells) {
     return cells.toBuilder()
         .clearCells()
@@ -119,7 +120,9 @@ public final class BidderCells {
     boolean untouched = bidder.state.getEdited() == 0 && !sale.isFromFirstRules();
     boolean wasListed = fields(sale).stream().anyMatch(field -> has(listed, field));
     // A list numbers its writes as staff's are, and before format 5 kept none of its defaults.
-    boolean fromOlderList = cells.isEmpty() && (wasListed || isLastSavedByOlderList());
+    boolean fromOlderList =
+        WITH_CLASS.stream().allMatch(field -> cells.last(field) == null)
+            && (wasListed || isLastSavedByOlderList());
     BidderSpec.Builder news = given.toBuilder().clearUnbarred();
     for (int field : fields(sale)) {
       if (has(listed, field)) {
@@ -214,7 +217,7 @@ public final class BidderCells {
   }
 
   private static boolean isPersonal(int field) {
-    return field == NAME || field == EMAIL;
+    return field == NAME || field == EMAIL || field == Call.TELEPHONE_FIELD_NUMBER;
   }
 
   private static BidderSpec asRow(BidderRecordOrBuilder record) {

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * live state, so saving it again undoes no extension. See {@link ReserveCells} for its reserve.
  */
 public final class CatalogueEdits {
-  private static final int MAX_IMAGES = 50;
+  static final int MAX_IMAGES = 50;
 
   /** How many characters of a title a refusal repeats. */
   private static final int EXCERPT = 60;

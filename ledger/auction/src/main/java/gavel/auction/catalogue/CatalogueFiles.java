@@ -41,7 +41,13 @@ final class CatalogueFiles {
 
   /** The whole entry that the import's next row gives the lot with this id. */
   LotSpec merge(
-      Sale sale, PutLots part, String id, LotSpec given, ImportRow.Builder row, Problems problems) {
+      Sale sale,
+      PutLots part,
+      OtherGoods goods,
+      String id,
+      LotSpec given,
+      ImportRow.Builder row,
+      Problems problems) {
     CatalogueFile file = part.getFile();
     LotSpec.Builder spec = given.toBuilder().setLot(id).clearDistinct();
     if (LotDetails.areIn(file)) {
@@ -49,23 +55,24 @@ final class CatalogueFiles {
     }
     LotSpec entry = CatalogueEdits.lastGiven(workingSet, sale, id);
     LotSpec before = entry == null ? null : turns.withTurn(sale, entry);
+    OtherGoods.Ruling ruling = goods.judge(before, given);
     LotCells cells =
         workingSet.shard.features().weighsCells() && SizeLimits.isId(id)
-            ? new LotCells(workingSet, sale, part, id, row, problems)
+            ? new LotCells(
+                workingSet, sale, ruling.columns(), part.getLotsList(), id, row, problems)
             : null;
     if (cells == null && !file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)) {
       spec.setReserve(new ReserveCells(workingSet).merge(sale, before, given.getReserve(), row));
     }
     if (before != null) {
-      keepUnsaid(file, before, spec);
-      LotDetails.keepUnsaid(file, before, spec);
-      keepMoreImages(file, before, spec, cells);
+      keepUnsaid(workingSet, ruling.columns(), before, spec, cells);
       if (cells != null && Respellings.hasGuard(before.getConsignor(), spec.getConsignor())) {
         spec.setConsignor(before.getConsignor());
       }
     }
     if (cells != null) {
       cells.weigh(before, spec);
+      ruling.object(problems);
       checkPieces(file, spec, problems);
       new Respellings(workingSet).seller(sale, spec.getConsignor(), before, problems);
     }
@@ -256,7 +263,13 @@ final class CatalogueFiles {
         && !row.getMergedWith().equals(digest(now));
   }
 
-  private static void keepUnsaid(CatalogueFile file, LotSpec before, LotSpec.Builder spec) {
+  /** Puts in a row whatever the lot has that the file has no column for. */
+  static void keepUnsaid(
+      WorkingSet workingSet,
+      CatalogueFile file,
+      LotSpec before,
+      LotSpec.Builder spec,
+      @Nullable LotCells cells) {
     for (FieldDescriptor field : LotSpec.getDescriptor().getFields()) {
       if (file.getAbsentList().contains(field.getNumber())) {
         spec.setField(field, before.getField(field));
@@ -271,6 +284,8 @@ final class CatalogueFiles {
     if (!file.getHasClosingGroups()) {
       spec.setClosingGroup(before.getClosingGroup());
     }
+    LotDetails.keepUnsaid(file, before, spec, workingSet.shard.features().gatesFiles());
+    keepMoreImages(file, before, spec, cells);
   }
 
   /** Keeps the images for which the file has no columns. An old cell is weighed as it is. */

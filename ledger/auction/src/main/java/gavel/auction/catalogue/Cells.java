@@ -23,6 +23,12 @@ public final class Cells {
   public static final String REMEDY =
       "correct the cell, or say whether to keep or replace edits by hand (edits)";
 
+  /** A base that no cell and no value equals. */
+  static final long UNKNOWN = -1;
+
+  /** For cells that are kept with no file to weigh. */
+  static final OnEdits UNTOLD = OnEdits.REFUSE_FILE;
+
   private static final int MAX_REPLACED = 8;
 
   public enum Verdict {
@@ -50,7 +56,7 @@ public final class Cells {
   }
 
   /** A value as it is compared and kept. Only an empty one gives 0. */
-  static long mark(Object value) {
+  public static long mark(Object value) {
     String text =
         value instanceof List<?> list
             ? String.join("\0", list.stream().map(Object::toString).toList())
@@ -141,10 +147,6 @@ public final class Cells {
             .toList();
     assume(field, value);
     Objects.requireNonNull(find(field)).setLast(value).clearReplaced().addAllReplaced(others);
-  }
-
-  boolean isEmpty() {
-    return stored.getCellsCount() == 0;
   }
 
   /** The record, for what it holds besides cells. */

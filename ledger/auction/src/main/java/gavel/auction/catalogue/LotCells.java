@@ -14,11 +14,13 @@ import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.OnEdits;
-import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.LotRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +30,9 @@ final class LotCells {
   private static final int RESERVE = LotSpec.RESERVE_FIELD_NUMBER;
   private static final int ENDS_AT = LotSpec.ENDS_AT_FIELD_NUMBER;
 
-  /** A base that no cell and no value equals. */
-  private static final long UNKNOWN = -1;
+  private static final String FOR_OTHER_GOODS =
+      "was set to %s by hand, and this row may be of other goods; say that they are the same"
+          + " goods (same_goods), or to replace edits by hand (edits)";
 
   /** Bounds the look through a lot's history. Beyond it, a blank is in doubt. */
   private static final int MAX_EVENTS = 200;
@@ -59,14 +62,15 @@ final class LotCells {
   LotCells(
       WorkingSet workingSet,
       Sale sale,
-      PutLots part,
+      CatalogueFile file,
+      List<LotSpec> nearby,
       String id,
       ImportRow.Builder row,
       Problems problems) {
     this.workingSet = workingSet;
     this.sale = sale;
-    file = part.getFile();
-    nearby = part.getLotsList();
+    this.file = file;
+    this.nearby = nearby;
     this.row = row;
     this.problems = problems;
     cells = new Cells(workingSet.records, Keys.lotCells(sale.id, id), file.getOnEdits());
@@ -174,6 +178,10 @@ final class LotCells {
     boolean otherGoods = !sale.state.getImport().getSameGoods() && bringsOtherGoods(present, spec);
     for (FieldDescriptor field : fields(sale)) {
       int number = field.getNumber();
+      if (NamedCells.isNamed(number) && workingSet.shard.features().gatesFiles()) {
+        weighNames(field, lot, before, spec, otherGoods);
+        continue;
+      }
       if (!hasCell(number)) {
         continue;
       }
@@ -214,6 +222,52 @@ final class LotCells {
     }
   }
 
+  /** Weighs each attribute, or each item of metadata, as a cell of its own. */
+  private void weighNames(
+      FieldDescriptor field, Lot lot, LotSpec before, LotSpec.Builder spec, boolean otherGoods) {
+    boolean attributes = field.getNumber() == LotSpec.ATTRIBUTES_FIELD_NUMBER;
+    List<String> lines = attributes ? before.getAttributesList() : before.getMetadataList();
+    List<String> given =
+        List.copyOf(attributes ? spec.getAttributesList() : spec.getMetadataList());
+    var named = new NamedCells(cells, field.getNumber());
+    named.split(lines);
+    named.split(given);
+    List<String> applied = new ArrayList<>();
+    Set<Integer> seen = new HashSet<>();
+    for (String name : LotDetails.columns(file, field.getNumber())) {
+      int number = named.number(name);
+      List<String> values = NamedCells.values(lines, name);
+      long cell = Cells.mark(NamedCells.values(given, name));
+      long has = Cells.mark(values);
+      // A closed lot cannot gain a column that an earlier release left out.
+      if (!seen.add(number) || (has == 0 && (cell == 0 || lot.isClosed()))) {
+        continue;
+      }
+      boolean hides = attributes && !file.getAttributeNamesList().contains(name);
+      if (!hides && cells.last(field.getNumber()) != null) {
+        cells.assume(number, 0);
+      }
+      Verdict verdict = cells.weigh(number, cell, has);
+      String shown = has == 0 ? "blank" : '"' + Changes.excerpt(String.join(", ", values)) + '"';
+      String why = Cells.doubtful(shown);
+      if (lot.isClosed() && verdict == Verdict.DOUBTFUL) {
+        verdict = Verdict.OUTDATED;
+      } else if (otherGoods
+          && !lot.isClosed()
+          && (verdict == Verdict.OUTDATED || verdict == Verdict.DOUBTFUL)) {
+        verdict = cells.doubt() == Verdict.APPLIES ? Verdict.APPLIES : Verdict.DOUBTFUL;
+        why = FOR_OTHER_GOODS.formatted(shown);
+      }
+      cells.note(number, cell, has);
+      switch (verdict) {
+        case AGREES, APPLIES -> applied.add(name);
+        case OUTDATED -> countKept();
+        case DOUBTFUL -> problems.conflict(Code.LOT_CONFLICT, name, why);
+      }
+    }
+    spec.setField(field, LotDetails.replace(lines, applied, given));
+  }
+
   /** A turn may differ from its base only because the row of another offering has moved it. */
   private boolean isNewTurn(Lot lot, long cell) {
     return !cells.all(ENDS_AT).contains(cell)
@@ -250,7 +304,7 @@ final class LotCells {
               boolean tooLong = ++read[0] > MAX_EVENTS;
               filled.stream()
                   .filter(field -> tooLong || Differences.mayInclude(event, field))
-                  .forEach(field -> cells.assume(field.getNumber(), UNKNOWN));
+                  .forEach(field -> cells.assume(field.getNumber(), Cells.UNKNOWN));
               return !tooLong;
             });
   }
@@ -319,11 +373,7 @@ final class LotCells {
     }
     if (moved.isEmpty()) {
       problems.conflict(
-          Code.LOT_CONFLICT,
-          field.getName(),
-          ("was set to %s by hand, and this row may be of other goods; say that they are the same"
-                  + " goods (same_goods), or to replace edits by hand (edits)")
-              .formatted(shown(field, present)));
+          Code.LOT_CONFLICT, field.getName(), FOR_OTHER_GOODS.formatted(shown(field, present)));
     } else {
       refuseMove(field, present, moved.getFirst());
     }
@@ -370,6 +420,12 @@ final class LotCells {
     if (lot.state.getEdited() == 0) {
       assumeBases(cells, sale, lot, before);
     }
+    if (workingSet.shard.features().gatesFiles()) {
+      new NamedCells(cells, LotSpec.ATTRIBUTES_FIELD_NUMBER)
+          .beforeEdit(before.getAttributesList(), spec.getAttributesList());
+      new NamedCells(cells, LotSpec.METADATA_FIELD_NUMBER)
+          .beforeEdit(before.getMetadataList(), spec.getMetadataList());
+    }
     for (FieldDescriptor field : fields(sale)) {
       // With no base, a blank would pass for one that was never filled.
       long was = Cells.mark(before.getField(field));
@@ -403,7 +459,7 @@ final class LotCells {
           .forEach(field -> cells.assume(field.getNumber(), Cells.mark(present.getField(field))));
     } else if (before.getReserve() != present.getReserve() && cells.last(RESERVE) == null) {
       // Any cell then counts as a new one over an edit, though the reserve was lowered to nothing.
-      cells.assume(RESERVE, UNKNOWN);
+      cells.assume(RESERVE, Cells.UNKNOWN);
     }
   }
 

@@ -1,5 +1,7 @@
 package gavel.auction.catalogue;
 
+import static java.util.stream.Collectors.toSet;
+
 import gavel.auction.state.Problems;
 import gavel.auction.state.SizeLimits;
 import gavel.protocol.NamedValue;
@@ -8,7 +10,11 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotSpecOrBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The rules for a lot's attributes, metadata and notice. */
 final class LotDetails {
@@ -25,6 +31,8 @@ final class LotDetails {
 
   /** Every settlement repeats these. */
   private static final int MAX_METADATUM = 200;
+
+  private static final Pattern PUNCTUATION = Pattern.compile("[\\s.,:;_/()\\[\\]*-]");
 
   private LotDetails() {}
 
@@ -64,30 +72,67 @@ final class LotDetails {
         && text.chars().noneMatch(Character::isISOControl);
   }
 
-  /** Keeps in a file's row whatever the file has no column for. */
-  static void keepUnsaid(CatalogueFile file, LotSpec before, LotSpec.Builder row) {
-    var attributes =
-        merge(before.getAttributesList(), file.getAttributeNamesList(), row.getAttributesList());
+  /** A name as it is compared: whatever its case, spaces and punctuation. */
+  static String key(String name) {
+    String key = PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+    return key.isEmpty() ? name : key;
+  }
+
+  /** The names that a file speaks for. A column of metadata takes its name out of public view. */
+  static List<String> columns(CatalogueFile file, int field) {
+    return field == LotSpec.METADATA_FIELD_NUMBER
+        ? file.getMetadataNamesList()
+        : Stream.concat(file.getAttributeNamesList().stream(), file.getMetadataNamesList().stream())
+            .toList();
+  }
+
+  /**
+   * Keeps in a file's row whatever the file has no column for.
+   *
+   * @param byKey false before format 7, when names were compared as they were typed
+   */
+  static void keepUnsaid(CatalogueFile file, LotSpec before, LotSpec.Builder row, boolean byKey) {
+    UnaryOperator<String> key = byKey ? LotDetails::key : UnaryOperator.identity();
+    var names =
+        byKey ? columns(file, LotSpec.ATTRIBUTES_FIELD_NUMBER) : file.getAttributeNamesList();
+    var attributes = merge(before.getAttributesList(), names, row.getAttributesList(), key);
     var metadata =
-        merge(before.getMetadataList(), file.getMetadataNamesList(), row.getMetadataList());
+        merge(before.getMetadataList(), file.getMetadataNamesList(), row.getMetadataList(), key);
     row.clearAttributes().addAllAttributes(attributes).clearMetadata().addAllMetadata(metadata);
     if (!file.getHasNotices()) {
       row.setNotice(before.getNotice());
     }
   }
 
-  /** The cells take the place of the first line that they replace. */
-  private static List<String> merge(List<String> before, List<String> columns, List<String> cells) {
+  /** The lot's lines, with a row's in place of those that have one of these names. */
+  static List<String> replace(List<String> before, List<String> names, List<String> row) {
+    Set<String> keys = names.stream().map(LotDetails::key).collect(toSet());
+    var cells = row.stream().filter(line -> keys.contains(key(NamedValue.of(line).name())));
+    return merge(before, names, cells.toList(), LotDetails::key);
+  }
+
+  /** The cells take the place, and the spelling, of the first line that they replace. */
+  private static List<String> merge(
+      List<String> before, List<String> columns, List<String> cells, UnaryOperator<String> key) {
+    Set<String> keys = columns.stream().map(key).collect(toSet());
+    List<String> names = NamedValue.of(before).stream().map(NamedValue::name).toList();
     List<String> lines = new ArrayList<>();
     List<String> unplaced = new ArrayList<>(cells);
     for (String line : before) {
       String name = NamedValue.of(line).name();
-      if (!columns.contains(name)) {
+      String wanted = key.apply(name);
+      if (!keys.contains(wanted)) {
         lines.add(line);
         continue;
       }
-      var named = unplaced.stream().filter(it -> NamedValue.of(it).name().equals(name)).toList();
-      lines.addAll(named);
+      var named =
+          unplaced.stream()
+              .filter(it -> key.apply(NamedValue.of(it).name()).equals(wanted))
+              .toList();
+      for (NamedValue cell : NamedValue.of(named)) {
+        lines.add(
+            new NamedValue(names.contains(cell.name()) ? cell.name() : name, cell.value()).line());
+      }
       unplaced.removeAll(named);
     }
     lines.addAll(unplaced);

@@ -185,7 +185,7 @@ public final class Respellings {
         : list.getBidsList();
   }
 
-  private ClientBid asStored(Sale sale, ClientBid bid) {
+  ClientBid asStored(Sale sale, ClientBid bid) {
     ClientBid.Builder stored = bid.toBuilder();
     String lot = GUARD + bid.getLot();
     if (workingSet.findLot(sale, bid.getLot()) == null && workingSet.findLot(sale, lot) != null) {
@@ -226,8 +226,15 @@ public final class Respellings {
 
   /** Another registered bidder, whose id a spreadsheet would make the same number of. */
   private @Nullable String twinOfBidder(Sale sale, String id) {
+    return twinOfBidder(sale, "", id);
+  }
+
+  /** The same among the bidders whose ids begin alike, as a platform's do. */
+  @Nullable String twinOfBidder(Sale sale, String prefix, String id) {
     return bidderSpellings(id).stream()
-        .filter(other -> !other.equals(id) && registered(sale, other) != null)
+        .filter(other -> !other.equals(id))
+        .map(other -> prefix + other)
+        .filter(other -> registered(sale, other) != null)
         .findFirst()
         .orElse(null);
   }

@@ -142,7 +142,7 @@ public final class Revisions {
         : null;
   }
 
-  private long next(Sale sale) {
+  long next(Sale sale) {
     Edits.Builder edits = sale.state.getEditsBuilder();
     if (workingSet.shard.features().weighsCells()) {
       edits.setBeforeFifth(sale.lastEditBeforeFifth());

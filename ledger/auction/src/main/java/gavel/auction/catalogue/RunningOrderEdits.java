@@ -4,6 +4,7 @@ import gavel.auction.state.Code;
 import gavel.auction.state.FirstLot;
 import gavel.auction.state.History;
 import gavel.auction.state.ImportRows;
+import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Problems;
 import gavel.auction.state.RunningOrders;
@@ -16,6 +17,7 @@ import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.PutRunningOrder;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.ImportRow.Effect;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,16 +42,31 @@ public final class RunningOrderEdits {
       return Code.EDITED_MEANWHILE.result(
           "the running order has been changed since; nothing was saved");
     }
-    Problems problems = check(sale, put.getLotsList());
-    if (problems.any()) {
-      return problems.refusal();
-    }
+    var gate = new FileGate(workingSet, sale, command);
+    var problems = new Problems();
+    List<String> given = resolve(sale, put.getLotsList(), gate, problems);
     List<String> before = RunningOrders.of(workingSet.records, sale);
-    if (!put.getDryRun() && !before.equals(put.getLotsList())) {
-      replace(sale, put.getLotsList(), command);
+    Keys cells = Keys.orderCells(sale.id);
+    problems.at(0, "");
+    boolean applies =
+        !command.hasFile() || gate.admitsWhole(cells, "the running order", given, before, problems);
+    Result refusal = gate.refusal(problems);
+    if (refusal != null) {
+      return refusal;
     }
+    if (!put.getDryRun()) {
+      if (applies && !before.equals(given)) {
+        replace(sale, given, command);
+      }
+      if (command.hasFile()) {
+        gate.keepCells();
+      } else {
+        FileGate.noteEdit(workingSet, sale, cells, FileGate.WHOLE);
+      }
+    }
+    Imported.Builder counts = count(applies ? before : given, given);
     return Result.newBuilder()
-        .setImported(count(before, put.getLotsList()).setDryRun(put.getDryRun()))
+        .setImported(counts.setKeptEdits(gate.keptEdits()).setDryRun(put.getDryRun()))
         .build();
   }
 
@@ -59,22 +76,23 @@ public final class RunningOrderEdits {
     if (lots.contains(from)) {
       var renamed = lots.stream().map(id -> id.equals(from) ? to : id).filter(id -> !id.isEmpty());
       replace(sale, renamed.toList(), command);
+      FileGate.noteEdit(workingSet, sale, Keys.orderCells(sale.id));
     }
   }
 
-  private Problems check(Sale sale, List<String> lots) {
-    var problems = new Problems();
+  private List<String> resolve(Sale sale, List<String> lots, FileGate gate, Problems problems) {
+    List<String> ids = new ArrayList<>();
     Set<String> goods = new HashSet<>();
     for (int i = 0; i < lots.size(); i++) {
       problems.at(i, lots.get(i));
-      Lot lot = workingSet.findLot(sale, lots.get(i));
-      problems.require(lot != null, "lot", "is not in the sale");
-      problems.require(
-          lot == null || goods.add(FirstLot.latest(workingSet, sale, lot).id()),
-          "lot",
-          "is listed twice");
+      Lot lot = gate.lot(lots.get(i), problems);
+      if (lot != null) {
+        ids.add(lot.id());
+        problems.require(
+            goods.add(FirstLot.latest(workingSet, sale, lot).id()), "lot", "is listed twice");
+      }
     }
-    return problems;
+    return ids;
   }
 
   private void replace(Sale sale, List<String> lots, Command command) {

@@ -167,6 +167,7 @@ public final class Staging {
     long bytes = 0;
     var changes = new Changes(workingSet, sale, namesChanges(step));
     var skipped = new SkippedLots(workingSet, sale);
+    var goods = new OtherGoods(workingSet, sale, step.getLots());
     for (; done < rows && bytes < Work.STEP_BYTES; done++) {
       int i = done;
       var row = ImportRow.newBuilder().setIndex(before + i);
@@ -186,7 +187,7 @@ public final class Staging {
       if (step.hasLots()) {
         LotSpec spec = step.getLots().getLots(i);
         if (step.getLots().hasFile()) {
-          spec = catalogueFiles.merge(sale, step.getLots(), id, spec, row, ofCells);
+          spec = catalogueFiles.merge(sale, step.getLots(), goods, id, spec, row, ofCells);
         } else {
           row.setRestoresReserve(catalogue.restoresReserve(sale, spec));
         }

@@ -1,0 +1,141 @@
+package gavel.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a catalogue has no column for stays with its goods, and each attribute is a cell. */
+class OtherGoodsApiTest extends PlatformSaleFixture {
+  private static final String HEADER = "Lot,Title,Opening";
+  private static final String SHIFTED = HEADER + "\n1,Ring,100\n2,Vase,100\n3,Desk,100\n4,Rug,100";
+  private static final String ENTRY = "/lots/1/entry";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'images':['https://example.com/vase.jpg']",
+        "'reserve':90000",
+        "'consignor':'V1'",
+        "'condition':'Chipped'",
+        "'notice':'Restored'",
+        "'attributes':[{'name':'Artist','value':'Lucie Rie'}]",
+        "'metadata':[{'name':'SKU','value':'7'}]"
+      })
+  void nothingPassesToGoodsThatTakeTheNumber(String typed) {
+    write("/lots/1/edit", "{" + typed + "}").is(200);
+    String field = typed.split("'", 0)[1];
+    for (String query : new String[] {"", "?edits=keep"}) {
+      assertThat(
+              file(CATALOGUE + query, SHIFTED)
+                  .is(422, "errors/0/cell=B2", "errors/1=", "needs_same_goods=true")
+                  .text())
+          .contains(field);
+    }
+    String unseen = HEADER + "\n1,Ring,100";
+    file(CATALOGUE + "?edits=replace", unseen).is(422);
+    file(CATALOGUE + "?same_goods=true&dry_run=true", unseen).is(200, "changes/1=");
+    file(CATALOGUE + "?edits=replace", SHIFTED).is(200, "updated=3");
+    var left = read(ENTRY).is(200, "title=Ring").json().path(field);
+    assertThat(left.isMissingNode() || left.isNull() || left.toString().matches("\"\"|\\[]"))
+        .as(left.toString())
+        .isTrue();
+  }
+
+  @Test
+  void norDoesWhatAnotherFileGaveOrAFurtherImage() {
+    file(CATALOGUE, HEADER + ",Reserve,Image,Image 2\n1,Vase,100,900,a.jpg,b.jpg").is(200);
+    String swapped = HEADER + ",Image\n1,Desk,100,c.jpg\n2,Vase,100,a.jpg";
+    assertThat(file(CATALOGUE, swapped).is(422).text()).contains("reserve, images");
+    file(CATALOGUE + "?edits=replace", swapped).is(200);
+    read(ENTRY).is(200, "reserve=", "images=[\"c.jpg\"]");
+    file(CATALOGUE, HEADER + ",Reserve\n1,Desk,100,900").is(200, "updated=1");
+  }
+
+  @Test
+  void norDoesACallOrAPlaceInTheRunningOrder() {
+    put(SALE + "/running-order", admin, "{'lots':['2']}").is(200);
+    file(CATALOGUE, SHIFTED).is(422, "errors/0/cell=B3");
+    write("/lots/1/calls", "{'bidder':'ada'}").is(200);
+    assertThat(file(CATALOGUE + "?edits=replace", SHIFTED).is(422).text()).contains("calls");
+  }
+
+  @Test
+  void lotsThatShareATitleAreToldApartByTheirDescriptions() {
+    String chairs = HEADER + ",Description\n%s,Chair,100,Oak\n%s,Chair,100,Pine";
+    file(CATALOGUE, chairs.formatted(1, 2)).is(200);
+    write("/lots/1/edit", "{'reserve':90000}").is(200);
+    file(CATALOGUE, chairs.formatted(2, 1)).is(422, "errors/0/cell=B3");
+    file(CATALOGUE, chairs.formatted(1, 2).replace("Oak", "Elm")).is(200, "updated=1");
+  }
+
+  @Test
+  void aCorrectedTitleKeepsTheRest() {
+    write("/lots/1/edit", "{'reserve':90000}").is(200);
+    file(CATALOGUE, HEADER + ",Description\n1,A blue vase,100,Ming").is(200, "updated=1");
+    file(CATALOGUE, HEADER + ",Description\n1,An urn,100,Ming").is(200, "updated=1");
+    write("/lots/1/edit", "{'title':'A jar'}").is(200);
+    file(CATALOGUE, HEADER + "\n1,An urn,100").is(200, "kept_edits=1");
+    read(ENTRY).is(200, "reserve=90000");
+  }
+
+  @Test
+  void eachAttributeIsWeighedByItself() {
+    String file = HEADER + ",Artist,Medium,Circa,Origin\n4,Harbour,100,Gwen John,%s,1920,";
+    file(CATALOGUE, file.formatted("Oil")).is(200);
+    write(
+            "/lots/4/edit",
+            "{'attributes':[{'name':'Artist','value':'After'},{'name':'Medium','value':'Oil'},"
+                + "{'name':'Origin','value':'Wales'}]}")
+        .is(200);
+    file(CATALOGUE, file.formatted("Print")).is(200, "updated=1", "kept_edits=3");
+    read("/lots/4/entry")
+        .is(200, "attributes/0/value=After", "attributes/1/value=Print", "attributes/3=");
+    file(CATALOGUE, file.formatted("Print").replace("Gwen", "Augustus"))
+        .is(422, "errors/0/cell=D2", "errors/1=");
+  }
+
+  @Test
+  void aHeadingIsOneAttributeHoweverItIsSpelt() {
+    String map = CATALOGUE + "?map=Maker:Attribute";
+    file(map, HEADER + ",Artist,Maker,Stock No\n1,Vase,100,Marr,Rie,S-481").is(200);
+    file(map, HEADER + ",ARTIST,MAKER,Stock No.\n1,Vase,100,After,Coper,S-418\n4,Jug,5,Rie,,")
+        .is(200);
+    read(ENTRY).is(200, "attributes/1/name=Maker", "attributes/1/value=Coper", "attributes/2=");
+    read(ENTRY).is(200, "metadata/0/value=S-418", "metadata/1=");
+    read("/lots/4/entry").is(200, "attributes/0/name=Artist");
+  }
+
+  @Test
+  void aColumnThatIsMappedAsMetadataLeavesPublicView() {
+    String file = HEADER + ",Cost\n1,Vase,100,Forty";
+    file(CATALOGUE + "?map=Cost:Attribute", file).is(200);
+    file(CATALOGUE + "?map=Cost:Metadata", file).is(200, "updated=1");
+    read(ENTRY).is(200, "metadata/0/value=Forty");
+    assertThat(get(SALE + ENTRY, NOBODY).text()).doesNotContain("Forty");
+  }
+
+  @Test
+  void aHeadingThatSaysItIsPrivateIsNotPublishedUnasked() {
+    file(CATALOGUE, HEADER + ",Origin (do not publish)\n1,Vase,100,A skip")
+        .is(422, "questions/0/name=Origin (do not publish)");
+    file(CATALOGUE, HEADER + ",Dimensions (cm),Saleroom Notice\n1,Vase,100,40,N/A").is(200);
+    read(ENTRY).is(200, "attributes/0/name=Dimensions (cm)", "notice=");
+  }
+
+  @Test
+  void aStockNumberThatTheSpreadsheetChangedIsRefused() {
+    file(CATALOGUE, HEADER + ",SKU\n1,Vase,100,5.01235E+12").is(422, "errors/0/cell=D2");
+  }
+
+  @Test
+  void columnsThatAnEarlierReleaseLeftOutRefuseNoOldFile() {
+    write("/lots/1/withdraw", "{}").is(200);
+    file(
+            CATALOGUE + "?skip_unknown=true",
+            HEADER + ",Artist,Charges\n1,Vase,100,Rie,Storage\n4,Jug,5,Rie,Storage")
+        .is(200, "created=1", "ignored_columns/0=Charges");
+    file(BIDDERS + "?skip_unknown=true", "Bidder,Tax Class\ncy,Trade").is(200, "created=1");
+  }
+}
