@@ -74,7 +74,7 @@ public final class ArchiveCommand implements Callable<Integer> {
       Survey survey = ledgers.survey();
       var owners = new Owners(ledgers, survey);
       if (action.renew) {
-        requireThePast(survey);
+        requireThePast(owners);
         owners.askDirectory(
             Ask.newBuilder().setRenewArchive(Ask.Empty.getDefaultInstance()).build());
         out.println(
@@ -97,22 +97,46 @@ public final class ArchiveCommand implements Callable<Integer> {
   }
 
   /** Whoever renews an archive may next delete the old store. */
-  private void requireThePast(Survey survey) {
-    List<Integer> shards =
-        survey.cluster().getShardsList().stream()
-            .filter(it -> it.getLackingPacksCount() > 0)
-            .filter(it -> it.getBehindList().containsAll(it.getRecord().getVotersList()))
-            .map(it -> it.getRecord().getShard())
-            .toList();
-    if (!shards.isEmpty() && !despiteMissingSales) {
+  private void requireThePast(Owners owners) throws InterruptedException {
+    if (despiteMissingSales) {
+      return;
+    }
+    String advice =
+        "so the old store may have the only copy. Bring them over first, or if that store is gone,"
+            + " add --despite-missing-sales";
+    List<Integer> lacking;
+    try {
+      lacking = readStore(owners);
+    } catch (CommandFailure e) {
       throw new CommandFailure(
-          ("no ledger has all the past sales of shards %s, so the old store may have the only copy."
-                  + " Bring them over first, or if that store is gone, add --despite-missing-sales")
-              .formatted(shards));
+          "the past sales could not be read (%s), %s".formatted(e.getMessage(), advice), e);
+    }
+    if (!lacking.isEmpty()) {
+      throw new CommandFailure(
+          "some past sales of shards %s are missing or damaged, %s".formatted(lacking, advice));
     }
   }
 
+  /** Has each owner read all its cold packs, and returns the shards that lack some. */
+  private static List<Integer> readStore(Owners owners) throws InterruptedException {
+    List<Integer> lacking = new ArrayList<>();
+    for (int shard : owners.shardsForSales()) {
+      var read = FindLostSales.newBuilder().setShard(shard).setReadStore(true);
+      boolean lacks = false;
+      do {
+        Answer page = owners.ask(shard, Ask.newBuilder().setFindLostSales(read));
+        lacks |= page.getLacksPacks();
+        read.setAfter(page.getNext());
+      } while (!read.getAfter().isEmpty());
+      if (lacks) {
+        lacking.add(shard);
+      }
+    }
+    return lacking;
+  }
+
   private void listOrGiveUp(Owners owners, PrintWriter out) throws InterruptedException {
+    var _ = readStore(owners);
     List<FindLostSales> pages = findLostSales(owners);
     Set<String> lost = new TreeSet<>();
     pages.forEach(page -> lost.addAll(page.getCountedList()));

@@ -5,6 +5,7 @@ import gavel.cli.CommandFailure;
 import gavel.directory.Shards;
 import gavel.ledger.archive.Holdings;
 import gavel.ledger.archive.ShardLoader;
+import gavel.ledger.archive.ShardLoader.PackSources;
 import gavel.ledger.replication.ShardState;
 import gavel.ports.ObjectStore;
 import gavel.protocol.archive.RestorePlan;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +28,11 @@ final class ArchiveJudgement {
    *
    * @param settledLots by sale, of every sale
    */
-  record Trial(int shards, Map<String, Long> settledLots, long lastStamp) {}
+  record Trial(int shards, Map<String, Long> settledLots, long lastStamp, PackSources packs) {}
 
   private final RestoreCommand options;
   private final ObjectStore store;
+  private final String edition;
   private final Holdings holdings;
   private final List<String> gaps;
   private final List<String> unarchived;
@@ -38,10 +41,16 @@ final class ArchiveJudgement {
   private @Nullable Trial trial;
 
   /** The receiver must have been asked before the archive was read, since both may be growing. */
-  ArchiveJudgement(RestoreCommand options, ObjectStore store, Holdings holdings, ReceiversWord word)
+  ArchiveJudgement(
+      RestoreCommand options,
+      ObjectStore store,
+      String edition,
+      Holdings holdings,
+      ReceiversWord word)
       throws IOException {
     this.options = options;
     this.store = store;
+    this.edition = edition;
     this.holdings = holdings;
     gaps = holdings.gaps();
     unarchived = holdings.unarchived(word.latest());
@@ -122,11 +131,25 @@ final class ArchiveJudgement {
   }
 
   /** A line for each accepted loss, and for what could not be compared. */
-  List<String> remarks() {
+  List<String> remarks() throws IOException {
     List<String> lines = new ArrayList<>();
     Stream.of(gaps, missing(), unarchived)
         .flatMap(List::stream)
         .forEach(it -> lines.add("Lost: " + it + "."));
+    PackSources packs = trial().packs();
+    if (!packs.lostSales().isEmpty()) {
+      lines.add(
+          ("Lost: the past sales %s. Their bookings are passed over. Mend them with 'gavel archive"
+                  + " --mend-from' and then 'gavel vouch --bookings', or give them up.")
+              .formatted(abridged(List.copyOf(packs.lostSales()))));
+    }
+    if (options.check) {
+      lines.add(
+          packs.otherFolders().isEmpty()
+              ? "No past sale needs the folder of another cluster or secret."
+              : "Keep the folders %s, which have the only sound copy of some past sales."
+                  .formatted(packs.otherFolders()));
+    }
     if (isUncompared() && options.check) {
       lines.add(
           "The archive was not compared with the books, since %s. A restore from it needs --whole-archive or --bookings."
@@ -142,7 +165,18 @@ final class ArchiveJudgement {
       Map<String, Long> settled = new TreeMap<>();
       each.forEach(it -> settled.putAll(it.settledLots()));
       long last = each.stream().mapToLong(Trial::lastStamp).max().orElse(0);
-      trial = new Trial(each.size(), settled, last);
+      var packs = new PackSources(new TreeSet<>(), new TreeSet<>());
+      for (Trial shard : each) {
+        packs.otherFolders().addAll(shard.packs().otherFolders());
+        packs.lostSales().addAll(shard.packs().lostSales());
+      }
+      if (!packs.lostSales().isEmpty() && !options.acceptGaps) {
+        throw new CommandFailure(
+            ("the store lacks a sound copy of the past sales %s; put their objects back from a copy,"
+                    + " or give --accept-gaps to go on without them")
+                .formatted(abridged(List.copyOf(packs.lostSales()))));
+      }
+      trial = new Trial(each.size(), settled, last, packs);
     }
     return trial;
   }
@@ -165,15 +199,16 @@ final class ArchiveJudgement {
             var loader = new ShardLoader(store, workspace);
             ShardState state = loader.load(shard.getShard(), shard.getSource());
             // A plain restore leaves the past sales for later, so that running ones need not wait.
-            if (options.check || options.bookings != null || needsBookings()) {
-              loader.loadPacks(shard.getShard(), shard.getSource(), state);
-            }
+            PackSources packs =
+                options.check || options.bookings != null || needsBookings()
+                    ? loader.loadPacks(shard.getShard(), shard.getSource(), state, edition)
+                    : PackSources.NONE;
             var auction = (AuctionMachine) state.machine();
             Map<String, Long> settled = auction.listings().settledLots();
             workspace.await(workspace.keyspaces()::makeDurable);
             workspace.keyspaces().discard(state.keyspace());
             workspace.keyspaces().discardPacks(shard.getShard());
-            return new Trial(1, settled, state.stamp());
+            return new Trial(1, settled, state.stamp(), packs);
           });
     }
   }

@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,10 @@ final class ArchiveRestore {
         : lineage.named(options.cluster);
   }
 
+  private String edition() {
+    return Stores.cold(url, secrets.archive(), false).edition();
+  }
+
   private Holdings holdings(String cluster) throws IOException {
     try (var scratch = new ScratchDatabase()) {
       return new Holdings(store, scratch.workspaces().open(), cluster, until);
@@ -112,7 +117,7 @@ final class ArchiveRestore {
 
   private void check(String cluster) throws IOException {
     ReceiversWord word = askReceiver();
-    var judgement = new ArchiveJudgement(options, store, holdings(cluster), word);
+    var judgement = new ArchiveJudgement(options, store, edition(), holdings(cluster), word);
     judgement.requireAccepted();
     if (options.bookings != null) {
       books(judgement);
@@ -178,7 +183,7 @@ final class ArchiveRestore {
       Thread.sleep(Duration.ofNanos(answeredBy - System.nanoTime()));
       requireSilent(cluster, call, before);
     }
-    var judgement = new ArchiveJudgement(options, store, before, word);
+    var judgement = new ArchiveJudgement(options, store, edition(), before, word);
     judgement.requireAccepted();
     judgement.requireKnownEnd();
     ExportedBooks books =
@@ -204,9 +209,12 @@ final class ArchiveRestore {
     out.printf(
         "The last entry%s is of %s. Whatever the lost cluster confirmed later may be gone.%n",
         until == 0 ? "" : " up to that time", Instant.ofEpochMilli(judgement.trial().lastStamp()));
-    RestorePlan plan =
-        plan(sealed, books, nodes, lastEpoch).setTarget(destination.describe()).build();
-    return lineage.claim(plan, last);
+    RestorePlan.Builder plan = plan(sealed, books, nodes, lastEpoch);
+    Set<String> lost = judgement.trial().packs().lostSales();
+    var bookings =
+        plan.getBookingsList().stream().filter(it -> !lost.contains(it.getSale())).toList();
+    plan.clearBookings().addAllBookings(bookings).setTarget(destination.describe());
+    return lineage.claim(plan.build(), last);
   }
 
   private void requireSilent(String cluster, String call, Holdings holdings)

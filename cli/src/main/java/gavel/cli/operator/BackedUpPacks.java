@@ -32,14 +32,12 @@ final class BackedUpPacks {
 
   private final Shelf usual;
 
-  /** For a pack whose object is damaged, since none is ever overwritten. */
-  private final Shelf spare;
+  private final long now = System.currentTimeMillis();
 
   BackedUpPacks(String url, Secrets secrets, String cluster) throws IOException {
     Stores.requireLedgersUser(url, cluster);
     String edition = Stores.cold(url, secrets.archive(), false).edition();
     usual = new Shelf(Stores.open(url, secrets.archive()), cluster, edition);
-    spare = new Shelf(usual.store(), cluster, edition + "_" + System.currentTimeMillis());
   }
 
   /** Returns how many it has. */
@@ -76,11 +74,7 @@ final class BackedUpPacks {
   }
 
   private ByteString shelve(int shard, ByteString id, byte[] pack) throws IOException {
-    usual.write(shard, id, pack);
-    if (usual.read(shard, id).isEmpty()) {
-      spare.announce();
-      spare.write(shard, id, pack);
-    }
+    usual.mend(shard, id, pack, now);
     return id;
   }
 }

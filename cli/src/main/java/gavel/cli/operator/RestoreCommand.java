@@ -72,7 +72,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--accept-gaps",
       description =
-          "With --until: go on although the archive lacks some of what came before that time.")
+          "Go on although the archive lacks some past sales, or some of what came before --until.")
   boolean acceptGaps;
 
   @Option(

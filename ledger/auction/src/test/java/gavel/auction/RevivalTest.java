@@ -46,22 +46,37 @@ class RevivalTest {
     }
   }
 
-  @Test
-  void aSaleComesBackAlthoughEachPackTurnsColdBeforeTheNextHasCome() {
-    Saleroom room = Saleroom.of(terms(), lot("1"), lot("2"), lot("3"));
+  private final Saleroom room = Saleroom.of(terms(), lot("1"), lot("2"), lot("3"));
+
+  private AuctionMachine retire(OneAtATime packs) {
     List.of("1", "2", "3").forEach(lot -> room.max("ada", lot, 200));
     room.runUntil(at("20:05:00"));
     room.entry(
         OwnerCommands.settled(
             room.machine.pendingSettlements(0, 9).stream().map(Settlement::getSequence).toList()));
-    var packs = new OneAtATime();
     var machine = new AuctionMachine(room.store, packs, AuctionMachine.Listener.NONE, new Cache(0));
     PastUnit unit = PastUnit.newBuilder().setSale(SALE).build();
     for (int step = 0; step < 100 && machine.past().progress(unit) >= 0; step++) {
       machine.apply(1, room.now, List.of(PastSales.retire(unit, 256)));
     }
     assertThat(packs.all).hasSizeGreaterThan(2);
+    return machine;
+  }
 
+  @Test
+  void anOwnerFindsNoEndToRaceInAColdSale() {
+    var packs = new OneAtATime();
+    AuctionMachine machine = retire(packs);
+    packs.isCold = true;
+    assertThat(machine.endOf(SALE, "1")).isZero();
+    assertThat(packs.missed).isNull();
+    assertThat(machine.view(SALE, "1")).isEqualTo(AuctionMachine.PACK_MISSING);
+  }
+
+  @Test
+  void aSaleComesBackAlthoughEachPackTurnsColdBeforeTheNextHasCome() {
+    var packs = new OneAtATime();
+    AuctionMachine machine = retire(packs);
     packs.isCold = true;
     for (int round = 0; round < 100 && machine.past().isRetired(SALE); round++) {
       machine.apply(1, room.now, machine.past().revival(SALE, 1 << 20));

@@ -92,6 +92,7 @@ public final class LedgerNode implements Link.Listener {
   private final Exports exports;
   private final HouseWork houseWork;
   private final Retirer retirer;
+  private final @Nullable ColdPacks coldPacks;
   private final PackCopier packCopier;
   private final @Nullable Shelver shelver;
   private final Relays relays;
@@ -198,8 +199,7 @@ public final class LedgerNode implements Link.Listener {
     requests = new GatewayRequests(loop, replicas, diskShares, peers, () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     houseWork = new HouseWork(replicas, services, rehearsalGuard);
-    ColdPacks coldPacks =
-        archive == null ? null : new ColdPacks(archive, cluster, services.keyspaces());
+    coldPacks = archive == null ? null : new ColdPacks(archive, cluster, services.keyspaces());
     exports = new Exports(replicas, coldPacks, settings.snapshotChunkBytes());
     retirer = new Retirer(services, settings.retiring());
     packCopier =
@@ -207,7 +207,7 @@ public final class LedgerNode implements Link.Listener {
             replication,
             replicas,
             disk.database(),
-            new PackReserve(archive, coldPacks, loop, () -> agent().policy()),
+            new PackReserve(archive, coldPacks, services, () -> agent().policy()),
             publisher::isBusy,
             PACK_CHUNKS * settings.snapshotChunkBytes());
     peerReleases = new PeerReleases(loop);
@@ -418,6 +418,7 @@ public final class LedgerNode implements Link.Listener {
       var reply = Control.newBuilder().setId(message.getControl().getId());
       LostSales.serve(
           replicas.get(request.getShard()),
+          coldPacks,
           packCopier::hasSearchedInVain,
           request,
           answer -> link.send(agent.envelope(reply.setAnswer(answer).build())));

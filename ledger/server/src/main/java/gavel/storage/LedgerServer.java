@@ -116,6 +116,7 @@ final class LedgerServer implements AutoCloseable {
                 store,
                 SideBySide.on(loop),
                 ArchiveLoader.into(database, store, place.name(), loop),
+                new Workspaces(database, () -> null)::open,
                 config.cold(),
                 config.archiveDays());
     try {

@@ -12,10 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
   private volatile Space space = new Space(0, 0);
 
   /** The keyspaces whose last pairs have yet to come. */
-  private final Set<Long> loading = new HashSet<>();
+  private final Set<Long> loading = ConcurrentHashMap.newKeySet();
 
   public RocksDatabase(Path folder, Executor loop, Consumer<Throwable> onFailure)
       throws IOException {

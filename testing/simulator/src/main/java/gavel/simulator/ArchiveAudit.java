@@ -14,10 +14,13 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Looks at what a restore would find in the archive at this moment. */
 final class ArchiveAudit {
+  final Set<String> otherFolders = new TreeSet<>();
   private final SimStore store;
   private final Map<Integer, ShardState> shards = new TreeMap<>();
 
@@ -34,7 +37,11 @@ final class ArchiveAudit {
       int shard = source.getKey();
       var loader = new ShardLoader(store, workspace);
       ShardState state = loader.load(shard, source.getValue());
-      loader.loadPacks(shard, source.getValue(), state);
+      var packs = loader.loadPacks(shard, source.getValue(), state, store.edition);
+      if (!packs.lostSales().isEmpty()) {
+        throw new IOException("the store lacks the past sales " + packs.lostSales());
+      }
+      otherFolders.addAll(packs.otherFolders());
       shards.put(shard, state);
     }
   }

@@ -250,7 +250,8 @@ final class Gateway {
   /** An owner's "try again" for an undecided bid is a 503 like any other. */
   private static <T> Outcome<T> asClientsSeeIt(Outcome<T> outcome) {
     return outcome instanceof Outcome.Done<T>(ByteString bytes)
-            && (bytes.equals(Wait.OPEN_END.bytes()) || bytes.equals(RetiredSale.RETRY))
+            && List.of(Wait.OPEN_END.bytes(), RetiredSale.RETRY, RetiredSale.NO_ROOM)
+                .contains(bytes)
         ? new Outcome.Failed<>(Failure.OUTCOME_UNKNOWN)
         : outcome;
   }

@@ -41,6 +41,9 @@ final class Machine {
   /** Likewise, the quiet after which a finished sale is retired. */
   long retireAfterMillis = Retirer.Settings.DEFAULT_AFTER_MILLIS;
 
+  /** Otherwise they are tiny, so that a sale has many. */
+  boolean makesFullPacks;
+
   private String startedIn = "";
 
   /** The cluster id in its secrets file, or "". */
@@ -215,7 +218,9 @@ final class Machine {
         scenario.logMemoryBytes(),
         /* cacheBytes= */ 32 << 10,
         scenario.snapshotChunkBytes(),
-        new Retirer.Settings(retireAfterMillis, scenario.snapshotChunkBytes() / 16),
+        makesFullPacks
+            ? Retirer.Settings.after(retireAfterMillis)
+            : new Retirer.Settings(retireAfterMillis, scenario.snapshotChunkBytes() / 16),
         format);
   }
 

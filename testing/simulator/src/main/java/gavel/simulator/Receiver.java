@@ -6,10 +6,12 @@ import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.Settlement;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ final class Receiver {
 
   /** Hears which node's call has just made a booking, before that node does. */
   Consumer<String> onBooking = node -> {};
+
+  /** The ids of the bookings that it was sent again. */
+  final Set<String> repeated = new HashSet<>();
 
   private final World world;
   private final Evidence evidence;
@@ -95,7 +100,9 @@ final class Receiver {
     Settlement known = booked.get(settlement.getId());
     if (known != null) {
       Check.ONE_SETTLEMENT.require(
-          known.equals(settlement), () -> "two bodies for one id: " + known + " and " + settlement);
+          asTold(known).equals(asTold(settlement)),
+          () -> "two bodies for one id: " + known + " and " + settlement);
+      repeated.add(settlement.getId());
       return Outcome.BOOKED;
     }
     Lot lot = new Lot(settlement.getSale(), settlement.getLot());
@@ -117,6 +124,11 @@ final class Receiver {
     requireOneCharge(lot);
     onBooking.accept(node);
     return Outcome.BOOKED;
+  }
+
+  /** A real body has only the public sequence, if there is one. A resend changes the other. */
+  private static Settlement asTold(Settlement sent) {
+    return sent.getPublicSequence() == 0 ? sent : sent.toBuilder().clearSequence().build();
   }
 
   /** At no moment may two offerings of the same goods be charged for. */

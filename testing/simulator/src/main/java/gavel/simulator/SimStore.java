@@ -56,6 +56,16 @@ final class SimStore implements ObjectStore {
   /** Whether nodes may not delete. */
   boolean locked;
 
+  /** The names that it refuses to delete. */
+  Predicate<String> undeletable = _ -> false;
+
+  /** The node that sees an empty mount point instead. */
+  String hiddenFrom = "";
+
+  /** That node instead has the wrong secret, and so can list the objects but read none. */
+  boolean showsNames;
+
+  private NavigableMap<String, ByteString> seen = objects;
   private final World world;
 
   /** Whether calls come from a node. Checks and commands insist until they get through. */
@@ -72,6 +82,7 @@ final class SimStore implements ObjectStore {
         backgroundOf(process),
         (plan, loaded, failed) ->
             new SimRestore(this, process, database, loaded, failed).start(plan),
+        () -> new MemoryDatabase().workspace(1),
         new ColdStore(edition, cold ? Objects.hash(address, edition) | 1 : 0),
         keepMillis,
         4 * scenario.snapshotChunkBytes(),
@@ -96,7 +107,9 @@ final class SimStore implements ObjectStore {
         world.after(
             delay(),
             () -> {
+              seen = process.name.equals(hiddenFrom) ? new TreeMap<>() : objects;
               Runnable reply = attempt(job, done, failed);
+              seen = objects;
               world.after(delay(), () -> process.run(reply));
             });
       }
@@ -138,12 +151,12 @@ final class SimStore implements ObjectStore {
     if (unwritable.test(name)) {
       throw new IOException("the store is full");
     }
-    return call(() -> objects.putIfAbsent(name, content) == null);
+    return call(() -> seen.putIfAbsent(name, content) == null);
   }
 
   @Override
   public ByteString get(String name) throws IOException {
-    Optional<ByteString> content = call(() -> Optional.ofNullable(objects.get(name)));
+    Optional<ByteString> content = call(() -> Optional.ofNullable(seen.get(name)));
     if (content.isEmpty() || damaged.contains(name) || unreadable.test(name)) {
       throw new DamagedException(name + " is damaged or missing");
     }
@@ -156,19 +169,20 @@ final class SimStore implements ObjectStore {
     List<String> names =
         call(
             () ->
-                objects.tailMap(from, false).keySet().stream()
-                    .takeWhile(name -> name.startsWith(prefix))
-                    .limit(most)
-                    .toList());
+                (showsNames ? objects : seen)
+                    .tailMap(from, false).keySet().stream()
+                        .takeWhile(name -> name.startsWith(prefix))
+                        .limit(most)
+                        .toList());
     longestListing = Math.max(longestListing, names.size());
     return names;
   }
 
   @Override
   public void delete(String name) throws IOException {
-    if (fallible && locked) {
+    if (fallible && (locked || undeletable.test(name))) {
       throw new IOException("the object is locked");
     }
-    call(() -> Optional.ofNullable(objects.remove(name)));
+    call(() -> Optional.ofNullable(seen.remove(name)));
   }
 }

@@ -71,6 +71,27 @@ class ArchiveUpkeepTest {
   }
 
   @Test
+  void anObjectThatCannotBeDeletedHoldsUpNoOther() {
+    var sale =
+        new ArchivedSale(
+            11, 3, it -> Objects.requireNonNull(it.machines.getFirst().store).keepMillis = 20_000);
+    sale.bid();
+    List<String> early = snapshots(sale);
+    String stuck =
+        sale.store.objects.keySet().stream()
+            .filter(it -> it.contains("/log/"))
+            .findFirst()
+            .orElseThrow();
+    sale.store.undeletable = stuck::equals;
+    sale.world.run(60_000);
+    assertThat(snapshots(sale)).doesNotContainAnyElementsOf(early);
+    assertThat(sale.store.objects).containsKey(stuck);
+
+    sale.store.undeletable = _ -> false;
+    sale.await(() -> !sale.store.objects.containsKey(stuck));
+  }
+
+  @Test
   void anIdleNodeMakesARequestEveryFewSeconds() {
     var sale = new ArchivedSale(6, 3);
     sale.awaitArchived();

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -252,12 +253,126 @@ class ColdStoreTest {
   @Test
   void anObjectThatTheStoreLosesIsNoticedAndSoIsItsReturn() {
     PastSite site = cold(9);
+    forgetTheLog(site);
     var objects = shelved(site, "/past/");
     site.sale.store.objects.remove(objects.keySet().iterator().next());
     site.sale.await(() -> site.machines.stream().allMatch(it -> lacksPacks(site, it)));
     site.sale.bid();
     site.sale.store.objects.putAll(objects);
     site.sale.await(() -> site.cluster.unrest() == null);
+  }
+
+  @Test
+  void damageThatNobodyReadsIsNoticed() {
+    PastSite site = cold(14);
+    forgetTheLog(site);
+    site.sale.store.unreadable = name -> name.contains("/past/");
+    site.sale.await(() -> site.machines.stream().allMatch(it -> lacksPacks(site, it)));
+  }
+
+  @Test
+  void aLostPackIsMadeAgainWhileTheArchiveHasItsRows() {
+    PastSite site = cold(15);
+    site.renew();
+    site.sale.awaitArchived();
+    site.sale.store.damaged.addAll(shelved(site, "/past/").keySet());
+    assertThat(site.read()).isEqualTo(site.before);
+    site.sale.await(() -> !readsAsLacking(site) && site.cluster.unrest() == null);
+  }
+
+  /** What is left of the archive then begins after the sale went cold. */
+  private static void forgetTheLog(PastSite site) {
+    Set<String> runs = shelved(site, "/runs/").keySet();
+    site.renew();
+    site.sale.awaitArchived();
+    site.sale.store.objects.keySet().removeAll(runs);
+  }
+
+  /** Has the owner read its store, as a renewal does. */
+  private static boolean readsAsLacking(PastSite site) {
+    var read = FindLostSales.newBuilder().setShard(site.shard()).setReadStore(true);
+    boolean lacks = false;
+    do {
+      String owner = site.owner().name;
+      Answer page =
+          site.sale.answer(
+              done -> site.sale.operator.ask(owner, Ask.newBuilder().setFindLostSales(read), done));
+      assertThat(page.getStatus()).isEqualTo(Answer.Status.OK);
+      lacks |= page.getLacksPacks();
+      read.setAfter(page.getNext());
+    } while (!read.getAfter().isEmpty());
+    return lacks;
+  }
+
+  private static SimStore copyOfThePast(PastSite site, String address) {
+    var other = new SimStore(site.world);
+    other.cold = true;
+    other.address = address;
+    other.objects.putAll(shelved(site, "/past/"));
+    return other;
+  }
+
+  private static void moveTo(PastSite site, SimStore store) {
+    for (Machine machine : site.machines) {
+      machine.store = store;
+      restart(machine);
+      site.world.run(5000);
+    }
+  }
+
+  @Test
+  void aStoreUnderTheSameNameIsTrustedOnlyOnceItHasBeenRead() {
+    PastSite site = cold(16);
+    SimStore other = copyOfThePast(site, site.sale.store.address);
+    var late = other.objects.pollLastEntry();
+    moveTo(site, other);
+    assertThat(readsAsLacking(site)).isTrue();
+
+    other.objects.put(late.getKey(), late.getValue());
+    site.sale.await(() -> !lacksPacks(site, site.owner()));
+    assertThat(readsAsLacking(site)).isFalse();
+  }
+
+  @Test
+  void aCopyThatWasCutShortLeavesEveryNodeUnready() {
+    PastSite site = cold(17);
+    SimStore other = copyOfThePast(site, "other");
+    other.objects.compute(other.objects.lastKey(), (_, pack) -> pack.substring(0, 10));
+    moveTo(site, other);
+    assertThat(site.machines).allMatch(it -> lacksPacks(site, it));
+  }
+
+  @Test
+  void aCheckNamesTheFolderThatHasTheOnlySoundCopy() throws IOException {
+    PastSite site = cold(18);
+    forgetTheLog(site);
+    var parents = shelved(site, "/past/").keySet();
+    String lost = site.machines.getFirst().affiliation().getId();
+    site.sale.loseEverythingAndRestore();
+    site.sale.awaitArchived();
+    assertThat(ArchiveAudit.of(site.sale.store).otherFolders).isEmpty();
+
+    var own = shelved(site, "/past/").keySet();
+    own.removeAll(parents);
+    site.sale.store.damaged.add(own.iterator().next());
+    assertThat(ArchiveAudit.of(site.sale.store).otherFolders).containsExactly(lost + "/past/1/");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnerWithTheWrongStoreOrSecretCallsNoSaleLost(boolean isTheSecret) {
+    PastSite site = cold(19);
+    forgetTheLog(site);
+    Machine owner = site.owner();
+    site.sale.store.hiddenFrom = owner.name;
+    site.sale.store.showsNames = isTheSecret;
+    assertThat(readsAsLacking(site)).isTrue();
+    site.world.run(15_000);
+    assertThat(site.owner()).isEqualTo(owner);
+    assertThat(findLost(site, true).getStatus()).isEqualTo(Answer.Status.UNAVAILABLE);
+
+    site.sale.store.hiddenFrom = "";
+    assertThat(site.read()).isEqualTo(site.before);
   }
 
   private static Answer findLost(PastSite site, boolean giveUp) {
@@ -275,8 +390,7 @@ class ColdStoreTest {
   @Test
   void aSaleIsGivenUpOnlyOnceEveryoneHasSaidThatItIsLost() {
     PastSite site = cold(10);
-    site.renew();
-    site.sale.awaitArchived();
+    forgetTheLog(site);
     assertThat(findLost(site, true).getRemarksList()).isEmpty();
     site.sale.store.objects.remove(shelved(site, "/past/").keySet().iterator().next());
     site.sale.await(() -> site.machines.stream().allMatch(it -> lacksPacks(site, it)));

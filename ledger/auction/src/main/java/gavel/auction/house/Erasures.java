@@ -77,6 +77,7 @@ final class Erasures {
     unnamed.setAfter(erasure.getSale()).setThrough(erasure.getSale());
     int[] left = {rows, RETIRED_SALES_A_STEP};
     boolean[] stopped = {false};
+    List<String> named = new ArrayList<>();
     records.scanAfter(
         Keys.sales(),
         Keys.sale(erasure.getSale()),
@@ -85,13 +86,15 @@ final class Erasures {
           if (isOfHouse(value, erasure) && isRetired(sale)) {
             left[1]--;
             // Past the stop it only has packs fetched, so that they come side by side.
-            stopped[0] |= !isUnnamedIn(sale, erasure.getBidder(), stopped[0] ? _ -> {} : revive);
+            stopped[0] |=
+                !isUnnamedIn(sale, erasure.getBidder(), stopped[0] ? _ -> {} : named::add);
           }
           if (!stopped[0]) {
             unnamed.setThrough(sale);
           }
-          return --left[0] > 0 && left[1] > 0;
+          return --left[0] > 0 && left[1] > 0 && named.isEmpty();
         });
+    named.forEach(revive);
     boolean waits =
         stopped[0]
             && unnamed.getThrough().equals(erasure.getSale())

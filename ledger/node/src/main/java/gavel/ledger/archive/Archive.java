@@ -1,12 +1,15 @@
 package gavel.ledger.archive;
 
+import gavel.ledger.disk.Workspace;
 import gavel.ports.Background;
 import gavel.ports.ObjectStore;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * A node's way to its archive.
  *
+ * @param workspaces for a background job that replays a shard on the node's disk
  * @param keepMillis how far back a restore can go
  * @param segmentBytes the most entries in one segment
  * @param partBytes the size of each object of a snapshot
@@ -16,6 +19,7 @@ public record Archive(
     ObjectStore store,
     Background background,
     OrderedRestore.Loader loader,
+    Supplier<Workspace> workspaces,
     ColdStore cold,
     long keepMillis,
     int segmentBytes,
@@ -31,12 +35,14 @@ public record Archive(
       ObjectStore store,
       Background background,
       OrderedRestore.Loader loader,
+      Supplier<Workspace> workspaces,
       ColdStore cold,
       int days) {
     return new Archive(
         store,
         background,
         loader,
+        workspaces,
         cold,
         Duration.ofDays(days).toMillis(),
         16 << 20,

@@ -26,6 +26,7 @@ final class ArchivedPacks {
   private final int shard;
   private final Set<String> seenRuns = new HashSet<>();
   private final Deque<String> parts = new ArrayDeque<>();
+  private String current = "";
 
   ArchivedPacks(ObjectStore store, List<String> preferredClusters, int shard) {
     this.store = store;
@@ -47,12 +48,18 @@ final class ArchivedPacks {
             parts.add(ObjectNames.part(snapshot.getPrefix(), snapshot.getParts() + i));
           }
           if (hasPart()) {
+            current = cluster;
             return true;
           }
         }
       }
     }
     return false;
+  }
+
+  /** That of the snapshot which it has taken up. */
+  String cluster() {
+    return current;
   }
 
   boolean hasPart() {

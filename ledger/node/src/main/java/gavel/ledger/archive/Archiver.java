@@ -37,6 +37,8 @@ public final class Archiver {
 
   private static final long TICK_MILLIS = 50;
 
+  private static final long EXPIRY_RETRY_MILLIS = 600_000;
+
   /** Between two attempts to log a policy. */
   private static final long POLICY_MILLIS = 500;
 
@@ -309,12 +311,22 @@ public final class Archiver {
   private void expire(LogStream open) {
     ShardArchiver directory = shards.get(Shards.DIRECTORY);
     if (loop.millis() >= nextExpiry && open.isOpen() && directory != null) {
-      nextExpiry = loop.millis() + open.archive.expiryMillis();
+      long rest = open.archive.expiryMillis();
+      nextExpiry = Long.MAX_VALUE;
       var expiry = new Expiry(open.archive.store(), open.names);
       long now = directory.time();
       open.archive
           .background()
-          .run(() -> expiry.run(now, open.archive.keepMillis()), Expiry::log, Expiry::log);
+          .run(
+              () -> expiry.run(now, open.archive.keepMillis()),
+              deleted -> {
+                nextExpiry = loop.millis() + rest;
+                Expiry.log(deleted);
+              },
+              failure -> {
+                nextExpiry = loop.millis() + Math.min(rest, EXPIRY_RETRY_MILLIS);
+                Expiry.log(failure);
+              });
     }
   }
 }

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads packs from the store's shelves: for a request, for a replica's audit, and for a backup. */
 public final class ColdPacks {
@@ -111,7 +112,7 @@ public final class ColdPacks {
   /** It drops half at a time, since each reclaim makes the database flush. */
   private void giveBack() {
     Set<ShardPacks> lightened = new LinkedHashSet<>();
-    for (long kept = borrowedBytes / 2; borrowedBytes > kept && borrowed.size() > MOST_FETCHES; ) {
+    for (long kept = borrowedBytes / 2; borrowedBytes > kept && borrowed.size() > 1; ) {
       Borrowed oldest = borrowed.remove();
       borrowedBytes -= oldest.bytes();
       oldest.replica().state().packs().dropIfShelved(oldest.id());
@@ -181,6 +182,24 @@ public final class ColdPacks {
             replica.state().takeAsCold(id);
           } else {
             found.ifPresent(it -> replica.state().takePack(id, it.pack()));
+          }
+        });
+  }
+
+  /** Reads those that the replica has only on its shelf, and doubts any that is not sound. */
+  public void check(Replica replica, List<ByteString> ids, Consumer<@Nullable IOException> done) {
+    var errands = new Errands(archive.background());
+    ids.forEach(id -> addCheck(ownShelf(), replica, id, errands));
+    errands.run(done);
+  }
+
+  static void addCheck(Shelf own, Replica replica, ByteString id, Errands errands) {
+    int shard = replica.shard();
+    errands.<Boolean>add(
+        () -> () -> own.read(shard, id).isPresent(),
+        sound -> {
+          if (!sound) {
+            replica.state().packs().doubt(id);
           }
         });
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,11 +18,16 @@ import org.slf4j.LoggerFactory;
 final class Expiry {
   private static final Logger LOG = LoggerFactory.getLogger(Expiry.class);
 
+  /** Beyond this the store is down or locked, and the rest would fail too. */
+  private static final int MOST_FAILURES_IN_A_ROW = 16;
+
   private final ObjectStore store;
   private final ObjectNames names;
   private final Map<String, Run> runs = new TreeMap<>();
   private final Set<String> kept = new HashSet<>();
   private int deleted;
+  private int failuresInARow;
+  private @Nullable IOException failure;
 
   Expiry(ObjectStore store, ObjectNames names) {
     this.store = store;
@@ -61,11 +67,9 @@ final class Expiry {
     Set<String> snapshots = new HashSet<>();
     for (var each : runs.entrySet()) {
       Run run = each.getValue();
-      if (kept.contains(each.getKey())) {
+      if (kept.contains(each.getKey()) || !delete(each.getKey())) {
         firstNeeded.merge(names.stream(run.getStream()), run.getFirstSegment(), Math::min);
         snapshots.add(run.getSnapshot().getPrefix());
-      } else {
-        delete(each.getKey());
       }
     }
     sweep(
@@ -84,6 +88,9 @@ final class Expiry {
         });
     store.deleteUnfinished(names.log(), cutoff);
     store.deleteUnfinished(names.snapshots(), cutoff);
+    if (failure != null) {
+      throw failure;
+    }
     return deleted;
   }
 
@@ -111,9 +118,19 @@ final class Expiry {
     }
   }
 
-  private void delete(String name) throws IOException {
-    store.delete(name);
-    deleted++;
+  /** Returns whether it did. One that the store refuses stops no other. */
+  private boolean delete(String name) throws IOException {
+    try {
+      store.delete(name);
+      deleted++;
+      failuresInARow = 0;
+    } catch (IOException e) {
+      failure = e;
+      if (++failuresInARow == MOST_FAILURES_IN_A_ROW) {
+        throw e;
+      }
+    }
+    return failuresInARow == 0;
   }
 
   static void log(int deleted) {

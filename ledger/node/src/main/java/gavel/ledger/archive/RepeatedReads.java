@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * Repeats a failed read at once. A job starts afresh when any of its calls fails, so one of many
- * reads would hardly ever finish on a store that loses some replies.
+ * Repeats a failed read or delete at once. A job starts afresh when any of its calls fails, so one
+ * of many reads would hardly ever finish on a store that loses some replies.
  */
 record RepeatedReads(ObjectStore store) implements ObjectStore {
   private static final int ATTEMPTS = 3;
@@ -62,6 +62,10 @@ record RepeatedReads(ObjectStore store) implements ObjectStore {
 
   @Override
   public void delete(String name) throws IOException {
-    store.delete(name);
+    repeat(
+        () -> {
+          store.delete(name);
+          return name;
+        });
   }
 }

@@ -1,6 +1,7 @@
 package gavel.ledger.archive;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
 import gavel.auction.state.Cache;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Keyspace;
@@ -13,6 +14,7 @@ import gavel.ports.ObjectStore;
 import gavel.ports.ObjectStore.DamagedException;
 import gavel.protocol.archive.RestorePlan;
 import gavel.protocol.archive.Run;
+import gavel.protocol.auction.PastUnit;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.Pairs;
@@ -23,9 +25,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +39,16 @@ public final class ShardLoader {
 
   /** The changes of this much log go to the database together. */
   private static final long WRITE_BYTES = 1 << 20;
+
+  /**
+   * What reading a shard's packs showed.
+   *
+   * @param otherFolders those, besides the cluster's own, that had the only sound copy of some pack
+   * @param lostSales those of which a pack is sound nowhere
+   */
+  public record PackSources(Set<String> otherFolders, Set<String> lostSales) {
+    public static final PackSources NONE = new PackSources(Set.of(), Set.of());
+  }
 
   private final ObjectStore store;
   private final Workspace workspace;
@@ -79,30 +93,68 @@ public final class ShardLoader {
   }
 
   /**
-   * Makes sure that a loaded shard can read every pack. Those that are on a shelf stay there. A
-   * running node would fetch them by itself.
+   * Reads every pack of a loaded shard. Those that are on a shelf stay there. A running node would
+   * fetch them by itself.
+   *
+   * @param edition that of the secret which the source's cluster is taken to write with
    */
-  public void loadPacks(int shard, RestorePlan.Source source, ShardState state) throws IOException {
-    List<Shelf> shelves = readShelves(shard, source, state.packs());
-    Set<ByteString> missing = new HashSet<>();
+  public PackSources loadPacks(
+      int shard, RestorePlan.Source source, ShardState state, String edition) throws IOException {
+    var own = new Shelf(store, source.getCluster(), edition);
+    List<Shelf> others = new ArrayList<>(readShelves(shard, source, state.packs()));
+    others.remove(own);
+    Set<ByteString> missing = new LinkedHashSet<>();
     for (var audit = new PackAudit(state); !audit.isOver(); workspace.breathe()) {
       List<ByteString> page = new ArrayList<>(audit.next());
-      for (Shelf shelf : shelves) {
-        page.removeAll(shelf.soundAmong(shard, page));
-      }
+      page.removeAll(own.soundAmong(shard, page));
       missing.addAll(page);
     }
+    // Only the newest snapshot is renewed. What an earlier one alone has will expire with it.
     var archived = new ArchivedPacks(store, List.of(source.getCluster()), shard);
-    while (!missing.isEmpty()) {
-      if (!archived.hasPart() && !archived.nextSnapshot()) {
-        throw new DamagedException("the store lacks some of the past sales of shard " + shard);
+    if (!missing.isEmpty()
+        && archived.nextSnapshot()
+        && archived.cluster().equals(source.getCluster())) {
+      take(archived, missing, state);
+    }
+    Set<String> folders = new TreeSet<>();
+    for (Shelf shelf : others) {
+      if (missing.removeAll(shelf.soundAmong(shard, List.copyOf(missing)))) {
+        folders.add(shelf.folder());
       }
+    }
+    while (!missing.isEmpty() && (archived.hasPart() || archived.nextSnapshot())) {
+      if (take(archived, missing, state) && !archived.cluster().equals(source.getCluster())) {
+        folders.add(archived.cluster() + "/");
+      }
+    }
+    return new PackSources(folders, salesWith(missing, state));
+  }
+
+  /** Reads the rest of a snapshot, and returns whether that had any of the missing packs. */
+  private boolean take(ArchivedPacks archived, Set<ByteString> missing, ShardState state)
+      throws IOException {
+    int before = missing.size();
+    while (!missing.isEmpty() && archived.hasPart()) {
       Map<ByteString, byte[]> part = archived.nextPart();
       part.keySet().removeIf(id -> !missing.remove(id));
       part.forEach(state::takePack);
       workspace.keepUp();
       workspace.breathe();
     }
+    return missing.size() < before;
+  }
+
+  private static Set<String> salesWith(Set<ByteString> packs, ShardState state) {
+    Set<String> sales = new TreeSet<>();
+    if (!packs.isEmpty() && state.machine() instanceof AuctionMachine auction) {
+      List<PastUnit> units = new ArrayList<>();
+      ByteString after = ByteString.EMPTY;
+      do {
+        after = auction.past().findUnits(after, packs::contains, units);
+      } while (!after.isEmpty());
+      units.forEach(unit -> sales.addAll(auction.past().salesIn(unit)));
+    }
+    return sales;
   }
 
   /** Lets a shard read the packs that it lacks from the store's shelves, which it returns. */
@@ -126,8 +178,7 @@ public final class ShardLoader {
   }
 
   /** The database stores some parts while the next are fetched. */
-  private void fill(Keyspace keyspace, ShardHistory history, Run.Snapshot snapshot)
-      throws IOException {
+  void fill(Keyspace keyspace, ShardHistory history, Run.Snapshot snapshot) throws IOException {
     var stored = new Countdown();
     for (int next = 0; next < snapshot.getParts(); ) {
       List<Pairs> parts = history.parts(snapshot, next);

@@ -3,6 +3,7 @@ package gavel.ledger.archive;
 import com.google.protobuf.ByteString;
 import gavel.ports.ObjectStore;
 import gavel.ports.PackIds;
+import gavel.protocol.directory.ArchivePolicy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -71,6 +72,26 @@ public record Shelf(ObjectStore store, String cluster, String edition) {
     store.create(name(shard, id), ByteString.copyFrom(pack));
   }
 
+  /** If the pack's object is damaged, it goes on a spare shelf, since none is ever overwritten. */
+  public void mend(int shard, ByteString id, byte[] pack, long now) throws IOException {
+    write(shard, id, pack);
+    if (read(shard, id).isEmpty()) {
+      var spare = new Shelf(store, cluster, edition + "_" + now);
+      spare.announce();
+      spare.write(shard, id, pack);
+    }
+  }
+
+  /**
+   * Fails for an empty mount point, a folder that other machines do not share, or another store.
+   */
+  void requireArchiveOf(ArchivePolicy policy) throws IOException {
+    Controls controls = Controls.read(store, new ObjectNames(cluster));
+    if (controls.isSealed() || !controls.isNamedBy(policy)) {
+      throw new IOException("the store is not where the cluster archives");
+    }
+  }
+
   /** Empty if the object is missing or damaged. */
   public Optional<byte[]> read(int shard, ByteString id) throws IOException {
     try {
@@ -136,8 +157,11 @@ public record Shelf(ObjectStore store, String cluster, String edition) {
     return folder(shard, bayOf(id)) + HexFormat.of().formatHex(id.toByteArray());
   }
 
+  String folder() {
+    return "%s/past/%s/".formatted(cluster, edition);
+  }
+
   private String folder(int shard, long bay) {
-    return "%s/past/%s/%s/%s/"
-        .formatted(cluster, edition, ObjectNames.hex(shard), ObjectNames.hex(bay));
+    return folder() + ObjectNames.hex(shard) + "/" + ObjectNames.hex(bay) + "/";
   }
 }

@@ -108,12 +108,8 @@ public final class Shelver {
             failure -> fail(round, failure));
   }
 
-  /** A folder that other machines do not share, or an empty mount point, is not the archive. */
   private List<Shelf> shelvesOf(Shelf own, ArchivePolicy policy) throws IOException {
-    Controls controls = Controls.read(own.store(), new ObjectNames(own.cluster()));
-    if (controls.isSealed() || !controls.isNamedBy(policy)) {
-      throw new IOException("the store is not where the cluster archives");
-    }
+    own.requireArchiveOf(policy);
     List<Shelf> shelves = new ArrayList<>(Shelf.all(own.store()));
     shelves.removeIf(it -> !it.cluster().equals(own.cluster()));
     if (archive.cold().isTrusted() && !shelves.contains(own)) {
@@ -164,6 +160,7 @@ public final class Shelver {
       if (own != null && mayShelve(round.replica)) {
         Set<ByteString> there = Set.copyOf(own.packs());
         copies.forEach((id, copy) -> shelve(round, id, copy, there.contains(id), errands));
+        sample(round, copies, errands);
       }
       if (archiver.isLevel(round.replica)) {
         listed.forEach((shelf, bay) -> clear(round, shelf, bay, errands));
@@ -175,6 +172,16 @@ public final class Shelver {
           long rest = services.publisher().isBusy() ? BUSY_REST_MILLIS : 1;
           loop.schedule(rest * 1_000_000, () -> advance(round));
         });
+  }
+
+  /** A listing shows no damage, so each round also reads one of each bay's cold packs. */
+  private void sample(Round round, Map<ByteString, ShardPacks.Copy> copies, Errands errands) {
+    List<ByteString> cold =
+        copies.keySet().stream().filter(id -> copies.get(id) == ShardPacks.Copy.COLD).toList();
+    if (!cold.isEmpty()) {
+      ByteString id = cold.get(services.random().nextInt(cold.size()));
+      ColdPacks.addCheck(round.own, round.replica, id, errands);
+    }
   }
 
   private void shelve(

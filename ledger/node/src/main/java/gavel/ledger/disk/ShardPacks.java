@@ -5,6 +5,7 @@ import gavel.ports.PackIds;
 import gavel.ports.Packs;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,7 +29,7 @@ public final class ShardPacks implements Packs {
 
   /** Where a replica has a pack. A mark holds the ordinal, and then the place that it was for. */
   public enum Copy {
-    /** The store has not given what was thought to be there. */
+    /** The store has not given what was thought to be there, or is not the one that had it. */
     DOUBTED,
     HELD,
     /** Held, and seen on the node's shelf in the store. */
@@ -132,7 +133,7 @@ public final class ShardPacks implements Packs {
 
   private Copy copyIn(byte[] mark) {
     Copy copy = COPIES.get(mark[0]);
-    return isForPlace(mark, 1) ? copy : copy.isOnDisk() ? Copy.HELD : Copy.NONE;
+    return isForPlace(mark, 1) ? copy : copy.isOnDisk() ? Copy.HELD : Copy.DOUBTED;
   }
 
   private boolean isForPlace(byte[] row, int at) {
@@ -185,6 +186,10 @@ public final class ShardPacks implements Packs {
       audited = 0;
       saveAudit();
     }
+  }
+
+  public List<ByteString> coldAmong(Collection<ByteString> ids) {
+    return ids.stream().filter(id -> copyOf(id) == Copy.COLD).toList();
   }
 
   public boolean isDoubted(ByteString id) {

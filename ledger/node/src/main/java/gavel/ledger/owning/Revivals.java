@@ -23,8 +23,10 @@ public final class Revivals {
 
   private static final int MAX_WAITING = 10_000;
 
-  /** Time enough for a fellow member to give a pack. */
-  private static final long MISSING_MILLIS = 500;
+  /**
+   * Time enough for a busy store to give a pack. A sale that is left half revived is packed again.
+   */
+  private static final long MISSING_MILLIS = 3000;
 
   private static final long LOOK_MILLIS = 25;
   private static final long NO_ROOM_MILLIS = 250;

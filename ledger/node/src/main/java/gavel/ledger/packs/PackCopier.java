@@ -59,8 +59,11 @@ public final class PackCopier {
     /** Settles what it can of these by their ids, and then says whether it was answered. */
     void supply(Replica replica, List<ByteString> ids, Consumer<Boolean> answered);
 
+    /** Reads some of these cold packs, so that the replica finds out if it lacks them. */
+    void check(Replica replica, List<ByteString> ids);
+
     /** Gives the replica some of those that it must search for. */
-    void copySome(Replica replica, Consumer<Search> done);
+    void copySome(Replica replica, Set<ByteString> ids, Consumer<Search> done);
   }
 
   /** How a search of the reserve stands. */
@@ -82,10 +85,13 @@ public final class PackCopier {
     final long doubts;
     boolean supplied;
 
-    /** Some member or the reserve has not answered. */
+    /** The members are being asked again, for what the store has not given. */
+    boolean doubting;
+
+    /** Some member or the reserve has not answered, or a member counts on its store. */
     boolean unheard;
 
-    boolean lacking;
+    final Set<ByteString> lacking = new LinkedHashSet<>();
     boolean copied;
 
     /** The request that awaits its answer, or 0. */
@@ -152,7 +158,7 @@ public final class PackCopier {
       ShardState state = replica.state();
       List<ByteString> missed = state.packs().takeMissed();
       if (!missed.isEmpty()) {
-        donors(replica).forEach(donor -> ask(donor, replica, 0, missed));
+        donors(replica).forEach(donor -> ask(donor, wanted(replica, missed)));
         reserve.fetch(replica, missed);
       }
       if (!state.packs().isAuditedFor(state.keyspace())) {
@@ -195,20 +201,33 @@ public final class PackCopier {
             current.unheard |= !answered;
             rest(current, () -> advance(current));
           });
+    } else if (mustAskAgain(current)) {
+      current.doubting = true;
+      current.missing.removeIf(id -> !current.state.needsPack(id));
+      current.donors.addAll(donors(current.replica));
+      advance(current);
     } else {
-      current.lacking |= current.missing.stream().anyMatch(current.state::needsPack);
+      current.missing.stream().filter(current.state::needsPack).forEach(current.lacking::add);
       current.missing.clear();
       if (current.audit.isOver()) {
         finish(current);
       } else {
         current.missing.addAll(current.audit.next());
         current.supplied = false;
-        current.unheard |= !hearsAllMembers(current.replica);
+        current.doubting = false;
+        current.unheard |= current.replica.owner() == null || !hearsAllMembers(current.replica);
         current.donors.clear();
         current.donors.addAll(donors(current.replica));
         later(current, STEP_MILLIS);
       }
     }
+  }
+
+  /** This node's store or secret may be the wrong one, which only another member can show. */
+  private static boolean mustAskAgain(Pass current) {
+    return !current.doubting
+        && !current.unheard
+        && current.missing.stream().anyMatch(current.state::needsPack);
   }
 
   private void later(Pass current, long millis) {
@@ -219,7 +238,8 @@ public final class PackCopier {
     long request = ++requests;
     current.request = request;
     workingSince = request % ANSWERS_A_WRITE == 1 ? loop.millis() : workingSince;
-    ask(current.donors.element(), current.replica, request, current.missing);
+    var wanted = wanted(current.replica, current.missing).setRequest(request);
+    ask(current.donors.element(), wanted.setDoubted(current.doubting));
     loop.schedule(
         ANSWER_MILLIS * 1_000_000,
         () -> {
@@ -260,7 +280,8 @@ public final class PackCopier {
       pass = null;
       return;
     }
-    if (!current.lacking) {
+    current.lacking.removeIf(id -> !current.state.needsPack(id));
+    if (current.lacking.isEmpty()) {
       current.state.packs().setAudited(current.state.keyspace());
       pass = null;
       if (current.copied) {
@@ -271,6 +292,7 @@ public final class PackCopier {
     workingSince = loop.millis();
     reserve.copySome(
         current.replica,
+        current.lacking,
         search -> {
           boolean vain = search == Search.OVER && !current.unheard;
           inVain.compute(current.replica.shard(), (_, _) -> vain ? current : null);
@@ -295,9 +317,12 @@ public final class PackCopier {
         .toList();
   }
 
-  private void ask(String donor, Replica replica, long request, Collection<ByteString> ids) {
-    var wanted = PacksWanted.newBuilder().setShard(replica.shard()).setRequest(request);
-    peers.send(donor, Message.newBuilder().setPacksWanted(wanted.addAllIds(ids)).build());
+  private static PacksWanted.Builder wanted(Replica replica, Collection<ByteString> ids) {
+    return PacksWanted.newBuilder().setShard(replica.shard()).addAllIds(ids);
+  }
+
+  private void ask(String donor, PacksWanted.Builder wanted) {
+    peers.send(donor, Message.newBuilder().setPacksWanted(wanted).build());
   }
 
   /** Answers off the loop, and even with no packs. */
@@ -305,6 +330,11 @@ public final class PackCopier {
     var given = PacksGiven.newBuilder().setShard(wanted.getShard()).setRequest(wanted.getRequest());
     Replica replica = replicas.get(wanted.getShard());
     ShardPacks packs = replica == null ? null : replica.state().packs();
+    if (replica != null && wanted.getDoubted()) {
+      List<ByteString> cold = replica.state().packs().coldAmong(wanted.getIdsList());
+      given.setHasCold(!cold.isEmpty());
+      reserve.check(replica, cold);
+    }
     database.inBackground(
         () -> {
           long bytes = 0;
@@ -337,6 +367,7 @@ public final class PackCopier {
       // A long read sees only what the database has.
       replica.state().packs().whenWritten(() -> {});
     } else if (current != null && given.getRequest() != 0) {
+      current.unheard |= given.getHasCold();
       answered(current, given.getRequest(), helped);
     }
   }

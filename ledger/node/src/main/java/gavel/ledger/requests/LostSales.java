@@ -3,6 +3,8 @@ package gavel.ledger.requests;
 import com.google.protobuf.ByteString;
 import gavel.auction.OwnerCommands;
 import gavel.auction.state.PastSales;
+import gavel.ledger.archive.ColdPacks;
+import gavel.ledger.disk.ShardPacks;
 import gavel.ledger.owning.AuctionOwner;
 import gavel.ledger.replication.Replica;
 import gavel.protocol.auction.OwnerCommand;
@@ -10,6 +12,7 @@ import gavel.protocol.auction.PastUnit;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.FindLostSales;
 import gavel.protocol.wire.Reply.Status;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,16 +23,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Names for an operator the past sales of which a pack is nowhere, and deletes them if told to. */
 public final class LostSales {
+  private static final int MARKS_A_READ = 4 * ColdPacks.PIECE;
+
   private LostSales() {}
 
   public static void serve(
       @Nullable Replica replica,
+      @Nullable ColdPacks cold,
       Predicate<Replica> hasSearchedInVain,
       FindLostSales request,
       Consumer<Answer> reply) {
     AuctionOwner owner = AuctionOwner.of(replica);
     if (replica == null || owner == null) {
       reply.accept(unavailable(request, "has no owner"));
+      return;
+    }
+    if (request.getReadStore()) {
+      readStore(replica, cold, request, reply);
       return;
     }
     if (!replica.state().lacksPacks()) {
@@ -41,7 +51,7 @@ public final class LostSales {
           unavailable(
               request,
               "cannot tell what is lost until it has finished copying, and all its members and its"
-                  + " --archive answer"));
+                  + " --archive answer alike; see 'gavel status'"));
       return;
     }
     PastSales past = owner.auction().past();
@@ -67,6 +77,28 @@ public final class LostSales {
                   status == Status.OK ? answer.build() : unavailable(request, "changed its owner"));
             }
           });
+    }
+  }
+
+  private static void readStore(
+      Replica replica, @Nullable ColdPacks cold, FindLostSales request, Consumer<Answer> reply) {
+    ShardPacks packs = replica.state().packs();
+    var marks = packs.after(ByteString.fromHex(request.getAfter()), MARKS_A_READ).sequencedKeySet();
+    String next =
+        marks.size() < MARKS_A_READ ? "" : HexFormat.of().formatHex(marks.getLast().toByteArray());
+    Consumer<@Nullable IOException> done =
+        failure ->
+            reply.accept(
+                failure == null
+                    ? Answer.newBuilder()
+                        .setNext(next)
+                        .setLacksPacks(replica.state().lacksPacks())
+                        .build()
+                    : unavailable(request, "cannot read its past sales: " + failure.getMessage()));
+    if (cold == null) {
+      done.accept(null);
+    } else {
+      cold.check(replica, packs.coldAmong(marks), done);
     }
   }
 

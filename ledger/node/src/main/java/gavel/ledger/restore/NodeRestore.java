@@ -62,7 +62,8 @@ public final class NodeRestore {
     var loader = new ShardLoader(store, workspace);
     ShardState state = loader.load(shard.getShard(), shard.getSource());
     if (plan.getBookingsCount() > 0) {
-      loader.loadPacks(shard.getShard(), shard.getSource(), state);
+      // The plan has no booking of a sale that the command found to be lost.
+      var _ = loader.loadPacks(shard.getShard(), shard.getSource(), state, "");
     }
     var auction = (AuctionMachine) state.machine();
     LoadReport.Builder report = LoadReport.newBuilder();
