@@ -35,6 +35,7 @@ import { NOTICES } from "./notices.js";
 import { OFFICE } from "./office.js";
 import { test } from "./part.js";
 import { CATALOGUES } from "./catalogues.js";
+import { OTHER_GOODS } from "./other-goods.js";
 import { PHOTOGRAPHS } from "./photographs.js";
 import {
   askWhatTheFileHolds,
@@ -249,6 +250,7 @@ for (const group of [
   CHARGES,
   OFFICE,
   PHOTOGRAPHS,
+  OTHER_GOODS,
   CATALOGUES,
   PIECES,
   PHONES,

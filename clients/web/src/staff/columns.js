@@ -14,8 +14,12 @@ const SKIP = "skip";
 const ASK = "ask";
 const POSITION = /^(column [A-Z]+|row \d+)$/;
 
+/** The fields whose text anyone can read, and which a dry run does not show for a new lot. */
+const PUBLIC = ["Description", "Condition", "Attribute", "Saleroom Notice", "Image"];
+
 /**
  * Asks what a file's unknown columns are. This browser keeps the answers for the house's next file.
+ * One that publishes a column is only offered again, beside an example from that file.
  * @param {string} scope the house and the kind of file
  * @param {() => void} check checks the file again
  */
@@ -26,6 +30,9 @@ export function columnChoices(scope, check) {
   /** @type {Map<string, {question: Question, choice: HTMLSelectElement}>} */
   const asked = new Map();
 
+  /** Earlier answers that publish a column. @type {Question[]} */
+  let offered = [];
+
   const skipTheRest = () => {
     for (const { choice } of asked.values()) if (choice.value === ASK) choice.value = SKIP;
     check();
@@ -34,8 +41,10 @@ export function columnChoices(scope, check) {
 
   /** @param {Question[]} questions */
   const ask = (questions) => {
-    for (const question of questions)
-      asked.set(question.name, { question, choice: menu(question) });
+    for (const question of questions) {
+      const earlier = offered.find(({ name }) => name === question.name);
+      asked.set(question.name, { question, choice: menu({ ...earlier, ...question }) });
+    }
     skipper.hidden = ![...asked.values()].some(({ choice }) => choice.value === ASK);
     element.hidden = asked.size === 0;
     if (questions.length === 0) return;
@@ -64,19 +73,28 @@ export function columnChoices(scope, check) {
     const lasting = answers()
       .filter(({ name, field }) => !field && !POSITION.test(name))
       .map(({ name, choices, answer }) => ({ name, choices, answer }));
-    return remember.checked ? () => save(storageKey, lasting) : () => {};
+    const unasked = offered.filter(({ name }) => !asked.has(name));
+    return remember.checked ? () => save(storageKey, [...lasting, ...unasked]) : () => {};
   };
   const reset = () => {
     asked.clear();
-    ask(load(storageKey));
+    const kept = load(storageKey);
+    offered = kept.filter(({ answer = "" }) => PUBLIC.includes(answer));
+    ask(kept.filter((question) => !offered.includes(question)));
   };
   reset();
   return { element, ask, parameters, keeper, reset };
 }
 
+/** @param {string} choice */
+function label(choice) {
+  if (choice === "Metadata") return "Metadata (staff only)";
+  return PUBLIC.includes(choice) ? `${choice} (public)` : choice;
+}
+
 /** @param {Question} question */
 function menu({ choices, field, answer }) {
-  const fields = Object.fromEntries(choices.map((choice) => [choice, choice]));
+  const fields = Object.fromEntries(choices.map((choice) => [choice, label(choice)]));
   return select({ [ASK]: "Choose…", [SKIP]: "Leave it out", ...fields }, answer ?? field ?? ASK);
 }
 

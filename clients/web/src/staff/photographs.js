@@ -1,5 +1,6 @@
 import { path, Problem } from "../client/http.js";
 import { explain, field, fill, form, h, setText, table } from "../common/dom.js";
+import { basedOn } from "../common/revisions.js";
 import { count } from "../common/words.js";
 import { copiesOf } from "./resize.js";
 import { upload } from "./upload.js";
@@ -9,9 +10,15 @@ import { upload } from "./upload.js";
 
 /**
  * @typedef {object} Matches
- * @property {{lot: string, names: string[]}[]} lots
+ * @property {number} [revision]
+ * @property {{lot: string, title?: string, names: string[]}[]} lots
  * @property {{name: string, reason: string}[]} unmatched
  * @property {Size[]} sizes
+ */
+
+/**
+ * Files by their names, each after that of its folder: a catalogue may list one name in two.
+ * @typedef {Map<string, File>} Files
  */
 
 /** One resizes while the other sends. */
@@ -24,9 +31,9 @@ const NESTED = "is in a folder of its own; send each folder by itself";
 export function photographsView(desk) {
   const report = h("div", { class: "stack", role: "status" });
   const choosers = h("fieldset", { class: "stack drop" });
-  /** @param {{files: File[], nested: string[]}} chosen */
+  /** @param {{files: Files, nested: string[]}} chosen */
   const check = async ({ files, nested }) => {
-    const names = files.map((file) => file.name);
+    const names = [...files.keys()];
     /** @type {Matches} */
     const matches = await desk.http.write("POST", `${desk.api}/photographs/match`, { names });
     matches.unmatched.push(...nested.map((name) => ({ name, reason: NESTED })));
@@ -40,7 +47,9 @@ export function photographsView(desk) {
     const all = [...(input.files ?? [])];
     const isNested = (/** @type {File} */ file) => file.webkitRelativePath.split("/").length > 2;
     const nested = all.filter(isNested).map((file) => file.webkitRelativePath);
-    check({ files: all.filter((file) => !isNested(file)), nested }).catch(refuse);
+    const direct = all.filter((file) => !isNested(file));
+    const files = new Map(direct.map((file) => [file.webkitRelativePath || file.name, file]));
+    check({ files, nested }).catch(refuse);
     input.value = "";
   };
   fill(
@@ -95,11 +104,11 @@ async function dropped(transfer) {
     entry: item.webkitGetAsEntry(),
     file: item.getAsFile(),
   }));
-  /** @type {{files: File[], nested: string[]}} */
-  const found = { files: [], nested: [] };
+  /** @type {{files: Files, nested: string[]}} */
+  const found = { files: new Map(), nested: [] };
   for (const { entry, file } of items) {
     if (!entry?.isDirectory) {
-      if (file) found.files.push(file);
+      if (file) found.files.set(file.name, file);
       continue;
     }
     const reader = /** @type {FileSystemDirectoryEntry} */ (entry).createReader();
@@ -108,7 +117,11 @@ async function dropped(transfer) {
     for (let batch = await more(); batch.length; batch = await more())
       for (const child of /** @type {FileSystemFileEntry[]} */ (batch))
         if (child.isDirectory) found.nested.push(child.name);
-        else found.files.push(await new Promise((resolve, reject) => child.file(resolve, reject)));
+        else
+          found.files.set(
+            `${entry.name}/${child.name}`,
+            await new Promise((resolve, reject) => child.file(resolve, reject)),
+          );
   }
   return found;
 }
@@ -116,7 +129,7 @@ async function dropped(transfer) {
 /**
  * Shows each file's lot, and sends them once staff agree.
  * @param {Desk} desk
- * @param {File[]} files
+ * @param {Files} files
  * @param {Matches} matches
  * @param {HTMLFieldSetElement} choosers
  * @param {HTMLElement} report
@@ -148,7 +161,7 @@ function plan(desk, files, matches, choosers, report) {
   };
   const summary = `Found ${count(total, "photograph")} for ${count(matches.lots.length, "lot")}`;
   const rest = left.length ? `, and ${count(left.length, "unmatched file")}` : "";
-  const rows = matches.lots.map(({ lot, names }) => [lot, names.join(", ")]);
+  const rows = matches.lots.map(({ lot, title = "", names }) => [lot, title, names.join(", ")]);
   return [
     note(`${summary}${rest}.`, total && !rest ? "good" : "pending"),
     total > 0 &&
@@ -164,20 +177,19 @@ function plan(desk, files, matches, choosers, report) {
         meter,
       ),
     ...excerpt("Unmatched files", ["Unmatched", "Why"], left),
-    ...excerpt("Matched files", ["Lot", "Files"], rows),
+    ...excerpt("Matched files", ["Lot", "Title", "Files"], rows),
   ];
 }
 
 /**
  * A bad file or a lot's refusal is noted, and any other failure ends the upload.
  * @param {Desk} desk
- * @param {File[]} files
+ * @param {Files} files
  * @param {Matches} matches
  * @param {boolean} sameGoods
  * @param {() => void} onfile
  */
-async function send(desk, files, { lots, sizes }, sameGoods, onfile) {
-  const byName = new Map(files.map((file) => [file.name, file]));
+async function send(desk, files, { revision, lots, sizes }, sameGoods, onfile) {
   const waiting = [...lots];
   /** @type {{saved: number, faults: string[][]}} */
   const outcome = { saved: 0, faults: [] };
@@ -187,7 +199,7 @@ async function send(desk, files, { lots, sizes }, sameGoods, onfile) {
       const photographs = [];
       for (const name of names) {
         try {
-          const sha256 = await store(desk, /** @type {File} */ (byName.get(name)), sizes);
+          const sha256 = await store(desk, /** @type {File} */ (files.get(name)), sizes);
           photographs.push({ name, sha256 });
         } catch (error) {
           if (error instanceof Problem) throw error;
@@ -198,7 +210,7 @@ async function send(desk, files, { lots, sizes }, sameGoods, onfile) {
       if (!photographs.length) continue;
       const target = `${desk.api}${path`/lots/${lot}`}/photographs?same_goods=${sameGoods}`;
       try {
-        await desk.http.write("POST", target, { photographs });
+        await desk.http.write("POST", basedOn(target, revision), { photographs });
         outcome.saved++;
       } catch (error) {
         outcome.faults.push([`Lot ${lot}`, explain(error)]);

@@ -39,9 +39,18 @@ final class PhotoGateway {
         () -> api.send("POST", sale + "/photographs/" + sha256 + "/" + size, "image/jpeg", jpeg));
   }
 
-  /** Its answer may be the lot's refusal, which concerns no other lot. */
-  Answer attach(String lot, List<Map<String, String>> photographs) {
-    String path = sale + "/lots/" + ApiClient.encode(lot) + "/photographs?same_goods=" + sameGoods;
+  /**
+   * Its answer may be the lot's refusal, which concerns no other lot. A gateway of the previous
+   * release gives no revision.
+   */
+  Answer attach(String lot, List<Map<String, String>> photographs, long revision) {
+    String path =
+        sale
+            + "/lots/"
+            + ApiClient.encode(lot)
+            + "/photographs?same_goods="
+            + sameGoods
+            + (revision == 0 ? "" : "&based_on=" + revision);
     return patiently(() -> api.sendJson("POST", path, Map.of("photographs", photographs)));
   }
 

@@ -25,6 +25,7 @@ final class PhotoUpload {
   private final PhotoGateway gateway;
   private final Path folder;
   private final List<String> sizes;
+  private final long revision;
   private final Resizer resizer;
   private final Collection<String> faults = new ConcurrentLinkedQueue<>();
   private final AtomicInteger filesDone = new AtomicInteger();
@@ -32,19 +33,32 @@ final class PhotoUpload {
   private final AtomicInteger lotsChanged = new AtomicInteger();
   private final AtomicInteger lotsUnchanged = new AtomicInteger();
 
-  PhotoUpload(PhotoGateway gateway, Path folder, JsonNode sizes) {
+  PhotoUpload(PhotoGateway gateway, Path folder, JsonNode matches) {
+    JsonNode sizes = matches.path("sizes");
+    revision = matches.path("revision").asLong(0);
     this.gateway = gateway;
     this.folder = folder;
     this.sizes = sizes.valueStream().map(size -> size.path("size").asString()).toList();
     resizer = new Resizer(sizes.valueStream().map(size -> size.path("pixels").asInt()).toList());
   }
 
+  /** A file is sent under its folder's name, since a catalogue may list one name in two folders. */
+  static String sentAs(Path folder, String name) {
+    Path last = folder.toAbsolutePath().normalize().getFileName();
+    return last == null ? name : last + "/" + name;
+  }
+
+  static String fileOf(String sentAs) {
+    return sentAs.substring(sentAs.indexOf('/') + 1);
+  }
+
   void send(String lot, List<String> names) {
     List<Map<String, String>> stored = new ArrayList<>();
-    for (String name : names) {
+    for (String sentAs : names) {
+      String name = fileOf(sentAs);
       gateway.requireWorking();
       try {
-        stored.add(Map.of("name", name, "sha256", store(folder.resolve(name))));
+        stored.add(Map.of("name", sentAs, "sha256", store(folder.resolve(name))));
       } catch (BadPhotograph bad) {
         faults.add(name + " " + bad.getMessage());
       } catch (IOException e) {
@@ -55,7 +69,7 @@ final class PhotoUpload {
     if (stored.isEmpty()) {
       return;
     }
-    ApiClient.Answer answer = gateway.attach(lot, stored);
+    ApiClient.Answer answer = gateway.attach(lot, stored, revision);
     if (answer.ok()) {
       (answer.status() == 201 ? lotsChanged : lotsUnchanged).incrementAndGet();
     } else {

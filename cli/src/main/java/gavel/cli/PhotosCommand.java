@@ -52,7 +52,9 @@ final class PhotosCommand implements Callable<Integer> {
     var gateway = new PhotoGateway(connection.connect(), sale, sameGoods);
     JsonNode matches = gateway.match(names);
     for (JsonNode file : matches.path("unmatched")) {
-      System.err.printf("%s %s%n", file.path("name").asString(), file.path("reason").asString());
+      System.err.printf(
+          "%s %s%n",
+          PhotoUpload.fileOf(file.path("name").asString()), file.path("reason").asString());
     }
     if (matches.path("lots").isEmpty()) {
       throw new CommandFailure("no file in " + folder + " matches a lot of " + sale);
@@ -60,12 +62,15 @@ final class PhotosCommand implements Callable<Integer> {
     if (dryRun) {
       for (JsonNode lot : matches.path("lots")) {
         System.out.printf(
-            "Lot %s: %s%n", lot.path("lot").asString(), String.join(", ", namesOf(lot)));
+            "Lot %s, %s: %s%n",
+            lot.path("lot").asString(),
+            lot.path("title").asString(""),
+            String.join(", ", namesOf(lot).stream().map(PhotoUpload::fileOf).toList()));
       }
       System.out.println("Dry run, nothing sent.");
       return 0;
     }
-    var upload = new PhotoUpload(gateway, folder, matches.path("sizes"));
+    var upload = new PhotoUpload(gateway, folder, matches);
     send(upload, matches.path("lots"));
     upload.faults().forEach(System.err::println);
     System.out.printf(
@@ -82,7 +87,7 @@ final class PhotosCommand implements Callable<Integer> {
       for (Path entry : entries.sorted().toList()) {
         String name = String.valueOf(entry.getFileName());
         if (Files.isRegularFile(entry)) {
-          names.add(name);
+          names.add(PhotoUpload.sentAs(folder, name));
         } else {
           System.err.println(name + " is not a file; send each folder by itself");
         }

@@ -1155,6 +1155,7 @@ paths:
       description: Each replaces the image of its name, or else goes in the order of the names' numbers.
       security: [bearer: [admin]]
       parameters:
+        - $ref: "#/components/parameters/based_on"
         - $ref: "#/components/parameters/same_goods"
         - $ref: "#/components/parameters/key"
       requestBody:
@@ -2959,14 +2960,15 @@ components:
       type: object
       required: [names]
       properties:
-        names: {type: array, maxItems: 100000, items: {type: string, maxLength: 255}, examples: [[27_1.jpg, 27_2.jpg]]}
+        names: {type: array, maxItems: 100000, items: {type: string, maxLength: 511}, examples: [[shoot/27_1.jpg, shoot/27_2.jpg]]}
     PhotographMatches:
       type: object
-      required: [lots, unmatched, sizes]
+      required: [revision, lots, unmatched, sizes]
       properties:
+        revision: {type: integer, description: Give it as based_on when you add the photographs.}
         lots:
           type: array
-          items: {type: object, required: [lot, names], properties: {lot: {type: string}, names: {type: array, items: {type: string}}}}
+          items: {type: object, required: [lot, title, names], properties: {lot: {type: string}, title: {type: string}, names: {type: array, items: {type: string}}}}
         unmatched:
           type: array
           items: {type: object, required: [name, reason], properties: {name: {type: string}, reason: {type: string}}}

@@ -19,7 +19,10 @@ import java.util.function.Consumer;
 final class PhotographRoutes {
   static final int MAX_BODY = 8 << 20;
   private static final int MAX_NAMES = 100_000;
-  private static final int MAX_NAME_CHARS = 255;
+
+  /** A folder's name, a slash and a file's name. */
+  private static final int MAX_NAME_CHARS = 511;
+
   private static final int MAX_OF_A_LOT = 50;
   private static final int PAGE = 1_000;
 
@@ -30,17 +33,22 @@ final class PhotographRoutes {
     return call -> call.withSale(_ -> route.accept(call));
   }
 
+  /** The revision is read first, so that it is no newer than any lot. */
   static void match(ApiCall call) {
+    call.withSale(sale -> match(call, sale.getRevision()));
+  }
+
+  private static void match(ApiCall call, long revision) {
     call.lane().photographs().requireStore();
     Request request = call.request();
     call.offLane(
         call.lane().fileReaders(),
         () ->
             new Matching(request.fields().only("names").texts("names", MAX_NAMES, MAX_NAME_CHARS)),
-        matching -> readLots(call, matching, ""));
+        matching -> readLots(call, matching, revision, ""));
   }
 
-  private static void readLots(ApiCall call, Matching matching, String after) {
+  private static void readLots(ApiCall call, Matching matching, long revision, String after) {
     call.renewDeadline();
     call.read(
         call.request().query(Query.Kind.LOTS).setAfter(after).setLimit(PAGE),
@@ -53,10 +61,12 @@ final class PhotographRoutes {
           if (next.isEmpty()) {
             call.offLane(
                 call.lane().fileReaders(),
-                () -> Responses.ok(out -> matches(out, matching.finish())),
+                () ->
+                    Responses.ok(
+                        out -> matches(out.number("revision", revision), matching.finish())),
                 call::reply);
           } else {
-            readLots(call, matching, next);
+            readLots(call, matching, revision, next);
           }
         });
   }
@@ -65,7 +75,11 @@ final class PhotographRoutes {
     out.objects(
             "lots",
             matches.lots().entrySet(),
-            (inner, lot) -> inner.text("lot", lot.getKey()).texts("names", lot.getValue()))
+            (inner, lot) ->
+                inner
+                    .text("lot", lot.getKey())
+                    .text("title", matches.titles().getOrDefault(lot.getKey(), ""))
+                    .texts("names", lot.getValue()))
         .objects(
             "unmatched",
             matches.unmatched(),

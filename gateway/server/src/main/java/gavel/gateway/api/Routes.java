@@ -62,11 +62,7 @@ final class Routes {
               .withLargeBody()
               .withQuery(ImportRoutes.QUERY)
               .withQuery("same_goods"),
-          Route.of(
-                  POST,
-                  SALE + "/photographs/match",
-                  ADMIN,
-                  PhotographRoutes.inOwnSale(PhotographRoutes::match))
+          Route.of(POST, SALE + "/photographs/match", ADMIN, PhotographRoutes::match)
               .withBodyOf(PhotographRoutes.MAX_BODY),
           Route.of(GET, PHOTOGRAPH, ADMIN, PhotographRoutes.inOwnSale(PhotographRoutes::isStored)),
           Route.of(
@@ -80,6 +76,7 @@ final class Routes {
                   LOT + "/photographs",
                   ADMIN,
                   PhotographRoutes.inOwnSale(PhotographRoutes::attach))
+              .conditional()
               .withQuery("same_goods"),
           Route.of(GET, "/photographs/{photograph}/{size}", ANYONE, PhotographRoutes::serve),
           Route.of(GET, LOT + "/history", VIEWER, LotRoutes::history).paged("names"),

@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the name of a photograph's file says.
  *
+ * @param folder the path before it, in small letters and with forward slashes; or empty
  * @param stem without its folder or a picture's extension
  * @param isPicture whether it had such an extension
  */
-record FileName(String stem, boolean isPicture) {
+record FileName(String folder, String stem, boolean isPicture) {
   static final Comparator<FileName> ORDER =
       Comparator.comparingInt(FileName::position).thenComparing(FileName::key);
 
@@ -27,10 +28,27 @@ record FileName(String stem, boolean isPicture) {
   private static final int FIRST_LETTER = 1_000_000;
 
   static FileName of(String name) {
-    String file = name.substring(Math.max(name.lastIndexOf('/'), name.lastIndexOf('\\')) + 1);
-    // A Mac writes an accent as a character of its own.
-    Matcher extension = EXTENSION.matcher(Normalizer.normalize(file, Normalizer.Form.NFC));
-    return new FileName(extension.replaceFirst("").strip(), extension.reset().find());
+    String file = withoutFolder(name);
+    String folder = composed(name.substring(0, name.length() - file.length())).replace('\\', '/');
+    Matcher extension = EXTENSION.matcher(composed(file));
+    return new FileName(
+        folder.toLowerCase(Locale.ROOT).replaceFirst("^\\.?/", ""),
+        extension.replaceFirst("").strip(),
+        extension.reset().find());
+  }
+
+  static String withoutFolder(String name) {
+    return name.substring(Math.max(name.lastIndexOf('/'), name.lastIndexOf('\\')) + 1);
+  }
+
+  /** A Mac writes an accent as a character of its own. */
+  private static String composed(String text) {
+    return Normalizer.normalize(text, Normalizer.Form.NFC);
+  }
+
+  /** Whether this path, which a catalogue gave, may lead to the folder of a file that is sent. */
+  boolean isBeside(FileName sent) {
+    return !sent.folder.isEmpty() && ("/" + folder).endsWith("/" + sent.folder);
   }
 
   /** Two names with one key are the same photograph of a lot. */

@@ -182,6 +182,64 @@ class PhotographsApiTest extends ApiFixture {
   }
 
   @Test
+  void oneNameInTwoFoldersIsTwoPhotographs() throws IOException {
+    String file =
+        "Lot,Title,Opening,Image,Image 2\n1,Vase,100,C:\\Day1\\a.png,\n2,Rug,50,day2/a.png,\n"
+            + "3,Jug,5,day1/b.png,day2/b.png\n4,Urn,5,day1/c.png,\n";
+    send("POST", SALE + "/catalogue", admin, file).is(200, "created=4");
+    match("a.png", "other/b.png", "day2/c.png").is(200, "lots=[]", "unmatched/2/name=day2/c.png");
+    match("export/c.png").is(200, "lots/0/lot=4");
+    for (int round = 0; round < 2; round++) {
+      match("day1/a.png", "day2/a.png", "day2/.DS_Store")
+          .is(200, "lots/0/lot=1", "lots/1/names=[\"day2/a.png\"]", "unmatched=[]");
+      upload("1", "day1/a.png", "vase");
+      upload("2", "day2/a.png", "rug");
+      upload("3", "day1/b.png", "front");
+      upload("3", "day2/b.png", "back");
+    }
+    assertThat(images("3")).map(image -> image.split("/", 0)[2]).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  private void draftOfVaseAndBowl() {
+    put("/v1/sales/d", admin, "{'title':'T','currency':'GBP','kind':'live','visibility':'draft'}")
+        .is(201);
+    send("POST", "/v1/sales/d/catalogue", admin, "Lot,Title,Opening\n1,Vase,1\n1A,Bowl,1").is(200);
+  }
+
+  private void giveTheBowlTheVasesNumber() {
+    post("/v1/sales/d/lots/1/renumber", admin, "{'new_lot':'2'}").is(200);
+    post("/v1/sales/d/lots/1A/renumber", admin, "{'new_lot':'1'}").is(200);
+  }
+
+  private Reply attachInDraft(String query) throws IOException {
+    for (String size : List.of("large", "medium", "small")) {
+      keep("vase", size, jpeg(8));
+    }
+    String body =
+        "{'photographs':[{'name':'shoot/1_1.jpg','sha256':'%s'}]}".formatted(hash("vase"));
+    return post("/v1/sales/d/lots/1/photographs" + query, admin, body);
+  }
+
+  @Test
+  void aFolderThatIsSentAgainAfterRenumberingReachesNoOtherGoods() throws IOException {
+    draftOfVaseAndBowl();
+    assertThat(attachInDraft("").is(201).text()).doesNotContain("shoot");
+    giveTheBowlTheVasesNumber();
+    post("/v1/sales/d/photographs/match", admin, "{'names':['1_1.jpg','1_2.jpg']}")
+        .is(200, "lots=[]");
+    post("/v1/sales/d/photographs/match", admin, "{'names':['Lot 1 (1).jpg']}")
+        .is(200, "lots/0/title=Bowl");
+  }
+
+  @Test
+  void aMatchFromBeforeARenumberingAddsNothing() throws IOException {
+    draftOfVaseAndBowl();
+    JsonNode match = post("/v1/sales/d/photographs/match", admin, "{'names':['1_1.jpg']}").json();
+    giveTheBowlTheVasesNumber();
+    attachInDraft("?based_on=" + match.get("revision")).is(409, "code=edited_meanwhile");
+  }
+
+  @Test
   void whatWasBidOnIsReplacedOnlyOnStaffsWord() throws IOException {
     lots("1");
     upload("1", "1_1.jpg", "vase").is(201);
