@@ -62,6 +62,13 @@ class OtherGoodsApiTest extends PlatformSaleFixture {
   }
 
   @Test
+  void whatReplacingWouldClearIsNamedBesideATypedTitle() {
+    write("/lots/1/edit", "{'title':'Urn','reserve':90000}").is(200);
+    assertThat(file(CATALOGUE, HEADER + "\n1,Ring,100\n4,Urn,100").is(422).text())
+        .contains("whose reserve");
+  }
+
+  @Test
   void lotsThatShareATitleAreToldApartByTheirDescriptions() {
     String chairs = HEADER + ",Description\n%s,Chair,100,Oak\n%s,Chair,100,Pine";
     file(CATALOGUE, chairs.formatted(1, 2)).is(200);

@@ -132,7 +132,8 @@ final class OtherGoods {
                 field.getNumber(),
                 Cells.mark(row.getField(field)),
                 Cells.mark(before.getField(field)));
-    return verdict == Verdict.APPLIES || (verdict == Verdict.DOUBTFUL && replaces);
+    return verdict == Verdict.APPLIES
+        || (verdict == Verdict.DOUBTFUL && file.getOnEdits() != OnEdits.KEEP_EDITS);
   }
 
   /** Whether a new title only adds to the old one, or heads the same description. */
