@@ -89,6 +89,12 @@ final class ApiClient {
     return send("GET", path, "", new byte[0]);
   }
 
+  /** A read that needs a body. It is given no longer than any other. */
+  Answer question(String path, Object body) {
+    byte[] json = JsonMapper.shared().writeValueAsBytes(body);
+    return send("POST", path, "application/json", json, QUESTION_MILLIS, () -> {});
+  }
+
   Answer sendJson(String method, String path, Object body) {
     return send(method, path, "application/json", JsonMapper.shared().writeValueAsBytes(body));
   }
@@ -102,6 +108,12 @@ final class ApiClient {
    * reported as one that is unavailable.
    */
   Answer send(String method, String path, String type, byte[] body, Runnable connected) {
+    int millis = method.equals("GET") ? QUESTION_MILLIS : CHANGE_MILLIS;
+    return send(method, path, type, body, millis, connected);
+  }
+
+  private Answer send(
+      String method, String path, String type, byte[] body, int millis, Runnable connected) {
     try {
       var http = (HttpURLConnection) URI.create(url + path).toURL().openConnection();
       if (tls != null && http instanceof HttpsURLConnection https) {
@@ -113,7 +125,7 @@ final class ApiClient {
         http.setRequestProperty("Idempotency-Key", key);
       }
       http.setConnectTimeout(QUESTION_MILLIS);
-      http.setReadTimeout(method.equals("GET") ? QUESTION_MILLIS : CHANGE_MILLIS);
+      http.setReadTimeout(millis);
       if (!method.equals("GET")) {
         http.setRequestProperty("Content-Type", type);
         http.setDoOutput(true);

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -43,10 +45,20 @@ final class ViewerApi implements Api {
 
   @Override
   public JsonNode get(String path) throws IOException {
+    return read(api -> api.get(path));
+  }
+
+  @Override
+  public JsonNode events(String after) throws IOException {
+    Map<String, String> cursor = after.isEmpty() ? Map.of() : Map.of("after", after);
+    return read(api -> api.question("/v1/events?wait_s=3", cursor));
+  }
+
+  private JsonNode read(Function<ApiClient, ApiClient.Answer> request) throws IOException {
     ApiClient used = client;
     ApiClient.Answer answer;
     try {
-      answer = used.get(path);
+      answer = request.apply(used);
     } catch (CommandFailure untrusted) {
       moveOn(used);
       throw new IOException(untrusted.getMessage(), untrusted);

@@ -110,6 +110,7 @@ class HouseIT extends TwoHouses {
     assertThat(lotsOf(norths)).hasSize(2);
     await(() -> failure("/v1/webhooks/crm").contains("rehearsal"));
     assertThat(crm.bodies()).hasSize(1);
+    assertThat(north.get("/v1/events?after=now").body().has("rehearsal")).isTrue();
   }
 
   @Test

@@ -207,6 +207,17 @@ class NotifyIT {
   }
 
   @Test
+  void aBidderWhoseSlipIsStruckHearsThatTheyNoLongerLead() throws Exception {
+    open("timed", 1, "Jug");
+    max("ada", "1", 300);
+    max("ben", "1", 5_000);
+    startNotifier();
+    JsonNode slip = as("staff", Role.ADMIN).get(sale + "/lots/1/bids").body().at("/events/0");
+    staff("POST", "/lots/1/reoffer", "{'carry_bids':true,'strike':[" + slip.get("sequence") + "]}");
+    assertThat(news()).anyMatch(it -> it.startsWith("ben Outbid"));
+  }
+
+  @Test
   void nothingGoesToWhoeverHasOptedOutOrBeenErasedOrGaveNoAddress() throws Exception {
     open("timed", 4, "Jug");
     startNotifier();

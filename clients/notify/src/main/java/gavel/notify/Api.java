@@ -11,4 +11,7 @@ public interface Api {
    * @throws IOException if there is none just now
    */
   JsonNode get(String path) throws IOException;
+
+  /** The page of the feed after a cursor of any length. It waits a few seconds for an event. */
+  JsonNode events(String after) throws IOException;
 }

@@ -1,15 +1,16 @@
 package gavel.notify;
 
+import gavel.mail.Handover;
 import java.io.IOException;
 
 /** One thread's way to hand messages over. */
 interface Courier {
   /**
-   * Returns false if this one is refused for good.
+   * Offers a message, within a deadline.
    *
-   * @throws IOException if it should be tried again
+   * @throws IOException if the service is at fault
    */
-  boolean deliver(Message message) throws IOException, InterruptedException;
+  Handover deliver(Message message) throws IOException, InterruptedException;
 
   /** Called when there has been nothing to send for a while. */
   default void rest() {}

@@ -1,17 +1,22 @@
 package gavel.notify;
 
+import gavel.mail.Handover;
 import gavel.notify.Notice.Channel;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Gives one channel's due notices to its couriers, and records what became of them in batches. */
 final class Dispatcher {
@@ -19,8 +24,19 @@ final class Dispatcher {
   private static final long IDLE_SECONDS = 5;
   private static final long LONGEST_RETRY_MS = 30_000;
 
+  /** As long as mail servers themselves go on trying. */
+  private static final long MOST_ATTEMPTS = Duration.ofDays(5).toMillis() / LONGEST_RETRY_MS;
+
   /** So that a server which is down is not answered with a storm of reads. */
   private static final long PAUSE_AFTER_FAILURE_MS = 200;
+
+  /** So many failures in a row mean that, and not a few notices that nobody will take. */
+  private static final int FAILURES_OF_AN_OUTAGE = 16;
+
+  private static final Comparator<Turn> URGENT_FIRST =
+      Comparator.comparing((Turn it) -> !it.notice.isUrgent()).thenComparingLong(Turn::number);
+
+  private record Turn(Notice notice, long number) {}
 
   private record Done(Notice notice, Verdict verdict) {}
 
@@ -29,11 +45,13 @@ final class Dispatcher {
   private final Judge judge;
   private final InstantSource clock;
   private final Set<Notice.Key> inHand = new HashSet<>();
-  private final BlockingQueue<Notice> waiting = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Turn> waiting = new PriorityBlockingQueue<>(IN_HAND, URGENT_FIRST);
+  private final AtomicInteger failuresInARow = new AtomicInteger();
   private final BlockingQueue<Done> done = new LinkedBlockingQueue<>();
   private final List<Done> unrecorded = new ArrayList<>();
   private final Trouble failures;
   private final Trouble refusals;
+  private long turns;
 
   Dispatcher(Channel channel, Outbox outbox, Judge judge, InstantSource clock) {
     this.channel = channel;
@@ -42,17 +60,24 @@ final class Dispatcher {
     this.clock = clock;
     String name = channel.name().toLowerCase(Locale.ROOT);
     failures = new Trouble("a notice by " + name + " will be tried again");
-    refusals = new Trouble("a notice by " + name + " was refused for good");
+    refusals = new Trouble("a notice by " + name + " was given up");
   }
 
   /** For one thread. While nothing can be recorded, nothing more is sent. */
   synchronized void dispatch() throws SQLException {
     record();
     if (inHand.size() <= IN_HAND / 2) {
-      for (Notice notice : outbox.due(channel, clock.millis(), IN_HAND)) {
-        if (inHand.add(notice.key())) {
-          waiting.add(notice);
-        }
+      take(outbox.due(channel, false, clock.millis(), IN_HAND));
+    }
+    if (inHand.size() <= IN_HAND + IN_HAND / 2) {
+      take(outbox.due(channel, true, clock.millis(), IN_HAND / 2));
+    }
+  }
+
+  private void take(List<Notice> due) {
+    for (Notice notice : due) {
+      if (inHand.add(notice.key())) {
+        waiting.add(new Turn(notice, turns++));
       }
     }
   }
@@ -73,23 +98,46 @@ final class Dispatcher {
 
   /** For each courier's thread. */
   void carryOne(Courier courier) throws InterruptedException {
-    Notice notice = waiting.poll(IDLE_SECONDS, TimeUnit.SECONDS);
-    if (notice == null) {
+    Turn turn = waiting.poll(IDLE_SECONDS, TimeUnit.SECONDS);
+    if (turn == null) {
       courier.rest();
       return;
     }
+    Notice notice = turn.notice;
     try {
       Verdict verdict = judge.decide(notice);
-      if (verdict instanceof Message message && !courier.deliver(message)) {
-        refusals.report("to bidder " + notice.key().bidder());
-        verdict = new Verdict.Drop();
-      }
-      done.add(new Done(notice, verdict));
+      done.add(new Done(notice, verdict instanceof Message it ? send(it, courier) : verdict));
     } catch (IOException | RuntimeException e) {
-      failures.report(e.toString());
-      long wait = Math.min(500L << Math.min(notice.attempts(), 10), LONGEST_RETRY_MS);
-      done.add(new Done(notice, new Verdict.Failed(clock.millis() + wait)));
-      Thread.sleep(PAUSE_AFTER_FAILURE_MS);
+      done.add(new Done(notice, failed(notice, e.toString())));
+      if (failuresInARow.incrementAndGet() >= FAILURES_OF_AN_OUTAGE) {
+        Thread.sleep(PAUSE_AFTER_FAILURE_MS);
+      }
     }
+  }
+
+  private Verdict send(Message message, Courier courier) throws IOException, InterruptedException {
+    Verdict verdict =
+        switch (courier.deliver(message)) {
+          case Handover.Sent _ -> message;
+          case Handover.Refused(String answer) -> giveUp(message.key(), answer);
+          // A repeat has the same id.
+          case Handover.Unconfirmed(String cause) -> throw new IOException(cause);
+        };
+    failuresInARow.set(0);
+    return verdict;
+  }
+
+  private Verdict failed(Notice notice, String cause) {
+    if (notice.attempts() >= MOST_ATTEMPTS) {
+      return giveUp(notice.key(), cause);
+    }
+    failures.report(cause);
+    long wait = Math.min(500L << Math.min(notice.attempts(), 10), LONGEST_RETRY_MS);
+    return new Verdict.Failed(clock.millis() + wait);
+  }
+
+  private Verdict giveUp(Notice.Key key, String cause) {
+    refusals.report("to bidder " + key.bidder() + ": " + cause);
+    return new Verdict.Drop();
   }
 }

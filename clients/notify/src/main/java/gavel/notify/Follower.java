@@ -33,26 +33,34 @@ final class Follower {
 
   private final Api api;
   private final Outbox outbox;
+  private volatile boolean isReal;
 
   Follower(Api api, Outbox outbox) {
     this.api = api;
     this.outbox = outbox;
   }
 
+  /** Whether the feed has been read, and its cluster is no rehearsal. */
+  boolean isReal() {
+    return isReal;
+  }
+
   /** Waits a few seconds for a page, and saves all of it or none. */
   void readPage() throws IOException, SQLException {
     String cursor = outbox.cursor();
-    JsonNode page = api.get("/v1/events?wait_s=3&after=" + Addresses.escape(cursor));
+    JsonNode page = api.events(cursor);
     String next = page.path("next").asString("");
     if (next.isEmpty()) {
       throw new IOException("that address has no feed; is it a gateway's?");
     }
+    isReal = !page.path("rehearsal").asBoolean(false);
+    if (!isReal) {
+      throw new IOException(
+          "this restored cluster may be a rehearsal, so nobody is told anything; if it is none, start its ledgers with --call-houses");
+    }
     List<Outbox.Work> changes = new ArrayList<>();
     for (JsonNode json : page.path("events")) {
-      // After a history_lost, events that happen again have new ids, and the judge drops the rest.
-      if (json.has("at")) {
-        changes.add(plan(event(json)));
-      }
+      changes.add(plan(event(json)));
     }
     if (!next.equals(cursor)) {
       outbox.change(
@@ -79,13 +87,22 @@ final class Follower {
 
   /** Makes the reads that an event needs, so that none is made while the outbox is locked. */
   private Outbox.Work plan(Event event) throws IOException {
+    if (event.type.equals("history_lost")) {
+      // The judge drops whatever waits and is no longer true, but a result that was sent is not.
+      return () -> outbox.reviewResultsSince(Judge.time(event.json, "since"), event.id);
+    }
     if (event.reoffers()) {
-      String next =
-          api.get(Addresses.entry(event.sale, event.lot)).path("reoffered_as").asString("");
+      JsonNode old = api.get(Addresses.entry(event.sale, event.lot));
+      String next = old.path("reoffered_as").asString("");
+      // A bid that is struck, or carried last, has no event before the one that takes its lead.
+      boolean goesOn = event.type.equals("closed") && old.path("bids_carried").asBoolean(false);
       JsonNode offering = next.isEmpty() ? event.json : api.get(Addresses.entry(event.sale, next));
       return () -> {
         for (String watcher : outbox.interested(event.sale, event.lot, Interest.WATCH)) {
           follow(event, offering, watcher, Interest.WATCH);
+        }
+        if (goesOn) {
+          outbox.carryBidders(event.sale, event.lot, next);
         }
         take(event);
       };

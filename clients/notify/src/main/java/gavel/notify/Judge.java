@@ -24,6 +24,7 @@ final class Judge {
   private final Api api;
   private final InstantSource clock;
   private final Wording wording;
+  private final Trouble badAddresses = new Trouble("mail cannot go to the address that was given");
 
   Judge(Api api, InstantSource clock, Wording wording) {
     this.api = api;
@@ -52,6 +53,9 @@ final class Judge {
       return DROP;
     }
     Wording.Draft draft = wording.draft(notice, to);
+    if (draft.isOfADraftSale()) {
+      return new Verdict.Later(now + LET_BE_MS);
+    }
     return switch (key.kind()) {
       case APPROVED -> isApproved(registration(key)) ? draft.approved() : DROP;
       case OUTBID -> outbid(key, draft);
@@ -76,8 +80,13 @@ final class Judge {
       return "";
     }
     JsonNode source = profile.hasNonNull("email") ? profile : registration(key);
-    String email = source.path("email").asString("").strip();
-    return Mail.isAddress(email) ? email : "";
+    String typed = source.path("email").asString("").strip();
+    String email = Mail.inAscii(typed);
+    if (!typed.isEmpty() && !Mail.isAddress(email)) {
+      badAddresses.report("bidder " + key.bidder());
+      return "";
+    }
+    return email;
   }
 
   private Verdict outbid(Notice.Key key, Wording.Draft draft) throws IOException {
@@ -112,8 +121,11 @@ final class Judge {
     JsonNode lot = entry(key.sale(), key.lot());
     // Bids that were carried have no result yet, but a win that was cancelled must be taken back.
     boolean toldOfWin = told != null && told.gist().startsWith("won");
-    if (!lot.has("settlement") || (lot.path("bids_carried").asBoolean(false) && !toldOfWin)) {
+    if (lot.path("bids_carried").asBoolean(false) && !toldOfWin) {
       return DROP;
+    }
+    if (!lot.has("settlement")) {
+      return toldOfWin && !lot.isMissingNode() ? draft.undecided(lot) : DROP;
     }
     JsonNode owed = lot.get("settlement");
     for (JsonNode adjustment : owed.path("adjustments")) {

@@ -1,5 +1,6 @@
 package gavel.notify;
 
+import gavel.mail.Handover;
 import gavel.mail.Mail;
 import gavel.mail.Mailer;
 import java.io.IOException;
@@ -18,7 +19,7 @@ final class MailCourier implements Courier {
   }
 
   @Override
-  public boolean deliver(Message message) throws IOException {
+  public Handover deliver(Message message) throws IOException {
     var headers =
         Map.of(
             "Message-ID", "<" + message.id() + from.substring(from.indexOf('@')) + ">",

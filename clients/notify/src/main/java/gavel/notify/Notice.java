@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param at that event's time
  */
 record Notice(Key key, String cause, String latest, long at, int attempts, @Nullable Told told) {
+  /** Its bidder may have only moments to answer it. */
+  boolean isUrgent() {
+    return key.kind == Kind.OUTBID;
+  }
+
   enum Channel {
     EMAIL,
     TEXT

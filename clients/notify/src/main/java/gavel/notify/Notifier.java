@@ -58,7 +58,8 @@ public final class Notifier implements AutoCloseable {
     }
     outbox = new Outbox(settings.data, settings.house, couriers.keySet(), settings.clock.millis());
     var judge = new Judge(settings.api, settings.clock, new Wording(settings));
-    repeat("follow the feed", new Follower(settings.api, outbox)::readPage);
+    var follower = new Follower(settings.api, outbox);
+    repeat("follow the feed", follower::readPage);
     couriers.forEach(
         (channel, newCourier) -> {
           var dispatcher = new Dispatcher(channel, outbox, judge, settings.clock);
@@ -66,7 +67,9 @@ public final class Notifier implements AutoCloseable {
           repeat(
               "use the outbox",
               () -> {
-                dispatcher.dispatch();
+                if (follower.isReal()) {
+                  dispatcher.dispatch();
+                }
                 Thread.sleep(DISPATCH_MS);
               });
           for (int i = 0; i < settings.connections; i++) {

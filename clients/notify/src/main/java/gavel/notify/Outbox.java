@@ -20,6 +20,10 @@ import org.sqlite.SQLiteConfig;
  */
 final class Outbox implements AutoCloseable {
   private static final String FILE = "notices.db";
+
+  /** What was sent is dated by this machine's clock, and events by the cluster's. */
+  private static final long CLOCK_SLACK_MS = 3_600_000;
+
   private static final String KEY = "sale, lot, bidder, kind, channel";
   private static final String IS_KEY = " WHERE (" + KEY + ") = (?, ?, ?, ?, ?)";
   private static final String SCHEMA =
@@ -33,6 +37,7 @@ final class Outbox implements AutoCloseable {
         cause TEXT, latest TEXT, at INTEGER, due INTEGER, attempts INTEGER,
         PRIMARY KEY (sale, lot, bidder, kind, channel)) STRICT, WITHOUT ROWID;
       CREATE INDEX IF NOT EXISTS turns ON notices (channel, due);
+      CREATE INDEX IF NOT EXISTS urgent ON notices (channel, due) WHERE kind = 'OUTBID';
       CREATE TABLE IF NOT EXISTS told (sale TEXT, lot TEXT, bidder TEXT, kind TEXT, channel TEXT,
         gist TEXT, at INTEGER, PRIMARY KEY (sale, lot, bidder, kind, channel)) STRICT, WITHOUT ROWID;
       """;
@@ -114,6 +119,27 @@ final class Outbox implements AutoCloseable {
     db.update("INSERT OR IGNORE INTO interests VALUES (?, ?, ?, ?)", sale, lot, bidder, how.name());
   }
 
+  /** Whoever bid on a lot has bid on the next offering of its goods. */
+  void carryBidders(String sale, String from, String to) throws SQLException {
+    db.update(
+        "INSERT OR IGNORE INTO interests SELECT sale, ?, bidder, how FROM interests"
+            + " WHERE (sale, lot, how) = (?, ?, 'BID')",
+        to,
+        sale,
+        from);
+  }
+
+  /** Has each result that was sent from this time on compared with how things stand. */
+  void reviewResultsSince(long time, String cause) throws SQLException {
+    db.update(
+        "INSERT INTO notices SELECT "
+            + KEY
+            + ", ?2, ?2, at, at, 0 FROM told WHERE kind = 'RESULT' AND at >= ?1"
+            + " ON CONFLICT DO UPDATE SET latest = ?2",
+        time - CLOCK_SLACK_MS,
+        cause);
+  }
+
   /** Its reminders go too, unless the lot concerns the bidder in another way. */
   void dropInterest(String sale, String lot, String bidder, Interest how) throws SQLException {
     String theirs = " WHERE (sale, lot, bidder) = (?, ?, ?)";
@@ -150,13 +176,15 @@ final class Outbox implements AutoCloseable {
   }
 
   /** Each has all that its sender needs, who so never waits for the disk. */
-  synchronized List<Notice> due(Channel channel, long now, int most) throws SQLException {
+  synchronized List<Notice> due(Channel channel, boolean onlyUrgent, long now, int most)
+      throws SQLException {
     return db.rows(
         "SELECT sale, lot, bidder, kind, cause, latest, notices.at, attempts, gist, told.at"
             + " FROM notices LEFT JOIN told USING ("
             + KEY
             + ")"
-            + " WHERE channel = ? AND due <= ? ORDER BY due LIMIT ?",
+            + (onlyUrgent ? " WHERE kind = 'OUTBID' AND" : " WHERE")
+            + " channel = ? AND due <= ? ORDER BY due LIMIT ?",
         row -> {
           Kind kind = Kind.valueOf(row.getString(4));
           var key =

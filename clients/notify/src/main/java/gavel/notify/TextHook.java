@@ -2,6 +2,7 @@ package gavel.notify;
 
 import com.standardwebhooks.Webhook;
 import com.standardwebhooks.exceptions.WebhookSigningException;
+import gavel.mail.Handover;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -9,6 +10,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Notices for the house's own sender of text messages, signed as Standard Webhooks specifies. */
@@ -22,10 +26,15 @@ public final class TextHook implements Courier {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
   private final HttpRequest.Builder request;
   private final Webhook signer;
+  private final Duration deadline;
 
   public TextHook(URI url, String secret) {
-    request =
-        HttpRequest.newBuilder(url).timeout(TIMEOUT).header("Content-Type", "application/json");
+    this(url, secret, TIMEOUT);
+  }
+
+  TextHook(URI url, String secret, Duration deadline) {
+    this.deadline = deadline;
+    request = HttpRequest.newBuilder(url).header("Content-Type", "application/json");
     try {
       signer = new Webhook(secret);
     } catch (Exception e) {
@@ -34,7 +43,7 @@ public final class TextHook implements Courier {
   }
 
   @Override
-  public boolean deliver(Message message) throws IOException, InterruptedException {
+  public Handover deliver(Message message) throws IOException, InterruptedException {
     Notice.Key key = message.key();
     String body =
         JsonMapper.shared()
@@ -58,11 +67,26 @@ public final class TextHook implements Courier {
             .header("webhook-signature", sign(message.id(), seconds, body))
             .POST(HttpRequest.BodyPublishers.ofString(body))
             .build();
-    int status = http.send(call, HttpResponse.BodyHandlers.discarding()).statusCode();
-    if (status / 100 != 2 && status != UNSENDABLE) {
-      throw new IOException("the text hook answered " + status);
+    int status = statusOf(call);
+    if (status / 100 == 2) {
+      return new Handover.Sent();
     }
-    return status != UNSENDABLE;
+    if (status == UNSENDABLE) {
+      return new Handover.Refused("the text hook answered " + status);
+    }
+    throw new IOException("the text hook answered " + status);
+  }
+
+  /** A request's own timeout would end with the answer's headers. */
+  private int statusOf(HttpRequest call) throws IOException, InterruptedException {
+    var answer = http.sendAsync(call, HttpResponse.BodyHandlers.discarding());
+    try {
+      return answer.get(deadline.toMillis(), TimeUnit.MILLISECONDS).statusCode();
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("no whole answer from the text hook: " + e, e);
+    } finally {
+      answer.cancel(true);
+    }
   }
 
   private String sign(String id, long seconds, String body) {

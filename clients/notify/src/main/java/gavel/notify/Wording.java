@@ -48,6 +48,11 @@ final class Wording {
       this.sale = sale;
     }
 
+    /** Only staff may know of one. */
+    boolean isOfADraftSale() {
+      return sale.path("visibility").asString("").equals("draft");
+    }
+
     Message approved() {
       String title = sale.path("title").asString("");
       return message(
@@ -88,6 +93,12 @@ final class Wording {
               ? "It went to another bidder, at " + money(owed, "hammer") + "."
               : "It has not been sold.";
       return about(lot, "lost", "", "Not won", text);
+    }
+
+    /** For a winner whose close a recovery has lost. */
+    Message undecided(JsonNode lot) {
+      String text = "Its sale to you no longer stands, and it has yet to be sold.";
+      return about(lot, "lost", "-undecided", "Not won", text);
     }
 
     private String standing(JsonNode lot) {

@@ -1,5 +1,6 @@
 package gavel.mail;
 
+import java.net.IDN;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -44,6 +45,16 @@ public record Mail(
 
   public Mail(String fromName, String from, String to, String subject, String text) {
     this(fromName, from, to, subject, text, Map.of());
+  }
+
+  /** An address with its domain as mail servers spell it, or as it was if that is no domain. */
+  public static String inAscii(String address) {
+    int domain = address.lastIndexOf('@') + 1;
+    try {
+      return address.substring(0, domain) + IDN.toASCII(address.substring(domain));
+    } catch (IllegalArgumentException _) {
+      return address;
+    }
   }
 
   /** Whether this is one bare address, in ASCII. */

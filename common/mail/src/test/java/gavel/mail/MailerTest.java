@@ -45,7 +45,7 @@ class MailerTest {
   void textStaysTextInEveryHeader() throws Exception {
     String hostile = "Vente d'été\r\nBcc: eve@evil.example";
     var mail = new Mail(hostile, HELLO.from(), HELLO.to(), hostile, "£5\r\n.\r\nQUIT");
-    assertThat(new Mailer(url("smtp", ""), null).send(mail)).isTrue();
+    assertThat(new Mailer(url("smtp", ""), null).send(mail)).isEqualTo(new Handover.Sent());
 
     assertThat(server.getReceivedMessages()).hasSize(1);
     MimeMessage got = server.getReceivedMessages()[0];
@@ -70,7 +70,7 @@ class MailerTest {
       for (String id : List.of("<1@b>", "<2@b>")) {
         var mail =
             new Mail("", HELLO.from(), HELLO.to(), "x".repeat(1_000), "", Map.of("Message-ID", id));
-        assertThat(line.send(mail)).isTrue();
+        assertThat(line.send(mail)).isEqualTo(new Handover.Sent());
       }
     }
     assertThat(server.getReceivedMessages())
@@ -101,11 +101,17 @@ class MailerTest {
   }
 
   @Test
+  void aDomainWithAnAccentIsSpeltForServers() {
+    assertThat(Mail.inAscii("ada@müller.example")).isEqualTo("ada@xn--mller-kva.example");
+    assertThat(Mail.inAscii("ada@..")).isEqualTo("ada@..");
+  }
+
+  @Test
   void aUserSignsInWithAPasswordThatIsNotInTheUrl() throws Exception {
     server.setUser("bids@north.example", "bids@north.example", "right");
     URI url = url("smtp", "bids%40north.example@");
     assertThatThrownBy(() -> new Mailer(url, "wrong").send(HELLO)).isInstanceOf(IOException.class);
-    assertThat(new Mailer(url, "right").send(HELLO)).isTrue();
+    assertThat(new Mailer(url, "right").send(HELLO)).isEqualTo(new Handover.Sent());
     assertThat(server.getReceivedMessages()).hasSize(1);
     assertThatThrownBy(() -> new Mailer(url("smtp", "bids:right@"), "right"))
         .hasMessageContaining("apart from the URL");
@@ -121,7 +127,7 @@ class MailerTest {
   @Test
   void aFolderGetsOnePrivateFileForEachMessage(@TempDir Path dir) throws Exception {
     Path folder = dir.resolve("mail");
-    assertThat(new Mailer(folder.toUri(), null).send(HELLO)).isTrue();
+    assertThat(new Mailer(folder.toUri(), null).send(HELLO)).isEqualTo(new Handover.Sent());
     try (var listed = Files.list(folder)) {
       List<Path> files = listed.toList();
       assertThat(files).singleElement().asString().endsWith(".eml");

@@ -2470,6 +2470,7 @@ components:
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/FeedEvent"}}
         next: {type: string}
+        rehearsal: {const: true, description: "In a house's feed, if the cluster was restored with no word that it is the real one."}
     EventFields:
       type: object
       properties:

@@ -178,7 +178,13 @@ final class HouseRequests {
   }
 
   void read(ReadHouse read, Consumer<Answer> reply) {
-    Supplier<Answer> page = () -> Answer.newBuilder().setHouse(records.houses().read(read)).build();
+    Supplier<Answer> page =
+        () -> {
+          var house = records.houses().read(read).toBuilder();
+          return Answer.newBuilder()
+              .setHouse(house.setRehearsal(Recoveries.mayBeRehearsal(records.policy())))
+              .build();
+        };
     if (read.hasBidders() || read.hasHistory() || read.hasWebhooks()) {
       lists.read(read.getHouse(), reply, page);
     } else {

@@ -6,6 +6,7 @@ import gavel.protocol.directory.ArchivePolicy;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Revocation;
 import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Begins the {@link Epoch} of a restore or a vouch. Every shard's tokens rise to the directory's.
@@ -66,6 +68,15 @@ public final class Recoveries {
    */
   public static boolean mayBeRestored(long fencingToken) {
     return Epoch.of(fencingToken) > 0 && !Epoch.isVouched(fencingToken);
+  }
+
+  /**
+   * Whether this release restored the cluster, and no operator has said that it is the real one.
+   */
+  public static boolean mayBeRehearsal(@Nullable Policy policy) {
+    return policy != null
+        && policy.getHouseCaller().hasSpareAccounts()
+        && !policy.getHouseCaller().getClusterId().equals(policy.getClusterId());
   }
 
   /**

@@ -3,6 +3,7 @@ package gavel.gateway.api;
 import com.google.protobuf.ByteString;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.FeedJson;
+import gavel.gateway.json.JsonWriter;
 import gavel.gateway.json.Problem;
 import gavel.ports.Loop;
 import gavel.protocol.auction.FeedEvent;
@@ -69,6 +70,7 @@ final class FeedRead {
   private final int limit;
   private final long until;
   private final SortedMap<Integer, Source> sources = new TreeMap<>();
+  private boolean rehearsal;
   private boolean finished;
 
   private FeedRead(ApiCall call, Query.Kind kind, String sale, String after) {
@@ -116,6 +118,7 @@ final class FeedRead {
 
   /** A shard that the reader knows and the directory does not was lost, with all that it had. */
   private void begin(HousePage house) {
+    rehearsal = house.getRehearsal();
     var next = cursor.toBuilder();
     Set<Integer> listed = new HashSet<>();
     house.getShardsList().forEach(shard -> listed.add(shard.getShard()));
@@ -249,8 +252,15 @@ final class FeedRead {
     // The token may have been revoked during the wait.
     call.request().verifyAgain();
     String text = FeedCursors.text(next.build());
-    call.offLane(() -> Responses.page("events", events, FeedJson::event, text), call::reply);
+    call.offLane(() -> Responses.ok(out -> writePage(out, events, text)), call::reply);
     finished = true;
+  }
+
+  private void writePage(JsonWriter out, List<FeedEvent> events, String next) {
+    out.objects("events", events, FeedJson::event).textOrNull("next", next);
+    if (rehearsal) {
+      out.flag("rehearsal", true);
+    }
   }
 
   private void later(long millis, Runnable task) {

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import gavel.gateway.admission.TokenBucket;
 import gavel.gateway.config.HouseSignIn;
 import gavel.gateway.json.Problem;
+import gavel.mail.Handover;
 import gavel.mail.Mail;
 import java.io.IOException;
 import java.time.Duration;
@@ -84,7 +85,7 @@ public final class MailedLinks {
 
   /**
    * Waits for the mail server. It says nothing of a mailbox that has had its share, or that the
-   * server does not know.
+   * server does not know. A link that may have gone counts as sent.
    */
   public void send(String address, String saleTitle, String url) {
     // Tags share one allowance, apart from the bare address, whose owner they could else shut out.
@@ -103,8 +104,13 @@ public final class MailedLinks {
         """
             .formatted(url, LIFE.toMinutes());
     try {
-      if (!by.mailer().send(new Mail(house, by.from(), address, "Sign in: " + saleTitle, text))) {
-        log.warn("The mail server refused the recipient of a sign-in link for {}", house);
+      var mail = new Mail(house, by.from(), address, "Sign in: " + saleTitle, text);
+      switch (by.mailer().send(mail)) {
+        case Handover.Sent _ -> {}
+        case Handover.Refused _ ->
+            log.warn("The mail server refused the recipient of a sign-in link for {}", house);
+        case Handover.Unconfirmed(String cause) ->
+            log.warn("The mail server did not confirm a sign-in link for {}: {}", house, cause);
       }
     } catch (IOException e) {
       mailboxes.giveBack(mailbox);

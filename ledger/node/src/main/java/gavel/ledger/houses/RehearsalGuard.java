@@ -1,13 +1,13 @@
 package gavel.ledger.houses;
 
 import com.google.protobuf.ByteString;
+import gavel.directory.Recoveries;
 import gavel.ports.HouseCalls;
 import gavel.ports.SettlementSink;
 import gavel.protocol.auction.FeedEvent;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.HouseCaller;
 import gavel.protocol.directory.Policy;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -83,11 +83,11 @@ public final class RehearsalGuard implements HouseCalls {
 
   /** A bundled receiver needs no guard, since it serves only one cluster. */
   private @Nullable String obstacleTo(SettlementSink accounts) {
-    HouseCaller caller =
-        Objects.requireNonNullElse(policy.get(), Policy.getDefaultInstance()).getHouseCaller();
-    boolean isSpare = !accounts.url().isEmpty() && accounts.url().equals(caller.getSpareAccounts());
-    boolean unguarded = policy.get() != null && !caller.hasSpareAccounts();
-    return unguarded || isSpare || accounts.isBundled() ? null : obstacle();
+    Policy now = policy.get();
+    String spare = now == null ? "" : now.getHouseCaller().getSpareAccounts();
+    boolean isReal = now != null && !Recoveries.mayBeRehearsal(now);
+    boolean isSpare = !spare.isEmpty() && spare.equals(accounts.url());
+    return isReal || isSpare || accounts.isBundled() ? null : obstacle();
   }
 
   @Override

@@ -1,0 +1,187 @@
+package gavel.notify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import gavel.mail.Handover;
+import gavel.mail.Mailer;
+import gavel.notify.Notice.Channel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
+
+/**
+ * The notifier's parts in one thread, between a house that is a map and a courier that is a list.
+ */
+class NoticesTest implements Api, Courier {
+  private static final String SALE = "/v1/sales/s";
+  private static final String LOT = SALE + "/lots/1/entry";
+
+  @TempDir Path data;
+  private final Map<String, String> answers = new HashMap<>();
+  private final List<Message> sent = new ArrayList<>();
+  private String page = "";
+  private int pages;
+  private Instant now = Instant.parse("2030-03-17T18:00:00Z");
+  private Handover handover = new Handover.Sent();
+  private Outbox outbox;
+  private Follower follower;
+  private Dispatcher dispatcher;
+
+  @BeforeEach
+  void start() throws IOException {
+    InstantSource clock = () -> now;
+    var mailer = new Mailer(data.toUri(), null);
+    var settings = new Notifier.Settings(this, "h", data, "", _ -> "", mailer, "", null, 1, clock);
+    outbox = new Outbox(data, "h", Set.of(Channel.EMAIL), clock.millis());
+    follower = new Follower(this, outbox);
+    var judge = new Judge(this, clock, new Wording(settings));
+    dispatcher = new Dispatcher(Channel.EMAIL, outbox, judge, clock);
+    answers.put(SALE, "{'title':'Spring','currency':'GBP'}");
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    outbox.close();
+  }
+
+  @Test
+  void aWinThatARecoveryHasLostIsTakenBackAndTheTrueWinnerIsTold() throws Exception {
+    soldTo("ben");
+    happen(bid("ada", ""), bid("ben", ""), event("closed", "'bidder':'ben'"));
+    assertThat(send(2)).containsExactlyInAnyOrder("ada lost", "ben won");
+
+    soldTo("ada");
+    happen("{'id':'lost_1','type':'history_lost','since':'" + now + "'}");
+    assertThat(send(2)).containsExactlyInAnyOrder("ada won", "ben lost");
+
+    isOpen("ben");
+    happen("{'id':'lost_2','type':'history_lost','since':null}");
+    assertThat(send(2)).containsExactly("ada lost");
+  }
+
+  @Test
+  void anOutbidNoticeGoesAheadOfAnyNumberOfOthers() throws Exception {
+    isOpen("ben");
+    String end = "'ends_at':'" + now.plusSeconds(1000) + "'";
+    happen(
+        IntStream.range(0, 3000)
+            .mapToObj(n -> event("watched", "'bidder':'w" + n + "'," + end))
+            .toArray(String[]::new));
+    now = now.plusSeconds(200);
+    assertThat(send(1)).singleElement().asString().endsWith("closing_soon");
+
+    happen(bid("ada", ""), bid("ben", "ada"));
+    now = now.plusSeconds(1);
+    assertThat(send(1)).containsExactly("ada outbid");
+  }
+
+  @Test
+  void aNoticeThatWasNotConfirmedIsRepeatedUnderItsIdButNotOneThatWasRefused() throws Exception {
+    soldTo("ada");
+    happen(event("closed", "'bidder':'ada'"));
+    handover = new Handover.Unconfirmed("silence");
+    send(1);
+    now = now.plusSeconds(30);
+    handover = new Handover.Refused("550");
+    send(1);
+
+    assertThat(sent).hasSize(2).extracting(Message::id).containsOnly(sent.getFirst().id());
+    assertThat(waiting()).isEmpty();
+  }
+
+  @Test
+  void aDraftsNoticeWaits() throws Exception {
+    answers.put(SALE, "{'title':'Secret','visibility':'draft'}");
+    soldTo("ada");
+    happen(event("closed", "'bidder':'ada'"));
+    assertThat(send(1)).isEmpty();
+    assertThat(waiting()).hasSize(1);
+  }
+
+  @Test
+  void aRehearsalsFeedIsNotTaken() throws Exception {
+    page = "{'next':'1','rehearsal':true,'events':[" + event("closed", "'bidder':'ada'") + "]}";
+    assertThatIOException().isThrownBy(follower::readPage).withMessageContaining("rehearsal");
+    assertThat(follower.isReal()).isFalse();
+    assertThat(waiting()).isEmpty();
+    happen();
+    assertThat(follower.isReal()).isTrue();
+  }
+
+  private void soldTo(String buyer) {
+    answers.put(LOT, "{'lot':'1','title':'Jug','settlement':{'buyer':'" + buyer + "','total':5}}");
+  }
+
+  private void isOpen(String leader) {
+    answers.put(
+        LOT, "{'lot':'1','title':'Jug','status':'open','price':5,'leader':'" + leader + "'}");
+  }
+
+  private String bid(String bidder, String beaten) {
+    return event(
+        "bid_accepted",
+        "'bidder':'%s','leader':'%<s','previous_leader':'%s'".formatted(bidder, beaten));
+  }
+
+  private String event(String type, String more) {
+    return "{'id':'e%d','type':'%s','sale':'s','lot':'1','at':'%s',%s}"
+        .formatted(pages, type, now, more);
+  }
+
+  private void happen(String... events) throws Exception {
+    page = "{'next':'%d','events':[%s]}".formatted(++pages, String.join(",", events));
+    follower.readPage();
+  }
+
+  /** Has so many notices judged, and returns those that were offered. */
+  private List<String> send(int notices) throws Exception {
+    int before = sent.size();
+    dispatcher.dispatch();
+    for (int i = 0; i < notices; i++) {
+      dispatcher.carryOne(this);
+    }
+    dispatcher.record();
+    return sent.stream().skip(before).map(it -> it.key().bidder() + " " + it.type()).toList();
+  }
+
+  private List<Notice> waiting() throws Exception {
+    return outbox.due(Channel.EMAIL, false, Long.MAX_VALUE, 10);
+  }
+
+  @Override
+  public JsonNode get(String path) {
+    String profile = "{'email_notices':true,'email':'someone@home.example'}";
+    String answer = path.endsWith("/profile") ? profile : answers.get(path);
+    return answer == null ? MissingNode.getInstance() : json(answer);
+  }
+
+  @Override
+  public JsonNode events(String after) {
+    return json(page);
+  }
+
+  @Override
+  public Handover deliver(Message message) {
+    sent.add(message);
+    return handover;
+  }
+
+  private static JsonNode json(String text) {
+    return JsonMapper.shared().readTree(text.replace('\'', '"'));
+  }
+}
