@@ -6,8 +6,8 @@ import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -88,7 +88,7 @@ final class NodeReports {
     }
     reports.put(name, new Report(status, now));
     agreedFormat = Math.max(agreedFormat(), status.getAgreedFormat());
-    if (status.getFormat() > agreedFormat && gatewaysAreUpgraded() && allKnow(status.getFormat())) {
+    if (status.getFormat() > agreedFormat && allKnow(status.getFormat())) {
       agreedFormat = status.getFormat();
     }
     for (ReplicaStatus replica : status.getReplicasList()) {
@@ -119,21 +119,20 @@ final class NodeReports {
     return Math.max(agreedFormat, records.agreedFormat());
   }
 
-  private boolean gatewaysAreUpgraded() {
-    List<NodeStatus> up =
-        reports.values().stream().filter(report -> fresh(report.at)).map(Report::status).toList();
-    return up.stream().allMatch(status -> status.getOldGatewaysCount() == 0)
-        && up.stream().anyMatch(status -> !status.getAwaitsGateways());
-  }
-
+  /** A silent node's last word counts, since its gateways may be serving behind a cut. */
   private boolean allKnow(int format) {
+    Collection<NodeStatus> up = statuses().values();
     return !records.nodes().isEmpty()
+        && up.stream().anyMatch(status -> !status.getAwaitsGateways())
+        && up.stream().allMatch(status -> status.getOldGatewaysCount() == 0)
         && records.nodes().stream()
             .map(NodeRecord::getName)
             .allMatch(
                 name -> {
                   Report report = reports.get(name);
-                  return (report != null && report.status.getFormat() >= format)
+                  return (report != null
+                          && report.status.getFormat() >= format
+                          && report.status.getOldGatewaysCount() == 0)
                       || health(name) == Placement.Health.LOST;
                 });
   }

@@ -3,6 +3,7 @@ package gavel.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.Link;
+import gavel.ports.MemoryStore;
 import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -11,6 +12,7 @@ import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.HouseIds;
+import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.Revocation;
@@ -65,6 +67,24 @@ class PreviousReleaseTest {
     assertThat(Vouching.outdated(Map.of("ledger-1", upgraded))).isEmpty();
     assertThat(Vouching.outdated(Map.of("ledger-1", serving, "ledger-2", old)).orElseThrow())
         .contains("first upgrade gateway-2, ledger-2 to");
+  }
+
+  @Test
+  void theNextFormatWaitsForTheGatewaysOfANodeThatFallsSilent() {
+    var records = new DirectoryRecords(new MemoryStore());
+    var upgraded = NodeStatus.newBuilder().setFormat(Release.FORMAT);
+    NodeStatus near = upgraded.setNode(NodeRecord.newBuilder().setName("near")).build();
+    NodeStatus far = upgraded.setNode(NodeRecord.newBuilder().setName("far")).build();
+    List.of(near, far).forEach(it -> records.write(Fact.newBuilder().setNode(it.getNode())));
+    long[] now = {0};
+    var reports = new NodeReports(records, () -> now[0], ToyCluster.REPLACE_AFTER_MILLIS);
+    reports.heard(far.toBuilder().addOldGateways("gateway-2").build());
+
+    now[0] = 10_000;
+    reports.heard(near);
+    assertThat(reports.agreedFormat()).isZero();
+    reports.heard(far);
+    assertThat(reports.agreedFormat()).isEqualTo(Release.FORMAT);
   }
 
   private static int formatOf(Change.Builder change) {
