@@ -210,6 +210,7 @@ class NotifyIT {
   void aBidderWhoseSlipIsStruckHearsThatTheyNoLongerLead() throws Exception {
     open("timed", 1, "Jug");
     max("ada", "1", 300);
+    max("ben", "1", 110);
     max("ben", "1", 5_000);
     startNotifier();
     JsonNode slip = as("staff", Role.ADMIN).get(sale + "/lots/1/bids").body().at("/events/0");
