@@ -209,6 +209,22 @@ public final class Deadlines {
   /** Refusals, and a closed link's last report, are kept until every owner has read them. */
   public static final long LAST_WORD = 2 * SICKNESS;
 
+  // Doors
+
+  /** A lane's door is jammed once a new connection has waited this long for its handshake. */
+  public static final long DOOR = STEP;
+
+  /** A crowd that a fault has cut off dials within this time, and never pauses for longer. */
+  public static final long RETURN = 10_000;
+
+  /** Jammed doors keep an outage open for at most this long after its last fault. */
+  public static final long LONGEST_RETURN = 120_000;
+
+  /** With no fault, they keep lots open for this long in each {@link #JAM_PERIOD}. */
+  public static final long JAM_ALLOWANCE = 30_000;
+
+  public static final long JAM_PERIOD = 600_000;
+
   // Revoking tokens
 
   /** A revocation is promised to hold at every gateway within this time. */
@@ -317,6 +333,7 @@ public final class Deadlines {
     requireRising(DIAL_AFRESH, CONNECT, DEAD_LINK);
     requireRising(LAG, STRAGGLING, SILENCE, UNDECIDED);
     requireRising(RELINK, REVOKE, LAST_WORD);
+    requireRising(DOOR, GAP, RETURN, JAM_ALLOWANCE, LONGEST_RETURN, JAM_PERIOD);
     requireRising(OFFER, REVISIT, IN_USE, VISIT);
     requireRising(REVOCATION_POLL, REVOCATION_CALL, REVOCATION_STALL, REVOCATION);
     requireRising(ARCHIVE_GATHER, IDLE_ENTRY, ARCHIVE_IDLE);

@@ -203,6 +203,7 @@ public final class Intake {
   private @Nullable Reading resumed;
   private @Nullable Deferral deferred;
   private long cameAt = Long.MAX_VALUE;
+  private long doorJammedUntil = Long.MIN_VALUE;
   private @Nullable Connection connection;
 
   public Intake(Loop loop) {
@@ -236,6 +237,18 @@ public final class Intake {
   /** That of the request in hand. */
   Share share() {
     return shareOf(deferred == null ? connection : deferred.source);
+  }
+
+  /** Call often while new connections queue for handshakes, with the longest of their waits. */
+  public void waitedAtDoor(long millis) {
+    if (millis >= Deadlines.DOOR) {
+      // Those who gave up need time to dial again.
+      doorJammedUntil = loop.millis() + Deadlines.GAP;
+    }
+  }
+
+  public boolean isDoorJammed() {
+    return loop.millis() < doorJammedUntil;
   }
 
   private static Share shareOf(@Nullable Connection connection) {

@@ -17,6 +17,11 @@ public final class Invitations {
   private enum State {
     ASKED,
     OPEN,
+    /**
+     * The lane is cut off, so bidders have been told to go to gateways. If that was the shard's own
+     * outage, the lease still stands, and they are invited back without a new spell of fitness.
+     */
+    SUSPENDED,
     /** Bidders have been told to go to gateways, and the bids on their way are still taken. */
     WITHDRAWN,
     DRAINING
@@ -89,7 +94,11 @@ public final class Invitations {
   public boolean covers(String sale) {
     Invitation invitation = named.get(sale);
     return invitation != null
-        && (invitation.state == State.OPEN || invitation.state == State.WITHDRAWN);
+        && switch (invitation.state) {
+          case OPEN, WITHDRAWN -> true;
+          case SUSPENDED -> !hasHadNotice(invitation);
+          case ASKED, DRAINING -> false;
+        };
   }
 
   /** Names a sale if bidders want that and the lane is fit. */
@@ -150,13 +159,21 @@ public final class Invitations {
         }
       }
       case OPEN -> {
-        // Silence may be the shard's own outage, and a stale lot's bidders go to gateways anyway.
         if (!isWanted || shard.lease.isLost()) {
           move(sale, invitation, State.WITHDRAWN);
+        } else if (shard.isCutOff) {
+          move(sale, invitation, State.SUSPENDED);
+        }
+      }
+      case SUSPENDED -> {
+        if (!isWanted || shard.lease.isLost()) {
+          invitation.state = State.WITHDRAWN;
+        } else if (!shard.isCutOff && shard.lease.isHeldKnowing(invitation.since)) {
+          move(sale, invitation, State.OPEN);
         }
       }
       case WITHDRAWN -> {
-        if (Math.min(loop.millis(), intake.oldest()) >= invitation.since + Deadlines.NOTICE) {
+        if (hasHadNotice(invitation)) {
           invitation.state = State.DRAINING;
         }
       }
@@ -165,6 +182,11 @@ public final class Invitations {
       }
     }
     return true;
+  }
+
+  /** Whether all input is in that can have been sent before bidders heard of the last move. */
+  private boolean hasHadNotice(Invitation invitation) {
+    return Math.min(loop.millis(), intake.oldest()) >= invitation.since + Deadlines.NOTICE;
   }
 
   private boolean isRouted(String sale, Invitation invitation) {

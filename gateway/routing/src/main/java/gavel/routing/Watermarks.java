@@ -201,6 +201,10 @@ final class Watermarks {
     intake.keptOpen.report(watermark::addKeptOpenBuilder, clock, now);
     watermark.setCell(cell.name()).setSuspect(suspect).setPrompt(intake.isPrompt());
     watermark.setLeasesBySale(cell.byInvitation());
+    // A guest gateway's owners can tell whether its clients concern them, and a broadcaster's
+    // cannot.
+    watermark.setDoorJammed(
+        intake.isDoorJammed() && (!cell.byInvitation() || cell.isHome(node.heartbeat.getCell())));
     if (cell.isGuestAt(node.heartbeat.getCell())) {
       Watermark.Visits.Builder visits = watermark.getVisitsBuilder();
       shardsOf(node)

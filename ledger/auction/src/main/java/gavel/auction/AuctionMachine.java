@@ -22,6 +22,7 @@ import gavel.auction.state.Code;
 import gavel.auction.state.Description;
 import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.Listings;
+import gavel.auction.state.Outage;
 import gavel.auction.state.PastSales;
 import gavel.auction.state.RetiredSale;
 import gavel.auction.state.Sale;
@@ -553,6 +554,10 @@ public final class AuctionMachine implements StateMachine {
   /** Null until an owner has logged one. */
   public @Nullable LeaseTable leases() {
     return shard.leases();
+  }
+
+  public Outage outage() {
+    return shard.outage();
   }
 
   /** When an owner last gave time back, or 0. */

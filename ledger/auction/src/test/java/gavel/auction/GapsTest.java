@@ -18,7 +18,8 @@ import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.SaleTerms;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,15 +118,53 @@ class GapsTest {
   }
 
   @ParameterizedTest(name = "gaps of {0} and {1} ms")
-  @Tag("known-limit")
-  @CsvSource({"15000, 0, 20:00:23", "11000, 4000, 20:00:15"})
-  void anOutageInTwoPartsLeavesLessGrace(long first, long second, String end) {
+  @CsvSource({"15000, 0", "11000, 4000", "1500, 13500"})
+  void anOutageInTwoPartsHasTheGraceOfTheWhole(long first, long second) {
     room.tickUntil(at("19:59:53"));
     room.failOver(first);
     room.failOver(second);
     room.closeDue();
 
-    assertThat(room.end("1")).isEqualTo(at(end));
+    assertThat(room.end("1")).isEqualTo(at("20:00:23"));
+  }
+
+  @Test
+  void anOutageGivesNoLessTimeForBeingLoggedInPieces() {
+    var random = new Random(7);
+    for (int round = 0; round < 300; round++) {
+      long began = at("20:00:00") - 1 - random.nextInt(20_000);
+      long[] pieces = random.longs(2 + random.nextInt(6), 1, 3000).toArray();
+      Saleroom whole = Saleroom.of(terms().setSoftCloseMs(0), lot("1"));
+      Saleroom split = Saleroom.of(terms().setSoftCloseMs(0), lot("1"));
+      whole.tickUntil(began);
+      whole.failOver(LongStream.of(pieces).sum());
+      split.tickUntil(began);
+      LongStream.of(pieces).forEach(split::failOver);
+
+      // The shortest grace is 2 s, which a first piece may have had on top of its own length.
+      assertThat(split.end("1") - whole.end("1")).as("round %d", round).isBetween(0L, 2000L);
+    }
+  }
+
+  @ParameterizedTest(name = "{0} ms later")
+  @CsvSource({"1999, 11000", "2000, 7000"})
+  void anOutageIsOverOnceBiddersHaveHadTimeToRetry(long served, long left) {
+    room.tickUntil(at("19:59:59"));
+    room.failOver(10_000);
+    room.tickUntil(room.now + served);
+    room.failOver(1000);
+
+    assertThat(room.end("1") - room.now).isEqualTo(left);
+  }
+
+  @Test
+  void inFormat6EachPartOfAnOutageHasItsOwnGrace() {
+    Saleroom old = Saleroom.inFormat(6).open(terms().setSoftCloseMs(0), lot("1"));
+    old.tickUntil(at("19:59:53"));
+    old.failOver(11_000);
+    old.failOver(4000);
+
+    assertThat(old.end("1")).isEqualTo(at("20:00:15"));
   }
 
   @ParameterizedTest(name = "a gap of {1} ms from {0}")

@@ -109,6 +109,7 @@ final class Twin {
 
   final Map<String, Item> lots = new TreeMap<>();
   long pausedAt;
+  private long outageShift;
   long defaultLimit;
   long opensAt;
 
@@ -601,25 +602,24 @@ final class Twin {
     }
   }
 
-  /** A gap that, with any that ran straight on into it, has lasted {@code length}. */
-  void gap(long from, long to, long length) {
+  /** A gap in an outage that has lasted {@code length}, and that it begins unless it runs on. */
+  void gap(long from, long to, long length, boolean runsOn) {
+    outageShift = runsOn ? outageShift : 0;
     if (pausedAt != 0) {
       return;
     }
-    long grace = Math.min(length, 120_000);
-    if (length < 2_000) {
-      long first = runningAt(from).stream().mapToLong(lot -> lot.end).min().orElse(Long.MAX_VALUE);
+    long grace = Math.clamp(length, 2_000, 120_000);
+    long first = runningAt(from).stream().mapToLong(lot -> lot.end).min().orElse(Long.MAX_VALUE);
+    long shift = to + grace - first;
+    if (length >= 2_000 && first <= to + Math.min(grace + outageShift, 120_000)) {
+      shift = Math.max(shift, Math.max(to - from, grace - outageShift));
+    }
+    if (shift > 0) {
+      outageShift += shift;
       for (Item lot : runningAt(from)) {
-        if (first < to + 2_000) {
-          lot.end += to + 2_000 - first;
-          lot.version++;
-        }
+        lot.end += shift;
+        lot.version++;
       }
-    } else if (runningAt(from).stream().anyMatch(lot -> lot.end <= to + grace)) {
-      if (from < to || runningAt(from).stream().anyMatch(lot -> lot.end < to + grace)) {
-        runningAt(from).forEach(lot -> lot.version++);
-      }
-      shift(from, to, grace);
     }
   }
 

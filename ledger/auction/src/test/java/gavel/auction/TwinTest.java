@@ -312,10 +312,10 @@ class TwinTest {
       boolean anyOpen = sales.values().stream().anyMatch(twin -> !twin.open().isEmpty());
       assertThat(room.machine.needsTicks()).isEqualTo(anyOpen);
       if (anyOpen && (failover || elapsed >= 2_000)) {
-        boolean runsOn = stamp - lastGapEnd < 100 && lastGapLength < 2_000;
-        lastGapLength = runsOn ? lastGapLength + room.now - lastGapEnd : elapsed;
+        boolean runsOn = stamp - lastGapEnd < 2_000;
+        lastGapLength = runsOn ? lastGapLength + elapsed : elapsed;
         lastGapEnd = room.now;
-        sales.values().forEach(twin -> twin.gap(stamp, room.now, lastGapLength));
+        sales.values().forEach(twin -> twin.gap(stamp, room.now, lastGapLength, runsOn));
       }
     }
 

@@ -178,15 +178,28 @@ class InvitationTest extends ClosingLot {
   /** Otherwise the storm that follows an outage would dial the gateways. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void anOutageOfTheLedgersEndsNoInvitation(boolean restart) {
+  void anInvitationIsBackAsSoonAsAnOutageOfTheLedgersIsOver(boolean restart) {
     attendAt(-7000, LOT.sale());
     for (Machine machine : cluster.machines) {
       SimProcess process = Objects.requireNonNull(machine.running()).process();
       at(-6000, restart ? () -> machine.stop(true) : process::pause);
       at(-3000, restart ? machine::start : process::resume);
     }
-    for (long time = -3000; time < 3000; time += 250) {
+    // This is well short of a new spell of fitness.
+    for (long time = -1500; time < 3000; time += 250) {
       at(time, () -> assertThat(broadcaster().invites(LOT.sale())).isTrue());
+    }
+    closed();
+  }
+
+  @Test
+  void oneThatIsCutOffStopsInvitingBeforeALotCanCloseWithoutIt() {
+    attendAt(-7000, LOT.sale());
+    at(-6100, () -> assertThat(broadcaster().invites(LOT.sale())).isTrue());
+    List<String> ledgers = cluster.machines.stream().map(machine -> machine.name).toList();
+    cut(List.of(broadcaster()), ledgers, -6000, 5000);
+    for (long time = -4250; time < 0; time += 250) {
+      at(time, () -> assertThat(broadcaster().invites(LOT.sale())).isFalse());
     }
     closed();
   }

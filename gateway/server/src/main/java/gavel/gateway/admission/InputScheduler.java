@@ -71,6 +71,8 @@ public final class InputScheduler implements Pressure {
 
   private record Reminder(long turn, Runnable task) {}
 
+  private record Waiting(long since, Runnable admit) {}
+
   final Loop loop;
   final Intake intake;
   final Function<Channel, SocketTimes> socketTimes;
@@ -79,7 +81,7 @@ public final class InputScheduler implements Pressure {
   private final Line<Runnable> errands = new Line<>(Runnable::run);
   private final Queue<Reminder> reminders = new ArrayDeque<>();
   private final Queue<Inlet> chatter = new ArrayDeque<>();
-  private final SequencedMap<Channel, Runnable> newcomers = new LinkedHashMap<>();
+  private final SequencedMap<Channel, Waiting> newcomers = new LinkedHashMap<>();
   private final Runnable endOfTurn = this::endTurn;
   private BooleanSupplier shut = () -> false;
   private BooleanSupplier full = () -> false;
@@ -121,7 +123,7 @@ public final class InputScheduler implements Pressure {
    * socket, so a client that gives up has wasted little.
    */
   public void whenThereIsTimeFor(Channel newcomer, Runnable admit) {
-    newcomers.put(newcomer, admit);
+    newcomers.put(newcomer, new Waiting(loop.millis(), admit));
     newcomer.closeFuture().addListener(_ -> newcomers.remove(newcomer));
     plan();
   }
@@ -202,6 +204,9 @@ public final class InputScheduler implements Pressure {
     while (!reminders.isEmpty() && reminders.element().turn() <= turns) {
       reminders.remove().task().run();
     }
+    if (!newcomers.isEmpty()) {
+      intake.waitedAtDoor(loop.millis() - newcomers.firstEntry().getValue().since());
+    }
     boolean isShut = shut.getAsBoolean();
     if (!isShut) {
       lines.forEach(this::serve);
@@ -251,7 +256,7 @@ public final class InputScheduler implements Pressure {
               ? NEWCOMERS_A_TURN
               : ASSURED_NEWCOMERS_A_TURN;
       for (int i = 0; i < most && !newcomers.isEmpty(); i++) {
-        (i == 0 ? newcomers.pollFirstEntry() : newcomers.pollLastEntry()).getValue().run();
+        (i == 0 ? newcomers.pollFirstEntry() : newcomers.pollLastEntry()).getValue().admit().run();
       }
     }
     if (newcomers.size() >= (isCrowdArriving() ? CROWD / 10 : CROWD)) {

@@ -40,6 +40,9 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
   /** While it waits among the bidders, the earliest that its input can have come. */
   long queuedFrom = Long.MAX_VALUE;
 
+  /** When it last began to await its turn, unless it may bid. */
+  long awaitsSince;
+
   private final Lane lane;
   private final Buffers buffers;
   private final Socket socket;

@@ -58,6 +58,7 @@ final class Input implements Pressure {
       socket.awaitsTurn = true;
       Stream bidder = socket.bidder();
       if (bidder == null) {
+        socket.awaitsSince = loop.millis();
         (socket.isNew() ? newcomers : known).add(socket);
       } else {
         socket.queuedFrom = intake.seenThrough();
@@ -90,6 +91,9 @@ final class Input implements Pressure {
   }
 
   private void readTurn() {
+    if (!newcomers.isEmpty()) {
+      intake.waitedAtDoor(loop.millis() - newcomers.element().awaitsSince);
+    }
     if (shut.getAsBoolean()) {
       loop.schedule(SHUT_TURN_NANOS, turn);
       return;

@@ -222,6 +222,23 @@ class InputSchedulerTest implements Loop {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void theDoorIsJammedWhileNewcomersWaitLongAndUntilTheyCanHaveDialledAgain(boolean isSlow) {
+    long handshakeNanos = isSlow ? 10_000_000 : 1_000_000;
+    for (int i = 0; i < 100; i++) {
+      scheduler.whenThereIsTimeFor(new EmbeddedChannel(), () -> nanos += handshakeNanos);
+    }
+    for (int turns = 0; turns < 25; turns++) {
+      turn();
+    }
+    long inAt = millis();
+    idleUntil(inAt + 1500);
+    assertThat(intake.isDoorJammed()).isEqualTo(isSlow);
+    idleUntil(inAt + 2000);
+    assertThat(intake.isDoorJammed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void aCrowdIsArrivingUntilSoonAfterItIsInButAFullGatewayLetsInFew(boolean full) {
     scheduler.fullWhile(() -> full);
     List<Long> admittedAt = new ArrayList<>();

@@ -165,15 +165,21 @@ public final class Clocks {
       boolean firstRules =
           !shard.features().tracksExtensions() || number <= shard.state.getFirstRulesGaps();
       long until = to + grace;
-      Ends.First first = ends.first(sale, from, until + 1, firstRules);
+      // A lot that the outage has already moved is due if it would have been without that.
+      long moved = movedBy(gap, sale);
+      long due = isShort ? until : Math.min(until + moved, to + MAX_GRACE_MS);
+      Ends.First first = ends.first(sale, from, due + 1, firstRules);
       // The first lot gets its grace, and a long gap is given back whole.
-      long amount = Math.max(until - first.end(), isShort ? 0 : to - from);
-      if (first.end() > until || (amount == 0 && (isShort || gap.getSkipsEmptyShift()))) {
+      long amount = Math.max(until - first.end(), isShort ? 0 : lost(gap, from, moved));
+      if (first.end() > due || (amount <= 0 && (isShort || gap.getSkipsEmptyShift()))) {
         return;
       }
       if (gap.hasAllOrNoneSince()) {
-        if (first.isSeen() || ends.mayHideEndBetween(sale, from, until, gap.getAllOrNoneSince())) {
+        if (first.isSeen() || ends.mayHideEndBetween(sale, from, due, gap.getAllOrNoneSince())) {
           shift(sale, ClockChange.Kind.SHIFT, from, amount);
+          if (gap.getOutage() != 0) {
+            sale.state.setOutage(gap.getOutage()).setOutageShift(moved + amount);
+          }
         }
       } else if (!gap.getThirdRules()
           || first.isSeen()
@@ -187,6 +193,20 @@ public final class Clocks {
         sale.clockChanges.add(ClockChange.Kind.SHIFT_DUE, from, amount, until);
       }
     }
+  }
+
+  /** How far the earlier gaps of this one's outage have moved the sale. */
+  private static long movedBy(GapRecord gap, Sale sale) {
+    return gap.getOutage() == sale.state.getOutage() ? sale.state.getOutageShift() : 0;
+  }
+
+  /**
+   * The gap's own time, and any that its outage has yet to give back. The latter is bounded, since
+   * the sale may have been paused or a draft for most of a long outage.
+   */
+  private static long lost(GapRecord gap, long from, long moved) {
+    long outage = gap.getOutage() == 0 ? 0 : Math.min(gap.getTo() - gap.getSince(), MAX_GRACE_MS);
+    return Math.max(gap.getTo() - from, outage - moved);
   }
 
   /** Moves every timer at once. Those of lots whose time was up must still fire at once. */

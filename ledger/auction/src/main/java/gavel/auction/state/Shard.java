@@ -219,10 +219,11 @@ public final class Shard {
       return;
     }
     gapInEntry = true;
-    // Owners that fall one after another make one long gap, not many ordinary failovers.
+    // Before there were outages, only owners that fell one after another made one long gap.
     GapRecord last = state.getLastGap();
     boolean runsOn =
-        state.hasLastGap()
+        !features().joinsGaps()
+            && state.hasLastGap()
             && last.getTo() - last.getSince() < LONG_GAP_MS
             && previousStamp - last.getTo() < FLEETING_OWNER_MS;
     long from = previousHeard.shared();
@@ -252,13 +253,37 @@ public final class Shard {
   }
 
   private void recordGap(GapRecord gap) {
-    record(gap);
+    record(features().joinsGaps() && gap.getSale().isEmpty() ? joinOutage(gap) : gap);
     if (features().waitsForWatermarks()
         && gap.getSale().isEmpty()
         && (gap.getUnlimited() || gap.getTo() - gap.getSince() >= LONG_GAP_MS)) {
       state.setMovedThrough(now());
       setHeard(SaleTimes.all(now()));
     }
+  }
+
+  /**
+   * Adds a gap to the last outage, unless bidders have had time to retry since that. It returns the
+   * gap with the whole outage's length, so that the grace does not depend on how that was logged.
+   */
+  private GapRecord joinOutage(GapRecord gap) {
+    ShardRecord.Outage.Builder outage = state.getOutageBuilder();
+    if (outage.getNumber() == 0 || gap.getFrom() >= outage.getUntil() + LONG_GAP_MS) {
+      outage.clear().setNumber(state.getGaps() + 1);
+    }
+    long began = Math.max(Math.max(gap.getFrom(), gap.getSince()), outage.getUntil());
+    long length = Math.max(now() - gap.getSince(), outage.getLength() + now() - began);
+    outage.setLength(length).setUntil(now());
+    return gap.toBuilder().setSince(now() - length).setOutage(outage.getNumber()).build();
+  }
+
+  /** The last outage. Before format 7 it is the last change or stall of an owner. */
+  public Outage outage() {
+    GapRecord last = state.getLastGap();
+    long until = state.getOutage().getUntil();
+    return state.hasOutage()
+        ? new Outage(until - state.getOutage().getLength(), until, last.getTo())
+        : new Outage(last.getSince(), last.getTo(), last.getTo());
   }
 
   public @Nullable LeaseTable leases() {

@@ -267,6 +267,7 @@ public final class Finality implements Leases.Host {
             now,
             stamp,
             through.shared() - offset(),
+            auction.outage().minus(offset()),
             wanted,
             auction.openLots() > 0,
             isClosing(auction.nextDeadline()),

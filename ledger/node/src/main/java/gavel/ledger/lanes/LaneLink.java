@@ -181,10 +181,11 @@ public final class LaneLink {
         }
       }
     }
+    Stage stage = stage(mark, shard);
     return new LaneReport(
         mark.getLane(),
         link.peer(),
-        stage(mark, shard),
+        stage,
         history.firstHeardAt,
         heardAt,
         history.laggedAt,
@@ -199,6 +200,8 @@ public final class LaneLink {
         mark.getSuspect(),
         mark.hasVisits(),
         hasDied,
+        // A broadcaster's signed-in pages may all be in its queue, so it need not be visiting.
+        mark.getDoorJammed() && (mark.getLeasesBySale() || stage != Stage.ELSEWHERE),
         mark.getSalesInUseList(),
         mark.getLeasesBySale() && mark.getHeartbeat() > ownedAt
             ? history.namedAt.keySet().stream().filter(hasSale).toList()

@@ -1,5 +1,6 @@
 package gavel.ledger.leases;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Distance;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspect whether it has lost the lease of any shard
  * @param isGuest whether it is at home in another cell
  * @param hasDied whether there is more than silence to show that its process has gone
+ * @param doorJammed whether clients who may be this shard's bidders wait long to connect to it
  * @param salesInUse the sales that its bidders are using
  * @param onlySales those that its lease covers, or null for all
  */
@@ -45,6 +47,7 @@ public record LaneReport(
     boolean suspect,
     boolean isGuest,
     boolean hasDied,
+    boolean doorJammed,
     List<String> salesInUse,
     @Nullable List<String> onlySales) {
   /** Far enough back to be added to. */
@@ -68,6 +71,10 @@ public record LaneReport(
   long answered() {
     long decoded = unread.values().stream().reduce(answeredElsewhere, Math::min);
     return unanswered.values().stream().reduce(decoded, Math::min);
+  }
+
+  boolean isJammed(long now) {
+    return doorJammed && now - heardAt < Deadlines.SILENCE;
   }
 
   boolean covers(String sale) {
@@ -95,6 +102,7 @@ public record LaneReport(
         Map.of(),
         Map.of(),
         Map.of(),
+        false,
         false,
         false,
         false,

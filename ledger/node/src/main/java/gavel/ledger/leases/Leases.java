@@ -2,6 +2,7 @@ package gavel.ledger.leases;
 
 import static gavel.ledger.leases.LaneReport.NEVER;
 
+import gavel.auction.state.Outage;
 import gavel.auction.state.SaleTimes;
 import gavel.ledger.leases.LaneReport.Stage;
 import gavel.ports.Deadlines;
@@ -78,6 +79,7 @@ public final class Leases {
    *
    * @param stamp the shard's time at {@code now}
    * @param finalAt timed ends up to this are final, by the watermark or by a gap
+   * @param outage the last that the log has
    * @param wanted the time that an end is waiting for the watermark to reach, or {@code NEVER}
    * @param isClosing whether an end is near enough for bids that are turned away to hold it
    * @param isStrained whether the owner has lately been full or slow, which no lane is to blame for
@@ -87,6 +89,7 @@ public final class Leases {
       long now,
       long stamp,
       long finalAt,
+      Outage outage,
       long wanted,
       boolean hasOpenLots,
       boolean isClosing,
@@ -100,6 +103,7 @@ public final class Leases {
   private final Map<Long, TrackedLane> lanes = new LinkedHashMap<>();
   private final Probations probations;
   private final OwedTime owed = new OwedTime();
+  private final Doors doors;
   private final WaysIn waysIn;
   private final Stragglers stragglers;
   private final long ownedAt;
@@ -123,7 +127,8 @@ public final class Leases {
    */
   public Leases(Host host, LeaseTable table, long now, long stamp, long finalAt, boolean shut) {
     this.host = host;
-    waysIn = new WaysIn(host, owed, shut, finalAt);
+    doors = new Doors(owed, now);
+    waysIn = new WaysIn(host, owed, doors, shut, finalAt);
     stragglers = new Stragglers(host, owed);
     ownedAt = now;
     reviewedAt = now;
@@ -285,7 +290,7 @@ public final class Leases {
       return;
     }
     grant(at);
-    collectDebts(at);
+    collectDebts(at, reports);
     advance(at);
     reports.forEach(lane -> stragglers.awaitHeldBids(lane, isLeased(lane.lane()), watermark));
     boolean mayBlame = at.mayBar() && mostAreSound(at.now());
@@ -370,8 +375,9 @@ public final class Leases {
         : lane.healthyFor(now) >= Deadlines.FIRST_SPELL;
   }
 
-  private void collectDebts(Situation at) {
+  private void collectDebts(Situation at, List<LaneReport> reports) {
     waysIn.review(at, lanes.values());
+    doors.review(at, reports, lanes.values());
     for (TrackedLane lane : lanes.values()) {
       if (lane.isLeased()) {
         // A revoked lane's bidders have been told to move, and need only the time for that.
@@ -430,6 +436,7 @@ public final class Leases {
     } else if (isSilent(lane, now) || lane.hasOutstayed(now)) {
       host.note(Event.EXPIRED, lane.gateway(), lane.symptom(now));
       oweCoveredSales(lane);
+      doors.fault(now);
       lane.expired(now);
       boolean fellAlone =
           lane.report.heardAt() >= listeningSince && lane.report.stage() != Stage.STOPPED;
@@ -481,8 +488,7 @@ public final class Leases {
    * A lane's debts are paid no later than its lease ends, and sooner if another sale's end waits.
    */
   private void log(Situation at) {
-    long spacing =
-        tableChanged ? 0 : watermark() < at.wanted() ? Deadlines.SLACK : OwedTime.PIECE_MILLIS;
+    long spacing = tableChanged ? 0 : watermark() < at.wanted() ? Deadlines.SLACK : Long.MAX_VALUE;
     List<Gap> gaps = owed.pay(at.now(), spacing);
     committingGaps = at.hasOpenLots() && !gaps.isEmpty();
     if (committingGaps) {

@@ -11,7 +11,9 @@ import java.util.TreeMap;
 /** Which of a shard's sales are owed a gap, and when each was last given one. */
 final class OwedTime {
   /** A gap that goes on is logged in pieces, so that bidders see the ends move ahead of them. */
-  static final long PIECE_MILLIS = Deadlines.GAP / 2;
+  private static final long PIECE_MILLIS = Deadlines.GAP / 2;
+
+  private static final long LONGEST_PIECE_MILLIS = 5 * PIECE_MILLIS;
 
   private static final long NONE = Long.MAX_VALUE;
 
@@ -100,12 +102,16 @@ final class OwedTime {
     return through;
   }
 
-  /** Takes the gaps that are owed, but no piece within {@code spacing} of its sale's last. */
+  /**
+   * Takes the gaps that are owed, and the pieces that are due or {@code spacing} after the last.
+   */
   List<Gap> pay(long now, long spacing) {
     List<Gap> gaps = new ArrayList<>();
     accounts.forEach(
         (sale, account) -> {
-          if (account.owesWholeGap() || (account.owesPiece && now >= account.pieceAt + spacing)) {
+          if (account.owesWholeGap()
+              || (account.owesPiece
+                  && now >= account.pieceAt + Math.min(spacing, pieceMillis(account)))) {
             long since =
                 Math.min(account.wholeSince, account.runGoesOn ? account.runSince : Gap.JUST_NOW);
             gaps.add(new Gap(sale, account.givenAt, since));
@@ -118,6 +124,16 @@ final class OwedTime {
           }
         });
     return gaps;
+  }
+
+  /**
+   * A piece for every sale is sent to every page, while the crowd is returning. The last left a
+   * grace as long as the run, so the next can wait for a part of that.
+   */
+  private long pieceMillis(Account account) {
+    long run =
+        account.equals(everySale) && account.runGoesOn ? account.pieceAt - account.runSince : 0;
+    return Math.clamp(run / 4, PIECE_MILLIS, LONGEST_PIECE_MILLIS);
   }
 
   /** Forgets the sales whose gaps have run out by this time. */

@@ -16,6 +16,7 @@ final class WaysIn {
 
   private final Leases.Host host;
   private final OwedTime owed;
+  private final Doors doors;
 
   /** Whether bidders have had no way in at all, and that time has yet to be given back. */
   private boolean shut;
@@ -27,9 +28,10 @@ final class WaysIn {
   private long shutAtHomeSince;
   private final Set<String> guestSales = new HashSet<>();
 
-  WaysIn(Leases.Host host, OwedTime owed, boolean shut, long finalAt) {
+  WaysIn(Leases.Host host, OwedTime owed, Doors doors, boolean shut, long finalAt) {
     this.host = host;
     this.owed = owed;
+    this.doors = doors;
     this.shut = shut;
     shutSince = finalAt;
   }
@@ -64,14 +66,14 @@ final class WaysIn {
     if (!wasShut) {
       shutSince = at.finalAt();
     } else if (!shut) {
-      owed.oweEverySale(shutSince);
+      reopen(shutSince, at);
     }
     boolean wasShutAtHome = shutAtHome;
     shutAtHome = at.hasOpenLots() && !anyAtHome;
     if (!wasShutAtHome) {
       shutAtHomeSince = shutSince;
     } else if (!shutAtHome) {
-      owed.oweEverySale(shutAtHomeSince);
+      reopen(shutAtHomeSince, at);
     }
     if (shutAtHome && !shut) {
       for (String sale : host.salesDueWithin(AHEAD_MILLIS)) {
@@ -80,5 +82,10 @@ final class WaysIn {
         }
       }
     }
+  }
+
+  private void reopen(long since, Leases.Situation at) {
+    owed.oweEverySale(since);
+    doors.fault(at.now());
   }
 }

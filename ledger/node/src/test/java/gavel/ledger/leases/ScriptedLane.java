@@ -22,6 +22,7 @@ final class ScriptedLane {
   final Map<String, Long> turnedAway = new HashMap<>();
   Stage stage = Stage.WAY_IN;
   boolean silent;
+  boolean doorJammed;
   long lag;
   long oldestBid = Long.MAX_VALUE;
   @Nullable String refusedSale;
@@ -67,6 +68,7 @@ final class ScriptedLane {
             false,
             false,
             false,
+            doorJammed,
             List.of(),
             null));
     silent = stage == Stage.STOPPED;

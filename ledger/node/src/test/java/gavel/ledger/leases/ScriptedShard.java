@@ -2,6 +2,7 @@ package gavel.ledger.leases;
 
 import static gavel.ledger.leases.LaneReport.NEVER;
 
+import gavel.auction.state.Outage;
 import gavel.ledger.leases.LaneReport.Stage;
 import gavel.ports.Deadlines;
 import gavel.protocol.auction.LeaseTable;
@@ -22,6 +23,7 @@ final class ScriptedShard implements Leases.Host {
   private LeaseTable logged = LeaseTable.getDefaultInstance();
   private LeaseTable proposed = logged;
   private Leases leases = new Leases(this, logged, 0, 0, 0, false);
+  private Outage outage = new Outage(NEVER, NEVER, NEVER);
   private long now;
   private long commitMillis = STEP;
   private long commitAt = Long.MAX_VALUE;
@@ -49,6 +51,8 @@ final class ScriptedShard implements Leases.Host {
         proposed = logged;
         commitAt = Long.MAX_VALUE;
       }
+      case "logged-outage" -> outage = new Outage(now - millis(rest), now, NEVER);
+      case "owner-was-away" -> outage = new Outage(now - millis(rest), now, now);
       case "status" ->
           say(
               "sick: %s",
@@ -68,6 +72,8 @@ final class ScriptedShard implements Leases.Host {
     switch (words.getFirst()) {
       case "freezes" -> lane.silent = true;
       case "wakes" -> lane.silent = false;
+      case "jams" -> lane.doorJammed = true;
+      case "clears" -> lane.doorJammed = false;
       case "lags" -> lane.lag = millis(words);
       case "is" -> lane.stage = Stage.valueOf(words.getLast());
       case "keeps-a-bid" -> lane.oldestBid = now;
@@ -94,7 +100,8 @@ final class ScriptedShard implements Leases.Host {
         lane.deliver(now);
       }
       leases.review(
-          new Leases.Situation(now, now, leases.watermark(), end, open, true, strained, mayBar),
+          new Leases.Situation(
+              now, now, leases.watermark(), outage, end, open, true, strained, mayBar),
           lanes.stream().map(lane -> lane.report).filter(Objects::nonNull).toList());
       if (end != NEVER && leases.watermark() >= end) {
         end = NEVER;
