@@ -85,6 +85,34 @@ for (const [what, happen] of /** @type {[string, (socket: any) => void][]} */ ([
     assert.deepEqual(heard, ["by two"]);
   });
 
+test("a bid that is stuck at a gateway goes on the stream as soon as that takes bids again", async (t) => {
+  const { socket, outbox, heard, pass } = page(t);
+  globalThis.fetch = () => new Promise(() => {});
+  socket.say({ type: "bidding", sale: "s", via: "gateway" });
+  outbox.place(BID);
+  await pass(1500);
+  const bids = () => socket.sent.filter(({ type }) => type === "bid");
+  assert.equal(bids().length, 0);
+  socket.say({ type: "bidding", sale: "s", via: "stream" });
+  await pass(10);
+  assert.equal(bids().length, 1);
+  socket.say({ type: "receipt", key: bids()[0].key, receipt: "by one" });
+  await pass(10);
+  assert.deepEqual(heard, ["by one"]);
+});
+
+test("a retry that is stuck at a gateway is copied to a stream that has stayed sound", async (t) => {
+  const { socket, outbox, pass } = page(t);
+  globalThis.fetch = () => new Promise(() => {});
+  outbox.place(BID);
+  const bids = () => socket.sent.filter(({ type }) => type === "bid");
+  socket.say({ type: "error", key: bids()[0].key, status: 503, code: "no_quorum" });
+  await pass(690);
+  assert.equal(bids().length, 1);
+  await pass(50);
+  assert.equal(bids().length, 2);
+});
+
 test("a stream carries no bid once its page has given the token up", async (t) => {
   const { socket, http, outbox, fetched } = page(t);
   http.token = null;

@@ -266,11 +266,29 @@ test("failed bids are retried one at a time, and a new bid never waits for them"
   const placed = errors.map(() => outbox.place(BID));
   await letRetriesRun(t);
   assert.equal(sent.length, 4);
-  await outbox.place(BID);
-  assert.deepEqual([heard.length, sent.length], [1, 5]);
+  placed.push(outbox.place(BID));
+  assert.deepEqual([heard.length, sent.length], [0, 5]);
   answer(receipt());
   await Promise.all(placed);
   assert.deepEqual([heard.length, sent.length], [4, 7]);
+});
+
+test("once one bid has its answer all that wait go together, and wait again if they fail", async (t) => {
+  const error = () => problem(503, "no_quorum");
+  /** @type {(response: Response) => void} */
+  let answer = () => {};
+  const first = new Promise((resolve) => (answer = resolve));
+  const four = [1, 2, 3, 4];
+  const later = [silence(), error(), error(), silence()];
+  const { sent, visit } = device(t, [...four.map(error), first, ...later]);
+  const outbox = visit("a");
+  four.forEach(() => outbox.place(BID));
+  await letRetriesRun(t);
+  assert.equal(sent.length, 5);
+  answer(receipt());
+  await letRetriesRun(t);
+  assert.equal(new Set(sent.slice(5, 8).map(({ key }) => key)).size, 3);
+  assert.equal(sent.length, 9);
 });
 
 test("a copy's refusal does not cancel the attempt that is working", async (t) => {

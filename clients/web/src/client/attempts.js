@@ -79,6 +79,14 @@ export class Attempts {
     return this.#final ?? Promise.race([wait, new Promise((end) => (this.#onfinal = end))]);
   }
 
+  /**
+   * Ends the round or the pause now, as if nothing had answered.
+   * @param {Ending} ending
+   */
+  interrupt(ending) {
+    this.#onfinal(ending);
+  }
+
   /** Ends the open attempts as a timeout would. */
   cut() {
     for (const stop of this.#open) stop.abort();

@@ -30,7 +30,8 @@ const SUMS = ["hammer", "premium", "tax", "total"];
  * @property {() => Promise<unknown>} [beforeRetry] holds back each further attempt until it resolves
  * @property {AbortSignal} [outdated] cuts short the attempts then open; later ones are still made
  * @property {(stream: Stream, signal: AbortSignal) => Promise<any> | undefined} [onStream] makes
- *   the first attempt, if the stream is sound and can. It gives the stream's message, or null
+ *   the first attempt, if the stream is sound and can. It gives the stream's message, or null. A
+ *   request that has copies goes back to the stream whenever that may be the quicker way
  */
 
 /** An RFC 9457 problem from a gateway, or with status 0, no answer at all. */
@@ -274,14 +275,22 @@ export class Http {
     const { attempts = ATTEMPTS, copies = 0, beforeRetry, outdated, onStream } = retrying;
     let stream = this.#stream?.sound ? this.#stream : undefined;
     let first = stream ? this.#turnOf(stream.gateway) : this.#turn;
-    const shared = stream?.isSignedInWith(this.token);
+    let shared = stream?.isSignedInWith(this.token);
     // A crowd's reads are never copied. Those of staff, whose stream is a stranger's, are few.
     const urgent = copies > 0 || !shared;
     let inDoubt = false;
     const waitMs = 1000 * (Number(new URLSearchParams(target.split("?")[1]).get("wait_s")) || 0);
+    // A gateway's door may be jammed while the stream works, so a bid never gives the stream up.
+    const standby = copies && onStream ? this.#stream : undefined;
+    let isOnStream = false;
+    const mayUseStandby = () =>
+      !isOnStream && standby?.takesBids && standby.isSignedInWith(this.token);
     const made = new Attempts(waitMs, async (turn, signal) => {
-      const streamed = stream && shared && turn === first && onStream?.(stream, signal);
+      const via = turn === first ? shared && !isOnStream && stream : mayUseStandby() && standby;
+      const streamed = via && onStream?.(via, signal);
+      if (streamed) isOnStream = true;
       let answer = streamed && answerOf(await streamed);
+      if (streamed) isOnStream = false;
       if (!streamed || NOT_ON_STREAM.includes(answer.code))
         answer = await this.#attempt(method, turn, target, request, signal);
       if (!isPassing(answer)) return { turn, answer, kind: "final" };
@@ -290,6 +299,12 @@ export class Http {
       return { turn, answer, kind: answer.status === 0 ? "none" : "passing" };
     });
     outdated?.addEventListener("abort", () => made.cut());
+    let isStreamBack = false;
+    const stopListening = standby?.whenTakingBids(() => {
+      if (!mayUseStandby()) return;
+      isStreamBack = true;
+      made.interrupt({ turn: first, answer: answerOf(null), kind: "none" });
+    });
     try {
       for (let failures = 1; ; failures++) {
         const busy = performance.now() < this.#busyUntil;
@@ -303,13 +318,16 @@ export class Http {
         inDoubt ||= made.anyOpen;
         if (!passing || failures >= attempts) throw afterAllAttempts(answer, method, inDoubt);
         const wait = backoff(copies ? Math.min(failures, URGENT_DOUBLINGS) : failures);
-        await made.pause(new Promise((resolve) => setTimeout(resolve, wait)));
-        if (beforeRetry) await made.pause(Promise.resolve(beforeRetry()));
+        if (!isStreamBack) await made.pause(new Promise((resolve) => setTimeout(resolve, wait)));
+        if (!isStreamBack && beforeRetry) await made.pause(Promise.resolve(beforeRetry()));
         // A crowd that took its refused reads to gateways would swamp them with handshakes.
         const stays = !urgent && answer.code === "overloaded" && stream?.sound;
         if (!stays) [stream, first] = [undefined, this.#turn];
+        if (isStreamBack && mayUseStandby()) [stream, shared] = [standby, true];
+        isStreamBack = false;
       }
     } finally {
+      stopListening?.();
       made.close();
     }
   }

@@ -25,7 +25,8 @@ function holding(name, task) {
 /**
  * Sends one bidder's bids. Each is saved with its key before it is sent, and sent again until it is
  * answered, so a reload or a lost reply neither hides nor repeats it. Failed bids are retried one
- * at a time, so that retries do not grow with the length of an outage.
+ * at a time, so that retries do not grow with the length of an outage. Once any bid has its answer
+ * all the others go, since their lots stay open only briefly.
  *
  * A bid is offered only in the visit that made it, and for a minute. Then it is abandoned: it gets
  * its answer if an earlier copy arrived, and is otherwise refused for good.
@@ -38,8 +39,10 @@ export class Outbox {
   /** The bids whose token was refused, until they are resumed. @type {Attempt[]} */
   #signedOut = [];
   #resumed = false;
-  /** Resolves when every bid that has failed so far is answered. @type {Promise<unknown>} */
-  #retried = Promise.resolve();
+  /** The key of the one failed bid that is being retried. @type {string | null} */
+  #retrying = null;
+  /** Lets each of the other failed bids go. @type {((go: unknown) => void)[]} */
+  #heldBack = [];
   #http;
   #storage;
   #prefix;
@@ -146,11 +149,9 @@ export class Outbox {
     // An older gateway would not let these through its preflight as headers.
     const conditions = named.map(([name, value]) => `; ${name.replace("_", "-")}=${value}`);
     const more = { accept: `application/json${conditions.join("")}` };
-    /** @type {Promise<unknown> | undefined} */
-    let turn;
-    const beforeRetry = () => {
-      if (!turn) [turn, this.#retried] = [this.#retried, answered];
-      return turn;
+    const beforeRetry = async () => {
+      this.#retrying ??= key;
+      if (this.#retrying !== key) await new Promise((go) => this.#heldBack.push(go));
     };
     /** @type {Retrying} */
     const retrying = {
@@ -161,11 +162,11 @@ export class Outbox {
       onStream: (stream, signal) =>
         stream.bid({ sale, lot, key, ...body(), ...Object.fromEntries(named) }, signal),
     };
-    /** @type {Promise<any>} */
-    const answered = this.#http
+    const answer = await this.#http
       .write("POST", target, body, { key, more, ...retrying })
       .catch((/** @type {Problem} */ problem) => problem);
-    const answer = await answered;
+    this.#retrying = null;
+    this.#heldBack.splice(0).forEach((go) => go(null));
     this.#sending.delete(key);
     // After a 401 an earlier copy may have won; the bidder's next sign-in will find out.
     if (answer instanceof Problem && answer.status === 401) {

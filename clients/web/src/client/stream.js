@@ -58,6 +58,9 @@ export class Stream {
   #leaving = false;
   /** A broadcaster says while it takes none. */
   #takesBids = true;
+  #tookBids = false;
+  /** @type {Set<() => void>} */
+  #waitingBids = new Set();
   #signedOut = false;
   #updatedAt = -Infinity;
   #reads = 0;
@@ -101,6 +104,21 @@ export class Stream {
   get sound() {
     const failing = this.#liveness.faltering || this.lagging || this.#watches.outOfTouch;
     return this.connected && !this.#leaving && !failing;
+  }
+
+  /** Whether it is the way to send a bid. */
+  get takesBids() {
+    return this.sound && this.#takesBids && !this.#signedOut;
+  }
+
+  /**
+   * Calls a function each time that it begins to take bids, until the one that this returns is called.
+   * @param {() => void} send
+   */
+  whenTakingBids(send) {
+    this.#tookBids = this.takesBids;
+    this.#waitingBids.add(send);
+    return () => void this.#waitingBids.delete(send);
   }
 
   /** Whether the board may be out of date. */
@@ -176,7 +194,7 @@ export class Stream {
   }
 
   /**
-   * One attempt at a bid. `Outbox` makes it, and sends copies and retries over HTTP.
+   * One attempt at a bid. `Outbox` makes it, and sees to copies and retries.
    * @param {{key: string} & Record<string, unknown>} bid the fields of the message
    * @param {AbortSignal} signal
    * @returns {Promise<any> | undefined} the `receipt` or `error`, or null if none will come;
@@ -243,11 +261,13 @@ export class Stream {
 
   #doubt() {
     this.connected = false;
+    this.#tookBids = false;
     this.#calls.failAll();
     this.board.onchange();
   }
 
   #check() {
+    if (this.#waitingBids.size) this.#callWaitingBids();
     const silent = this.#liveness.isSilent(this.#watches.any);
     const { searching } = this.#dialler;
     if (silent && (this.connected || !searching)) return this.#lookElsewhere();
@@ -288,7 +308,14 @@ export class Stream {
     }
     if (message.key) this.#calls.take(message.key, message);
     else this.#take(message, watchOf(message));
+    if (this.#waitingBids.size) this.#callWaitingBids();
     this.board.onchange();
+  }
+
+  #callWaitingBids() {
+    const begins = this.takesBids && !this.#tookBids;
+    this.#tookBids = this.takesBids;
+    if (begins) this.#waitingBids.forEach((send) => send());
   }
 
   /**

@@ -268,7 +268,8 @@ public final class GavelClient implements AutoCloseable {
         busyUntil = stopwatch.nanos() + BUSY.toNanos();
       }
       preferred.compareAndSet(first, lineUp.insteadOf(ending.gateway()));
-      Duration wait = Backoff.DEFAULT.after(round, ThreadLocalRandom.current());
+      Backoff backoff = ticket == null ? Backoff.DEFAULT : Backoff.BIDS;
+      Duration wait = backoff.after(round, ThreadLocalRandom.current());
       if (ending.answer() != null && ending.answer().status() == 429) {
         wait = wait.plusSeconds(ending.retryAfter());
       }

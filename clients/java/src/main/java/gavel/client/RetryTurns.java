@@ -4,57 +4,56 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a bidder's bids in a sale retried one at a time. Otherwise retries would grow with the length
- * of an outage, and bury new bids as the cluster came back.
+ * of an outage, and bury new bids as the cluster came back. Once any of them ends, all that wait go
+ * together, since their lots stay open only briefly.
  */
 final class RetryTurns {
   private record Bidder(String token, String sale) {}
 
-  private static final class Queue {
-    final Semaphore turn = new Semaphore(1, true);
-    int bids;
-  }
+  /** The one bid that is being retried, and what the others wait for. */
+  private record Turn(Ticket holder, CountDownLatch over) {}
 
-  private final Map<Bidder, Queue> queues = new HashMap<>();
+  private final Map<Bidder, Turn> turns = new HashMap<>();
 
   /** For one bid, from before its first attempt until after its last. */
-  synchronized Ticket ticket(String token, String sale) {
-    Bidder bidder = new Bidder(token, sale);
-    Queue queue = queues.computeIfAbsent(bidder, absent -> new Queue());
-    queue.bids++;
-    return new Ticket(bidder, queue);
+  Ticket ticket(String token, String sale) {
+    return new Ticket(new Bidder(token, sale));
   }
 
-  private synchronized void leave(Bidder bidder, Queue queue) {
-    if (--queue.bids == 0) {
-      queues.remove(bidder);
-    }
+  private synchronized Turn turnOf(Ticket ticket) {
+    return turns.computeIfAbsent(ticket.bidder, absent -> new Turn(ticket, new CountDownLatch(1)));
+  }
+
+  private synchronized @Nullable Turn endTurn(Bidder bidder) {
+    return turns.remove(bidder);
   }
 
   final class Ticket implements AutoCloseable {
     private final Bidder bidder;
-    private final Queue queue;
-    private boolean hasTurn;
 
-    private Ticket(Bidder bidder, Queue queue) {
+    private Ticket(Bidder bidder) {
       this.bidder = bidder;
-      this.queue = queue;
     }
 
-    /** Returns when the bid has the turn, which it then keeps, or when the time is up. */
+    /** Returns when the bid may be retried, or when the time is up. */
     void awaitTurn(long nanos) throws InterruptedException {
-      hasTurn = hasTurn || queue.turn.tryAcquire(nanos, NANOSECONDS);
+      Turn turn = turnOf(this);
+      if (!turn.holder().equals(this)) {
+        turn.over().await(nanos, NANOSECONDS);
+      }
     }
 
     @Override
     public void close() {
-      if (hasTurn) {
-        queue.turn.release();
+      Turn turn = endTurn(bidder);
+      if (turn != null) {
+        turn.over().countDown();
       }
-      leave(bidder, queue);
     }
   }
 }

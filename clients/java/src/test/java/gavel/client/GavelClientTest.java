@@ -43,6 +43,26 @@ class GavelClientTest extends GavelClientFixture {
   }
 
   @Test
+  void onceOneBidHasItsAnswerAllThatWaitGoTogether() throws Exception {
+    otherwise = 503;
+    GavelClient client = client(Duration.ofHours(1));
+    for (int i = 0; i < 4; i++) {
+      Bid bid = Bid.of("spring", "1", 100 + i, Bid.Kind.EXACT);
+      var unused = threads.submit(() -> client.bid("token", bid));
+    }
+    stopwatch.passSleeps(4);
+    stopwatch.awaitSleeps(1);
+
+    otherwise = WITHHOLD;
+    script.add(201);
+    stopwatch.passSleeps(1);
+    for (int i = 0; i < 3; i++) {
+      withheld.take();
+    }
+    assertThat(keysSent(2)).isEqualTo(4);
+  }
+
+  @Test
   void movesOnAfterAnAnswerThatSaysToReconnect() throws Exception {
     script.addAll(List.of(RECONNECT, 201));
     GavelClient client = client(Duration.ofMinutes(1));
