@@ -107,7 +107,8 @@ class Bidders:
             due = self._now() + STALL_S
             await asyncio.sleep(STALL_S)
             if (late := self._now() - due) > STALL_S:
-                self._recorder.add(self._plan.sales[0].name, Note("stall", due, value=late))
+                for sale in self._plan.sales:
+                    self._recorder.add(sale.name, Note("stall", due, value=late))
 
     async def _let_watchers_finish(self, streams: list[Stream]) -> None:
         give_up = self._now() + PATIENCE_S

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field, replace
 
 from .clerk import CLERK
 from .ends import bunched
-from .in_time import PROMPT_S, Frozen, late_refusals
+from .in_time import PROMPT_S, Frozen, late_refusals, timely_refusals
 from .lost_time import SLACK_MS, extensions
 from .record import CLOSED, NO_ANSWER, Attempt, SaleRecord, millis
 from .sickness import kept_bids
@@ -17,6 +17,7 @@ ONSET_S = 0.5
 # Counted apart, since a bid must never get that answer.
 STAFF_HELD = "recovering (staff)"
 # Its one excuse: a restored shard takes no command until its new replicas have copied it.
+EXCUSED = "closed, but excused: "
 COPYING = "recovering (being copied)"
 AT_BROADCASTERS = "decided at broadcasters"
 SENT_TO_GATEWAY = "use_gateway"
@@ -125,8 +126,12 @@ def measure(
         phase(miss.copy.sent).counts[KEPT] += 1
     for end in bunched(record):
         phase(end).counts["bunched"] += 1
-    for written in late_refusals(_without_dropped(record, copying) if copying else record, frozen):
+    kept = _without_dropped(record, copying) if copying else record
+    for written in late_refusals(kept, frozen):
         phase(written).counts["late refusals"] += 1
+    for bid, excuse in timely_refusals(kept, frozen):
+        if excuse:
+            phase(bid.copies[0].sent).counts[EXCUSED + excuse] += 1
     moves = [] if record.pauses else extensions(record)
     for move in moves:
         if move.until - move.since < SLACK_MS:

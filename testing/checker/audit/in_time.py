@@ -2,7 +2,8 @@
 
 A client cannot see when its bid was read. A `closed` refusal says so in `received_at`, and a 503
 was read no later than it came back, or than the answer to a ping behind it. Only if the refusal does
-not say is a bid taken to have been read when it was written.
+not say is a bid taken to have been read when it was written. Any other bid that was made in time
+needs an excuse that the promise names.
 """
 
 import json
@@ -14,10 +15,13 @@ from typing import NamedTuple
 from .clerk import CLERK
 from .lost_time import LONG_MS, SLACK_MS
 from .promises import CLOCK_TOLERANCE_MS
-from .record import Attempt, Json, SaleRecord, millis
+from .record import NO_ANSWER, Attempt, Json, Note, SaleRecord, millis
 
 MARGIN_MS = 100
 PROMPT_S = 1.0
+SHORT_S = 0.5  # Gavel notices any longer stall, or wait at a door.
+TO_FIND_ANOTHER_S = 2.0
+SLOW_RETRY_S = 1.8  # The 2 s for which a 503 holds a lot open, less the margin and the journeys.
 
 
 class Frozen(NamedTuple):
@@ -134,6 +138,49 @@ def bids_in_time_are_heard(record: SaleRecord, frozen: list[Frozen]) -> Iterator
         if copy:
             early = (bid.end - copy.sent) * 1000
             yield f"a bid sent {early:.0f} ms before the end was refused as closed: {copy}"
+
+
+def _excuse(bid: Refused, frozen: list[Frozen], stalls: list[Note]) -> str | None:
+    """Why a bid that was made in time may have lost, if promise 7 leaves that out."""
+    deadline, made = bid.end - MARGIN_MS / 1000, bid.copies[0].sent
+    timely = [copy for copy in bid.copies if copy.sent <= deadline]
+    failed = [c for c in timely if not met_working_gateway(c, frozen)]
+
+    def within(began: float, ended: float) -> float:
+        return max(0, min(ended, deadline) - max(began, made))
+
+    waited = deadline - made - sum(within(stall.at, stall.at + stall.value) for stall in stalls)
+    retried = min((copy.sent for copy in bid.copies if copy.sent > deadline), default=deadline)
+    if any(copy.status == 429 for copy in timely):
+        return "rate limit"
+    if retried - max(copy.done for copy in timely) > SLOW_RETRY_S:
+        return "slow retry"
+    if waited < SHORT_S:
+        return "short delay"
+    if any(copy.stream and copy.written is None for copy in timely):
+        return "own backlog"
+    # These bidders send no copies, so they stay for as long as such a gateway holds them.
+    waited -= sum(within(copy.sent, copy.done) for copy in failed)
+    if waited < TO_FIND_ANOTHER_S and (failed or any(c.status == NO_ANSWER for c in timely)):
+        return "failed gateway"
+    return None
+
+
+def timely_refusals(
+    record: SaleRecord, frozen: list[Frozen]
+) -> Iterator[tuple[Refused, str | None]]:
+    """Each bid that was made in time and not shown to have been read in time, with any excuse."""
+    stalls = [note for note in record.notes if note.what == "stall"]
+    for bid in _refused(record, frozen):
+        if bid.early(bid.copies[0].sent) and not any(_read_in_time(bid, c) for c in bid.working):
+            yield bid, _excuse(bid, frozen, stalls)
+
+
+def no_bidder_is_kept_out(record: SaleRecord, frozen: list[Frozen]) -> Iterator[str]:
+    for bid, excuse in timely_refusals(record, frozen):
+        if not excuse:
+            early = (bid.end - bid.copies[0].sent) * 1000
+            yield f"a bid made {early:.0f} ms before the end was refused as closed: {bid.copies}"
 
 
 def refusals_leave_time(record: SaleRecord, frozen: list[Frozen]) -> Iterator[str]:

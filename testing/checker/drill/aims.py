@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from audit.figures import AT_BROADCASTERS, SPARED
+from audit.figures import AT_BROADCASTERS, EXCUSED, SPARED
 from audit.owners import Takeover
 from audit.record import Json, Window
 
@@ -68,7 +68,7 @@ def of_the_checker(aim: Aim, phase: Json) -> Iterator[str]:
         if limit is not None and worst.get(what, 0) > limit:
             yield f"{what} {worst[what]} ms, over {limit}"
     for code, count in counts.items():
-        if code not in (*NOT_ERRORS, AT_BROADCASTERS, *aim.errors):
+        if code not in (*NOT_ERRORS, AT_BROADCASTERS, *aim.errors) and not code.startswith(EXCUSED):
             yield f"{count} {code}"
     if aim.none_shut_out and (late := counts.get("late refusals")):
         yield f"{late} bids that were written in time were refused as closed"

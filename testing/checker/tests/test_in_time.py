@@ -4,7 +4,7 @@ import json
 import unittest
 
 from audit.figures import measure
-from audit.in_time import Frozen, bids_in_time_are_heard, pauses_in_time_count
+from audit.in_time import Frozen, bids_in_time_are_heard, pauses_in_time_count, timely_refusals
 from audit.judge import violations
 from audit.record import NO_ANSWER, Attempt, Note, rfc3339
 
@@ -72,6 +72,33 @@ class InTime(unittest.TestCase):
     def test_a_bid_that_lay_unread_is_counted_but_accuses_nobody(self) -> None:
         self.assertFalse(self.accused(closed(0.3, 1.2)))
         self.assertEqual(1, self.late_refusals())
+
+    def excuses(self, *copies: Attempt) -> list[str | None]:
+        self.record.attempts[2:] = copies
+        return [excuse for _, excuse in timely_refusals(self.record, self.frozen)]
+
+    def test_a_bidder_who_kept_trying_may_not_be_kept_out(self) -> None:
+        lost = [copy(at, at + 0.9, NO_ANSWER, "silence") for at in (-2, -1, 0)]
+        self.assertEqual([None], self.excuses(*lost, closed(1.1, 1.1)))
+        self.assertIn("7 no bidder is kept out", self.broken())
+        self.assertEqual([None], self.excuses(closed(0.3, 1.2)))
+        self.assertEqual([None], self.excuses(shed(-1.2, -1.1), closed(-1, 1.2)))
+
+    def test_each_excuse_is_one_that_the_promise_names(self) -> None:
+        late = closed(1.1, 1.1)
+        self.assertEqual([], self.excuses(late))
+        self.assertEqual(["rate limit"], self.excuses(copy(0, 0.1, 429, "{}"), late))
+        self.assertEqual(["slow retry"], self.excuses(shed(-1, -0.9), late))
+        self.assertEqual(["failed gateway"], self.excuses(copy(0, 1, NO_ANSWER, "silence"), late))
+        self.assertEqual(["short delay"], self.excuses(closed(0.5, 1.2)))
+        counts = measure(self.record, [0], self.frozen)[0].counts
+        self.assertEqual(1, counts["closed, but excused: short delay"])
+
+    def test_time_at_a_frozen_gateway_or_in_the_checkers_own_stall_is_excused(self) -> None:
+        self.frozen = [Frozen(0, T - 5, T + 1.1)]
+        self.assertEqual(["failed gateway"], self.excuses(closed(-4, 1.2)))
+        self.frozen, self.record.notes = [], [Note("stall", T - 4, value=4.8)]
+        self.assertEqual(["short delay"], self.excuses(closed(-4, 1.2)))
 
     def test_the_writing_counts_if_the_refusal_does_not_say(self) -> None:
         self.assertTrue(self.accused(closed(0.85)))

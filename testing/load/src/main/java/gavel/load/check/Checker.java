@@ -25,8 +25,10 @@ public final class Checker {
    * The violations, and each lot's history as the checker understands it.
    *
    * @param lateRefusals bids that were written 100 ms before the end and refused as closed
+   * @param excused by {@link Excuse}, the bids that were made by then, refused so, and no violation
    */
-  public record Verdict(Findings findings, List<Replay> replays, int lateRefusals) {}
+  public record Verdict(
+      Findings findings, List<Replay> replays, int lateRefusals, Map<String, Integer> excused) {}
 
   private record Version(int lot, long version) {}
 
@@ -64,8 +66,7 @@ public final class Checker {
     checker.checkNotices();
     GroupCheck.run(checker.replays, checker.findings);
     SettlementCheck.run(checker.replays, finalState, checker.findings);
-    int lateRefusals = InTimeCheck.run(recording, checker.replays, checker.findings, anySpeed);
-    return new Verdict(checker.findings, checker.replays, lateRefusals);
+    return InTimeCheck.run(recording, checker.replays, checker.findings, anySpeed);
   }
 
   private void checkAnswers() {

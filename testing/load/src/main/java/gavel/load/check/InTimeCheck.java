@@ -9,15 +9,23 @@ import gavel.load.trace.Recording;
 import gavel.load.trace.Request.Attempt;
 import gavel.load.trace.Request.Purpose;
 import gavel.load.trace.State;
+import gavel.load.trace.Trace;
 import gavel.load.trace.Trace.Placed;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Checks that no bid is refused as closed which a gateway read 100 ms or more before the end.
+ * Checks that no bid is refused as closed which a gateway read 100 ms or more before the end, nor
+ * any other that was made by then, unless it has an {@link Excuse}.
  *
  * <p>A client cannot see when its bid was read. A {@code closed} refusal says so in {@code
  * received_at}, and a 503 was read no later than it came back. Only if the refusal does not say is
@@ -45,6 +53,9 @@ final class InTimeCheck {
   private final List<Replay> replays;
   private final Findings findings;
   private final Map<Sale, Offset> offsets = new HashMap<>();
+  private final Map<Integer, List<Attempt>> byBidder = new HashMap<>();
+  private final Map<String, Integer> excused = new TreeMap<>();
+  private final long stall;
   private int lateRefusals;
   private int unjudged;
 
@@ -52,10 +63,21 @@ final class InTimeCheck {
     this.recording = recording;
     this.replays = replays;
     this.findings = findings;
+    stall =
+        recording.traces().stream()
+            .filter(trace -> !trace.bids().isEmpty())
+            .mapToLong(Trace::longestPass)
+            .max()
+            .orElse(0);
+    for (Placed placed : recording.bids()) {
+      byBidder
+          .computeIfAbsent(placed.bid().bidder(), _ -> new ArrayList<>())
+          .addAll(copies(placed));
+    }
   }
 
-  /** Returns how many of the bids that were refused as closed were written in time. */
-  static int run(Recording recording, List<Replay> replays, Findings findings, boolean anySpeed) {
+  static Checker.Verdict run(
+      Recording recording, List<Replay> replays, Findings findings, boolean anySpeed) {
     InTimeCheck check = new InTimeCheck(recording, replays, findings);
     recording.bids().forEach(check::compareClocks);
     recording.bids().forEach(check::judge);
@@ -65,7 +87,7 @@ final class InTimeCheck {
           check.unjudged
               + " bids may have been shut out, but this tool read their 503s too late to tell");
     }
-    return check.lateRefusals;
+    return new Checker.Verdict(findings, replays, check.lateRefusals, check.excused);
   }
 
   private static List<Attempt> copies(Placed placed) {
@@ -104,6 +126,7 @@ final class InTimeCheck {
     copies.stream()
         .filter(copy -> readInTime(bid, copy, copy.arrivedAfter()))
         .findFirst()
+        .or(() -> unexcused(bid, placed.bid().bidder()))
         .ifPresent(
             copy ->
                 findings.add(
@@ -111,6 +134,18 @@ final class InTimeCheck {
                     "%s refused key %s as closed, though it was sent %d ms before the end: %s"
                         .formatted(
                             replay.lot(), placed.bid().key(), (end - copy.sent()) / 1000, copy)));
+  }
+
+  /** The bid's first attempt, if that was in time and nothing excuses its refusal. */
+  private Optional<Attempt> unexcused(Refused bid, int bidder) {
+    Attempt first = Collections.min(bid.copies(), Comparator.comparingLong(Attempt::sent));
+    if (!bid.early(first.sent())) {
+      return Optional.empty();
+    }
+    List<Attempt> all = Objects.requireNonNull(byBidder.get(bidder));
+    Optional<Excuse> excuse = Excuse.of(bid.copies(), all, bid.end() - MARGIN, stall);
+    excuse.ifPresent(why -> excused.merge(why.toString(), 1, Integer::sum));
+    return excuse.isEmpty() ? Optional.of(first) : Optional.empty();
   }
 
   /** A bid that was refused as closed, with its lot's last end by each clock. */

@@ -28,6 +28,7 @@ public record Report(Verdict verdict, Figures figures, Timeline timeline, int un
     OutbidFigures.add(figures, recording, verdict.replays());
     addCloses(figures, recording, verdict.replays());
     figures.put("late_refusals", verdict.lateRefusals());
+    figures.put("excused_refusals", verdict.excused());
     LinkFigures.add(figures, recording, timeline);
     RushFigures.add(
         figures, plan.arrivals().rush(), recording.traces().stream().map(Trace::rushed).toList());

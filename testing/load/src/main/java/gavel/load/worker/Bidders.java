@@ -53,6 +53,7 @@ final class Bidders implements Crowd {
   private final Silence silence = new Silence();
   private final boolean anySpeed;
   private final Copies copies;
+  private final StreamCopies streamCopies;
   private final Retries retries;
   private long start;
   private int nextDue;
@@ -80,6 +81,7 @@ final class Bidders implements Crowd {
     }
     this.copies =
         new Copies(network, this::ended, bidder -> Objects.requireNonNull(senders.get(bidder)));
+    this.streamCopies = new StreamCopies(reactor);
     this.retries = new Retries(network, workload.plan().unboundedRetries(), this::send);
     workload.forEachBid(
         bid -> {
@@ -278,6 +280,9 @@ final class Bidders implements Crowd {
   }
 
   private void send(Sending sending) {
+    if (sending.isOver) {
+      return;
+    }
     if (sending.request.purpose() == Purpose.REUSE
         && !sending.placed.requests().getFirst().answered()) {
       // Sent any sooner, the other amount might be the one that is recorded.
@@ -288,6 +293,14 @@ final class Bidders implements Crowd {
     if (!pair.get(sending.line).ready()) {
       sending.line ^= 1;
     }
+    if (sending.failures > 0
+        && pair.getFirst() instanceof PageLine stream
+        && stream.carries(sending)) {
+      sending.line = 1;
+    }
+    if (sending.line != 0) {
+      watchForStream(sending);
+    }
     sending.sentAt = reactor.now();
     sending.writtenAt = Long.MAX_VALUE;
     sending.inFlight++;
@@ -296,6 +309,12 @@ final class Bidders implements Crowd {
       copies.watch(sending);
     } else {
       ended(sending, -1, false, 0, Line.DISCONNECTED, "");
+    }
+  }
+
+  private void watchForStream(Sending sending) {
+    if (linesOf(sending.bid()).getFirst() instanceof PageLine stream) {
+      streamCopies.watch(sending, stream);
     }
   }
 
@@ -330,16 +349,26 @@ final class Bidders implements Crowd {
         reactor.at(reactor.now(), () -> send(reuse));
       }
     }
-    if (--original.inFlight > 0) {
+    if (sending.isAside) {
+      original.asides--;
+    } else {
+      original.inFlight--;
+    }
+    if (Answer.settles(status)) {
+      retries.ended(original);
+    }
+    if (original.inFlight > 0 || original.isOver || (sending.isAside && !request.answered())) {
       return;
     }
     if (!request.answered()
         && (status == 0 || Answer.isTemporary(status))
-        && !sending.placed.abandoned()) {
+        && (original.asides > 0 || !sending.placed.abandoned())) {
       original.line ^= 1;
       retries.failed(original);
+      watchForStream(original);
     } else {
       retries.ended(original);
+      original.isOver = true;
       ended++;
     }
   }

@@ -23,6 +23,15 @@ final class PageLine implements Line {
     return page.bidsOnItsStream();
   }
 
+  long copyAfterMicros() {
+    return page.copyAfterMicros();
+  }
+
+  /** Whether an attempt at this request awaits its answer here. */
+  boolean carries(Sending original) {
+    return inFlight.stream().anyMatch(sending -> sending.original.equals(original));
+  }
+
   @Override
   public void send(Sending sending) {
     sending.via = this;

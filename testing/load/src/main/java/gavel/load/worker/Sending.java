@@ -39,6 +39,15 @@ final class Sending {
   /** In the original: how many attempts are in flight, copies included. */
   int inFlight;
 
+  /** In the original: whether it needs no further attempt, and awaits none that counts. */
+  boolean isOver;
+
+  /** In the original: how many of the copies below are in flight. */
+  int asides;
+
+  /** Whether this is a copy that no retry waits for. */
+  boolean isAside;
+
   Sending(Placed placed, Request request, Lot lot, int line) {
     this.placed = placed;
     this.request = request;
@@ -55,10 +64,21 @@ final class Sending {
 
   /** The same request, to be sent now while this attempt is still in flight. */
   Sending copy(long now) {
+    inFlight++;
+    return again(now, false);
+  }
+
+  /** The same, whether or not this is in flight. */
+  Sending aside(long now) {
+    asides++;
+    return again(now, true);
+  }
+
+  private Sending again(long now, boolean isAside) {
     Sending copy = new Sending(placed, request, lot, line);
     copy.original = this;
     copy.sentAt = now;
-    inFlight++;
+    copy.isAside = isAside;
     return copy;
   }
 

@@ -13,6 +13,7 @@ import gavel.load.trace.State;
 import gavel.load.trace.Violation;
 import gavel.load.trace.Violation.Promise;
 import java.time.Instant;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The sample's lot ends at 3,000 ms. Each test retells how its last bid came to be refused. */
@@ -37,6 +38,15 @@ class InTimeCheckTest {
     return timed(problem(503, "overloaded"), sent, ended);
   }
 
+  private static Attempt lost(long sent, long ended) {
+    return timed(answer(0, "disconnected", ""), sent, ended);
+  }
+
+  private void assertExcused(Excuse excuse, Attempt... attempts) {
+    assertAllowed(attempts);
+    assertThat(run.verdict().excused()).isEqualTo(Map.of(excuse.toString(), 1));
+  }
+
   private void retell(int bid, Attempt... attempts) {
     run.bids.get(bid).requests().set(0, request(Purpose.FIRST, attempts));
   }
@@ -58,9 +68,22 @@ class InTimeCheckTest {
   }
 
   @Test
-  void countsABidThatLayUnreadButDoesNotAccuse() {
-    assertAllowed(closed(2_000, 3_000, 3_020));
+  void excusesABidThatLayUnreadOnlyIfThatWasBrief() {
+    assertExcused(Excuse.SHORT_DELAY, closed(2_450, 3_000, 3_020));
     assertThat(run.verdict().lateRefusals()).isOne();
+    assertCaught(closed(2_000, 3_000, 3_020));
+  }
+
+  @Test
+  void catchesABidThatNoGatewayWouldTakeThoughItsBidderKeptTrying() {
+    assertCaught(lost(100, 101), lost(600, 601), lost(1_500, 3_400), closed(3_500, 3_500, 3_520));
+    assertExcused(Excuse.FAILED_GATEWAY, lost(1_500, 3_400), closed(3_500, 3_500, 3_520));
+  }
+
+  @Test
+  void excusesNoBidThatWasMadeLate() {
+    assertAllowed(closed(2_950, 3_000, 3_020));
+    assertThat(run.verdict().excused()).isEmpty();
   }
 
   @Test
@@ -73,8 +96,11 @@ class InTimeCheckTest {
   @Test
   void allowsForAWorkerThatWroteLate() {
     String body = closed(0, 0).body();
-    assertAllowed(
-        new Attempt(2_000_000, 2_950_000, 0, true, 3_020_000, 3_020_000, 409, "closed", body));
+    var late =
+        new Attempt(2_000_000, 2_950_000, 0, true, 3_020_000, 3_020_000, 409, "closed", body);
+    assertCaught(late);
+    run.longestPass = 900_000;
+    assertExcused(Excuse.SHORT_DELAY, late);
   }
 
   @Test
@@ -110,18 +136,20 @@ class InTimeCheckTest {
 
   @Test
   void allowsABidderWhoDawdlesToBeLate() {
-    assertAllowed(shed(1_800, 1_900), closed(3_000, 3_000, 3_020));
+    assertCaught(shed(1_800, 1_900), closed(3_000, 3_000, 3_020));
+    assertExcused(Excuse.SLOW_RETRY, shed(1_800, 1_900), closed(3_900, 3_900, 3_920));
   }
 
   @Test
-  void allowsSheddingThatEndedLongBeforeTheEnd() {
-    assertAllowed(shed(800, 900), closed(1_000, 3_000, 3_020));
+  void catchesARetryThatWaitedUnreadUntilTheEnd() {
+    assertCaught(shed(800, 900), closed(1_000, 3_000, 3_020));
   }
 
   @Test
   void allowsABidThatWasRateLimitedOrNeverAnswered() {
-    assertAllowed(timed(problem(429, "rate_limited"), 2_700, 2_701), closed(3_000, 3_020));
-    assertAllowed(timed(answer(0, "disconnected", ""), 2_700, 2_800), closed(3_000, 3_020));
+    var limited = timed(problem(429, "rate_limited"), 2_000, 2_001);
+    assertExcused(Excuse.RATE_LIMIT, limited, closed(3_000, 3_020));
+    assertAllowed(lost(2_700, 2_800), closed(3_000, 3_020));
   }
 
   @Test

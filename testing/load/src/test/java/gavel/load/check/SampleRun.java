@@ -65,6 +65,7 @@ final class SampleRun {
   final List<Booking> bookings = new ArrayList<>();
   final Map<Integer, Answer> retries = new HashMap<>();
   boolean anySpeed;
+  long longestPass;
   State finalState = new State(5, "sold", 30_000, 30_100, 3, true, 3_000);
   @Nullable Settlement settlement = new Settlement("s1", true, "b2", 30_000, 7_350, 1_470, 38_820);
 
@@ -176,7 +177,7 @@ final class SampleRun {
             PLAN,
             new Trace.Share(Trace.Share.Role.BIDDERS, 0, 1),
             0,
-            0,
+            longestPass,
             Trace.Effort.NONE,
             bids,
             notices,

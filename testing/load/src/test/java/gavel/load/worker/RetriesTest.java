@@ -70,14 +70,15 @@ class RetriesTest {
     retries.failed(oldest);
     assertThat(nextSent()).containsExactlyInAnyOrder(oldest, anotherBidders);
 
-    retries.ended(sending(501, 0));
+    retries.ended(anotherBidders);
     assertThat(nextSent()).isEmpty();
 
-    for (int answered = 1; answered < backlog.size(); answered++) {
-      retries.ended(backlog.get(answered - 1));
-      reactor.runDue();
-      assertThat(sent).isEqualTo(backlog.subList(1, answered + 1));
-    }
+    retries.ended(oldest);
+    List<Sending> rest = backlog.subList(1, backlog.size());
+    assertThat(nextSent()).containsExactlyInAnyOrderElementsOf(rest);
+
+    rest.forEach(retries::failed);
+    assertThat(nextSent()).containsExactly(rest.getFirst());
   }
 
   @Test
