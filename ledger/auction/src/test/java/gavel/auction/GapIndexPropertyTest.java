@@ -23,7 +23,8 @@ import net.jqwik.api.ShrinkingMode;
 
 /**
  * Sales that seek their gaps show the same lots as in format 5, where each reads the shard's whole
- * list. So do those of a shard that is upgraded on the way.
+ * list. So do those of a shard that is upgraded to format 6 on the way. From format 7 gaps join
+ * into outages, so there the standard is a shard whose every sale is read after every entry.
  */
 class GapIndexPropertyTest {
   private static final int SALES = 12;
@@ -74,12 +75,20 @@ class GapIndexPropertyTest {
         room.staff().setSale(sale).setPutLots(lots).build().toByteString());
   }
 
+  private record Pair(Saleroom standard, Saleroom other) {}
+
   private static final class Evening {
     private final Random random;
     private final Saleroom old = Saleroom.inFormat(5);
     private final Saleroom upgraded = Saleroom.inFormat(5);
     private final Saleroom forgetful = new Saleroom(new MemoryStore(), new Cache(0)).upgrade();
-    private final List<Saleroom> others = List.of(new Saleroom(), forgetful, upgraded);
+    private final Saleroom eager = new Saleroom();
+    private final List<Pair> pairs =
+        List.of(
+            new Pair(old, Saleroom.inFormat(6)),
+            new Pair(old, upgraded),
+            new Pair(eager, new Saleroom()),
+            new Pair(eager, forgetful));
     private int epoch;
 
     Evening(Random random) {
@@ -94,7 +103,7 @@ class GapIndexPropertyTest {
       int upgradeAt = random.nextInt(STEPS);
       for (int step = 0; step < STEPS; step++) {
         if (step == upgradeAt) {
-          upgraded.upgrade();
+          upgraded.machine.apply(1, old.now, List.of(OwnerCommands.upgrade(6)));
         }
         old.now += random.nextInt(20) * 100L;
         step();
@@ -144,16 +153,22 @@ class GapIndexPropertyTest {
 
     private void apply(List<ByteString> entry) {
       old.machine.apply(1, old.now, entry);
-      for (Saleroom other : others) {
-        other.machine.apply(1, old.now, entry);
-        assertThat(other.machine.nextDeadline()).isEqualTo(old.machine.nextDeadline());
+      eager.machine.apply(1, old.now, entry);
+      for (int sale = 0; sale < SALES; sale++) {
+        eager.machine.view("s" + sale, "1");
+      }
+      for (Pair pair : pairs) {
+        pair.other.machine.apply(1, old.now, entry);
+        assertThat(pair.other.machine.nextDeadline())
+            .isEqualTo(pair.standard.machine.nextDeadline());
       }
     }
 
     private void compare(String sale) {
-      for (Saleroom other : others) {
+      for (Pair pair : pairs) {
         for (String lot : List.of("1", "2")) {
-          assertThat(other.machine.view(sale, lot)).isEqualTo(old.machine.view(sale, lot));
+          assertThat(pair.other.machine.view(sale, lot))
+              .isEqualTo(pair.standard.machine.view(sale, lot));
         }
       }
     }

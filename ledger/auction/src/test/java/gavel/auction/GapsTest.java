@@ -158,6 +158,28 @@ class GapsTest {
   }
 
   @Test
+  void aGapWithNoLengthOfItsOwnRenewsNoGrace() {
+    room.tickUntil(at("19:59:59"));
+    room.failOver(10_000);
+    long end = room.end("1");
+    room.tickUntil(room.now + 1500);
+    room.entry(LeaseCommands.gap("", room.now - 1500, room.now));
+
+    assertThat(room.end("1")).isEqualTo(end);
+  }
+
+  @Test
+  void timeThatAShortGapPassedOverIsGivenBackOnceTheOutageIsLong() {
+    long began = at("19:59:56");
+    room.tickUntil(began + 1500);
+    room.entry(LeaseCommands.gap("", began, room.now));
+    room.tickUntil(began + 3000);
+    room.entry(LeaseCommands.gap("", began, began));
+
+    assertThat(room.end("1")).isEqualTo(at("20:00:03"));
+  }
+
+  @Test
   void inFormat6EachPartOfAnOutageHasItsOwnGrace() {
     Saleroom old = Saleroom.inFormat(6).open(terms().setSoftCloseMs(0), lot("1"));
     old.tickUntil(at("19:59:53"));

@@ -315,7 +315,9 @@ class TwinTest {
         boolean runsOn = stamp - lastGapEnd < 2_000;
         lastGapLength = runsOn ? lastGapLength + elapsed : elapsed;
         lastGapEnd = room.now;
-        sales.values().forEach(twin -> twin.gap(stamp, room.now, lastGapLength, runsOn));
+        sales
+            .values()
+            .forEach(twin -> twin.gap(stamp, room.now, elapsed == 0 ? 0 : lastGapLength, runsOn));
       }
     }
 

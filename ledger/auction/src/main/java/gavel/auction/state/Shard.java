@@ -265,6 +265,7 @@ public final class Shard {
   /**
    * Adds a gap to the last outage, unless bidders have had time to retry since that. It returns the
    * gap with the whole outage's length, so that the grace does not depend on how that was logged.
+   * One with no length of its own only keeps the outage open, and stays a short gap.
    */
   private GapRecord joinOutage(GapRecord gap) {
     ShardRecord.Outage.Builder outage = state.getOutageBuilder();
@@ -274,7 +275,8 @@ public final class Shard {
     long began = Math.max(Math.max(gap.getFrom(), gap.getSince()), outage.getUntil());
     long length = Math.max(now() - gap.getSince(), outage.getLength() + now() - began);
     outage.setLength(length).setUntil(now());
-    return gap.toBuilder().setSince(now() - length).setOutage(outage.getNumber()).build();
+    long since = gap.getSince() == now() ? now() : now() - length;
+    return gap.toBuilder().setSince(since).setOutage(outage.getNumber()).build();
   }
 
   /** The last outage. Before format 7 it is the last change or stall of an owner. */

@@ -24,6 +24,9 @@ final class WaysIn {
   /** Likewise for no way in at home. */
   private boolean shutAtHome;
 
+  /** When a lane that was a way in was last heard. */
+  private long openAt = Long.MAX_VALUE;
+
   private long shutSince;
   private long shutAtHomeSince;
   private final Set<String> guestSales = new HashSet<>();
@@ -53,10 +56,12 @@ final class WaysIn {
   void review(Leases.Situation at, Collection<TrackedLane> lanes) {
     boolean any = false;
     boolean anyAtHome = false;
+    long heardAt = Long.MIN_VALUE;
     guestSales.clear();
     for (TrackedLane lane : lanes) {
       if (lane.isWayIn(at.now())) {
         any = true;
+        heardAt = Math.max(heardAt, lane.report.heardAt());
         anyAtHome |= !lane.isGuest();
         guestSales.addAll(lane.isGuest() ? lane.report.salesInUse() : List.of());
       }
@@ -64,10 +69,12 @@ final class WaysIn {
     boolean wasShut = shut;
     shut = at.hasOpenLots() && !any;
     if (!wasShut) {
-      shutSince = at.finalAt();
+      // Lanes that fall silent together expire in turn, and the first one's gap made ends final.
+      shutSince = Math.min(at.finalAt(), openAt);
     } else if (!shut) {
       reopen(shutSince, at);
     }
+    openAt = any ? heardAt : Long.MAX_VALUE;
     boolean wasShutAtHome = shutAtHome;
     shutAtHome = at.hasOpenLots() && !anyAtHome;
     if (!wasShutAtHome) {
