@@ -1,14 +1,13 @@
 package gavel.gateway.fanout;
 
 import java.util.ArrayList;
-import java.util.List;
 
 /** The watches that wait for the same news of one feed: objects, and the seats of plain ones. */
 final class Audience {
   private final Fanout lane;
 
   /** In the order in which they were last written. */
-  private final List<Watch> watches = new ArrayList<>();
+  private final ArrayList<Watch> watches = new ArrayList<>();
 
   private final SeatSet seats = new SeatSet();
 
@@ -92,6 +91,10 @@ final class Audience {
       woken.addAll(index, word, Long.bitCount(word));
       lane.seats.stir(index, word, priority);
     }
+  }
+
+  void trim() {
+    watches.trimToSize();
   }
 
   /** Call when its feed ends. */

@@ -80,6 +80,10 @@ public final class Feed implements Watcher {
   private boolean unreachable;
 
   int watches;
+
+  /** What its audiences may have grown to hold. */
+  private int mostWatches;
+
   long unusedSince;
 
   /** Whether any client with a token has watched it. */
@@ -112,6 +116,19 @@ public final class Feed implements Watcher {
     onlookers.end();
     unconfirmed.end();
     lane.memory.charge(-chargedBytes);
+  }
+
+  /**
+   * Call before a watch leaves. The budget is charged for those that stay, not for a past crowd.
+   */
+  void trimAudiences() {
+    mostWatches = Math.max(mostWatches, watches);
+    if (mostWatches > 4 * watches) {
+      mostWatches = watches;
+      onlookers.trim();
+      unconfirmed.trim();
+      urgent.trim();
+    }
   }
 
   public boolean followsSale() {

@@ -64,6 +64,7 @@ final class Feeds {
 
   void release(Feed feed) {
     lane.memory.charge(-WATCH_BYTES);
+    feed.trimAudiences();
     if (--feed.watches == 0) {
       feed.unusedSince = lane.loop.millis();
       unused.add(feed);

@@ -227,7 +227,7 @@ public final class Screen extends Recipient {
     for (int left = dueCount; left > 0; left--) {
       Watch watch = nextDue();
       if (!watch.ended) {
-        due(watch, Priority.IN_ORDER);
+        enqueue(watch);
       }
     }
   }

@@ -22,7 +22,10 @@ public final class Watches {
   private final BiFunction<Screen, Feed, Watch> newWatch;
 
   /** All but the {@link PlainWatches}, one of which is unfolded whenever it is asked for. */
-  private final Map<Topic, Watch> byTopic = new HashMap<>(2);
+  private Map<Topic, Watch> byTopic = new HashMap<>(2);
+
+  /** What that map has grown to hold. */
+  private int mostByTopic;
 
   /** With the plain ones. */
   private int visible;
@@ -197,6 +200,19 @@ public final class Watches {
     }
     watch.onEnded();
     lane.feeds.release(watch.feed);
+    trim();
+  }
+
+  /** Lets go of what ended watches leave behind, for which the budget is no longer charged. */
+  private void trim() {
+    if (screen.dueCount() > 2 * size()) {
+      screen.dropEndedDue();
+    }
+    mostByTopic = Math.max(mostByTopic, byTopic.size());
+    if (mostByTopic > 4 * byTopic.size() + FEW) {
+      byTopic = new HashMap<>(byTopic);
+      mostByTopic = byTopic.size();
+    }
   }
 
   /** Makes a watch plain, if it can be. It must have just been told its news. */
@@ -309,9 +325,6 @@ public final class Watches {
   }
 
   private Watch start(Topic topic) {
-    if (screen.dueCount() > 2 * size()) {
-      screen.dropEndedDue();
-    }
     Watch watch = newWatch.apply(screen, lane.feeds.acquire(topic));
     watch.feed.hadSignedInWatch |= signedIn;
     byTopic.put(watch.feed.topic, watch);

@@ -20,6 +20,8 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -264,6 +266,23 @@ class ScreenTest implements Pressure {
       Topic topic = Topics.of("s", "" + n);
       screen.watches.watch(topic, 0);
       screen.watches.unwatch(topic);
+    }
+    assertThat(screen.dueCount()).isBetween(1, 4);
+  }
+
+  @Test
+  void norThoseThatBeganAsPlainOnes() {
+    List<String> lots = List.of("1", "2");
+    for (String lot : lots) {
+      lane.feeds.acquire(Topics.of("s", lot)).answered(new Outcome.Done<>(ByteString.EMPTY));
+    }
+    Screen screen = screen();
+    screen.join("s");
+    for (int n = 0; n < 1_000; n++) {
+      String lot = lots.get(n % 2);
+      new Join("s", Map.of(lot, 0L), Set.of(), null).applyTo(screen);
+      assertThat(screen.plain.size()).isOne();
+      screen.watches.watch(Topics.of("s", lot), 0);
     }
     assertThat(screen.dueCount()).isBetween(1, 4);
   }
