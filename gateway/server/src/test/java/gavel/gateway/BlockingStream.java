@@ -22,7 +22,6 @@ final class BlockingStream implements AutoCloseable {
       Connection: Upgrade\r
       Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
       Sec-WebSocket-Version: 13\r
-      \r
       """;
 
   private final Socket socket;
@@ -33,12 +32,19 @@ final class BlockingStream implements AutoCloseable {
   }
 
   BlockingStream(Socket connected, String query) throws IOException {
+    this(connected, query, "\r\n");
+  }
+
+  /** {@code rest} has further headers, the empty line and any body. */
+  BlockingStream(Socket connected, String query, String rest) throws IOException {
     socket = connected;
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(TIMEOUT_MILLIS);
     socket
         .getOutputStream()
-        .write(HANDSHAKE.replace(" HTTP/", query + " HTTP/").getBytes(StandardCharsets.US_ASCII));
+        .write(
+            (HANDSHAKE.replace(" HTTP/", query + " HTTP/") + rest)
+                .getBytes(StandardCharsets.US_ASCII));
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     var head = new StringBuilder();
     while (head.indexOf("\r\n\r\n", head.length() - 4) < 0) {

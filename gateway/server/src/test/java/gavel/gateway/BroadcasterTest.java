@@ -60,6 +60,12 @@ class BroadcasterTest extends GatewayFixture {
   }
 
   @Test
+  void aTokenInTheHandshakeGetsABidderNoFurtherStream() throws Exception {
+    start(Limits.DEFAULT);
+    expectTheLimitOnStreams("\r\n");
+  }
+
+  @Test
   void aStreamThatKeepsToOneHouseRefusesAnothersToken() throws Exception {
     start(Limits.DEFAULT);
     var stream = new BlockingStream(socket(), "?one_house");

@@ -2,8 +2,10 @@ package gavel.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.admission.Limits;
+import gavel.gateway.admission.Places;
 import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
@@ -196,6 +198,20 @@ abstract class GatewayFixture {
     BlockingStream stream = stream();
     stream.send(auth(TOKENS.issue(house, name, Role.BIDDER, Duration.ofHours(1))));
     return stream;
+  }
+
+  /** Checks that a token in the handshake, which ends with {@code rest}, gets no further stream. */
+  void expectTheLimitOnStreams(String rest) throws IOException {
+    String token = TOKENS.issue("h", "ann", Role.BIDDER, Duration.ofHours(1));
+    String withToken = "Authorization: Bearer " + token + "\r\n" + rest;
+    for (int i = 0; i < Places.MOST_A_BIDDER; i++) {
+      var stream = new BlockingStream(socket(), "", withToken);
+      stream.send(auth(token));
+      expectNothing(stream);
+    }
+    assertThatThrownBy(() -> new BlockingStream(socket(), "", withToken))
+        .hasMessageContaining(" 429 ");
+    expectNothing(bidder("bob"));
   }
 
   /** Has the stream watch a lot, and takes its first snapshot. */

@@ -74,4 +74,10 @@ class StreamSignInTest extends GatewayFixture {
     expect(stream, "lot 1 v3");
     expectNothing(stream);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\r\n", "Content-Length: 1\r\n\r\nx"})
+  void aTokenInTheHandshakeGetsABidderNoFurtherStream(String rest) throws Exception {
+    expectTheLimitOnStreams(rest);
+  }
 }

@@ -33,13 +33,6 @@ public final class Entrance {
 
   /** Throws the refusal, unless the connection has a place, gets one, or needs none. */
   public void require(Places.Place place, HttpRequest request, SocketChannel channel) {
-    seat(place, request, channel);
-    if (place.isSurplus() && isHandshake(request)) {
-      throw Places.tooMany();
-    }
-  }
-
-  private void seat(Places.Place place, HttpRequest request, SocketChannel channel) {
     // A bid needs none, since no owner would hear of the refusal and give time back.
     if (place.isPersonal() || isCheck(request) || (!place.isHeld() && isSmallBid.test(request))) {
       return;

@@ -103,7 +103,7 @@ public final class Places {
     return place;
   }
 
-  static Problem tooMany() {
+  private static Problem tooMany() {
     String why = "a bidder may have " + MOST_A_BIDDER + " connections to a gateway; close some";
     return new Problem(429, "rate_limited", why);
   }
@@ -123,6 +123,11 @@ public final class Places {
     private volatile @Nullable Holder holder;
     private volatile boolean doubted;
     private boolean left;
+
+    /**
+     * Whom its stream last signed in as. A renewal is never refused for their other connections.
+     */
+    private @Nullable Client signedInAs;
 
     private Place(Runnable close) {
       this.close = close;
@@ -176,17 +181,24 @@ public final class Places {
       }
     }
 
+    /** Call before a handshake is answered. Throws a {@link Problem} if it may not be a stream. */
+    public void requireRoomForStream() {
+      if (isSurplus()) {
+        throw tooMany();
+      }
+    }
+
     /** Call when its stream signs in. Throws a {@link Problem} if it may not. */
     public void signedIn(Caller caller) {
       binding.require(caller.house());
       Client client = Client.of(caller);
       synchronized (Places.this) {
-        if (!sender().equals(client)
-            && isBidder(client)
-            && holders.count(client) >= MOST_A_BIDDER) {
+        int others = holders.count(client) - (sender().equals(client) ? 1 : 0);
+        if (others >= MOST_A_BIDDER && isBidder(client) && !client.equals(signedInAs)) {
           throw tooMany();
         }
       }
+      signedInAs = client;
       countAgainst(client);
       if (!isHeld()) {
         synchronized (Places.this) {

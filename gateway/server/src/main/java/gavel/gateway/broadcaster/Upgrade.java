@@ -119,11 +119,16 @@ final class Upgrade implements Protocol {
     if (!place.isHeld()) {
       place.claim(client);
     }
-    if (!place.isHeld() && !place.becomeGuest(client)) {
+    try {
+      if (!place.isHeld() && !place.becomeGuest(client)) {
+        throw new Problem(503, "overloaded", "this broadcaster is full; use another");
+      }
+      place.requireRoomForStream();
+      return place;
+    } catch (Problem refusal) {
       place.leave();
-      throw new Problem(503, "overloaded", "this broadcaster is full; use another");
+      throw refusal;
     }
-    return place;
   }
 
   private String accept(String key) {

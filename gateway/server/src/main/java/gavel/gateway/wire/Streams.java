@@ -100,6 +100,7 @@ public final class Streams {
   public void upgrade(
       Channel channel, Places.Place place, FullHttpRequest request, Reads.Http http) {
     requireVersion(request);
+    place.requireRoomForStream();
     ChannelFuture handshake;
     try {
       handshake =

@@ -1,8 +1,15 @@
 package gavel.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Role;
+import gavel.gateway.auth.Tokens;
+import gavel.gateway.json.Problem;
 import gavel.routing.Share;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,6 +52,20 @@ class PlacesTest {
     }
     assertThat(connect(new Client.Network(LIMIT), 1)).isZero();
     assertThat(connect(ANN, LIMIT)).isEqualTo(Places.ASSURED);
+  }
+
+  @Test
+  void aStreamSignsInOnlyWithinItsBiddersLimitButMayAlwaysRenew() {
+    var roomy = new Places(1_000);
+    var tokens = new Tokens(List.of("a secret of more than thirty-two bytes"));
+    Caller ann = tokens.verify(tokens.issue("h", "ann", Role.BIDDER, Duration.ofHours(1)));
+    Places.Place first = roomy.enter(ANN, () -> {});
+    first.signedIn(ann);
+    for (int n = 1; n < Places.MOST_A_BIDDER; n++) {
+      roomy.enter(ANN, () -> {}).signedIn(ann);
+    }
+    assertThatThrownBy(() -> roomy.enter(ANN, () -> {}).signedIn(ann)).isInstanceOf(Problem.class);
+    assertThatCode(() -> first.signedIn(ann)).doesNotThrowAnyException();
   }
 
   @Test
