@@ -20,7 +20,6 @@ import javax.imageio.ImageReadParam;
 import javax.imageio.ImageReader;
 import javax.imageio.ImageWriteParam;
 import javax.imageio.ImageWriter;
-import javax.imageio.stream.FileImageInputStream;
 import javax.imageio.stream.MemoryCacheImageOutputStream;
 import net.coobird.thumbnailator.Thumbnails;
 import net.coobird.thumbnailator.util.exif.ExifFilterUtils;
@@ -49,13 +48,14 @@ public final class Resizer {
 
   /** One copy for each side. None is larger than the original. */
   public List<byte[]> copies(Path file) throws IOException {
-    try (var in = new FileImageInputStream(file.toFile())) {
+    try (var in = new Original(file)) {
       var readers = ImageIO.getImageReaders(in);
       if (!readers.hasNext()) {
         throw new BadPhotograph("is not a JPEG, PNG, TIFF, WebP, GIF or BMP; export it as JPEG");
       }
       ImageReader reader = readers.next();
       try {
+        in.prepareFor(reader.getFormatName());
         reader.setInput(in, true, !Colours.needsMetadata(reader));
         return copies(file, reader);
       } catch (BadPhotograph clear) {

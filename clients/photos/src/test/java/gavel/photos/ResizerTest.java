@@ -19,12 +19,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.zip.CRC32;
 import java.util.zip.DeflaterOutputStream;
 import javax.imageio.IIOImage;
 import javax.imageio.ImageIO;
 import javax.imageio.ImageTypeSpecifier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,12 +116,40 @@ class ResizerTest {
         .allSatisfy(copy -> assertThat(new String(copy, ISO_8859_1)).doesNotContain(PLACE, "Exif"));
   }
 
-  /** Adobe's programs store each ink inverted, and say so in a marker. */
   @Test
   void aPrintersCmykKeepsItsColours() throws IOException {
+    assertRed(decode(copies(cmyk(0, 255, 255)).getFirst()), 9, 9);
+  }
+
+  /** An open bug: no press can print a screen's cyan, which has as much green as blue. */
+  @Test
+  @Tag("known-limit")
+  void cmykWithNoProfileIsStillTooVivid() throws IOException {
+    assertThat(colourOf(cmyk(255, 0, 0)).getGreen()).isGreaterThan(240);
+  }
+
+  @Test
+  void aWideBmpThatIsCutShortIsRefused() throws IOException {
+    byte[] whole = picture("bmp", 1600, 800);
+    assertThatThrownBy(() -> copies(Arrays.copyOf(whole, whole.length / 2)))
+        .hasMessageContaining("cut short");
+  }
+
+  /** Blue, 1,200 by 800 pixels, in 82 bytes. */
+  @Test
+  void aLosslessWebpOfFlatColourIsSound() throws IOException {
+    byte[] file =
+        Base64.getDecoder()
+            .decode(
+                "UklGRkoAAABXRUJQVlA4TD4AAAAvr8THAAcQ0f/+BwQkSf/3B0b0P+M///nPf/7zn//85z//+c9//vOf//znP//5z3/+85///Oc///nPf/6/DQ==");
+    assertThat(colourOf(file).getBlue()).isGreaterThan(240);
+  }
+
+  /** Adobe's programs store each ink inverted, and say so in a marker. */
+  private static byte[] cmyk(int cyan, int magenta, int yellow) throws IOException {
     var inks = Raster.createInterleavedRaster(DataBuffer.TYPE_BYTE, 400, 200, 4, null);
     for (int i = 0; i < 400 * 200; i++) {
-      inks.setPixel(i % 400, i / 400, new int[] {255, 0, 0, 255});
+      inks.setPixel(i % 400, i / 400, new int[] {255 - cyan, 255 - magenta, 255 - yellow, 255});
     }
     var writer = ImageIO.getImageWritersByFormatName("jpg").next();
     var file = new ByteArrayOutputStream();
@@ -128,7 +158,7 @@ class ResizerTest {
       writer.write(new IIOImage(inks, null, null));
     }
     byte[] adobe = "Adobe\0d\0\0\0\0\0".getBytes(ISO_8859_1);
-    assertRed(decode(copies(withSegment(file.toByteArray(), 0xFFEE, adobe)).getFirst()), 9, 9);
+    return withSegment(file.toByteArray(), 0xFFEE, adobe);
   }
 
   @Test
