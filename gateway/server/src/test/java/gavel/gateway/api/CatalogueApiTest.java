@@ -127,6 +127,16 @@ class CatalogueApiTest extends ApiFixture {
   }
 
   @Test
+  void aFilterFindsAnAccentHoweverItIsWritten() {
+    String artist = "{'attributes':[{'name':'Artist','value':'%s'}]}";
+    post(LOT + "/edit", admin, artist.formatted("D\u00fcrer")).is(200);
+    post(SALE + "/lots/2/edit", admin, artist.formatted("Du\u0308rer")).is(200);
+    for (String typed : List.of("D%C3%BCrer", "Du%CC%88rer")) {
+      assertThat(found("attribute=Artist:" + typed)).containsExactly("1", "2");
+    }
+  }
+
+  @Test
   void aSortedListOfManyBlocksHasEachLotOnceWithTiesInOrder() {
     List<Integer> lots = IntStream.rangeClosed(1, 2_500).boxed().toList();
     String rows =

@@ -34,6 +34,15 @@ class TimetableApiTest extends ApiFixture {
     return post(SALE + "/catalogue" + query, admin, file);
   }
 
+  @Test
+  void aFileOfOnlyNewLotsDoesNotRunIntoLaterOnes() {
+    lots(FIRST, THREE).is(200);
+    String added = HEADER + "1A,d,5,\n1B,e,5,\n";
+    String from = "?first_close=2030-07-01T19:00:20Z&gap=";
+    assertThat(lots(from + "1m", added).is(422).text()).contains("would not come before");
+    lots(from + "20s", added).is(200, "created=2");
+  }
+
   private List<String> ends() {
     return ends(SALE);
   }

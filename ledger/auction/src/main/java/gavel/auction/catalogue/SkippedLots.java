@@ -104,7 +104,10 @@ final class SkippedLots {
     }
     long from = Math.max(table.getFormerTurn(), table.getOrigin());
     long reached = table.getLastLaid().getAt();
-    if (!table.getPassed().isEmpty() || table.getFormerTurn() == 0 || reached <= from) {
+    // Before format 7 a file of only new lots could run into later ones.
+    boolean hasStart =
+        table.getFormerTurn() != 0 || (from != 0 && workingSet.shard.features().gatesFiles());
+    if (!table.getPassed().isEmpty() || !hasStart || reached <= from) {
       return;
     }
     int[] seen = {0};

@@ -2,6 +2,7 @@ package gavel.auction.state;
 
 import gavel.protocol.NamedValue;
 import gavel.protocol.auction.LotSpec;
+import java.text.Normalizer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +24,16 @@ public final class LotFacts {
       estimates[row] = estimate != 0 ? estimate : spec.getOpening();
       for (NamedValue each : NamedValue.of(spec.getAttributesList())) {
         attributes
-            .computeIfAbsent(each.name(), _ -> new HashMap<>())
-            .computeIfAbsent(each.value(), _ -> new BitSet())
+            .computeIfAbsent(composed(each.name()), _ -> new HashMap<>())
+            .computeIfAbsent(composed(each.value()), _ -> new BitSet())
             .set(row);
       }
     }
+  }
+
+  /** An accent may be written with its letter, or as a character of its own. */
+  private static String composed(String text) {
+    return Normalizer.normalize(text, Normalizer.Form.NFC);
   }
 
   /** The words of a lot's attributes that a search looks through. */
@@ -46,8 +52,8 @@ public final class LotFacts {
   public void narrow(BitSet rows, NamedValue attribute) {
     rows.and(
         attributes
-            .getOrDefault(attribute.name(), Map.of())
-            .getOrDefault(attribute.value(), new BitSet()));
+            .getOrDefault(composed(attribute.name()), Map.of())
+            .getOrDefault(composed(attribute.value()), new BitSet()));
   }
 
   /** For reading only. */
