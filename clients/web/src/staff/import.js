@@ -135,6 +135,7 @@ function importer(desk, title, noun, route, fields, options) {
           : outcome(answer, noun),
     ),
     answer.refused?.length > 0 && refusedBids(desk, answer.refused, noun),
+    answer.ignored_rows && ignoredRows(answer.ignored_rows),
     answer.preview && preview(answer.preview),
     answer.updated > 0 &&
       answer.dry_run &&
@@ -333,6 +334,13 @@ function refusedBids({ money }, bids, noun) {
     explain(detail),
   ]);
   return table(`Refused ${noun}s`, ["Row", "Lot", "Bidder", ">Amount", "Why"], rows);
+}
+
+/** @param {{row: number}[]} rows */
+function ignoredRows(rows) {
+  const numbers = rows.map(({ row }) => row).join(", ");
+  const text = `Rows that name no buyer are left out: ${numbers}.`;
+  return h("p", { class: "note", "data-tone": "pending" }, text);
 }
 
 /** @param {{row: number, about: string, text: string}[]} lines */

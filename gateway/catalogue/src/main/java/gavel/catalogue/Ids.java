@@ -168,16 +168,6 @@ final class Ids {
     return id == null ? "" : id;
   }
 
-  /** An id that many rows may share, and that the sale need not have. */
-  String shared(Row row) {
-    SheetCell cell = table.cell(row, field);
-    if (!cell.isEmpty() && Placeholders.namesNobody(cell.text())) {
-      table.refuse(row, field, "names nobody; give each person an id of their own");
-      return "";
-    }
-    return reference(row);
-  }
-
   /** The same for a list whose ledger, before format 7, does not ask whether 1.1 was once 1.10. */
   String reference(Row row, SaleView sale) {
     String id = reference(row);

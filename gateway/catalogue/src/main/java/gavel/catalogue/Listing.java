@@ -18,6 +18,7 @@ public final class Listing<T> {
   private final Command command;
   private final long heapBytes;
   private final BiFunction<Preview<T>, List<Change>, List<Preview.Line>> preview;
+  private List<Integer> passedOver = List.of();
 
   Listing(
       Table table,
@@ -38,6 +39,16 @@ public final class Listing<T> {
 
   private static long heapBytes(Row row) {
     return 4L * row.cells().size() + CELL_BYTES * row.filled() + 2 * row.chars();
+  }
+
+  /** Notes the rows that have no item, and that do not refuse the others. */
+  Listing<T> passingOver(List<Integer> others) {
+    passedOver = others;
+    return this;
+  }
+
+  public List<Integer> passedOver() {
+    return passedOver;
   }
 
   public List<T> items() {

@@ -62,6 +62,15 @@ record Platform(Set<String> signature, Map<String, String> fields, Set<String> u
   /** Outside a postal address, a State may be that of the bidder's account. */
   private static final Platform WITH_CITIES = of("City", Map.of(), "State");
 
+  /** A platform's own sums and words. The sale's charges, and its entry, stay as they are. */
+  private static final Platform ANY_RESULTS =
+      of(
+          "",
+          Map.of(),
+          "Title, Lot Title, Description, Estimate, Low Estimate, High Estimate, Premium,"
+              + " Buyer's Premium, Buyer Premium, Tax, VAT, Sales Tax, Total, Invoice, Invoice Number");
+
+  static final List<Platform> OF_RESULTS = List.of(ANY_RESULTS, ANY_BIDDER_LIST, WITH_CITIES);
   static final List<Platform> OF_CATALOGUES =
       List.of(ANY_CATALOGUE, GAVEL, LIVEAUCTIONEERS_EXPORT, THE_SALEROOM);
   static final List<Platform> OF_BIDDER_LISTS = List.of(ANY_BIDDER_LIST, WITH_CITIES);

@@ -2,6 +2,7 @@ package gavel.catalogue;
 
 import static gavel.catalogue.Field.Use.OPTIONAL;
 import static gavel.catalogue.Field.Use.REQUIRED;
+import static java.util.stream.Collectors.partitioningBy;
 
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.PlatformResults;
@@ -61,7 +62,8 @@ public final class ResultList {
 
   public static Listing<PlatformResults.Row> read(byte[] file, SaleView sale, Hints hints)
       throws BadFile {
-    Table table = Table.read(file, hints, new Headings(FIELDS, List.of(), hints.columns()));
+    Table table =
+        Table.read(file, hints, new Headings(FIELDS, Platform.OF_RESULTS, hints.columns()));
     if (table.rows().size() > MAX_ROWS) {
       throw new BadFile(
           table.rows().get(MAX_ROWS).number(),
@@ -69,13 +71,23 @@ public final class ResultList {
     }
     table.refuseDataAbove(LOT, _ -> true);
     var list = new ResultList(table, sale, hints);
-    List<PlatformResults.Row> results = table.rows().stream().map(list::result).toList();
+    Map<Boolean, List<Row>> named =
+        table.rows().stream().collect(partitioningBy(list::namesABuyer));
+    List<Row> rows = named.getOrDefault(true, List.of());
+    List<Row> others = named.getOrDefault(false, List.of());
+    if (rows.isEmpty()) {
+      table.refuse(others.getFirst(), BUYER, "names nobody, and nor does any other row's");
+    }
+    List<PlatformResults.Row> results = rows.stream().map(list::result).toList();
     return new Listing<>(
-        table,
-        table.rows(),
-        results,
-        Command.newBuilder(),
-        (read, _) -> Preview.ofResults(read, sale));
+            table, rows, results, Command.newBuilder(), (read, _) -> Preview.ofResults(read, sale))
+        .passingOver(others.stream().map(Row::number).toList());
+  }
+
+  /** A platform also lists lots that it did not sell, guests with no id, and totals. */
+  private boolean namesABuyer(Row row) {
+    SheetCell buyer = table.cell(row, BUYER);
+    return !buyer.isEmpty() && !Placeholders.namesNobody(buyer.text());
   }
 
   private PlatformResults.Row result(Row row) {
@@ -83,7 +95,7 @@ public final class ResultList {
         PlatformResults.Row.newBuilder()
             .setRow(row.number())
             .setLot(lots.of(row))
-            .setBuyer(buyers.shared(row))
+            .setBuyer(buyers.reference(row))
             .setName(Table.unlessNone(BidderList.name(table, row, NAME)))
             .setEmail(Table.unlessNone(table.text(row, BidderList.EMAIL)));
     if (lots.mayBeRespelt(row)) {

@@ -3080,6 +3080,10 @@ components:
         unchanged: {type: integer, format: int64, description: "Of a platform's results, how many accepted rows had been applied already."}
         refused: {type: array, items: {$ref: "#/components/schemas/RefusedBid"}}
         dry_run: {type: boolean, description: "A dry run checks each bid against the sale as it stands, and not against the file's other bids."}
+        ignored_rows:
+          type: array
+          description: Of a platform's results, the rows that name no buyer. They do not count among the rows.
+          items: {type: object, required: [row], properties: {row: {type: integer}}}
         ignored_columns: {type: array, items: {type: string}}
         ignored_sheets: {type: array, items: {type: string}}
         encoding: {type: string}

@@ -75,6 +75,10 @@ final class ImportAnswers {
               .flag("dry_run", placed.getDryRun())
               .texts("ignored_columns", placed.getReading().getIgnoredColumnsList());
           reading(out, placed.getReading());
+          if (listing != null && !listing.passedOver().isEmpty()) {
+            out.objects(
+                "ignored_rows", listing.passedOver(), (inner, row) -> inner.number("row", row));
+          }
           if (placed.getDryRun() && listing != null) {
             out.objects("preview", listing.preview(List.of()), ImportAnswers::line);
           }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What is particular to files of results, bids, calls and a running order. */
@@ -25,6 +26,18 @@ class CarelessFilesApiTest extends PlatformSaleFixture {
     }
     put(SALE + EVE + "J%20Smith", admin, "{'email':'moss@example.com'}").is(200);
     file(RESULTS, BUYERS + eve.replace("1,", "2,")).is(200, "accepted=1");
+  }
+
+  @Test
+  void rowsThatNameNoBuyerAreListedAndRefuseNoOthers() {
+    sellToPlatform("1", 5001);
+    sellToPlatform("2", 5002);
+    file(
+            RESULTS,
+            "Lot,Title,Hammer,Premium,Buyer,City\n1,Vase,200,50,N/A,\n2,Desk,200,50,882,Bath\n"
+                + "3,Rug,,,,\nTotal,,400,100,,\n")
+        .is(200, "rows=1", "accepted=1", "ignored_rows/0/row=2", "ignored_rows/2/row=5");
+    read("/invoices").is(200, "invoices/0/lines/1=", "invoices/1/lines/1=");
   }
 
   @Test
@@ -113,6 +126,24 @@ class CarelessFilesApiTest extends PlatformSaleFixture {
     }
     file(BIDS, GROUPS + "1,ada,300,\n1,ben,300,\n")
         .is(200, "accepted=1", "refused/0/bidder=ada", "refused/0/code=edited_meanwhile");
+  }
+
+  /** An open bug: a dry run judges each row against the sale as it stands. */
+  @Test
+  @Tag("known-limit")
+  void aDryRunOfBidsStillIgnoresEarlierRows() {
+    String twice = GROUPS + "1,ada,400,\n1,ada,300,\n";
+    file(BIDS + "?dry_run=true", twice).is(200, "accepted=2");
+    file(BIDS, twice).is(200, "accepted=1");
+  }
+
+  /** An open bug: nothing keeps the room's paddles free for a later list. */
+  @Test
+  @Tag("known-limit")
+  void aPlatformsBuyerStillTakesTheRoomsNextPaddle() {
+    sellToPlatform("1", 5001);
+    file(RESULTS, BUYERS + "1,200,882,,\n").is(200, "accepted=1");
+    file(BIDDERS, "Bidder,Paddle\ncy,3").is(422);
   }
 
   @Test
