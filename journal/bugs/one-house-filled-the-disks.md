@@ -39,6 +39,12 @@ Once no quorum of a shard has room for a house, the next command in a running sa
 A pause loses no lot and no time, so no promise needs an exception. Known keys get their answers. Staff resume when there is room.
 
 **Cost.** A lone house stops at nine tenths of its disks, where it used to run until the ledgers died. Each command checks that one set is empty.
-A node that is down has no say, so a house can still fill the smaller disk of the two that are left.
 
-**Tests.** The rest of `DiskSharesTest`, which also pins that.
+**Tests.** The rest of `DiskSharesTest`.
+
+## While a node was down
+
+At first a node that was down had no say, so a house could fill the smaller disk of the two that were left, and stop the shard. Counting it as full at once would have paused sales at every restart.
+A voter that has been silent for 30 s now counts as having no room. A house can still fill one small disk while both others are up and have room. That ledger stops, and the shard goes on.
+
+**Test.** `DiskSharesTest.aNodeThatStaysDownHasNoRoomButOneThatRestartsPausesNoSale`.

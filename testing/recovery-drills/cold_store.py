@@ -86,6 +86,9 @@ def drill(site: Site) -> None:
     time.sleep(10)
     expect("a plain renewal", site.operate("archive", "--renew", check=False), "")
     expect("lost", site.operate("archive", "--lost-sales").split()[:3], ["a", "b", "c"])
+    check = "restore", "--archive", archive, "--check"
+    expect("a plain check", site.operate(*check, check=False), "")
+    expect("a check names them", "[a, b, c]" in site.operate(*check, "--accept-gaps"))
     site.operate("archive", "--mend-from", next(site.dir.glob("backup-*")), "--archive", archive)
     time.sleep(5)
     expect("still lost", site.operate("archive", "--lost-sales").split()[:2], ["c", "Lost"])

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.state.Cache;
 import gavel.auction.state.PastSales;
 import gavel.ports.Packs;
+import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.PastUnit;
 import gavel.protocol.auction.Settlement;
 import java.util.HashMap;
@@ -71,6 +72,15 @@ class RevivalTest {
     assertThat(machine.endOf(SALE, "1")).isZero();
     assertThat(packs.missed).isNull();
     assertThat(machine.view(SALE, "1")).isEqualTo(AuctionMachine.PACK_MISSING);
+  }
+
+  @Test
+  void noRecoveryNeedsTheBookingsOfADeletedSale() {
+    AuctionMachine machine = retire(new OneAtATime());
+    assertThat(machine.settledLots(SALE)).isEqualTo(3);
+    var lost = OwnerCommand.newBuilder().setGiveUp(PastUnit.newBuilder().setSale(SALE));
+    machine.apply(1, room.now, List.of(OwnerCommands.command(lost)));
+    assertThat(machine.settledLots(SALE)).isZero();
   }
 
   @Test

@@ -92,7 +92,6 @@ public final class LedgerNode implements Link.Listener {
   private final Exports exports;
   private final HouseWork houseWork;
   private final Retirer retirer;
-  private final @Nullable ColdPacks coldPacks;
   private final PackCopier packCopier;
   private final @Nullable Shelver shelver;
   private final Relays relays;
@@ -199,7 +198,8 @@ public final class LedgerNode implements Link.Listener {
     requests = new GatewayRequests(loop, replicas, diskShares, peers, () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     houseWork = new HouseWork(replicas, services, rehearsalGuard);
-    coldPacks = archive == null ? null : new ColdPacks(archive, cluster, services.keyspaces());
+    ColdPacks coldPacks =
+        archive == null ? null : new ColdPacks(archive, cluster, services.keyspaces());
     exports = new Exports(replicas, coldPacks, settings.snapshotChunkBytes());
     retirer = new Retirer(services, settings.retiring());
     packCopier =
@@ -418,8 +418,7 @@ public final class LedgerNode implements Link.Listener {
       var reply = Control.newBuilder().setId(message.getControl().getId());
       LostSales.serve(
           replicas.get(request.getShard()),
-          coldPacks,
-          packCopier::hasSearchedInVain,
+          packCopier,
           request,
           answer -> link.send(agent.envelope(reply.setAnswer(answer).build())));
     } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasLeave()) {

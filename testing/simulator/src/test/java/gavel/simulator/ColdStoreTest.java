@@ -263,6 +263,23 @@ class ColdStoreTest {
   }
 
   @Test
+  void aLongPageComesWithoutARetry() {
+    PastSite site = cold(20);
+    site.addLots(PastSite.LOTS + 1, 100);
+    awaitCold(site);
+    site.machines.forEach(it -> it.retireAfterMillis = 3_600_000);
+    restartInTurn(site);
+    ByteString query =
+        Messages.query(Query.Kind.LOTS, new Lot(PAST, "")).setLimit(1000).build().toByteString();
+    Gateway gateway = site.cluster.gateways.getFirst();
+    Outcome<ByteString> read =
+        site.sale.answer(
+            done -> gateway.request((router, it) -> router.query(PAST, query, it), done));
+    assertThat(read).isInstanceOf(Outcome.Done.class);
+    assertThat(read).isNotEqualTo(new Outcome.Done<>(AuctionMachine.PACK_MISSING));
+  }
+
+  @Test
   void damageThatNobodyReadsIsNoticed() {
     PastSite site = cold(14);
     forgetTheLog(site);

@@ -52,15 +52,20 @@ final class PastSite {
     var terms = Command.newBuilder().setPutSale(PlainSale.terms(PAST, false));
     Staff.requireAccepted(sale.answer(done -> sale.clients.staff(PAST, terms, done)));
     // Together they are more than the log's memory holds, so an empty replica needs a snapshot.
-    for (int i = 1; i <= LOTS; i++) {
+    addLots(1, LOTS);
+    before = read();
+  }
+
+  /** Returns once they are booked. */
+  void addLots(int first, int last) {
+    for (int i = first; i <= last; i++) {
       var lot = LotSpec.newBuilder().setLot("" + i).setTitle("Vase").setOpening(Staff.INCREMENT);
       lot.setDescription("x".repeat(8000)).setEndsAt(world.time() + 5000);
       sale.clients.staff(PAST, Command.newBuilder().setPutLot(lot), Staff::requireAccepted);
     }
     sale.await(sale.clients::isIdle);
-    sale.await(() -> cluster.receiver.bookings() == LOTS);
+    sale.await(() -> cluster.receiver.bookings() == last);
     sale.await(() -> sale.replicas().stream().allMatch(it -> it.getUnsettledLots() == 0));
-    before = read();
   }
 
   List<Result> read() {

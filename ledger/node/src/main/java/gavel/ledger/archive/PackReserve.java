@@ -12,6 +12,7 @@ import gavel.ledger.replication.ShardState;
 import gavel.ledger.services.Services;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Policy;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,6 @@ public final class PackReserve implements PackCopier.Reserve {
   private final Loop loop;
   private final Keyspaces keyspaces;
   private final Map<Integer, Replay> replays = new HashMap<>();
-  private boolean checking;
   private final Supplier<@Nullable Policy> policy;
   private final Map<Integer, Search> searches = new HashMap<>();
   private final Map<Integer, Long> afreshAt = new HashMap<>();
@@ -92,10 +92,11 @@ public final class PackReserve implements PackCopier.Reserve {
   }
 
   @Override
-  public void check(Replica replica, List<ByteString> ids) {
-    if (cold != null && !checking) {
-      checking = true;
-      cold.check(replica, ids.stream().limit(ColdPacks.PIECE).toList(), _ -> checking = false);
+  public void check(Replica replica, List<ByteString> ids, Consumer<@Nullable IOException> done) {
+    if (cold == null) {
+      done.accept(null);
+    } else {
+      cold.check(replica, ids, done);
     }
   }
 

@@ -15,6 +15,7 @@ import gavel.protocol.raft.Membership;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.PacksGiven;
 import gavel.protocol.wire.PacksWanted;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -51,6 +52,9 @@ public final class PackCopier {
   /** So many answers are taken before the database must have them. */
   private static final int ANSWERS_A_WRITE = 4;
 
+  /** A member with the wrong store doubts again at every pass. */
+  private static final int CHECKS_A_DOUBT = 16;
+
   /** Where packs are found that no member gives. */
   public interface Reserve {
     /** Has these fetched for the requests that wait for them. */
@@ -59,8 +63,8 @@ public final class PackCopier {
     /** Settles what it can of these by their ids, and then says whether it was answered. */
     void supply(Replica replica, List<ByteString> ids, Consumer<Boolean> answered);
 
-    /** Reads some of these cold packs, so that the replica finds out if it lacks them. */
-    void check(Replica replica, List<ByteString> ids);
+    /** Reads these cold packs, so that the replica finds out if it lacks them. */
+    void check(Replica replica, List<ByteString> ids, Consumer<@Nullable IOException> done);
 
     /** Gives the replica some of those that it must search for. */
     void copySome(Replica replica, Set<ByteString> ids, Consumer<Search> done);
@@ -119,6 +123,7 @@ public final class PackCopier {
   private final Map<Integer, Pass> inVain = new HashMap<>();
 
   private @Nullable Pass pass;
+  private boolean checking;
   private long requests;
   private long workingSince;
 
@@ -146,6 +151,11 @@ public final class PackCopier {
         && last.state.equals(replica.state())
         && last.doubts == replica.state().packs().doubts()
         && hearsAllMembers(replica);
+  }
+
+  /** See {@link Reserve#check}. */
+  public void check(Replica replica, List<ByteString> ids, Consumer<@Nullable IOException> done) {
+    reserve.check(replica, ids, done);
   }
 
   private boolean hearsAllMembers(Replica replica) {
@@ -333,7 +343,10 @@ public final class PackCopier {
     if (replica != null && wanted.getDoubted()) {
       List<ByteString> cold = replica.state().packs().coldAmong(wanted.getIdsList());
       given.setHasCold(!cold.isEmpty());
-      reserve.check(replica, cold);
+      if (!checking) {
+        checking = true;
+        check(replica, cold.stream().limit(CHECKS_A_DOUBT).toList(), _ -> checking = false);
+      }
     }
     database.inBackground(
         () -> {

@@ -3,9 +3,9 @@ package gavel.ledger.requests;
 import com.google.protobuf.ByteString;
 import gavel.auction.OwnerCommands;
 import gavel.auction.state.PastSales;
-import gavel.ledger.archive.ColdPacks;
 import gavel.ledger.disk.ShardPacks;
 import gavel.ledger.owning.AuctionOwner;
+import gavel.ledger.packs.PackCopier;
 import gavel.ledger.replication.Replica;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.PastUnit;
@@ -18,35 +18,30 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Names for an operator the past sales of which a pack is nowhere, and deletes them if told to. */
 public final class LostSales {
-  private static final int MARKS_A_READ = 4 * ColdPacks.PIECE;
+  private static final int MARKS_A_READ = 64;
 
   private LostSales() {}
 
   public static void serve(
-      @Nullable Replica replica,
-      @Nullable ColdPacks cold,
-      Predicate<Replica> hasSearchedInVain,
-      FindLostSales request,
-      Consumer<Answer> reply) {
+      @Nullable Replica replica, PackCopier copier, FindLostSales request, Consumer<Answer> reply) {
     AuctionOwner owner = AuctionOwner.of(replica);
     if (replica == null || owner == null) {
       reply.accept(unavailable(request, "has no owner"));
       return;
     }
     if (request.getReadStore()) {
-      readStore(replica, cold, request, reply);
+      readStore(replica, copier, request, reply);
       return;
     }
     if (!replica.state().lacksPacks()) {
       reply.accept(Answer.getDefaultInstance());
       return;
     }
-    if (!hasSearchedInVain.test(replica)) {
+    if (!copier.hasSearchedInVain(replica)) {
       reply.accept(
           unavailable(
               request,
@@ -81,7 +76,7 @@ public final class LostSales {
   }
 
   private static void readStore(
-      Replica replica, @Nullable ColdPacks cold, FindLostSales request, Consumer<Answer> reply) {
+      Replica replica, PackCopier copier, FindLostSales request, Consumer<Answer> reply) {
     ShardPacks packs = replica.state().packs();
     var marks = packs.after(ByteString.fromHex(request.getAfter()), MARKS_A_READ).sequencedKeySet();
     String next =
@@ -95,11 +90,7 @@ public final class LostSales {
                         .setLacksPacks(replica.state().lacksPacks())
                         .build()
                     : unavailable(request, "cannot read its past sales: " + failure.getMessage()));
-    if (cold == null) {
-      done.accept(null);
-    } else {
-      cold.check(replica, packs.coldAmong(marks), done);
-    }
+    copier.check(replica, packs.coldAmong(marks), done);
   }
 
   private static Answer unavailable(FindLostSales request, String why) {
