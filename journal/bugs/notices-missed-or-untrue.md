@@ -8,6 +8,7 @@
 | After a recovery lost an adjustment, the wrong bidder's last mail said "Won" for good | `history_lost` was passed over | It has every result that was sent since then compared with how things stand. A win whose close is lost is taken back | `NoticesTest` |
 | Reminders to 30,000 watchers made an outbid notice 25 s late, and with 100,000 it never went | One queue, in order of time | Outbid notices are read apart, and go first | `NoticesTest` |
 | With sales in 1,000 shards the notifier stopped for good | Its cursor outgrew a URL | It reads the feed by `POST` | `NotifyIT`, all of which reads so |
+| A kill just after a much-watched lot opened repeated about 580 mails | Senders went on while the outbox was too busy to record what they sent | They stop at 256 unrecorded | `NoticesTest` |
 | A notice named a draft | Nothing looked at the sale's visibility | It waits until the sale is published | `NoticesTest` |
 | A notifier beside a rehearsed restore wrote to real bidders | Only the manual forbade it | The feed says that its cluster may be a rehearsal. The notifier sends nothing until it has read a page that does not | `NoticesTest`, `HouseIT` |
 

@@ -15,12 +15,17 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Gives one channel's due notices to its couriers, and records what became of them in batches. */
 final class Dispatcher {
   private static final int IN_HAND = 2_000;
+
+  /** The most that a kill can make it repeat, however long the outbox is busy. */
+  static final int UNRECORDED = 256;
+
   private static final long IDLE_SECONDS = 5;
   private static final long LONGEST_RETRY_MS = 30_000;
 
@@ -38,7 +43,11 @@ final class Dispatcher {
 
   private record Turn(Notice notice, long number) {}
 
-  private record Done(Notice notice, Verdict verdict) {}
+  private record Done(Notice notice, Verdict verdict) {
+    boolean wasSent() {
+      return verdict instanceof Message;
+    }
+  }
 
   private final Channel channel;
   private final Outbox outbox;
@@ -49,6 +58,7 @@ final class Dispatcher {
   private final AtomicInteger failuresInARow = new AtomicInteger();
   private final BlockingQueue<Done> done = new LinkedBlockingQueue<>();
   private final List<Done> unrecorded = new ArrayList<>();
+  private final Semaphore unrecordedRoom = new Semaphore(UNRECORDED);
   private final Trouble failures;
   private final Trouble refusals;
   private long turns;
@@ -92,6 +102,7 @@ final class Dispatcher {
             }
           });
       unrecorded.forEach(each -> inHand.remove(each.notice.key()));
+      unrecordedRoom.release((int) unrecorded.stream().filter(Done::wasSent).count());
       unrecorded.clear();
     }
   }
@@ -103,15 +114,24 @@ final class Dispatcher {
       courier.rest();
       return;
     }
-    Notice notice = turn.notice;
+    unrecordedRoom.acquire();
+    Done outcome = new Done(turn.notice, attempt(turn.notice, courier));
+    if (!outcome.wasSent()) {
+      unrecordedRoom.release();
+    }
+    done.add(outcome);
+    if (outcome.verdict instanceof Verdict.Failed
+        && failuresInARow.incrementAndGet() >= FAILURES_OF_AN_OUTAGE) {
+      Thread.sleep(PAUSE_AFTER_FAILURE_MS);
+    }
+  }
+
+  private Verdict attempt(Notice notice, Courier courier) throws InterruptedException {
     try {
       Verdict verdict = judge.decide(notice);
-      done.add(new Done(notice, verdict instanceof Message it ? send(it, courier) : verdict));
+      return verdict instanceof Message message ? send(message, courier) : verdict;
     } catch (IOException | RuntimeException e) {
-      done.add(new Done(notice, failed(notice, e.toString())));
-      if (failuresInARow.incrementAndGet() >= FAILURES_OF_AN_OUTAGE) {
-        Thread.sleep(PAUSE_AFTER_FAILURE_MS);
-      }
+      return failed(notice, e.toString());
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +103,30 @@ class NoticesTest implements Api, Courier {
 
     assertThat(sent).hasSize(2).extracting(Message::id).containsOnly(sent.getFirst().id());
     assertThat(waiting()).isEmpty();
+  }
+
+  @Test
+  void nothingMoreIsSentWhileManyAreUnrecorded() throws Exception {
+    soldTo("ada");
+    happen(IntStream.range(0, 300).mapToObj(n -> bid("b" + n, "")).toArray(String[]::new));
+    happen(event("closed", "'bidder':'ada'"));
+    dispatcher.dispatch();
+    for (int i = 0; i < Dispatcher.UNRECORDED; i++) {
+      dispatcher.carryOne(this);
+    }
+    var next = new FutureTask<>(this::carryOne);
+    Thread courier = Thread.startVirtualThread(next);
+    while (courier.isAlive() && courier.getState() != Thread.State.WAITING) {
+      Thread.onSpinWait();
+    }
+    assertThat(sent).hasSize(Dispatcher.UNRECORDED);
+    dispatcher.record();
+    assertThat(next.get()).isEqualTo(Dispatcher.UNRECORDED + 1);
+  }
+
+  private int carryOne() throws InterruptedException {
+    dispatcher.carryOne(this);
+    return sent.size();
   }
 
   @Test
