@@ -49,6 +49,11 @@ record DirectoryRules(int format) {
     return format >= 6;
   }
 
+  /** A shard that is bound to a home takes sales by that, as well as by where its replicas are. */
+  boolean placesByBinding() {
+    return format >= 7;
+  }
+
   /** A node's record names its region, and a sale is placed only in its home. */
   boolean hasRegions() {
     return format >= Region.FORMAT;

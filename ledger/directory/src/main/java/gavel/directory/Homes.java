@@ -49,6 +49,8 @@ final class Homes {
     OWNED_AT_HOME,
     OWNER_CAN_MOVE,
     OWNED_AWAY,
+    /** A repair has left it unable to outlast one of the home's regions, until that returns. */
+    NOT_SPREAD,
     NONE
   }
 

@@ -8,6 +8,7 @@ import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.ShardRecord;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Says which shards lie within a home. See journal/homes.md. */
@@ -20,15 +21,31 @@ record Residence(DirectoryRecords records) {
     return own.isEmpty() ? records.home(house).getRegionsList() : own;
   }
 
-  /** Whether all its replicas are there, and with several regions, will outlast the loss of any. */
+  /**
+   * Whether a shard may have sales of this home. One that is bound goes back to its own home after
+   * a restore or a repair, so that counts for more than where its replicas are now.
+   */
   boolean holds(int id, List<String> home) {
     ShardRecord shard = records.shard(id);
-    return home.isEmpty() || (shard != null && holds(shard, home));
+    if (home.isEmpty() || shard == null) {
+      return home.isEmpty();
+    }
+    List<String> bound = shard.getHomeList();
+    if (bound.isEmpty() || !records.rules().placesByBinding()) {
+      return holds(shard, home);
+    }
+    return Set.copyOf(bound).equals(Set.copyOf(home))
+        ? liesWithin(shard, home)
+        : holds(shard, home) && holds(shard, bound);
   }
 
+  /** Whether all its replicas are there, and with several regions, will outlast the loss of any. */
   private boolean holds(ShardRecord shard, List<String> home) {
-    return Shards.holders(shard).stream().map(this::regionOf).allMatch(home::contains)
-        && areSpread(shard.getWantedList(), home);
+    return liesWithin(shard, home) && areSpread(shard.getWantedList(), home);
+  }
+
+  private boolean liesWithin(ShardRecord shard, List<String> home) {
+    return Shards.holders(shard).stream().map(this::regionOf).allMatch(home::contains);
   }
 
   private boolean areSpread(List<String> nodes, List<String> home) {
@@ -81,6 +98,9 @@ record Residence(DirectoryRecords records) {
     ShardRecord shard = Objects.requireNonNull(records.shard(id));
     if (!holds(id, home) || isOnItsWay(shard, home)) {
       return Homes.Fit.NONE;
+    }
+    if (!holds(shard, home)) {
+      return Homes.Fit.NOT_SPREAD;
     }
     List<String> bound = shard.getHomeList();
     String ownedIn = bound.isEmpty() ? regionOf(owner) : bound.getFirst();

@@ -15,6 +15,7 @@ import gavel.protocol.directory.Change;
 import gavel.protocol.directory.GatewayOffer;
 import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.Policy;
+import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.Steer;
 import gavel.protocol.directory.Targets;
 import gavel.protocol.wire.Located;
@@ -225,6 +226,28 @@ class HomesTest {
     assertThat(regionsOf(fromBackup)).containsExactly("lon", "lon", "lon");
     assertThat(regionsOf(fromArchive)).containsExactly("lon", "lon", "lon");
     assertThat(spanning.voters).containsExactly("n0006", "n0007", "n0008");
+  }
+
+  @Test
+  void aShardThatARestoreLeftAbroadTakesNoSaleOfThatRegion() {
+    start(3, 3, "h/hkg h/hkg h/hkg");
+    int abroad = cluster.groups.size();
+    restore(List.copyOf(cluster.nodes.keySet()), "lon");
+    var sale = SalePlacement.newBuilder().setSale("jade").setHouse("vey").setShard(abroad);
+    Change admit = Change.newBuilder().setAdmit(sale.addHome("hkg")).build();
+    cluster.node(cluster.group(0).leader).propose(admit.toByteString(), _ -> {});
+    cluster.run(1000);
+    assertThat(cluster.locate(0, "jade", false).getStatus()).isEqualTo(Located.Status.NO_SUCH_SALE);
+  }
+
+  @Test
+  void aHouseMakesSalesThoughARepairHasEndedItsSpread() {
+    start(3, 4, "w/lon w/nyc w/hkg w/lon");
+    setHome("vey", "lon", "nyc", "hkg");
+    placeMany("vey");
+    cluster.node(2).kill();
+    cluster.run(300_000);
+    assertThat(regionsOf(place("vey", "later"))).containsExactly("lon", "lon", "nyc");
   }
 
   @Test
