@@ -88,10 +88,11 @@ final class Commands {
     this.settlements = settlements;
     this.installer = installer;
     var bidding = new Bidding(workingSet);
-    var onCommission = new OnCommission(workingSet, bidding, registry);
+    waitingBids = new WaitingBids(workingSet, timers, bidding, registry);
+    var onCommission = new OnCommission(workingSet, bidding, registry, waitingBids);
     onlineBids = new OnlineBids(workingSet, bidding, registry);
     sales = new Sales(workingSet);
-    waitingBids = new WaitingBids(workingSet, timers, bidding, registry);
+
     revisions = new Revisions(workingSet);
     answers = new Answers(workingSet);
     staging = new Staging(workingSet, catalogue, registry);
@@ -110,6 +111,7 @@ final class Commands {
             staging,
             bidding,
             onCommission,
+            waitingBids,
             endOfSale,
             corrections);
   }
@@ -211,7 +213,7 @@ final class Commands {
 
   /** Call after an entry's last command. */
   void endEntry() {
-    waitingBids.place(workingSet.salesInEntry());
+    waitingBids.endEntry(workingSet.salesInEntry());
     workingSet.salesInEntry().forEach(staging::recheck);
   }
 

@@ -92,6 +92,7 @@ final class Descriptions {
       Staging staging,
       Bidding bidding,
       OnCommission onCommission,
+      WaitingBids waitingBids,
       EndOfSale endOfSale,
       Corrections corrections) {
     this.workingSet = workingSet;
@@ -111,7 +112,7 @@ final class Descriptions {
     releases = new Releases(workingSet, timers, settlements);
     adjustments = new Adjustments(workingSet, registry, settlements);
     platformBuyers = new PlatformBuyers(workingSet, registry, settlements);
-    waitingBids = new WaitingBids(workingSet, timers, bidding, registry);
+    this.waitingBids = waitingBids;
   }
 
   /** It reads no record. The switch has no default, so a command that it lacks does not compile. */

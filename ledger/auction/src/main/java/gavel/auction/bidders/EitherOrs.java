@@ -3,13 +3,17 @@ package gavel.auction.bidders;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Offerings;
+import gavel.auction.state.OwnBids;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.EitherOr;
 import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.store.OwnBid;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +26,11 @@ public final class EitherOrs {
   public static final int MAX_LOTS = 20;
 
   private final WorkingSet workingSet;
+  private final Offerings offerings;
 
   public EitherOrs(WorkingSet workingSet) {
     this.workingSet = workingSet;
+    offerings = new Offerings(workingSet);
   }
 
   /** Refuses a client who leads or has bought as many of the group's other lots as they may. */
@@ -32,7 +38,7 @@ public final class EitherOrs {
     if (client.state.getEitherOrsCount() == 0) {
       return null;
     }
-    String goods = firstOffering(sale, lot);
+    String goods = offerings.first(sale, lot).id();
     EitherOr group = groupOf(client, goods);
     return group == null ? null : checkRoom(sale, client, group, goods);
   }
@@ -43,7 +49,7 @@ public final class EitherOrs {
         group.getLotsList().stream()
             .filter(id -> !id.equals(goods))
             .map(id -> lastOffering(sale, id))
-            .filter(lot -> has(client, lot))
+            .filter(lot -> has(sale, client, lot))
             .map(Lot::id)
             .toList();
     return held.size() < group.getBuy()
@@ -62,6 +68,9 @@ public final class EitherOrs {
     if (!sale.isTimed() && !sale.terms().getSealedBook()) {
       return Code.EITHER_OR.refusal("a live sale takes either/or bids only if its book is sealed");
     }
+    if (!dryRun) {
+      offerings.shorten(sale, lot);
+    }
     int index = indexOf(client, bid.getEitherOr());
     EitherOr group =
         index >= 0
@@ -75,9 +84,12 @@ public final class EitherOrs {
           "the client is to buy %s of these lots; to change that, end the group and enter it again"
               .formatted(group.getBuy()));
     }
-    String goods = firstOffering(sale, lot);
+    String goods = offerings.first(sale, lot).id();
     EitherOr present = groupOf(client, goods);
     if (present != null) {
+      if (present.equals(group) && !dryRun) {
+        moveLast(sale, lot, client, index, goods);
+      }
       return present.equals(group)
           ? null
           : Code.EITHER_OR.refusal(
@@ -89,7 +101,7 @@ public final class EitherOrs {
           "a client may have %s groups of %s lots".formatted(MAX_GROUPS, MAX_LOTS));
     }
     var refusal =
-        has(client, lastOffering(sale, goods)) ? checkRoom(sale, client, group, goods) : null;
+        has(sale, client, lastOffering(sale, goods)) ? checkRoom(sale, client, group, goods) : null;
     if (refusal == null && !dryRun) {
       var joined = group.toBuilder().addLots(goods);
       if (index < 0) {
@@ -102,34 +114,54 @@ public final class EitherOrs {
     return refusal;
   }
 
-  /** The place of a group among the client's, or -1. */
-  public static int indexOf(Bidder client, String name) {
-    return client.state.getEitherOrsList().stream().map(EitherOr::getName).toList().indexOf(name);
+  /** Bids wait in the order in which they were entered, whatever was refused before them. */
+  private void moveLast(Sale sale, Lot lot, Bidder client, int index, String goods) {
+    OwnBid own = OwnBids.find(workingSet.records, sale, lot, client);
+    if (workingSet.shard.features().keepsStandings() && (own == null || own.getHeld() == 0)) {
+      client.state.setEitherOrs(
+          index, without(client.state.getEitherOrs(index), goods).addLots(goods));
+      sale.changed(client);
+    }
+  }
+
+  /** Takes a lot out of any group of the client's, and ends a group that this empties. */
+  public void leave(Sale sale, Lot lot, Bidder client) {
+    String goods = offerings.first(sale, lot).id();
+    List<EitherOr> rest =
+        client.state.getEitherOrsList().stream()
+            .map(group -> without(group, goods).build())
+            .filter(group -> group.getLotsCount() > 0)
+            .toList();
+    client.state.clearEitherOrs().addAllEitherOrs(rest);
+    sale.changed(client);
+  }
+
+  private static EitherOr.Builder without(EitherOr group, String goods) {
+    return group.toBuilder()
+        .clearLots()
+        .addAllLots(group.getLotsList().stream().filter(id -> !id.equals(goods)).toList());
+  }
+
+  /** The place of a group among the client's, or -1. Older ones may differ only in their case. */
+  public int indexOf(Bidder client, String name) {
+    List<String> names = client.state.getEitherOrsList().stream().map(EitherOr::getName).toList();
+    return names.contains(name) || !workingSet.shard.features().keepsStandings()
+        ? names.indexOf(name)
+        : IntStream.range(0, names.size())
+            .filter(i -> names.get(i).equalsIgnoreCase(name))
+            .findFirst()
+            .orElse(-1);
   }
 
   /** The lot that has these goods now. */
   public Lot lastOffering(Sale sale, String goods) {
-    Lot lot = workingSet.lot(sale, goods);
-    for (Lot next; (next = linked(sale, lot.state.getReofferedAs())) != null; ) {
-      lot = next;
-    }
-    return lot;
+    return offerings.last(sale, workingSet.lot(sale, goods));
   }
 
-  private String firstOffering(Sale sale, Lot last) {
-    Lot lot = last;
-    for (Lot earlier; (earlier = linked(sale, lot.state.getReofferOf())) != null; ) {
-      lot = earlier;
-    }
-    return lot.id();
-  }
-
-  private @Nullable Lot linked(Sale sale, String id) {
-    return id.isEmpty() ? null : workingSet.findLot(sale, id);
-  }
-
-  private static boolean has(Bidder client, Lot lot) {
-    return client.id.equals(lot.isClosed() ? lot.buyer() : lot.state.getLeader());
+  /** A lead on a sealed lot counts only once that opens. */
+  private boolean has(Sale sale, Bidder client, Lot lot) {
+    return client.id.equals(lot.isClosed() ? lot.buyer() : lot.state.getLeader())
+        && !(lot.isSealed(sale) && workingSet.shard.features().keepsStandings());
   }
 
   private static @Nullable EitherOr groupOf(Bidder client, String goods) {

@@ -50,7 +50,7 @@ public final class Eligibility {
             default -> "this sale needs an approved registration";
           });
     }
-    long total = bidder.state.getCommitted() + lot.whole(more);
+    long total = committed(lot, bidder) + lot.whole(more);
     if (total > bidder.limit(sale)) {
       return Code.OVER_LIMIT.refusal(
           "lots won and led would come to "
@@ -84,7 +84,23 @@ public final class Eligibility {
    * The most that a bidder's limit lets them bid on a lot, in place of a maximum that they hold.
    */
   public static long room(Sale sale, Lot lot, Bidder bidder, long held) {
-    return lot.each(bidder.limit(sale) - (bidder.state.getCommitted() - lot.whole(held)));
+    return lot.each(bidder.limit(sale) - (committed(lot, bidder) - lot.whole(held)));
+  }
+
+  /**
+   * What the bidder's limit leaves of an earlier maximum, if that is worth bidding, or else all.
+   */
+  public static long affordable(Sale sale, Lot lot, Bidder bidder, long maximum) {
+    long held = bidder.id.equals(lot.state.getLeader()) ? lot.state.getMaximum() : 0;
+    long room = room(sale, lot, bidder, held);
+    long cut = sale.increments().floor(room);
+    return room < maximum && cut >= lot.ask(sale) && cut > held ? cut : maximum;
+  }
+
+  /** A lead that rests counts only on its own lot. */
+  private static long committed(Lot lot, Bidder bidder) {
+    boolean rests = lot.state.getLeadRests() && bidder.id.equals(lot.state.getLeader());
+    return bidder.state.getCommitted() + (rests ? lot.whole(lot.state.getMaximum()) : 0);
   }
 
   public boolean sells(Sale sale, Lot lot, Bidder bidder) {
@@ -207,7 +223,7 @@ public final class Eligibility {
     }
     noteCheck(sale, lot);
     Bidder leader = workingSet.bidder(sale, lot.state.getLeader());
-    leader.commit(sale, lot.whole(cut.getMaximum() - lot.state.getMaximum()));
+    leader.commit(sale, lot.committedBy(cut.getMaximum() - lot.state.getMaximum()));
     lot.state.setMaximum(cut.getMaximum());
     OwnBids.cut(workingSet, sale, lot, leader, cut);
     workingSet.history.add(

@@ -90,6 +90,9 @@ public final class Bidding {
     if (refusal == null && bidder != null && isHeld(sale, lot, bidder, event)) {
       charges.note(sale, lot, bidder, event, consent);
       sealedBook.hold(sale, lot, bidder, event);
+      if (workingSet.shard.features().keepsStandings()) {
+        revisions.noteRaise(sale, lot, true);
+      }
     } else if (refusal == null) {
       if (!leading) {
         eligibility.cutMaximum(sale, lot);
@@ -203,14 +206,14 @@ public final class Bidding {
       Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event) {
     long left = event.getAmount();
     long held = leads(bidder, lot) ? lot.state.getMaximum() : 0;
-    if (bidder != null && event.getKind() == BidKind.MAX) {
-      long room = Eligibility.room(sale, lot, bidder, held);
-      long affordable = sale.increments().floor(room);
-      if (room < left && affordable >= lot.ask(sale) && affordable > held) {
-        event.setAmount(affordable).setCode(Code.OVER_LIMIT.word());
-        if (workingSet.shard.features().replaysTheRoom()) {
-          event.setUncutAmount(Math.max(left, event.getUncutAmount()));
-        }
+    long affordable =
+        bidder != null && event.getKind() == BidKind.MAX
+            ? Eligibility.affordable(sale, lot, bidder, left)
+            : left;
+    if (affordable < left) {
+      event.setAmount(affordable).setCode(Code.OVER_LIMIT.word());
+      if (workingSet.shard.features().replaysTheRoom()) {
+        event.setUncutAmount(Math.max(left, event.getUncutAmount()));
       }
     }
     long more = event.getAmount() - held;
@@ -233,7 +236,7 @@ public final class Bidding {
     if (event.getWasHeld()) {
       leaveSoftClose(sale, lot, price);
       if (event.getLeading()) {
-        Charges.noteLead(lot, event);
+        charges.noteLead(lot, event);
       }
     }
     eligibility.noteCheck(sale, lot);
@@ -396,7 +399,11 @@ public final class Bidding {
       return (amount < price ? Code.TOO_LOW : Code.INVALID)
           .refusal("an override is at the present price, " + sale.money(price));
     }
-    if (lot.state.getLeader().equals(bidder == null ? "" : bidder.id)) {
+    boolean handOverPlatform =
+        bidder == null
+            && !lot.state.getLeaderPlatform().isEmpty()
+            && workingSet.shard.features().keepsStandings();
+    if (lot.state.getLeader().equals(bidder == null ? "" : bidder.id) && !handOverPlatform) {
       return Code.ALREADY_LEADING.refusal("that bidder has the lead already");
     }
     MaximumCut cut = eligibility.dueCut(sale, lot);
@@ -488,11 +495,11 @@ public final class Bidding {
     if (!lot.state.getLeader().isEmpty()) {
       workingSet
           .bidder(sale, lot.state.getLeader())
-          .commit(sale, -lot.whole(lot.state.getMaximum()));
+          .commit(sale, -lot.committedBy(lot.state.getMaximum()));
     }
     lot.state.setLeader(bidder == null ? "" : bidder.id).setMaximum(maximum).clearPlusOneAt();
     if (bidder != null) {
-      bidder.commit(sale, lot.whole(maximum));
+      bidder.commit(sale, lot.committedBy(maximum));
     }
   }
 

@@ -1,5 +1,6 @@
 package gavel.auction.bidding;
 
+import gavel.auction.bidders.EitherOrs;
 import gavel.auction.bidders.Registry;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
@@ -41,11 +42,18 @@ public final class Cancellations {
   }
 
   private Result cancel(Sale sale, Lot lot, Bidder bidder, CancelBid cancel, Event.Builder event) {
-    var over = bidding.checkNotOver(sale, lot);
+    OwnBid own = book.own(sale, lot, bidder);
+    boolean keepsStandings = workingSet.shard.features().keepsStandings();
+    // A bid that a closed lot still holds could yet be carried to a second offer.
+    boolean stands =
+        keepsStandings
+            && own.getHeld() != 0
+            && lot.isClosed()
+            && lot.state.getReofferedAs().isEmpty();
+    var over = stands ? null : bidding.checkNotOver(sale, lot);
     if (over != null) {
       return Code.result(over);
     }
-    OwnBid own = book.own(sale, lot, bidder);
     if (!lot.isSealed(sale) && own.getHeld() == 0) {
       return Code.NO_SEALED_BID.result(
           "a bid can be cancelled only in a sealed book, before its lot opens; staff can strike it");
@@ -58,6 +66,9 @@ public final class Cancellations {
       return Code.NO_SEALED_BID.result("the bidder's sealed bid is " + sale.money(own.getHeld()));
     }
     var gone = book.cancel(sale, lot, bidder, event);
+    if (keepsStandings && own.getAmount() == 0 && bidder.state.getEitherOrsCount() > 0) {
+      new EitherOrs(workingSet).leave(sale, lot, bidder);
+    }
     // An event's number would tell a bidder how many came before it.
     return Result.newBuilder().setCancelled(gone.toBuilder().clearSequence()).build();
   }

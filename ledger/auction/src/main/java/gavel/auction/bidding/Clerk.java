@@ -73,7 +73,9 @@ public final class Clerk {
         && lot.state.getReplaysAtReopening()) {
       return corrections.reoffer(sale, lot, command);
     }
-    if (refusal == null && rostrum.getAction() == Rostrum.Action.OPEN && lot.hasHeldBids()) {
+    if (refusal == null
+        && rostrum.getAction() == Rostrum.Action.OPEN
+        && (lot.hasHeldBids() || new RestingLeads(workingSet).rests(sale, lot))) {
       return corrections.unseal(sale, lot, command, () -> open(sale, lot, command));
     }
     if (refusal == null) {
@@ -187,7 +189,9 @@ public final class Clerk {
       return Code.LOT_CONFLICT.refusal(
           "bidding has begun; strike its bids and asks first, or void the lot and offer it again");
     }
-    return move(sale, lot, LotStatus.UPCOMING, Event.Type.PUT_BACK, command);
+    move(sale, lot, LotStatus.UPCOMING, Event.Type.PUT_BACK, command);
+    new RestingLeads(workingSet).rest(sale, lot);
+    return null;
   }
 
   private static boolean needsTheBlock(Event move) {
@@ -206,9 +210,8 @@ public final class Clerk {
   private Refusal.@Nullable Builder bid(
       Sale sale, Lot lot, @Nullable Bidder bidder, Command command) {
     var event = bidEvent(Event.Type.BID_ACCEPTED, command);
-    if (bidder != null && !Platforms.of(sale, bidder.id).isEmpty()) {
-      event.setSource(BidSource.FLOOR).setPlatform(Platforms.of(sale, bidder.id));
-    }
+    Platforms.attribute(
+        workingSet.shard, event, bidder == null ? "" : Platforms.of(sale, bidder.id));
     if (isAtThePrice(command.getRostrum())) {
       event.setAmount(lot.state.getPrice());
     }

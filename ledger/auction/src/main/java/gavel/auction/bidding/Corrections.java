@@ -15,6 +15,7 @@ import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.History;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Offerings;
 import gavel.auction.state.OwnBids;
 import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
@@ -160,10 +161,24 @@ public final class Corrections {
             .setReplayed(LotEntry.Carried.getDefaultInstance());
     prepareSteps(sale, lot, command, progress);
     long logged = workingSet.history.end(sale.record().getHouse());
+    var leads = new RestingLeads(workingSet);
+    boolean rested = leads.rests(sale, lot);
     var refusal = open.get();
-    return refusal == null
+    if (refusal != null) {
+      return Code.result(refusal);
+    }
+    if (rested && !leads.wake(sale, lot)) {
+      // The underbidders get the price that they would have had. If the lot cannot be offered
+      // again,
+      // it stays open, and its leader is checked at the hammer.
+      Result replayed = reoffer(sale, lot, command);
+      if (!replayed.hasRefusal()) {
+        return replayed;
+      }
+    }
+    return lot.hasHeldBids()
         ? begin(sale, logged, moveBook(sale, lot, lot, progress))
-        : Code.result(refusal);
+        : views.forStaff(sale, lot);
   }
 
   private void prepareSteps(Sale sale, Lot lot, Command command, StrikeRecord.Builder progress) {
@@ -284,7 +299,9 @@ public final class Corrections {
     } else {
       settlements.close(sale, lot, LotStatus.VOID, History.byStaff(Event.Type.CLOSED, command));
     }
-    return catalogue.create(sale, spec, command, record);
+    Lot next = catalogue.create(sale, spec, command, record);
+    new Offerings(workingSet).shorten(sale, lot);
+    return next;
   }
 
   private static boolean hasTheBlock(Sale sale, Lot lot) {
@@ -303,6 +320,14 @@ public final class Corrections {
     var refusal = checkErasing(sale, lot, command, lower.getVersion());
     if (refusal == null) {
       refusal = checkLowering(sale, lot, lower);
+    }
+    if (refusal == null
+        && !lot.state.getLeader().isEmpty()
+        && workingSet.shard.features().keepsStandings()) {
+      // It would be played at the opening, whatever the maximum had been lowered to.
+      refusal =
+          new SealedBook(workingSet)
+              .checkNone(sale, lot, workingSet.bidder(sale, lot.state.getLeader()));
     }
     if (refusal != null) {
       return Code.result(refusal);

@@ -58,7 +58,7 @@ final class ListedGroups {
       problems.require(
           group.lots.size() > group.buy
               || !mayMeanOthers
-              || EitherOrs.indexOf(group.client, name) >= 0,
+              || new EitherOrs(workingSet).indexOf(group.client, name) >= 0,
           "either_or",
           "%s would be a group of %s, to buy %s; give each lot of the client's choice the same name, such as A"
               .formatted(SizeLimits.quote(name), group.lots.size(), group.buy));

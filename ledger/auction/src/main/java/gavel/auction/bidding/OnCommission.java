@@ -44,9 +44,12 @@ public final class OnCommission {
   private final WorkingSet workingSet;
   private final Bidding bidding;
   private final Registry registry;
+  private final WaitingBids waitingBids;
   private final Eligibility eligibility;
 
-  public OnCommission(WorkingSet workingSet, Bidding bidding, Registry registry) {
+  public OnCommission(
+      WorkingSet workingSet, Bidding bidding, Registry registry, WaitingBids waitingBids) {
+    this.waitingBids = waitingBids;
     this.workingSet = workingSet;
     this.bidding = bidding;
     this.registry = registry;
@@ -196,6 +199,10 @@ public final class OnCommission {
             .setAmount(bid.getAmount())
             .setCode(refusal.getCode())
             .setDetail(refusal.getDetail());
+      }
+      // A client whom this row has outbid comes before the next row.
+      if (!list.getDryRun() && workingSet.shard.features().keepsStandings()) {
+        waitingBids.place(sale);
       }
     }
     return new Decided(Result.newBuilder().setPlaced(placed).build());
@@ -366,17 +373,17 @@ public final class OnCommission {
     return Bidding.worded(sale, lot, bidding.check(sale, lot, checked, bid, Consent.PRESENT));
   }
 
-  private static Event.Builder event(
-      Sale sale, ClientBid bid, @Nullable Bidder client, Command command) {
+  private Event.Builder event(Sale sale, ClientBid bid, @Nullable Bidder client, Command command) {
     String platform =
         client == null ? command.getActor().getPlatform() : Platforms.of(sale, client.id);
     BidSource source = bid.getTelephone() ? BidSource.TELEPHONE : BidSource.COMMISSION;
-    return History.byStaff(Event.Type.BID_ACCEPTED, command)
-        .setAmount(bid.getAmount())
-        .setKind(bid.getKind())
-        .setEitherOr(bid.getEitherOr())
-        .setPlusOneAt(bid.getPlusOne() ? bid.getAmount() : 0)
-        .setPlatform(platform)
-        .setSource(platform.isEmpty() ? source : BidSource.FLOOR);
+    var event =
+        History.byStaff(Event.Type.BID_ACCEPTED, command)
+            .setAmount(bid.getAmount())
+            .setKind(bid.getKind())
+            .setEitherOr(bid.getEitherOr())
+            .setPlusOneAt(bid.getPlusOne() ? bid.getAmount() : 0)
+            .setSource(command.getActor().getPlatform().isEmpty() ? source : BidSource.FLOOR);
+    return Platforms.attribute(workingSet.shard, event, platform);
   }
 }

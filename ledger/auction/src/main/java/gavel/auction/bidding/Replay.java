@@ -7,9 +7,9 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.OwnBids;
 import gavel.auction.state.Platforms;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Standings;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.Outcomes;
-import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.DroppedBid;
@@ -43,8 +43,7 @@ final class Replay {
   private final Set<Long> struck;
   private final Set<Long> loweredBids;
 
-  /** The old lot's winner, and any later buyer whose sale was cancelled. */
-  private final Set<String> formerBuyers = new HashSet<>();
+  private final Set<String> formerBuyers;
 
   /** By the sequences of the bids that had the wrong paddle. */
   private final Map<Long, String> rightBidders;
@@ -66,17 +65,7 @@ final class Replay {
     this.rightBidders = rightBidders;
     dropped = new ArrayList<>(progress.getLastDroppedList());
     loweredBids = new HashSet<>(old.state.getLoweredMaximumsList());
-    String buyer = old.state.getSettlement().getBuyer();
-    formerBuyers.add(buyer);
-    for (Adjustment adjustment : old.state.getAdjustmentsList()) {
-      if (!progress.getReplaysTheRoom()) {
-        formerBuyers.add(adjustment.getBuyer());
-      } else if (adjustment.getBuyer().isEmpty()) {
-        formerBuyers.add(buyer);
-      }
-      buyer = adjustment.getBuyer();
-    }
-    formerBuyers.remove("");
+    formerBuyers = new Standings(workingSet).formerBuyers(sale, old, !progress.getReplaysTheRoom());
   }
 
   void place(Lot lot, List<Event> oldestFirst) {
@@ -108,6 +97,7 @@ final class Replay {
       new Charges(workingSet).carry(sale, old, lot, progress.getLeadingBidBuilder());
     }
     keepHammer(lot);
+    new RestingLeads(workingSet).rest(sale, lot);
     lot.state.setHasUnlistedLowerings(old.state.getHasUnlistedLowerings());
     if (carrying.replaysAsStrikes()) {
       lot.state.setBeatsOldLeader(
@@ -210,12 +200,20 @@ final class Replay {
     var placed = bid.clone().setBidder(bidder == null ? "" : bidder.id);
     if (!right.equals(first)) {
       placed.setPlatform(Platforms.of(sale, right));
+      if (workingSet.shard.features().keepsStandings()) {
+        Platforms.attribute(workingSet.shard, placed, placed.getPlatform());
+      }
       if (placed.hasChargedAs()) {
-        placed.getChargedAsBuilder().clearBuyerClass().setPlatform(placed.getPlatform());
+        placed
+            .getChargedAsBuilder()
+            .clearBuyerClass()
+            .setSource(placed.getSource())
+            .setPlatform(placed.getPlatform());
       }
     }
     Refusal.Builder refusal = null;
     if (progress.getOnlyRenames()) {
+      freePlusOne(lot, bidder, placed);
       if (carrying.keepsHammer() && (placed.getAwaitsReopening() || wouldPassHammer(lot, placed))) {
         lot.state.setReplaysAtReopening(true);
       }
@@ -235,6 +233,26 @@ final class Replay {
       drop(lot, bid, refusal.getCode());
     } else {
       list(lot, bid.setBidder(placed.getBidder()), refusal.getCode());
+    }
+  }
+
+  /** The wrong bidder's limit may have kept either side of a tie from its extra increment. */
+  private void freePlusOne(Lot lot, @Nullable Bidder bidder, Event.Builder bid) {
+    boolean corrected =
+        rightBidders.containsKey(bid.getCarriedFrom())
+            || rightBidders.containsValue(lot.state.getLeader());
+    if (!corrected || bid.getPlusOneAt() == 0 || !workingSet.shard.features().keepsStandings()) {
+      return;
+    }
+    var again = bid.clone();
+    new PlusOne(workingSet).decide(sale, lot, bidder, again);
+    boolean freed =
+        (again.getStepped() && !bid.getStepped())
+            || (again.getLeaderStepped() && !bid.getLeaderStepped());
+    if (freed && carrying.keepsHammer()) {
+      lot.state.setReplaysAtReopening(true);
+    } else if (freed) {
+      bid.setStepped(true).setLeaderStepped(again.getLeaderStepped());
     }
   }
 

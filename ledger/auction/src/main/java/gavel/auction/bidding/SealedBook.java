@@ -74,6 +74,15 @@ final class SealedBook {
             "the bidder has left %s; to leave less, cancel that first".formatted(sale.money(held)));
   }
 
+  Refusal.@Nullable Builder checkNone(Sale sale, Lot lot, Bidder bidder) {
+    long held = own(sale, lot, bidder).getHeld();
+    return held == 0
+        ? null
+        : Code.ALREADY_HELD.refusal(
+            "the bidder has also left a sealed bid of %s; cancel that first"
+                .formatted(sale.money(held)));
+  }
+
   /** Holds a bid in place of the bidder's last. It must be the lot's next event. */
   void hold(Sale sale, Lot lot, Bidder bidder, Event.Builder bid) {
     OwnBid before = own(sale, lot, bidder);

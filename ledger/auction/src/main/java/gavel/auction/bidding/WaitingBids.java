@@ -6,6 +6,7 @@ import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Offerings;
 import gavel.auction.state.OwnBids;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
@@ -13,6 +14,7 @@ import gavel.auction.state.SizeLimits;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.EitherOr;
 import gavel.protocol.auction.EndEitherOr;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Result;
@@ -23,8 +25,11 @@ import java.util.List;
  * free another client in turn, so an entry places only so many. See journal/either-or.md.
  */
 public final class WaitingBids {
-  /** How many lots an entry looks at before it takes no further client. */
-  private static final int LOTS_AN_ENTRY = 200;
+  /** What placing a bid costs, in reads of a lot. */
+  private static final int PLACING = 20;
+
+  /** How much an entry does before it takes no further client. */
+  private static final int READS_AN_ENTRY = 200 * PLACING;
 
   private final WorkingSet workingSet;
   private final Timers timers;
@@ -32,6 +37,9 @@ public final class WaitingBids {
   private final Registry registry;
   private final EitherOrs eitherOrs;
   private final SealedBook book;
+
+  /** What the entry being applied may still do. */
+  private int left = READS_AN_ENTRY;
 
   public WaitingBids(WorkingSet workingSet, Timers timers, Bidding bidding, Registry registry) {
     this.workingSet = workingSet;
@@ -43,14 +51,11 @@ public final class WaitingBids {
   }
 
   /** Call after an entry's last command, for the sales that it changed. */
-  public void place(List<Sale> sales) {
-    int left = LOTS_AN_ENTRY;
+  public void endEntry(List<Sale> sales) {
     for (int i = 0; i < sales.size(); i++) {
-      Sale sale = sales.get(i);
-      if (sale.state.getFreedClientsCount() > 0 && takesBids(sale)) {
-        left = place(sale, left);
-      }
+      place(sales.get(i));
     }
+    left = READS_AN_ENTRY;
   }
 
   /** Whatever stands in the way ends with another entry for the sale. */
@@ -62,18 +67,15 @@ public final class WaitingBids {
         && !workingSet.clocks.hasEndBetween(sale, shard.heard(sale), shard.now());
   }
 
-  private int place(Sale sale, int most) {
-    int left = most;
+  /** Places the bids of the clients who have been freed, as far as the entry may. */
+  void place(Sale sale) {
+    if (sale.state.getFreedClientsCount() == 0 || !takesBids(sale)) {
+      return;
+    }
     int done = 0;
     while (left > 0 && done < sale.state.getFreedClientsCount()) {
-      Bidder client = workingSet.bidder(sale, sale.state.getFreedClients(done));
-      List<String> lots =
-          client.state.getEitherOrsList().stream()
-              .flatMap(it -> it.getLotsList().stream())
-              .toList();
-      left -= 1 + lots.size();
-      if (placeUntilLinked(sale, client, lots)) {
-        left -= SizeLimits.MAX_GROUP;
+      if (placeUntilLinked(sale, workingSet.bidder(sale, sale.state.getFreedClients(done)))) {
+        left -= SizeLimits.MAX_GROUP * PLACING;
       } else {
         done++;
       }
@@ -83,30 +85,44 @@ public final class WaitingBids {
     if (!rest.isEmpty()) {
       timers.wakeSoon(sale);
     }
-    return left;
   }
 
   /** Stops at a bid that extends a closing group, and returns whether it met one. */
-  private boolean placeUntilLinked(Sale sale, Bidder client, List<String> lots) {
-    for (String goods : lots) {
-      Lot lot = eitherOrs.lastOffering(sale, goods);
-      long end = lot.state.getEndsAt();
-      place(sale, lot, client);
-      if (lot.state.getEndsAt() != end && !lot.state.getClosingGroup().isEmpty()) {
-        return true;
+  private boolean placeUntilLinked(Sale sale, Bidder client) {
+    List<EitherOr> groups = List.copyOf(client.state.getEitherOrsList());
+    List<String> all = groups.stream().flatMap(it -> it.getLotsList().stream()).toList();
+    left -= (1 + all.size()) * (countsWork() ? 1 : PLACING);
+    // Re-offers from before format 7 have no shortcuts.
+    all.forEach(goods -> new Offerings(workingSet).shorten(sale, workingSet.lot(sale, goods)));
+    for (EitherOr group : groups) {
+      for (String goods : group.getLotsList()) {
+        Lot lot = eitherOrs.lastOffering(sale, goods);
+        long end = lot.state.getEndsAt();
+        place(sale, lot, client, group);
+        if (lot.state.getEndsAt() != end && !lot.state.getClosingGroup().isEmpty()) {
+          return true;
+        }
       }
     }
     return false;
   }
 
-  private void place(Sale sale, Lot lot, Bidder client) {
-    if (!lot.hasHeldBids() || lot.isOver(sale, workingSet.shard.now())) {
+  /** Before format 7 each of a client's lots counted as placed, and no check was counted. */
+  private boolean countsWork() {
+    return workingSet.shard.features().keepsStandings();
+  }
+
+  private void place(Sale sale, Lot lot, Bidder client, EitherOr group) {
+    boolean mayWait = lot.hasHeldBids() && !lot.isOver(sale, workingSet.shard.now());
+    Event held = mayWait ? book.find(sale, lot, client) : null;
+    if (held == null) {
       return;
     }
-    Event held = book.find(sale, lot, client);
-    if (held == null || eitherOrs.check(sale, lot, client) != null) {
+    left -= countsWork() ? group.getLotsCount() : 0;
+    if (eitherOrs.check(sale, lot, client) != null) {
       return;
     }
+    left -= countsWork() ? PLACING : 0;
     book.remove(sale, lot, held.getAmount(), held.getSequence());
     long end = lot.state.getEndsAt();
     var refusal = bidding.placeWaiting(sale, lot, client, SealedBook.toPlay(held));
@@ -125,7 +141,7 @@ public final class WaitingBids {
     if (client == null) {
       return Code.noSuchBidder();
     }
-    int index = EitherOrs.indexOf(client, end.getName());
+    int index = eitherOrs.indexOf(client, end.getName());
     if (index < 0) {
       return Code.NO_SUCH_GROUP.result(
           "the client has no either/or group " + SizeLimits.quote(end.getName()));

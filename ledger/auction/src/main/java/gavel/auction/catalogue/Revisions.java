@@ -118,7 +118,7 @@ public final class Revisions {
     stamp(sale, lot, next(sale));
   }
 
-  /** Numbers a leader's raise, which may change no version. */
+  /** Numbers a leader's raise or a held bid, which may change no version. */
   public void noteRaise(Sale sale, Lot lot, boolean unseen) {
     if (workingSet.shard.features().guardsRaises()) {
       lot.state.setRaised(next(sale)).setRaisedUnseenAt(unseen ? lot.state.getRevision() : 0);
@@ -130,7 +130,10 @@ public final class Revisions {
    * names neither a revision nor a version is an order to act whatever has been bid.
    */
   public Refusal.@Nullable Builder checkRaise(Lot lot, Command command, long version) {
-    String raised = "the leader has raised their maximum";
+    String raised =
+        workingSet.shard.features().keepsStandings()
+            ? "a maximum has been raised or left unseen"
+            : "the leader has raised their maximum";
     if (command.hasBasedOn()) {
       return isAfter(lot.state.getRaised(), command.getBasedOn())
           ? Code.EDITED_MEANWHILE.refusal(raised + " meanwhile; nothing was saved")

@@ -22,6 +22,7 @@ final class PublicBids {
 
   static Result of(WorkingSet workingSet, Sale sale, Lot lot) {
     List<Event> bids = new ArrayList<>();
+    Event[] later = {null};
     long rest =
         Moves.walk(
             workingSet.history.of(sale, lot),
@@ -29,7 +30,13 @@ final class PublicBids {
             Moves.A_STEP,
             move -> {
               if (move.getType() == Event.Type.BID_ACCEPTED && move.getVersion() != 0) {
-                add(bids, move);
+                if (later[0] == null || !cameTogether(sale, move, later[0])) {
+                  if (endsInRaise(bids, move)) {
+                    bids.removeLast();
+                  }
+                  bids.add(move);
+                }
+                later[0] = move;
               } else if (isLowering(move) && endsInRaise(bids, move)) {
                 bids.removeLast();
               }
@@ -46,22 +53,18 @@ final class PublicBids {
     return Result.newBuilder().setHistory(page).build();
   }
 
-  private static void add(List<Event> newer, Event bid) {
-    if (newer.isEmpty()) {
-      newer.add(bid);
-    } else if (endsInRaise(newer, bid)) {
-      newer.set(newer.size() - 1, bid);
-    } else if (!isPlayed(bid) || !isPlayed(newer.getLast())) {
-      newer.add(bid);
-    }
+  /** Whether one replay or one opening placed both. Between two openings the version moves on. */
+  private static boolean cameTogether(Sale sale, Event bid, Event next) {
+    long own = next.getPrice() == bid.getPrice() ? 0 : 1;
+    return next.getCarriedFrom() != 0
+        || (next.getWasHeld() && !sale.isTimed() && next.getVersion() - bid.getVersion() <= own);
   }
 
   /** Only a raise or a room's tie leaves the price. Versions also move, as when a lot opens. */
   private static boolean endsInRaise(List<Event> newer, Event before) {
     return !newer.isEmpty()
         && newer.getLast().getPrice() == before.getPrice()
-        && !newer.getLast().getOverride()
-        && !isPlayed(newer.getLast());
+        && !newer.getLast().getOverride();
   }
 
   /** These move the price with no bid. */

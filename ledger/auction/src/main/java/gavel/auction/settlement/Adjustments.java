@@ -8,14 +8,13 @@ import gavel.auction.state.ChargeLines;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
-import gavel.auction.state.Money;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SizeLimits;
+import gavel.auction.state.Standings;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Amounts;
-import gavel.protocol.auction.ChargedAs;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
@@ -23,9 +22,6 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.SettlementView;
 import gavel.protocol.auction.store.ChargeTerms;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +38,14 @@ public final class Adjustments {
   private final WorkingSet workingSet;
   private final Registry registry;
   private final Settlements settlements;
-  private final Charges charges;
+  private final AdjustedCharges charges;
   private final Eligibility eligibility;
 
   public Adjustments(WorkingSet workingSet, Registry registry, Settlements settlements) {
     this.workingSet = workingSet;
     this.registry = registry;
     this.settlements = settlements;
-    charges = new Charges(workingSet);
+    charges = new AdjustedCharges(workingSet, settlements);
     eligibility = new Eligibility(workingSet);
   }
 
@@ -91,16 +87,19 @@ public final class Adjustments {
     }
     long hammer = adjust.getHammer() == 0 ? before.getAmounts().getHammer() : adjust.getHammer();
     // The purchase is a fact, so the buyer's own limit does not stand in its way.
-    if (buyer.state.getCommitted() + hammer > SizeLimits.MAX_COMMITTED) {
+    String paddle = new Standings(workingSet).paddleBehind(sale, lot, buyer.id);
+    long ofPaddle = paddle.isEmpty() ? 0 : workingSet.bidder(sale, paddle).state.getCommitted();
+    if (Math.max(buyer.state.getCommitted(), ofPaddle) + hammer > SizeLimits.MAX_COMMITTED) {
       return TOO_MUCH;
     }
-    ChargeTerms terms = terms(sale, lot);
+    ChargeTerms terms = charges.terms(sale, lot);
     var given = adjust.toBuilder().setHammer(hammer);
     boolean keepsPremium = !newBuyer && adjust.getHammer() == 0 && !adjust.hasPremium();
     if (keepsPremium) {
       given.setPremium(ChargeLines.premiumOf(before.getAmounts()));
     }
-    Amounts amounts = owed(sale, lot, buyer, given, terms);
+    AdjustedCharges.Owed owed = charges.owed(sale, lot, buyer, given, terms);
+    Amounts amounts = owed.amounts();
     if (amounts == null) {
       return Code.TERMS_UNKNOWN.result(
           workingSet.shard.features().bindsBids()
@@ -123,6 +122,7 @@ public final class Adjustments {
     var correction = draft(lot);
     Settlements.charge(correction, buyer, amounts);
     record(sale, lot, correction, command);
+    noteClass(lot, owed.buyer().getBuyerClass());
     if (workingSet.shard.features().recordsStatedCharges()) {
       noteStated(lot, adjust, keepsPremium);
     }
@@ -152,7 +152,17 @@ public final class Adjustments {
     new ChargedIn(workingSet, sale, lot, "").record();
     var correction = draft(lot);
     Settlements.charge(correction, buyer, settlements.view(lot).getAmounts());
+    String charged = AdjustedCharges.chargedClass(lot, buyer.state.getBuyerClass());
     record(sale, lot, correction, command);
+    noteClass(lot, charged);
+  }
+
+  private void noteClass(Lot lot, String buyerClass) {
+    if (workingSet.shard.features().keepsStandings()) {
+      int last = lot.state.getAdjustmentsCount() - 1;
+      lot.state.setAdjustments(
+          last, lot.state.getAdjustments(last).toBuilder().setBuyerClass(buyerClass));
+    }
   }
 
   private static void noteStated(Lot lot, Adjust adjust, boolean keepsPremium) {
@@ -252,103 +262,10 @@ public final class Adjustments {
     return Result.newBuilder().setSettlement(settlements.view(lot)).build();
   }
 
-  /**
-   * The terms of a lot's sale, or null if a recovery has lost them. An after-sale takes those in
-   * force when it is made.
-   */
-  private @Nullable ChargeTerms terms(Sale sale, Lot lot) {
-    if (lot.is(LotStatus.SOLD) && workingSet.shard.features().datesCharges()) {
-      if (lot.isCancelled()) {
-        return chargeTerms(sale, lot);
-      }
-      // A recovery may have undone the cancellation.
-      if (lot.state.hasAfterSaleCharges()
-          && lot.state.getAdjustmentsList().stream().anyMatch(it -> it.getBuyer().isEmpty())) {
-        return lot.state.getAfterSaleCharges();
-      }
-      return lot.isRecovered() ? null : charges.atClose(sale, lot);
-    }
-    if (lot.is(LotStatus.SOLD)) {
-      return lot.isRecovered() ? null : lot.state.getCharges();
-    }
-    if (!lot.isSold()) {
-      return chargeTerms(sale, lot);
-    }
-    return lot.state.hasCharges() ? lot.state.getCharges() : null;
-  }
-
-  /**
-   * What an adjustment's buyer owes, or null if that cannot be known. Amounts that staff have not
-   * given follow from the close's terms, or from those of the buyer's bid if they come to less.
-   */
-  private @Nullable Amounts owed(
-      Sale sale, Lot lot, Bidder buyer, Adjust.Builder given, @Nullable ChargeTerms terms) {
-    long hammer = given.getHammer();
-    ChargedAs as = charges.chargedAs(sale, lot, buyer);
-    Amounts due =
-        terms == null ? recoveredAmounts(sale, lot, hammer) : ChargeLines.charge(terms, as, hammer);
-    ChargeTerms ofBid = due == null ? null : charges.ofBid(sale, lot, buyer, hammer);
-    boolean lost = terms == null;
-    if (due != null
-        && ofBid != null
-        && ChargeLines.charge(ofBid, as, hammer).getTotal() < due.getTotal()) {
-      terms = ofBid;
-      due = ChargeLines.charge(ofBid, as, hammer);
-    }
-    if (given.hasPremium() && given.hasTax()) {
-      return due == null
-          ? Money.amounts(hammer, given.getPremium(), given.getTax())
-          : ChargeLines.restate(due, given.getPremium(), given.getTax());
-    }
-    // Recovered lines hold only for the buyer who was charged them.
-    if (due == null
-        || (lost
-            && (given.hasPremium()
-                || (due.getLinesCount() > 0 && !buyer.id.equals(lot.buyer()))))) {
-      return null;
-    }
-    if (given.hasPremium()) {
-      return ChargeLines.withPremium(Objects.requireNonNull(terms), as, hammer, given.getPremium());
-    }
-    return given.hasTax()
-        ? ChargeLines.restate(due, ChargeLines.premiumOf(due), given.getTax())
-        : due;
-  }
-
-  /** A sale that was recovered from the books has known amounts only at prices that it has had. */
-  private @Nullable Amounts recoveredAmounts(Sale sale, Lot lot, long hammer) {
-    if (!workingSet.shard.features().defersToBooks()) {
-      return Money.charge(lot.state.getCharges(), hammer);
-    }
-    SettlementView before = settlements.view(lot);
-    // The last adjustment may have had another bidder's charges.
-    if (workingSet.shard.features().bindsBids() && hammer == before.getSettlement().getHammer()) {
-      return Settlements.amounts(before.getSettlement());
-    }
-    if (hammer == before.getAmounts().getHammer()) {
-      return before.getAmounts();
-    }
-    if (!workingSet.shard.features().guessesLostTerms()) {
-      return null;
-    }
-    List<Amounts> booked =
-        List.of(Settlements.amounts(before.getSettlement()), before.getAmounts());
-    return Stream.of(chargeTerms(sale, lot), lot.state.getCharges())
-        .filter(
-            terms -> booked.stream().allMatch(it -> Money.charge(terms, it.getHammer()).equals(it)))
-        .findFirst()
-        .map(terms -> Money.charge(terms, hammer))
-        .orElse(null);
-  }
-
   private static long highestAdjustment(Lot lot) {
     return lot.state.getAdjustmentsList().stream()
         .mapToLong(it -> Settlements.adjustmentRank(it.getId()))
         .max()
         .orElse(0);
-  }
-
-  private static ChargeTerms chargeTerms(Sale sale, Lot lot) {
-    return lot.chargeTerms(sale.terms());
   }
 }

@@ -3,6 +3,7 @@ package gavel.auction.settlement;
 import gavel.auction.bidders.Registry;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Offerings;
 import gavel.auction.state.ReofferIds;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
@@ -182,6 +183,7 @@ final class BookedLots {
     close(sale, lot, booking);
     if (!last.equals(lot.id())) {
       lot.state.clearReofferedAs().clearBidsCarried().clearDroppedBids();
+      new Offerings(workingSet).endAt(sale, lot);
       withdrawReoffer(sale.id, last);
     }
     return overruled;
@@ -246,7 +248,9 @@ final class BookedLots {
     var state = lot.state;
     if (quantity != state.getQuantity()) {
       if (!state.getLeader().isEmpty()) {
-        workingSet.bidder(sale, state.getLeader()).commit(sale, -lot.whole(state.getMaximum()));
+        workingSet
+            .bidder(sale, state.getLeader())
+            .commit(sale, -lot.committedBy(state.getMaximum()));
       }
       state.clearMaximum().setQuantity(quantity);
     }

@@ -9,11 +9,9 @@ import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Money;
-import gavel.auction.state.Moves;
-import gavel.auction.state.OwnBids;
-import gavel.auction.state.Platforms;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Search;
+import gavel.auction.state.Standings;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.BidSource;
@@ -27,13 +25,10 @@ import gavel.protocol.auction.store.ChargeTerms;
 import gavel.protocol.auction.store.FormerCharges;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.OwnBid;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,14 +144,14 @@ public final class Charges {
   }
 
   /** Keeps those of a sealed bid that has taken the lead. */
-  public static void noteLead(Lot lot, Event.Builder bid) {
+  public void noteLead(Lot lot, Event.Builder bid) {
     lead(lot, bid, bid.getChargeChanges(), bid.getBeforeTaxCode());
   }
 
-  private static void lead(Lot lot, Event.Builder bid, int number, boolean formerCode) {
+  private void lead(Lot lot, Event.Builder bid, int number, boolean formerCode) {
     lot.state.setChargeChanges(number).setLedBeforeTaxCode(formerCode).clearChargedAs();
-    if (bid.hasChargedAs()) {
-      lot.state.setChargedAs(bid.getChargedAs());
+    if (bid.hasChargedAs() || workingSet.shard.features().keepsStandings()) {
+      lot.state.setChargedAs(Standings.sourceOf(bid));
     }
   }
 
@@ -170,23 +165,6 @@ public final class Charges {
             .setSource(bid.getSource())
             .setPlatform(bid.getPlatform())
             .build();
-  }
-
-  /** For an adjustment: the buyer's class as it is now, and the source of any bid of theirs. */
-  ChargedAs chargedAs(Sale sale, Lot lot, Bidder buyer) {
-    ChargedAs.Builder as;
-    if (buyer.id.equals(lot.state.getSettlement().getBuyer())) {
-      as = lot.state.getChargedAs().toBuilder();
-    } else {
-      OwnBid bid = OwnBids.find(workingSet.records, sale, lot, buyer);
-      as =
-          bid == null || bid.getAmount() == 0
-              ? ChargedAs.newBuilder().setWithoutBid(true)
-              : bid.getChargedAs().toBuilder();
-    }
-    return as.setBuyerClass(buyer.state.getBuyerClass())
-        .setPlatform(Platforms.of(sale, buyer.id))
-        .build();
   }
 
   /** Keeps those of the bid from the old lot that leads its re-offer. */
@@ -233,33 +211,61 @@ public final class Charges {
         : lot.chargeTerms(sale.terms());
   }
 
-  /** What the leader owes. Their class is likewise that at their bid, or the present if cheaper. */
+  /**
+   * What the leader owes. Their class is likewise that at their bid, or the present if cheaper. The
+   * lot keeps how that was decided, for its adjustments.
+   */
   Amounts dueAtClose(Sale sale, Lot lot, Bidder leader) {
     long hammer = lot.whole(lot.state.getPrice());
-    ChargedAs atBid = lot.state.getChargedAs();
-    return Stream.of(atBid.toBuilder().setBuyerClass(leader.state.getBuyerClass()).build(), atBid)
-        .distinct()
-        .map(buyer -> ChargeLines.charge(ofClose(sale, lot, buyer), buyer, hammer))
-        .min(Comparator.comparingLong(Amounts::getTotal))
-        .orElseThrow();
+    boolean itemised = ChargeLines.isItemised(sale.terms());
+    ChargedAs atBid =
+        itemised ? new Standings(workingSet).ofLeader(sale, lot) : lot.state.getChargedAs();
+    ChargedAs now = atBid.toBuilder().setBuyerClass(leader.state.getBuyerClass()).build();
+    ChargedAs buyer =
+        now.equals(atBid)
+                || total(ofClose(sale, lot, now), now, hammer)
+                    <= total(ofClose(sale, lot, atBid), atBid, hammer)
+            ? now
+            : atBid;
+    if (itemised && workingSet.shard.features().keepsStandings()) {
+      lot.state.setChargedAs(buyer);
+    }
+    return ChargeLines.charge(ofClose(sale, lot, buyer), buyer, hammer);
   }
 
-  /** Those of a bidder's last bid on a sold lot, or null if they are not known. */
-  public @Nullable ChargeTerms ofBid(Sale sale, Lot lot, Bidder bidder, long hammer) {
+  /** A class that was listed after these terms counts under them too. */
+  ChargeTerms withPresentClasses(Sale sale, ChargeTerms terms) {
+    if (!workingSet.shard.features().keepsStandings() || !ChargeLines.isItemised(sale.terms())) {
+      return terms;
+    }
+    var whole = terms.toBuilder().setItemised(true);
+    sale.terms().getBuyerClassesList().stream()
+        .filter(
+            it ->
+                terms.getBuyerClassesList().stream()
+                    .noneMatch(had -> had.getCode().equals(it.getCode())))
+        .forEach(whole::addBuyerClasses);
+    return whole.build();
+  }
+
+  /** Those of a bidder's {@link Standings#latest} bid, or null if they are not known. */
+  @Nullable ChargeTerms ofBid(Sale sale, Lot lot, Bidder bidder, OwnBid bid, long hammer) {
     if (!workingSet.shard.features().bindsBids()) {
       return null;
     }
     if (bidder.id.equals(lot.state.getSettlement().getBuyer())) {
       return ofWinningBid(sale, lot);
     }
-    OwnBid bid = OwnBids.find(workingSet.records, sale, lot, bidder);
-    if (bid == null || bid.getAmount() == 0) {
-      return null;
-    }
+
     boolean formerCode = bid.getBeforeTaxCode();
     int number =
         numberOfBid(
-            sale, lot, bid.getChargeChanges(), formerCode, hammer, () -> last(sale, lot, bidder));
+            sale,
+            lot,
+            bid.getChargeChanges(),
+            formerCode,
+            hammer,
+            () -> new Standings(workingSet).lastPlaced(sale, lot, bidder));
     return terms(sale, lot, number, formerCode);
   }
 
@@ -300,22 +306,6 @@ public final class Charges {
             Comparator.comparingLong(
                 it -> total(terms(sale, lot, it, formerCode), ORDINARY, hammer)))
         .orElseThrow();
-  }
-
-  /** A bidder's last accepted bid on a lot, or null if it is too far back. */
-  private @Nullable Event last(Sale sale, Lot lot, Bidder bidder) {
-    List<Event> found = new ArrayList<>();
-    Moves.walk(
-        workingSet.history.of(sale, lot),
-        Moves.newest(lot),
-        Moves.MAX_READ,
-        move -> {
-          if (move.getType() == Event.Type.BID_ACCEPTED && move.getBidder().equals(bidder.id)) {
-            found.add(move);
-          }
-          return found.isEmpty();
-        });
-    return found.isEmpty() ? null : found.getFirst();
   }
 
   /** A bid as it was first placed, since a carried one has the time of its replay. */
@@ -375,7 +365,7 @@ public final class Charges {
     if (number == sale.state.getChargeChanges() && !formerCode) {
       return present;
     }
-    ChargeTerms atBid = terms(sale, lot, number, formerCode);
+    ChargeTerms atBid = withPresentClasses(sale, terms(sale, lot, number, formerCode));
     return total(atBid, buyer, hammer) < total(present, buyer, hammer) ? atBid : present;
   }
 

@@ -9,6 +9,7 @@ import gavel.auction.state.Money;
 import gavel.auction.state.Platforms;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Standings;
 import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.Epoch;
@@ -91,7 +92,7 @@ public final class Settlements {
     }
     var state = lot.state;
     if (!state.getLeader().isEmpty()) {
-      workingSet.bidder(sale, state.getLeader()).commit(sale, -lot.whole(state.getMaximum()));
+      workingSet.bidder(sale, state.getLeader()).commit(sale, -lot.committedBy(state.getMaximum()));
     }
     if (settlement.getOutcome() == LotStatus.SOLD) {
       state.setLeader(settlement.getBuyer()).setCharges(charges.ofClose(sale, lot));
@@ -118,7 +119,7 @@ public final class Settlements {
       bill(sale, lot, settlement.getBuyer(), -1, amounts(settlement));
     }
     if (!state.getLeader().isEmpty()) {
-      workingSet.bidder(sale, state.getLeader()).commit(sale, lot.whole(state.getMaximum()));
+      workingSet.bidder(sale, state.getLeader()).commit(sale, lot.committedBy(state.getMaximum()));
     }
     count(sale, settlement.getOutcome(), -1);
     state
@@ -209,6 +210,7 @@ public final class Settlements {
 
   void recordAdjustment(Sale sale, Lot lot, Settlement correction, Event.Builder event) {
     stand(sale, lot, -1);
+    String paddle = new Standings(workingSet).paddleBehind(sale, lot, correction.getBuyer());
     lot.state.addAdjustments(
         Adjustment.newBuilder()
             .setId(correction.getId())
@@ -219,12 +221,13 @@ public final class Settlements {
             .setPaddle(correction.getPaddle())
             .setAmounts(amounts(correction))
             .setAt(correction.getClosedAt())
+            .setStandsFor(paddle)
             .setBy(event.getBy())
             .setReason(event.getReason()));
     stand(sale, lot, 1);
-    if (!correction.getBuyer().isEmpty()) {
-      workingSet.bidder(sale, correction.getBuyer()).noteLessRoom(workingSet.shard);
-    }
+    Stream.of(correction.getBuyer(), paddle)
+        .filter(id -> !id.isEmpty())
+        .forEach(id -> workingSet.bidder(sale, id).noteLessRoom(workingSet.shard));
     lot.changedVisibly = true;
     event.setType(Event.Type.ADJUSTED).setBidder(correction.getBuyer());
     event.setCode(lot.isCancelled() ? Outcomes.CANCELLED : "");
@@ -300,7 +303,11 @@ public final class Settlements {
     if (lot.isCancelled()) {
       sale.state.setCancelled(sale.state.getCancelled() + sign);
     } else if (lot.isSold()) {
-      bill(sale, lot, lot.buyer(), sign, view(lot).getAmounts());
+      Amounts amounts = view(lot).getAmounts();
+      bill(sale, lot, lot.buyer(), sign, amounts);
+      if (!lot.standsFor().isEmpty()) {
+        workingSet.bidder(sale, lot.standsFor()).commit(sale, sign * amounts.getHammer());
+      }
       sale.state.setSold(sale.state.getSold() + sign);
     } else {
       sale.state.setPassed(sale.state.getPassed() + sign);

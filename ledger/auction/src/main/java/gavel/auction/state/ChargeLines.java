@@ -45,26 +45,45 @@ public final class ChargeLines {
     if (!terms.getItemised()) {
       return Money.withTax(terms, hammer, premium);
     }
-    var tax = new Money.Line();
-    tax.add(hammer, terms.getHammerTaxBps());
-    tax.add(premium, terms.getPremiumTaxBps());
     List<ChargeLine> others = new ArrayList<>();
     for (Charge charge : terms.getChargesList()) {
       long amount = amount(charge, hammer);
       if (!charge.getReplacesPremium() && amount > 0 && applies(terms, charge, buyer, hammer)) {
         others.add(line(charge.getCode(), charge.getTitle(), amount));
-        tax.add(amount, charge.getTaxBps());
       }
     }
-    return itemised(hammer, premium, others, isExempt(terms, buyer, TAX) ? 0 : tax.rounded());
+    return itemised(hammer, premium, others, tax(terms, buyer, hammer, premium, others));
+  }
+
+  /** The tax that goes with another premium, if the hammer price and the other charges stay. */
+  public static long taxOn(ChargeTerms terms, ChargedAs buyer, Amounts due, long premium) {
+    return tax(terms, buyer, due.getHammer(), premium, others(due));
+  }
+
+  private static long tax(
+      ChargeTerms terms, ChargedAs buyer, long hammer, long premium, List<ChargeLine> others) {
+    var tax = new Money.Line();
+    tax.add(hammer, terms.getHammerTaxBps());
+    tax.add(premium, terms.getPremiumTaxBps());
+    for (ChargeLine line : others) {
+      terms.getChargesList().stream()
+          .filter(charge -> charge.getCode().equals(line.getCode()))
+          .forEach(charge -> tax.add(line.getAmount(), charge.getTaxBps()));
+    }
+    return isExempt(terms, buyer, TAX) ? 0 : tax.rounded();
+  }
+
+  private static List<ChargeLine> others(Amounts due) {
+    return due.getLinesCount() == 0
+        ? List.of()
+        : due.getLinesList().subList(1, due.getLinesCount() - 1);
   }
 
   /** The same amounts with another premium and tax. Any other charges stay. */
   public static Amounts restate(Amounts due, long premium, long tax) {
-    List<ChargeLine> lines = due.getLinesList();
-    return lines.isEmpty()
+    return due.getLinesCount() == 0
         ? Money.amounts(due.getHammer(), premium, tax)
-        : itemised(due.getHammer(), premium, lines.subList(1, lines.size() - 1), tax);
+        : itemised(due.getHammer(), premium, others(due), tax);
   }
 
   /** Without the other charges. */

@@ -19,6 +19,16 @@ public final class HeldBids {
     return key(sale, lot, bid.getAmount(), bid.getSequence());
   }
 
+  /**
+   * Files a bid under a lower amount while its book is being emptied. It keeps its own as uncut.
+   */
+  public static void refile(Records records, Sale sale, Lot lot, Event filed, long amount) {
+    long uncut = Math.max(filed.getAmount(), filed.getUncutAmount());
+    Event lower = filed.toBuilder().setAmount(amount).setUncutAmount(uncut).build();
+    records.delete(key(sale, lot, filed));
+    records.put(key(sale, lot, lower), lower);
+  }
+
   /** Up to {@code most} of those after this one. A blank event stands before all. */
   public static List<Event> after(Records records, Sale sale, Lot lot, Event last, int most) {
     List<Event> bids = new ArrayList<>();

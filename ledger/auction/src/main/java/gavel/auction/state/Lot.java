@@ -112,6 +112,13 @@ public final class Lot extends Cached {
         : state.getAdjustmentsList().getLast().getBuyer();
   }
 
+  /** The platform's paddle whose limit it still uses, though another buyer owes for it, or "". */
+  public String standsFor() {
+    return state.getAdjustmentsCount() == 0
+        ? ""
+        : state.getAdjustmentsList().getLast().getStandsFor();
+  }
+
   public boolean isSold() {
     return !buyer().isEmpty();
   }
@@ -156,6 +163,11 @@ public final class Lot extends Cached {
   /** What a bid of this amount, or such a change in one, comes to for the whole lot. */
   public long whole(long each) {
     return Math.multiplyExact(each, pieces());
+  }
+
+  /** What a leader's maximum, or a change in it, adds to the sum that their limit covers. */
+  public long committedBy(long maximum) {
+    return state.getLeadRests() ? 0 : whole(maximum);
   }
 
   /** The highest bid that a sum for the whole lot covers. */

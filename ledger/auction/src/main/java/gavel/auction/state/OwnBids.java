@@ -2,6 +2,7 @@ package gavel.auction.state;
 
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.EventOrBuilder;
 import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.store.OwnBid;
 import java.util.function.UnaryOperator;
@@ -21,16 +22,7 @@ public final class OwnBids {
     if (bidder.state.hasLastBid() && !last.getLot().equals(lot.id())) {
       records.put(Keys.ownBids(sale.id, bidder.id).lot(last.getLot()), last);
     }
-    var next =
-        OwnBid.newBuilder()
-            .setLot(lot.id())
-            .setAmount(bid.getAmount())
-            .setKind(bid.getKind())
-            .setChargeChanges(bid.getChargeChanges())
-            .setBeforeTaxCode(bid.getBeforeTaxCode());
-    if (bid.hasChargedAs()) {
-      next.setChargedAs(bid.getChargedAs());
-    }
+    var next = of(lot, bid);
     boolean mayBeCut = (lot.state.getCutBidders() & bit(bidder)) != 0;
     OwnBid replaced = mayBeCut ? find(records, sale, lot, bidder) : null;
     if (replaced != null) {
@@ -43,6 +35,17 @@ public final class OwnBids {
     }
     bidder.state.setLastBid(next);
     sale.tallied(bidder);
+  }
+
+  static OwnBid.Builder of(Lot lot, EventOrBuilder bid) {
+    var own =
+        OwnBid.newBuilder()
+            .setLot(lot.id())
+            .setAmount(bid.getAmount())
+            .setKind(bid.getKind())
+            .setChargeChanges(bid.getChargeChanges())
+            .setBeforeTaxCode(bid.getBeforeTaxCode());
+    return bid.hasChargedAs() ? own.setChargedAs(bid.getChargedAs()) : own;
   }
 
   /** Changes the bidder's record of the lot, which is blank if they have yet to bid on it. */

@@ -1,6 +1,8 @@
 package gavel.auction.state;
 
 import gavel.protocol.PlatformIds;
+import gavel.protocol.auction.BidSource;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.OtherPlatform;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
@@ -49,6 +51,20 @@ public final class Platforms {
   public static int paddleOf(Sale sale, String bidder) {
     int paddle = sale.terms().getPlatformsCount() == 0 ? 0 : PlatformIds.paddle(bidder);
     return paddle != 0 && standIn(sale, paddle).equals(bidder) ? paddle : 0;
+  }
+
+  /**
+   * Makes a bid that staff or a platform entered that platform's, or with "" the house's own. A
+   * platform's is replayed as a hand's, but keeps the clerk's source in case its paddle was a slip.
+   */
+  public static Event.Builder attribute(Shard shard, Event.Builder bid, String platform) {
+    BidSource entered = bid.hasEnteredAs() ? bid.getEnteredAs() : bid.getSource();
+    bid.setPlatform(platform)
+        .setSource(platform.isEmpty() ? entered : BidSource.FLOOR)
+        .clearEnteredAs();
+    return bid.getSource() != entered && shard.features().keepsStandings()
+        ? bid.setEnteredAs(entered)
+        : bid;
   }
 
   /** A platform's bid without a paddle can be given only one of that platform's. */
