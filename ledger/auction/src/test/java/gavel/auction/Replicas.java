@@ -20,7 +20,7 @@ import java.util.Random;
  * little, and puts off every write that it may.
  */
 public final class Replicas {
-  public final Saleroom room = new Saleroom();
+  public final Saleroom room;
   private final MemoryStore coldStore = new MemoryStore();
   private final Random random;
   private AuctionMachine cold = rebuild();
@@ -29,9 +29,14 @@ public final class Replicas {
       new AuctionMachine(lateStore, AuctionMachine.Listener.NONE, new Cache(30_000));
 
   public Replicas(Random random) {
+    this(random, AuctionMachine.FORMAT);
+  }
+
+  public Replicas(Random random, int format) {
     this.random = random;
-    cold.apply(1, 0, List.of(OwnerCommands.upgrade()));
-    late.apply(1, 0, List.of(OwnerCommands.upgrade()));
+    room = Saleroom.inFormat(format);
+    cold.apply(1, 0, List.of(OwnerCommands.upgrade(format)));
+    late.apply(1, 0, List.of(OwnerCommands.upgrade(format)));
   }
 
   public List<ByteString> apply(List<ByteString> entry) {

@@ -1,0 +1,124 @@
+package gavel.auction.twin;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+
+/** A twin's held bids: the sealed book, and either/or bids that wait. */
+final class TwinBook {
+  private final Twin sale;
+
+  /** The clients who may have gained room, in that order. */
+  private final Deque<String> freed = new ArrayDeque<>();
+
+  TwinBook(Twin sale) {
+    this.sale = sale;
+  }
+
+  /** A client's bid, which first puts its lot in the group that it names. */
+  String bid(TwinLot lot, TwinBid bid) {
+    String refusal =
+        bid.eitherOr.isEmpty() ? "" : join(lot, bid.bidder, bid.eitherOr.toLowerCase(Locale.ROOT));
+    return refusal.isEmpty() ? sale.bidding.bid(lot, bid) : refusal;
+  }
+
+  private String join(TwinLot lot, String client, String name) {
+    var groups = sale.person(client).groups;
+    List<String> group = groups.getOrDefault(name, new ArrayList<>());
+    if (group.contains(lot.goods)) {
+      if (!lot.held.containsKey(client)) {
+        group.remove(lot.goods);
+        group.add(lot.goods);
+      }
+      return "";
+    }
+    if (sale.kind == Twin.Kind.OPEN_BOOK
+        || groups.values().stream().anyMatch(other -> other.contains(lot.goods))
+        || group.size() == 20
+        || (sale.has(client, lot) && sale.isFull(name, lot, client))) {
+      return "either_or";
+    }
+    group.add(lot.goods);
+    groups.put(name, group);
+    return "";
+  }
+
+  String cancel(TwinLot lot, String bidder, long amount) {
+    TwinBid bid = lot.held.get(bidder);
+    if (sale.clock.isOver(lot) && (bid == null || !lot.isClosed() || !lot.reofferedAs.isEmpty())) {
+      return "closed";
+    }
+    if (bid == null || bid.amount != amount) {
+      return "no_sealed_bid";
+    }
+    lot.held.remove(bidder);
+    if (lot.placed.stream().noneMatch(it -> it.bidder.equals(bidder))) {
+      sale.person(bidder).groups.values().forEach(group -> group.remove(lot.goods));
+      sale.person(bidder).groups.values().removeIf(List::isEmpty);
+    }
+    return "";
+  }
+
+  String endGroup(String client, String name) {
+    List<String> group = sale.person(client).groups.remove(name.toLowerCase(Locale.ROOT));
+    if (group == null) {
+      return "no_such_group";
+    }
+    group.forEach(goods -> sale.lastOffering(goods).held.remove(client));
+    return "";
+  }
+
+  /** Plays them from the highest down, as their limits cut them, and the earliest first. */
+  void play(TwinLot lot, Collection<TwinBid> bids) {
+    if (bids.isEmpty()) {
+      return;
+    }
+    sale.bidding.cutLeader(lot);
+    bids.stream()
+        .sorted(Comparator.comparingLong(bid -> -fitting(lot, bid)))
+        .toList()
+        .forEach(bid -> sale.bidding.placeAgain(lot, bid));
+    bids.clear();
+  }
+
+  private long fitting(TwinLot lot, TwinBid bid) {
+    long room = sale.room(lot, bid.bidder);
+    return room >= bid.amount ? bid.amount : sale.floor(room);
+  }
+
+  void noteFreed(String client) {
+    if (sale.isTimed() && !sale.person(client).groups.isEmpty()) {
+      freed.add(client);
+    }
+  }
+
+  /** Places the waiting bids of clients who have room for them. */
+  void placeWaiting() {
+    while (sale.clock.pausedAt == 0 && !freed.isEmpty()) {
+      String client = freed.remove();
+      sale.person(client).groups.values().stream()
+          .flatMap(List::stream)
+          .forEach(goods -> placeWaiting(sale.lastOffering(goods), client));
+    }
+  }
+
+  private void placeWaiting(TwinLot lot, String client) {
+    if (!lot.held.containsKey(client) || sale.clock.isOver(lot) || sale.hasEnough(lot, client)) {
+      return;
+    }
+    TwinBid bid = lot.held.remove(client);
+    if (!lot.isLedBy(client)) {
+      if (bid.amount < sale.ask(lot) && !sale.bidding.steps(lot, bid)) {
+        return;
+      }
+      sale.bidding.cutLeader(lot);
+    }
+    long price = lot.price;
+    sale.bidding.placeAgain(lot, bid);
+    sale.bidding.show(lot, price, false);
+  }
+}

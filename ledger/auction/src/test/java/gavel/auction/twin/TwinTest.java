@@ -1,0 +1,23 @@
+package gavel.auction.twin;
+
+import org.junit.jupiter.api.Test;
+
+/** Random evenings of every command, in every kind of sale, must go exactly as the twin's do. */
+class TwinTest {
+  private static final int EVENINGS = Integer.getInteger("gavel.auction.evenings", 200);
+  private static final long FIRST_SEED = Long.getLong("gavel.seed", 1);
+
+  @Test
+  void theMachineAgreesWithItsTwin() {
+    var tally = new Tally();
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + EVENINGS; seed++) {
+      var evening = new Evening(seed, tally);
+      try {
+        evening.run();
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("gavel.seed=" + seed + "\n" + evening.story(), e);
+      }
+    }
+    tally.assertAllDrawn();
+  }
+}
