@@ -276,8 +276,9 @@ public final class Reconciler {
 
   private static Answer awaitsRoom(Reconcile request, String sale) {
     String why =
-        "has no room for the past sale %s until others have been packed and have left the disks";
-    return unavailable(request, why.formatted(sale)).toBuilder().setAwaitsRoom(true).build();
+        "has no room for the past sale %s until others have been packed and have left the disks"
+            .formatted(sale);
+    return unavailable(request, why).toBuilder().setAwaitsRoom(true).build();
   }
 
   private static Answer unavailable(Reconcile request, String why) {
