@@ -88,6 +88,9 @@ public final class Deadlines {
   /** A dial fails. A fresh one beats waiting for the kernel to repeat a SYN ever more slowly. */
   public static final int CONNECT = 2 * LINK_TICK;
 
+  /** A ledger node gives up a connection whose handshake has not finished. */
+  public static final int HANDSHAKE = 20 * LINK_TICK;
+
   /** A lane dials again beside a dial that hangs, which TCP would take a second to repeat. */
   public static final long DIAL_AFRESH = CONNECT * 3L / 5;
 
@@ -330,7 +333,7 @@ public final class Deadlines {
     requireRising(PEER_HEARTBEAT, MISSED_HEARTBEATS, STALE, SILENCE, DEAD_LINK, RELINK);
     requireRising(RECALL, LISTEN, LISTEN_AFTER_DIAL, SILENT_SEED);
     requireRising(STRAGGLER, SILENT_SEED, SILENT_SEED_AFTER_RESTORE);
-    requireRising(DIAL_AFRESH, CONNECT, DEAD_LINK);
+    requireRising(DIAL_AFRESH, CONNECT, DEAD_LINK, HANDSHAKE);
     requireRising(LAG, STRAGGLING, SILENCE, UNDECIDED);
     requireRising(RELINK, REVOKE, LAST_WORD);
     requireRising(DOOR, GAP, RETURN, JAM_ALLOWANCE, LONGEST_RETURN, JAM_PERIOD);

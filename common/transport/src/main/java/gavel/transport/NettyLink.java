@@ -52,6 +52,7 @@ final class NettyLink implements Link {
   static final int TICK_MILLIS = Deadlines.LINK_TICK;
   private static final long KEEP_ALIVE_NANOS = TICK_MILLIS * 1_000_000L / 2;
   private static final int OPENING_TICKS = 4;
+  private static final int HANDSHAKE_TICKS = Deadlines.HANDSHAKE / Deadlines.LINK_TICK;
   private static final int SILENT_TICKS = Deadlines.DEAD_LINK / Deadlines.LINK_TICK;
 
   private enum State {
@@ -197,9 +198,7 @@ final class NettyLink implements Link {
   void tick() {
     quietTicks++;
     if (state != State.OPEN) {
-      if (quietTicks >= OPENING_TICKS) {
-        end();
-      }
+      tickOpening();
     } else if (quietTicks >= SILENT_TICKS) {
       // Waiting longer would leave a healed link at the mercy of TCP's doubling retransmissions.
       if (network.self().role() == Role.TOOL) {
@@ -210,6 +209,23 @@ final class NettyLink implements Link {
       }
     } else if (loop.nanos() - wroteAt >= KEEP_ALIVE_NANOS) {
       writeEnvelope();
+    }
+  }
+
+  /**
+   * A starved ledger needs seconds for its first handshake, and a fresh dial would only give it
+   * more to do. Gateways and commands dial others meanwhile, or give their own verdict.
+   */
+  private void tickOpening() {
+    boolean isPatient =
+        network.self().role() == Role.LEDGER && channel != null && channel.isActive();
+    if (quietTicks < (isPatient ? HANDSHAKE_TICKS : OPENING_TICKS)) {
+      return;
+    }
+    if (isPatient && dialer) {
+      abandon("it took the connection, and did not finish the handshake");
+    } else {
+      end();
     }
   }
 

@@ -389,6 +389,26 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aLedgerWaitsForASlowPeersHandshakeButNotForEver() throws Exception {
+    End a = new End("a", false, "secret");
+    try (var slow = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      a.dial(slow.getLocalPort());
+      try (Socket taken = slow.accept()) {
+        assertThat(taken.getInputStream().read()).as("its greeting").isNotNegative();
+        for (int tick = 0; tick < 16; tick++) {
+          pass(500, a);
+        }
+        assertThat(a.heard).isEmpty();
+
+        for (int tick = 0; tick < 8; tick++) {
+          pass(500, a);
+        }
+        assertThat(a.next()).isEqualTo("closed");
+      }
+    }
+  }
+
+  @Test
   void closesWhenTheBacklogPassesItsCeiling() throws Exception {
     End a = new End("a", false, "secret");
     End b = new End("b", false, "secret");
