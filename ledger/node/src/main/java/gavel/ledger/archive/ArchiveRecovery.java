@@ -311,8 +311,8 @@ public final class ArchiveRecovery {
       return new Found(controls, Optional.empty(), Position.getDefaultInstance(), "", 0);
     }
     try {
-      ShardHistory.Tail tail = history.tail(last.get());
-      return new Found(controls, Optional.of(tail), tail.last(), "", stampOf(history, last.get()));
+      ShardHistory.End end = history.end(last.get());
+      return new Found(controls, Optional.of(end.tail()), end.tail().last(), "", end.stamp());
     } catch (ObjectStore.DamagedException e) {
       Position term = Position.newBuilder().setTerm(ObjectNames.tokenOfRun(last.get())).build();
       return new Found(
@@ -321,14 +321,6 @@ public final class ArchiveRecovery {
           term,
           "this disk cannot be compared with the archive (" + e.getMessage() + ")",
           0);
-    }
-  }
-
-  private static long stampOf(ShardHistory history, String run) throws IOException {
-    try {
-      return history.lastStamp(run);
-    } catch (ObjectStore.DamagedException _) {
-      return 0;
     }
   }
 

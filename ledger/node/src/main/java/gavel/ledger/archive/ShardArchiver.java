@@ -71,6 +71,10 @@ final class ShardArchiver {
   private long stretch;
 
   private Position sent = Position.getDefaultInstance();
+
+  /** Of the last command that has been sent, or 0 if that is unknown. */
+  private long sentStamp;
+
   private @Nullable Entry resend;
   private @Nullable Draft draft;
   private Mark lastCut;
@@ -146,6 +150,7 @@ final class ShardArchiver {
   private void beginStretch(Position after) {
     stretch = stream.newNumber();
     sent = after;
+    sentStamp = 0;
     note.clearRun().setThrough(after);
   }
 
@@ -375,7 +380,16 @@ final class ShardArchiver {
       lastCut = partlyCut;
       partlyCut = now;
     }
-    Segment.Part built = part.setIndex(sent.getIndex()).setTerm(sent.getTerm()).build();
+    sentStamp =
+        sent.getIndex() == now.index()
+            ? replica.state().stamp()
+            : part.getEntriesList().reversed().stream()
+                .map(ShardState::stampOf)
+                .filter(stamp -> stamp > 0)
+                .findFirst()
+                .orElse(sentStamp);
+    Segment.Part built =
+        part.setIndex(sent.getIndex()).setTerm(sent.getTerm()).setStamp(sentStamp).build();
     Position through = sent;
     Mark covered = lastCut;
     return new Cut(built, () -> stored(built, through, covered));

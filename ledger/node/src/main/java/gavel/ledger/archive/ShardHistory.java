@@ -40,6 +40,14 @@ final class ShardHistory {
   record Tail(
       String name, Run run, long lastSegment, Position last, String lastObject, boolean gapless) {}
 
+  /**
+   * How far a run has come.
+   *
+   * @param tail it is not known to be gapless
+   * @param stamp of the shard's last command, or 0 if that cannot be read
+   */
+  record End(Tail tail, long stamp) {}
+
   private final ObjectStore store;
   private final ObjectNames names;
   private final int shard;
@@ -69,6 +77,38 @@ final class ShardHistory {
 
   Tail tail(String name) throws IOException {
     return tail(name, Long.MAX_VALUE, _ -> true);
+  }
+
+  /**
+   * A stream can have a day's segments, and its last says how far each of its shards has come. They
+   * are all listed only if that one is of 0.7.0, or is damaged, or the shard had left the stream.
+   */
+  End end(String name) throws IOException {
+    Run run = run(name);
+    Optional<SegmentName> last =
+        new StreamEnd(store, names, run.getStream()).from(run.getFirstSegment());
+    try {
+      Segment.Part part = last.isEmpty() ? null : partOf(store.get(last.get().name()), run);
+      if (part != null && part.getStamp() > 0) {
+        var tail =
+            new Tail(name, run, last.get().number(), lastOf(part, run), last.get().name(), false);
+        return new End(tail, part.getStamp());
+      }
+    } catch (DamagedException _) {
+      // It may have had nothing of this shard's.
+    }
+    Tail tail = tail(name);
+    try {
+      return new End(tail, lastStamp(name));
+    } catch (DamagedException _) {
+      return new End(tail, 0);
+    }
+  }
+
+  private static Position lastOf(Segment.Part part, Run run) {
+    return part.getIndex() > run.getAfter().getIndex()
+        ? Position.newBuilder().setIndex(part.getIndex()).setTerm(part.getTerm()).build()
+        : run.getAfter();
   }
 
   /** The stamp of a run's last command. */
@@ -126,15 +166,11 @@ final class ShardHistory {
       for (SegmentName segment : page.reversed()) {
         Segment.Part part = segment.mayHold(shard) ? partOf(store.get(segment.name()), run) : null;
         if (part != null && willDo.test(part)) {
-          Position last =
-              part.getIndex() > run.getAfter().getIndex()
-                  ? Position.newBuilder().setIndex(part.getIndex()).setTerm(part.getTerm()).build()
-                  : run.getAfter();
           return new Tail(
               name,
               run,
               segments.highest,
-              last,
+              lastOf(part, run),
               segment.name(),
               segment.number() < segments.firstMissing);
         }
