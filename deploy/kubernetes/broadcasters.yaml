@@ -27,11 +27,12 @@ spec:
       containers:
         - name: broadcaster
           image: gavel
+          # A wildcard certificate covers one label, and some machines' names have dots.
+          command: [bash, -c, 'exec gavel "$@" --advertise="https://${NODE%%.*}.bid.example.com"', gavel]
           args:
             - broadcaster
             - --name=broadcaster-$(NODE)
             - --listen=0.0.0.0:8080
-            - --advertise=https://$(NODE).bid.example.com
             - --no-balancer
             - --probes=0.0.0.0:8082
             - --lanes=2

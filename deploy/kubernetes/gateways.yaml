@@ -22,6 +22,13 @@ spec:
   ports:
     - {name: https, port: 443, targetPort: 8080}
 ---
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: gavel-gateway
+  # On EKS, name the role that may use the photographs' bucket.
+  # annotations: {eks.amazonaws.com/role-arn: "arn:aws:iam::ACCOUNT:role/ROLE"}
+---
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -38,6 +45,7 @@ spec:
     metadata:
       labels: {app: gavel-gateway}
     spec:
+      serviceAccountName: gavel-gateway
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
@@ -80,6 +88,9 @@ spec:
             - name: GAVEL_CORES
               valueFrom:
                 resourceFieldRef: {resource: requests.cpu}
+          # For a store that needs AWS_ variables.
+          envFrom:
+            - secretRef: {name: gavel-photographs, optional: true}
           resources:
             requests: {cpu: 2, memory: 3Gi}
             limits: {memory: 3Gi}

@@ -27,8 +27,9 @@ spec:
   replicas: 3
   # The first would never be ready alone. This cannot be changed later.
   podManagementPolicy: Parallel
-  # Longer than CoreDNS keeps a pod's old address.
-  minReadySeconds: 35
+  # With Parallel, a rolling update would delete one ledger while another is down.
+  # docs/deploying.md has the script that replaces them in turn.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: gavel-ledger}
   template:
@@ -51,10 +52,11 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: gavel-ledger}
+      # A pod's volumes keep it in its first zone for good.
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
+          whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {app: gavel-ledger}
       containers:
@@ -85,6 +87,9 @@ spec:
             - name: GAVEL_CORES
               valueFrom:
                 resourceFieldRef: {resource: requests.cpu}
+          # For a store that needs AWS_ variables.
+          envFrom:
+            - secretRef: {name: gavel-store, optional: true}
           # A limit on CPU would pause the node in a storm.
           resources:
             requests: {cpu: 4, memory: 2Gi}
@@ -107,6 +112,8 @@ spec:
             failureThreshold: 6
           readinessProbe:
             httpGet: {scheme: HTTPS, port: 8181, path: /readyz}
+            # Longer than CoreDNS keeps a pod's old address, so that a drain waits for that too.
+            initialDelaySeconds: 35
             periodSeconds: 2
             timeoutSeconds: 3
           securityContext:
@@ -117,9 +124,13 @@ spec:
             - {name: data, mountPath: /var/lib/gavel}
             - {name: notes, mountPath: /var/lib/gavel-notes}
             - {name: secrets, mountPath: /etc/gavel, readOnly: true}
+            # For a restore from the archive.
+            - {name: tmp, mountPath: /tmp}
       volumes:
         - name: secrets
           secret: {secretName: gavel-secrets, defaultMode: 0440}
+        - name: tmp
+          emptyDir: {}
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -121,9 +121,9 @@ class Pod:
         }
 
     def command(self, *arguments: str) -> list[str]:
-        """Runs gavel as process 1, where only its claims and /dev/shm can be written."""
+        """Runs gavel as process 1, where only its volumes and /dev/shm can be written."""
         user = self.spec["securityContext"]
-        secrets = {each["name"]: each["secret"]["secretName"] for each in self.spec["volumes"]}
+        volumes = {each["name"]: each for each in self.spec["volumes"]}
         words = f"""ip netns exec {self.namespace} bwrap --clearenv --unshare-pid --as-pid-1
             --unshare-uts --hostname {self.name} --proc /proc --dev /dev --dir /tmp
             --dir /opt --dir /var/lib --dir /etc --ro-bind {self.cluster.hosts} /etc/hosts
@@ -131,8 +131,12 @@ class Pod:
             --ro-bind {java_home()} /opt/jdk --ro-bind {HOME} /opt/gavel
             --bind /run/{self.namespace} /dev/shm""".split()
         for mount in self.container["volumeMounts"]:
-            if secret := secrets.get(mount["name"]):
-                words += ["--ro-bind", str(self.cluster.folder / secret), mount["mountPath"]]
+            volume = volumes.get(mount["name"], {})
+            if "secret" in volume:
+                secret = self.cluster.folder / volume["secret"]["secretName"]
+                words += ["--ro-bind", str(secret), mount["mountPath"]]
+            elif "emptyDir" in volume:
+                words += ["--perms", "1777", "--tmpfs", mount["mountPath"]]
             else:
                 words += ["--bind", str(self.claims / mount["name"]), mount["mountPath"]]
         for name, value in (self.variables() | {"PATH": "/usr/bin", "RESOLV_MULTI": "on"}).items():

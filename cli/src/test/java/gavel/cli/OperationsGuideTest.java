@@ -39,10 +39,49 @@ class OperationsGuideTest {
       boolean sshWorks, int downAfter, int restarts, int status) throws Exception {
     String settings = "SSH_WORKS=%b DOWN_AFTER=%d\n".formatted(sshWorks, downAfter);
 
-    Run run = Run.of(new ProcessBuilder("bash", "-c", settings + MOCKS + block("for node in")));
+    Run run =
+        Run.of(
+            new ProcessBuilder(
+                "bash", "-c", settings + MOCKS + block("operations.md", "for node in")));
 
     assertThat(run.out().lines()).containsExactly(String.valueOf(restarts));
     assertThat(run.status()).isEqualTo(status);
+  }
+
+  /** With parallel pods, Kubernetes' own rollout passes over one that is not ready. */
+  @ParameterizedTest
+  @CsvSource({"9, 3, 0", "1, 1, 1", "0, 0, 1"})
+  void ledgersPodsAreReplacedOnlyWhileAllIsWell(int downAfter, int restarts, int status)
+      throws Exception {
+    String kubectl =
+        """
+        DOWN_AFTER=%d
+        kubectl() {
+          case $1 in
+            get) echo pod/0 pod/1 pod/2 ;;
+            delete) restarts=$((restarts + 1)) ;;
+            exec) "${@:4}" ;;
+          esac
+        }
+        """
+            .formatted(downAfter);
+
+    Run run =
+        Run.of(
+            new ProcessBuilder(
+                "bash", "-c", kubectl + MOCKS + block("deploying.md", "for pod in")));
+
+    assertThat(run.out().lines()).containsExactly(String.valueOf(restarts));
+    assertThat(run.status()).isEqualTo(status);
+    assertThat(Files.readAllLines(Path.of("../deploy/kubernetes/ledgers.yaml")))
+        .contains("  updateStrategy: {type: OnDelete}");
+  }
+
+  @Test
+  void theUnitThatLeavesHasTheLedgersVariablesAndHidesNoFailure() throws IOException {
+    assertThat(Files.readAllLines(Path.of("../deploy/systemd/gavel-leave.service")))
+        .contains("EnvironmentFile=-/etc/gavel/ledger.env")
+        .noneMatch(line -> line.startsWith("ExecStop=-"));
   }
 
   @Test
@@ -96,9 +135,9 @@ class OperationsGuideTest {
     assertThatThrownBy(status::call).hasMessageEndingWith("--ledger and --secrets");
   }
 
-  private static String block(String containing) throws IOException {
+  private static String block(String page, String containing) throws IOException {
     return Pattern.compile("(?s)```[a-z]*\n(.*?)```")
-        .matcher(Files.readString(Path.of("../docs/operations.md")))
+        .matcher(Files.readString(Path.of("../docs", page)))
         .results()
         .map(match -> match.group(1))
         .filter(block -> block.contains(containing))
