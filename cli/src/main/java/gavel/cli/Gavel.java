@@ -112,7 +112,10 @@ public final class Gavel {
   private static List<Class<?>> commandsFor(String[] args) {
     for (Class<?> command : COMMANDS) {
       if (args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0])) {
-        return List.of(command);
+        // That takes a ledger's options, and checks them.
+        return command == LeaveCommand.class
+            ? List.of(command, LedgerCommand.class)
+            : List.of(command);
       }
     }
     return COMMANDS;

@@ -11,11 +11,14 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.Unmatched;
 
@@ -47,6 +50,7 @@ public final class LeaveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    requireLedgersOptions();
     String address =
         listen.getAddress().isAnyLocalAddress()
             ? Addresses.LOOPBACK + ":" + listen.getPort()
@@ -64,5 +68,22 @@ public final class LeaveCommand implements Callable<Integer> {
         .getOut()
         .println("Shut the machine down now, so that the ledger stops cleanly within 30 s.");
     return 0;
+  }
+
+  /** Otherwise a mistaken option would send the word to the default address, and another node. */
+  private void requireLedgersOptions() {
+    CommandSpec ledger = spec.parent().subcommands().get("ledger").getCommandSpec();
+    for (Iterator<String> words = ledgersOtherOptions.iterator(); words.hasNext(); ) {
+      String word = words.next();
+      OptionSpec option = ledger.optionsMap().get(word.split("=", 2)[0]);
+      if (option == null) {
+        throw new ParameterException(
+            spec.commandLine(),
+            "'%s' is no option of a ledger's; name the ledger with --listen".formatted(word));
+      }
+      if (option.arity().min() > 0 && !word.contains("=") && words.hasNext()) {
+        words.next();
+      }
+    }
   }
 }

@@ -3,6 +3,7 @@ package gavel.cli.operator;
 import gavel.cli.ClusterFile;
 import gavel.cli.CommandFailure;
 import gavel.directory.Shards;
+import gavel.ledger.replication.AbsenceLogger;
 import gavel.ledger.settlement.BooksWatch;
 import gavel.ports.CellNames;
 import gavel.ports.Release;
@@ -25,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,6 +48,7 @@ import tools.jackson.databind.json.JsonMapper;
       "  caught_up      In each of its shards, this ledger is proven, and within 32",
       "                 log entries of the owner that it follows.",
       "  waiting        Why this node waits after a start.",
+      "  waits          What each replica has awaited for a second or more.",
       "  waits_for      The silent members that this shard waits for.",
       "  vouch          The command that ends those waits, if their disks are gone.",
       "  home           The regions to which this shard's sales keep it.",
@@ -61,8 +64,8 @@ import tools.jackson.databind.json.JsonMapper;
 public final class StatusCommand implements Callable<Integer> {
   private static final Status UNKNOWN =
       new Status(
-          null, false, false, 0, "", 0, List.of(), List.of(), List.of(), List.of(), null, null,
-          null);
+          null, false, false, 0, "", 0, List.of(), List.of(), List.of(), List.of(), List.of(), null,
+          null, null);
 
   @Spec CommandSpec spec;
   @Mixin TargetCluster target;
@@ -133,6 +136,7 @@ public final class StatusCommand implements Callable<Integer> {
       List<String> staleDirectory,
       List<Node> nodes,
       List<Shard> shards,
+      List<WaitView> waits,
       @Nullable ArchiveView archive,
       @Nullable PoolView broadcasters,
       @Nullable String vouch) {}
@@ -190,6 +194,9 @@ public final class StatusCommand implements Callable<Integer> {
           survey.staleCopies(cell),
           nodes,
           shards,
+          WaitView.of(
+              survey.statuses().values(),
+              shards.stream().map(Shard::shard).collect(Collectors.toSet())),
           archive,
           PoolView.of(ledgers, survey),
           survey.vouchForAwaited(local.isEmpty()).map(target::command).orElse(null));
@@ -406,6 +413,7 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static void printWaits(Status status, PrintWriter out) {
+    WaitView.print(status.waits, out);
     Map<String, List<String>> nodesByReason = new TreeMap<>();
     for (Node node : status.nodes) {
       if (node.waiting != null) {
@@ -438,13 +446,22 @@ public final class StatusCommand implements Callable<Integer> {
     for (Node node : status.nodes) {
       List<Shard> held =
           status.shards.stream().filter(s -> s.replicas.contains(node.name)).toList();
-      if (status.serving && !node.up && !held.isEmpty()) {
-        out.printf(
-            held.stream().allMatch(shard -> shard.absent.contains(node.name))
-                ? "%s is logged as absent, so shards do not wait for it after another's reboot.%n"
-                : "%s is not logged as absent, so run 'gavel leave' on another ledger before its reboot.%n",
-            node.name);
+      boolean hangs =
+          status.waits.stream().anyMatch(it -> it.node().equals(node.name) && it.isForItsDisk());
+      if (!status.serving || (node.up && !hangs) || held.isEmpty()) {
+        continue;
       }
+      String advice;
+      if (held.stream().allMatch(shard -> shard.absent.contains(node.name))) {
+        advice = "is logged as absent, so shards do not wait for it after another's reboot";
+      } else if (status.format < AbsenceLogger.FORMAT) {
+        advice =
+            "cannot be logged as absent before format 6, so reboot no other ledger until it is back";
+      } else {
+        advice =
+            "is not logged as absent, so run 'gavel leave' on another ledger before its reboot";
+      }
+      out.printf("%s %s.%n", node.name, advice);
     }
   }
 

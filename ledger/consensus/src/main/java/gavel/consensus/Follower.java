@@ -24,6 +24,8 @@ final class Follower implements RoleState {
   private long leaderIncarnation;
   private long heardAt;
   private String successor = "";
+  // The newest from this leader. Heartbeats may overtake each other when a link is replaced.
+  private @Nullable Heartbeat newest;
   // The leader, or the candidate just voted for. Until the lease ends, others' pre-votes fail.
   private @Nullable String backed;
   private long leaseEnd;
@@ -177,6 +179,11 @@ final class Follower implements RoleState {
   }
 
   @Override
+  public boolean isSettled() {
+    return leader != null && newest != null && !newest.getUnsettled();
+  }
+
+  @Override
   public boolean isQuiet() {
     return leader != null;
   }
@@ -200,6 +207,7 @@ final class Follower implements RoleState {
   }
 
   private void hear(String from, long incarnation) {
+    newest = from.equals(leader) ? newest : null;
     leader = from;
     leaderIncarnation = incarnation;
     heardAt = state.now();
@@ -209,6 +217,7 @@ final class Follower implements RoleState {
   private void append(String from, RaftMessage message) {
     hear(from, message.getIncarnation());
     Append append = message.getAppend();
+    state.announcedCommit = append.getCommit();
     long previous = append.getPreviousIndex();
     // What is compacted here was committed, so it matches the leader's log.
     if (previous < log.baseIndex() || log.holds(previous, append.getPreviousTerm())) {
@@ -233,6 +242,7 @@ final class Follower implements RoleState {
     Heartbeat heartbeat = message.getHeartbeat();
     successor = heartbeat.getSuccessor();
     hear(from, message.getIncarnation());
+    newest = newest == null || heartbeat.getRound() > newest.getRound() ? heartbeat : newest;
     if (state.isForThisStart(message)) {
       log.commitThrough(heartbeat.getCommit());
       if (heartbeat.getReadmitted() && !state.proven()) {

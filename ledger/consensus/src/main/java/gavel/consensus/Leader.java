@@ -30,7 +30,7 @@ final class Leader implements RoleState {
   private final Map<String, Peer> peers = new TreeMap<>();
   private final Deque<Read> reads = new ArrayDeque<>();
   private long round;
-  // The round that a read or a new nominee needs. Heartbeats go on until a peer has answered it.
+  // The round that a read or other news needs. Heartbeats go on until a peer has answered it.
   private long neededRound = 1;
   private long nextHeartbeat;
   private boolean progressed;
@@ -42,6 +42,7 @@ final class Leader implements RoleState {
   private long nextTakeOver;
   private @Nullable String leaving;
   private String nominee = "";
+  private boolean settled;
 
   /** Takes the last indexes of the voters' logs that are known to be a part of its own. */
   Leader(RaftState state, boolean byTransfer, Map<String, Long> logEnds) {
@@ -157,7 +158,7 @@ final class Leader implements RoleState {
       advanceCommit();
     }
     for (Peer peer : peers.values()) {
-      peer.sendEntries();
+      peer.sendEntries(peer.isCatchingUp() && !hasCurrentQuorum());
     }
     if (state.now() >= nextHeartbeat || (!reads.isEmpty() && reads.getLast().round() > round)) {
       sendHeartbeats();
@@ -196,7 +197,7 @@ final class Leader implements RoleState {
     }
     for (Peer peer : peers.values()) {
       if (!peer.isQuiet(neededRound)) {
-        peer.sendHeartbeat(round, nominee);
+        peer.sendHeartbeat(round, nominee, settled);
       }
     }
   }
@@ -223,6 +224,18 @@ final class Leader implements RoleState {
   void nominate(String voter) {
     if (!voter.equals(nominee)) {
       nominee = voter;
+      neededRound = round + 1;
+    }
+  }
+
+  @Override
+  public boolean isSettled() {
+    return settled;
+  }
+
+  void setSettled(boolean now) {
+    if (now != settled) {
+      settled = now;
       neededRound = round + 1;
     }
   }
@@ -388,6 +401,11 @@ final class Leader implements RoleState {
         peers.computeIfAbsent(name, _ -> new Peer(state, name, log.lastIndex()));
       }
     }
+  }
+
+  private boolean hasCurrentQuorum() {
+    return hasLiveQuorum(
+        log.membership(), voter -> voter.equals(state.self) || !peer(voter).isCatchingUp());
   }
 
   private boolean hasLiveQuorum(Membership members) {

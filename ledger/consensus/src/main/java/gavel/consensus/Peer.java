@@ -30,6 +30,10 @@ final class Peer {
   // How far behind it was when its catching up was last judged, and when that was.
   private long lag;
   private long lagAt = NEVER;
+  // For while the quorum needs it, with the last append of the window that is being timed, or 0.
+  private final CatchUpWindow urgentWindow;
+  private long timedIndex;
+  private long timedAt;
 
   // All of these are true of one incarnation only.
   private long incarnation;
@@ -51,6 +55,7 @@ final class Peer {
     this.name = name;
     this.next = next;
     log = state.log;
+    urgentWindow = new CatchUpWindow(state, CATCH_UP_WINDOW);
   }
 
   long match() {
@@ -167,6 +172,10 @@ final class Peer {
       inflight.removeFirst();
     }
     widenIfNotGaining();
+    if (timedIndex != 0 && match >= timedIndex) {
+      timedIndex = 0;
+      urgentWindow.measured(state.now() - timedAt);
+    }
   }
 
   /** Over a long link, a narrow window may carry less than the leader logs. */
@@ -213,11 +222,18 @@ final class Peer {
     send(log.slice(previous, previous, 0));
   }
 
-  void sendEntries() {
+  /** Whether it has yet to be sent entries that are committed. */
+  boolean isCatchingUp() {
+    return next <= log.commit();
+  }
+
+  /** {@code isNeeded} says that nothing can commit until it has caught up. */
+  void sendEntries(boolean isNeeded) {
+    long before = next;
     while (!probing
         && log.baseIndex() < next
         && next <= log.lastIndex()
-        && inflight.size() < window()) {
+        && inflight.size() < window(isNeeded)) {
       if (inflight.isEmpty()) {
         waitingSince = state.now();
       }
@@ -226,24 +242,32 @@ final class Peer {
       inflight.addLast(next - 1);
       send(append);
     }
+    if (isNeeded && timedIndex == 0 && next > before) {
+      timedIndex = next - 1;
+      timedAt = state.now();
+    }
   }
 
   /** What is already committed is sent a little at a time, so that new entries go first. */
-  private int window() {
+  private int window(boolean isNeeded) {
     int most = state.settings.maxInflight();
-    return next > log.commit() ? most : Math.min(most, catchUpWindow);
+    if (!isCatchingUp()) {
+      return most;
+    }
+    return isNeeded ? urgentWindow.appends() : Math.min(most, catchUpWindow);
   }
 
   private void send(Append.Builder append) {
     state.send(name, state.message().setAppend(append.setCommit(log.commit())));
   }
 
-  void sendHeartbeat(long newRound, String successor) {
+  void sendHeartbeat(long newRound, String successor, boolean settled) {
     long commit = Math.min(match, log.commit());
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setRound(newRound)
             .setSuccessor(successor)
+            .setUnsettled(!settled)
             .setCommit(commit)
             .setReadmitted(!proven && readmitIndex != 0 && readmitIndex <= commit)
             .setUsedLeave(proven ? 0 : usedLeave)

@@ -12,6 +12,7 @@ import gavel.protocol.raft.Waiver;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -170,6 +171,31 @@ public final class Raft {
     if (state.roleState() instanceof Leader leader) {
       leader.nominate(voter);
     }
+  }
+
+  /** Tells followers whether this leader's host has all in order. Safety does not rest on it. */
+  public void setSettled(boolean settled) {
+    if (state.roleState() instanceof Leader leader) {
+      leader.setSettled(settled);
+    }
+  }
+
+  /** Whether the leader that this replica is, or is in touch with, has said so. */
+  public boolean isSettled() {
+    return state.roleState().isSettled();
+  }
+
+  /**
+   * How far the shard is known to have committed, even beyond this replica's log. It is empty until
+   * a leader has said.
+   */
+  public OptionalLong shardsCommit() {
+    if (role() == RaftRole.LEADER) {
+      return OptionalLong.of(log.commit());
+    }
+    return state.announcedCommit < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(log.commit(), state.announcedCommit));
   }
 
   public ChangeStatus addLearner(String name) {
@@ -339,6 +365,13 @@ public final class Raft {
     return state.roleState() instanceof Recovering recovering && recovering.isSurveying();
   }
 
+  /** The member whose log it is fetching, after a survey. */
+  public Optional<String> donor() {
+    return state.roleState() instanceof Recovering recovering
+        ? recovering.donor()
+        : Optional.empty();
+  }
+
   /** Reports a broken link. If it led to the leader, an election need not wait for the timeout. */
   public void peerLost(String name) {
     state.peerLost(name);
@@ -347,7 +380,14 @@ public final class Raft {
   /** While its disk is stalled a replica does not stand, and a leader resigns. */
   public void setStalled(boolean stalled) {
     state.stalled = stalled;
-    if (stalled && state.roleState() instanceof Leader leader) {
+    if (stalled) {
+      resign();
+    }
+  }
+
+  /** A leader steps down, and tells its followers. */
+  public void resign() {
+    if (state.roleState() instanceof Leader leader) {
       leader.resign();
     }
   }

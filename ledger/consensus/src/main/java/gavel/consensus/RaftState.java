@@ -37,6 +37,8 @@ final class RaftState {
   final String self;
   RaftSettings settings;
   boolean stalled;
+  // The commit index in a leader's last append, or -1. Safety does not rest on it.
+  long announcedCommit = -1;
   RecoveryHints recoveryHints = RecoveryHints.getDefaultInstance();
 
   // When each peer may next be listed as needing a snapshot.
@@ -422,7 +424,9 @@ final class RaftState {
     if (fetch.getAfter() < log.baseIndex()) {
       wantSnapshot(from);
     } else if (fetch.getAfter() < last.getIndex() && log.holds(last.getIndex(), last.getTerm())) {
-      reply.setAppend(log.slice(fetch.getAfter(), last.getIndex(), settings.maxAppendBytes()));
+      int bytes =
+          settings.maxAppendBytes() * Math.clamp(fetch.getAppends(), 1, settings.maxInflight());
+      reply.setAppend(log.slice(fetch.getAfter(), last.getIndex(), bytes));
     } else {
       // No entries are wanted, or that log is gone and the asker will survey again.
       return;

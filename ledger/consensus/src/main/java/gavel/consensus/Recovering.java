@@ -4,9 +4,7 @@ import static gavel.consensus.RaftLog.RECENCY;
 
 import gavel.protocol.Epoch;
 import gavel.protocol.raft.Absence;
-import gavel.protocol.raft.Append;
 import gavel.protocol.raft.Fetch;
-import gavel.protocol.raft.FetchReply;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RaftMessage;
@@ -63,6 +61,7 @@ final class Recovering implements RoleState {
 
   private final RaftState state;
   private final RaftLog log;
+  private final LogFetch fetch;
   // An old disk may name the wrong members, so anyone who is mentioned or who asks is asked too.
   private final Set<String> contacts = new TreeSet<>();
   private Map<String, Answer> earlier = new TreeMap<>();
@@ -71,10 +70,9 @@ final class Recovering implements RoleState {
   private long nextAsk;
   private Waiver waiver = Waiver.getDefaultInstance();
   private long waiverEnds;
-  // For a lost member's answer, or for the donor's next reply.
+  // For a lost member's answer.
   private long deadline;
   private @Nullable Answer donor;
-  private long fetched;
   private @Nullable ReleaseQuery query;
   // This replica's own, which this round's questions name.
   private Absence leave = Absence.getDefaultInstance();
@@ -82,6 +80,7 @@ final class Recovering implements RoleState {
   Recovering(RaftState state) {
     this.state = state;
     log = state.log;
+    fetch = new LogFetch(state);
     startRound();
   }
 
@@ -114,6 +113,11 @@ final class Recovering implements RoleState {
     return donor == null;
   }
 
+  /** The member whose log it is fetching. */
+  Optional<String> donor() {
+    return Optional.ofNullable(donor).map(Answer::from);
+  }
+
   private void startRound() {
     leave = answers.isEmpty() ? Absence.getDefaultInstance() : leaveIn(newest());
     earlier = answers;
@@ -121,7 +125,7 @@ final class Recovering implements RoleState {
     donor = null;
     query = null;
     round = state.nextSurveyRound();
-    extendDeadline();
+    deadline = state.now() + state.settings.electionTicks();
   }
 
   private Absence leaveIn(Answer answer) {
@@ -135,10 +139,6 @@ final class Recovering implements RoleState {
         .filter(it -> Absentees.present(members).contains(it.from()));
   }
 
-  private void extendDeadline() {
-    deadline = state.now() + state.settings.electionTicks();
-  }
-
   @Override
   public void tick() {
     if (state.now() >= waiverEnds) {
@@ -146,23 +146,25 @@ final class Recovering implements RoleState {
     }
     if (donor == null) {
       endRoundIfAnswered();
-    } else if (state.now() >= deadline) {
+    } else if (fetch.timeOut()) {
+      startRound();
+    }
+  }
+
+  @Override
+  public void peerLost(String name) {
+    if (donor != null && donor.from().equals(name)) {
       startRound();
     }
   }
 
   @Override
   public void flush() {
-    if (state.now() < nextAsk) {
+    if (donor != null) {
+      fetch.flush(donor.from(), donor.last(), round);
       return;
     }
-    if (donor != null) {
-      // Replies are large, so a repeat waits longer than a survey's does.
-      nextAsk = state.now() + state.settings.electionTicks() / 2;
-      fetched = Math.max(fetched, log.commit());
-      Fetch.Builder fetch =
-          Fetch.newBuilder().setRound(round).setAfter(fetched).setLast(donor.last());
-      state.send(donor.from(), state.message().setFetch(fetch));
+    if (state.now() < nextAsk) {
       return;
     }
     nextAsk = state.now() + state.settings.heartbeatTicks();
@@ -188,11 +190,11 @@ final class Recovering implements RoleState {
    * only a snapshot, and only if this log is too short to be continued.
    */
   private void fetchAhead() {
-    Fetch.Builder fetch = Fetch.newBuilder().setAfter(log.lastIndex());
+    Fetch.Builder ahead = Fetch.newBuilder().setAfter(log.lastIndex());
     answers.values().stream()
         .max(USEFULNESS)
         .filter(newest -> RECENCY.compare(newest.last(), own().last()) > 0)
-        .ifPresent(newest -> state.send(newest.from(), state.message().setFetch(fetch)));
+        .ifPresent(newest -> state.send(newest.from(), state.message().setFetch(ahead)));
   }
 
   @Override
@@ -208,11 +210,17 @@ final class Recovering implements RoleState {
           endRoundIfAnswered();
         }
       }
-      case FETCH_REPLY -> receiveEntries(message.getFetchReply());
+      case FETCH_REPLY -> {
+        if (donor != null && message.getFetchReply().getRound() == round) {
+          fetch.receive(message.getFetchReply());
+          adopt(donor);
+        }
+      }
       case SNAPSHOT -> {
-        // The log may have been replaced, so what was fetched before no longer counts.
-        fetched = log.commit();
-        adopt();
+        // The log may have been replaced.
+        if (donor != null) {
+          takeFrom(donor);
+        }
       }
       default -> {}
     }
@@ -395,9 +403,8 @@ final class Recovering implements RoleState {
   private void takeFrom(Answer newest) {
     donor = newest;
     query = null;
-    fetched = log.commit();
-    extendDeadline();
-    adopt();
+    fetch.begin(newest.last());
+    adopt(newest);
   }
 
   /**
@@ -452,33 +459,13 @@ final class Recovering implements RoleState {
     return true;
   }
 
-  private void receiveEntries(FetchReply reply) {
-    if (donor == null || reply.getRound() != round) {
+  /** Finishes if the log has caught up with the donor's. */
+  private void adopt(Answer from) {
+    if (RECENCY.compare(log.last(), from.last()) < 0) {
       return;
     }
-    Append append = reply.getAppend();
-    if (!reply.hasAppend()) {
-      extendDeadline();
-    } else if (append.getPreviousIndex() == fetched
-        && log.holds(fetched, append.getPreviousTerm())) {
-      log.merge(append.getEntriesList());
-      fetched += append.getEntriesCount();
-      extendDeadline();
-      adopt();
-    }
-  }
-
-  /** Finishes if the log has caught up with the donor's, and otherwise fetches more. */
-  private void adopt() {
-    if (donor == null) {
-      return;
-    }
-    if (RECENCY.compare(log.last(), donor.last()) < 0) {
-      nextAsk = 0;
-      return;
-    }
-    state.found(donor.last().getMembership());
-    state.prove(fellows(donor.last().getMembership()).findAny().isPresent() ? leave.getId() : 0);
+    state.found(from.last().getMembership());
+    state.prove(fellows(from.last().getMembership()).findAny().isPresent() ? leave.getId() : 0);
     state.follow().hurry();
   }
 }

@@ -41,6 +41,10 @@ sealed interface RoleState permits Recovering, Follower, Candidate, Leader, Remo
     return null;
   }
 
+  default boolean isSettled() {
+    return false;
+  }
+
   /** Whether an election in favour of this replica would disturb a working group. */
   default boolean objectsTo(String preCandidate) {
     return false;

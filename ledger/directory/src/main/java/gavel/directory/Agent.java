@@ -25,6 +25,7 @@ import gavel.protocol.wire.Node;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +163,7 @@ public final class Agent {
     copier.sweep();
     shares.count();
     oldDiskCheck.tick(status);
-    boolean following = directory.getProven() && !directory.getLeader().isEmpty();
+    boolean following = isFollowing(directory);
     if ((!following || copier.isOverdue()) && ticks++ % TICKS_PER_PULL == 0) {
       copier.pull();
     }
@@ -499,21 +500,27 @@ public final class Agent {
 
   /** Whether another node's disk may be replaced now, which is what a readiness probe decides. */
   public boolean ready() {
-    return isVoting() && host.replicas().stream().noneMatch(ReplicaStatus::getLacksPacks);
+    return isWhereverItVotes(replica -> isFollowing(replica) && !replica.hasWait())
+        && host.replicas().stream().noneMatch(ReplicaStatus::getLacksPacks);
   }
 
   /** Whether it has joined, is not leaving, and is proven and led wherever it votes. */
   public boolean isVoting() {
-    List<Integer> following =
-        host.replicas().stream()
-            .filter(replica -> replica.getProven() && !replica.getLeader().isEmpty())
-            .map(ReplicaStatus::getShard)
-            .toList();
+    return isWhereverItVotes(Agent::isFollowing);
+  }
+
+  private static boolean isFollowing(ReplicaStatus replica) {
+    return replica.getProven() && !replica.getLeader().isEmpty();
+  }
+
+  private boolean isWhereverItVotes(Predicate<ReplicaStatus> fit) {
+    List<Integer> shards =
+        host.replicas().stream().filter(fit).map(ReplicaStatus::getShard).toList();
     return !leaving
         && copy.node(settings.name()) != null
         && copy.shardsOn(settings.name()).stream()
             .filter(shard -> shard.getVotersList().contains(settings.name()))
-            .allMatch(shard -> following.contains(shard.getShard()));
+            .allMatch(shard -> shards.contains(shard.getShard()));
   }
 
   /** Gives away every shard that this node owns. Calls back then, or after three seconds. */

@@ -1,6 +1,7 @@
 package gavel.directory;
 
 import gavel.ports.Release;
+import gavel.ports.Waits;
 import gavel.protocol.directory.ClusterStatus;
 import gavel.protocol.directory.ClusterStatus.NodeView;
 import gavel.protocol.directory.ClusterStatus.ShardView;
@@ -107,6 +108,7 @@ public final class Overview {
                   own ->
                       own.getShard() == shard.getShard()
                           && own.getProven()
+                          && !Waits.isLong(own.getWait())
                           && own.getCommit() - own.getApplied() <= MAX_UNAPPLIED
                           && own.getFencingToken() == owner.getFencingToken()
                           && own.getLeader().equals(owner.getLeader()));

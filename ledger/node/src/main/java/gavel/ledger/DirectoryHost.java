@@ -138,6 +138,7 @@ final class DirectoryHost implements Host {
       status.setArchive(archive);
     }
     absences.get().describe(replica, status);
+    replica.progress().describe().ifPresent(status::setWait);
     return status.build();
   }
 

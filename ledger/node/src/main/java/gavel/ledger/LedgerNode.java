@@ -56,7 +56,6 @@ import gavel.ports.Network;
 import gavel.ports.OwnCluster;
 import gavel.ports.SettlementSink;
 import gavel.protocol.cluster.Affiliation;
-import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.wire.Message;
@@ -347,6 +346,11 @@ public final class LedgerNode implements Link.Listener {
     contention.secondPassed(crowded);
   }
 
+  /** In all shards, since this node started. */
+  public long commandsApplied() {
+    return replicas.all().stream().mapToLong(Replica::commands).sum();
+  }
+
   /** A shard's whole applied state as it is now, or null if this node has no replica of it. */
   public Database.@Nullable Cursor snapshot(int shard) {
     Replica replica = replicas.get(shard);
@@ -423,8 +427,7 @@ public final class LedgerNode implements Link.Listener {
           answer -> link.send(agent.envelope(reply.setAnswer(answer).build())));
     } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasLeave()) {
       var reply = Control.newBuilder().setId(message.getControl().getId());
-      loggedAbsences.leave().expect();
-      link.send(agent.envelope(reply.setAnswer(Answer.getDefaultInstance()).build()));
+      link.send(agent.envelope(reply.setAnswer(loggedAbsences.expectLeave()).build()));
     } else if (message.hasControl()) {
       peers.heardFrom(link.peer());
       nameConflicts.heard(link);

@@ -10,8 +10,10 @@ import gavel.ledger.replication.Leave;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
 import gavel.ports.Loop;
+import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.PeerHeartbeat;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +49,23 @@ final class LoggedAbsences {
     if (!vetting.isInQuestion()) {
       silences.tick();
       for (Replica replica : replicas.all()) {
-        releases.tick(replica);
+        releases.tick(replica, leave.isShuttingDown());
         logger.tick(replica);
       }
     }
+  }
+
+  /** Answers {@code gavel leave}. */
+  Answer expectLeave() {
+    List<String> needed = leave.expect();
+    return needed.isEmpty()
+        ? Answer.getDefaultInstance()
+        : Answer.newBuilder()
+            .setStatus(Answer.Status.REFUSED)
+            .setDetail(
+                "after a reboot it would wait for %s, since no absence is logged before format 6"
+                    .formatted(String.join(", ", needed)))
+            .build();
   }
 
   Leave leave() {

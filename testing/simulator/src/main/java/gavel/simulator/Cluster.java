@@ -172,6 +172,27 @@ final class Cluster {
     return troubles.toString();
   }
 
+  /** What the voters wait for, in the shards that have not been given up. */
+  List<String> waits() {
+    List<String> waits = new ArrayList<>();
+    shards()
+        .forEach(
+            (shard, replicas) -> {
+              ReplicaStatus owner = ownerAmong(replicas);
+              replicas.forEach(
+                  (node, replica) -> {
+                    boolean counts =
+                        owner == null
+                            ? replica.getFencingToken() > 0 && !isAbandoned(shard)
+                            : owner.getVotersList().contains(node);
+                    if (counts && replica.hasWait()) {
+                      waits.add("shard %d on %s: %s".formatted(shard, node, replica.getWait()));
+                    }
+                  });
+            });
+    return waits;
+  }
+
   /** Whether every node is up, and every replica holds all that its shard has committed. */
   boolean isWhole() {
     return machines.stream().allMatch(machine -> !replicasOn(machine).isEmpty())

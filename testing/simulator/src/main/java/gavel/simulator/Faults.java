@@ -52,7 +52,8 @@ final class Faults {
     DISTANCE,
     REGION_CUT,
     REGION_FLAPS,
-    REGION_LOST
+    REGION_LOST,
+    COSTS
   }
 
   /** Each is a rare case of another kind, so a run has it only if it is asked for by name. */
@@ -67,7 +68,8 @@ final class Faults {
           Kind.DISTANCE,
           Kind.REGION_CUT,
           Kind.REGION_FLAPS,
-          Kind.REGION_LOST);
+          Kind.REGION_LOST,
+          Kind.COSTS);
 
   /** A run that has any of these has its machines in three regions. */
   static final List<Kind> REGIONAL =
@@ -148,6 +150,12 @@ final class Faults {
     }
   }
 
+  /** It is never mended, so the recovery from the other faults pays too. */
+  private void chargeForWork() {
+    cluster.network.megabitsBetweenLedgers = (int) world.spread(2, 100);
+    cluster.machines.forEach(machine -> machine.applyMicros = world.spread(50, 2000));
+  }
+
   private void inject(Kind kind) {
     switch (kind) {
       case BAD_WEATHER -> badWeather();
@@ -201,6 +209,7 @@ final class Faults {
       case STARVATION -> starve();
       case LONG_ABSENCE -> beginLongAbsence();
       case HICCUP -> hiccup();
+      case COSTS -> chargeForWork();
       case DISTANCE -> cluster.network.geography.loss = world.pick(List.of(0.0, 0.01));
       case REGION_CUT -> repairLater(new RegionFaults(cluster).cutOneWay());
       case REGION_FLAPS -> repairAfter(LONGEST_MILLIS, new RegionFaults(cluster).flap());

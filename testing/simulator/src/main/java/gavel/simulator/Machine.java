@@ -41,6 +41,9 @@ final class Machine {
   /** Likewise, the quiet after which a finished sale is retired. */
   long retireAfterMillis = Retirer.Settings.DEFAULT_AFTER_MILLIS;
 
+  /** Likewise, how long it takes to apply one command. */
+  long applyMicros;
+
   /** Otherwise they are tiny, so that a sale has many. */
   boolean makesFullPacks;
 
@@ -129,6 +132,10 @@ final class Machine {
             systems.calledBy(name),
             store == null ? null : store.archiveOf(process, opened.database(), scenario));
     process.acceptor = node;
+    long applyNanos = applyMicros * 1000;
+    if (applyNanos > 0) {
+      process.workNanos = () -> applyNanos * node.commandsApplied();
+    }
     running = new Running(process, node);
     process.onRunning = evidence::ledgerRuns;
     evidence.ledgerRuns(true);

@@ -127,7 +127,9 @@ final class SimLink implements Link {
         return;
       }
     }
-    long slowed = network.slowedNanos(process.name, farEnd());
+    long slowed =
+        network.slowedNanos(process.name, farEnd())
+            + (betweenLedgers ? network.queuedNanos(process.name, farEnd(), message) : 0);
     if (slowed > 0) {
       world.afterNanos(slowed, () -> transmit(arrival));
     } else {

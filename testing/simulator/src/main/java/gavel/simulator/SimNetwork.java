@@ -51,6 +51,10 @@ final class SimNetwork {
   /** Whether ledger nodes get no packs from each other, except those that a request waits for. */
   boolean losesPacks;
 
+  /** What one ledger node can send another, or 0 for no limit. */
+  int megabitsBetweenLedgers;
+
+  private final Map<List<String>, Long> wireFreeAt = new HashMap<>();
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<List<String>, Long> slowed = new HashMap<>();
@@ -140,6 +144,18 @@ final class SimNetwork {
 
   long slowedNanos(String from, String to) {
     return slowed.isEmpty() ? 0 : slowed.getOrDefault(List.of(from, to), 0L);
+  }
+
+  /** Queues a message between two ledger nodes, and returns how long it takes to leave. */
+  long queuedNanos(String from, String to, Message message) {
+    if (megabitsBetweenLedgers == 0) {
+      return 0;
+    }
+    long sending = message.getSerializedSize() * 8_000L / megabitsBetweenLedgers;
+    long now = world.nanos();
+    return wireFreeAt.merge(
+            List.of(from, to), now + sending, (free, _) -> Math.max(free, now) + sending)
+        - now;
   }
 
   /** Impairs all of a node's links, and returns what undoes that. */

@@ -53,6 +53,12 @@ final class SimProcess implements Loop, Network {
   private boolean paused;
   private int pauses;
 
+  /** All the processor time that it has been charged. Other work is free. */
+  LongSupplier workNanos = () -> 0;
+
+  private long workPaid;
+  private long busyUntil;
+
   SimProcess(
       World world, SimNetwork network, String name, Link.Role role, LongSupplier clockError) {
     this.world = world;
@@ -68,7 +74,7 @@ final class SimProcess implements Loop, Network {
 
   @Override
   public long nanos() {
-    return origin + world.nanos();
+    return origin + Math.max(world.nanos(), busyUntil) + workNanos.getAsLong() - workPaid;
   }
 
   @Override
@@ -94,10 +100,35 @@ final class SimProcess implements Loop, Network {
 
   /** Runs a task now, or when the pause ends, or never if the process has died. */
   void run(Runnable task) {
-    if (alive && paused) {
+    if (alive && (paused || isBusy())) {
       postponed.add(task);
     } else if (alive) {
-      task.run();
+      runAndPay(task);
+    }
+  }
+
+  private boolean isBusy() {
+    return busyUntil > 0;
+  }
+
+  private void runAndPay(Runnable task) {
+    task.run();
+    long owed = workNanos.getAsLong() - workPaid;
+    if (owed > 0) {
+      workPaid += owed;
+      busyUntil = world.nanos() + owed;
+      world.afterNanos(
+          owed,
+          () -> {
+            busyUntil = 0;
+            runPostponed();
+          });
+    }
+  }
+
+  private void runPostponed() {
+    while (isRunning() && !isBusy() && !postponed.isEmpty()) {
+      runAndPay(postponed.remove());
     }
   }
 
@@ -134,9 +165,7 @@ final class SimProcess implements Loop, Network {
 
   void resume() {
     become(alive, false);
-    while (isRunning() && !postponed.isEmpty()) {
-      postponed.remove().run();
-    }
+    runPostponed();
   }
 
   /** Ends the process. If the machine lives on, its kernel tells the peers. */

@@ -30,14 +30,27 @@ final class SimStore implements ObjectStore {
     LOSING_REPLIES
   }
 
+  /** As S3 gives them. */
+  private static final int NAMES_A_LISTING = 1000;
+
   Health health = Health.UP;
   final NavigableMap<String, ByteString> objects = new TreeMap<>();
   final Set<String> damaged = new HashSet<>();
   long requests;
   int longestListing;
 
+  /** What each of a job's listings adds to its time. */
+  long listingMillis;
+
+  private long listings;
+
   /** The names that it refuses to create. */
   Predicate<String> unwritable = _ -> false;
+
+  /** The node, if any, that may read and not write. */
+  String readOnlyFor = "";
+
+  private boolean readOnly;
 
   /** The names that seem damaged when they are read. */
   Predicate<String> unreadable = _ -> false;
@@ -107,10 +120,12 @@ final class SimStore implements ObjectStore {
         world.after(
             delay(),
             () -> {
+              long before = listings;
+              readOnly = process.name.equals(readOnlyFor);
               seen = process.name.equals(hiddenFrom) ? new TreeMap<>() : objects;
               Runnable reply = attempt(job, done, failed);
               seen = objects;
-              world.after(delay(), () -> process.run(reply));
+              world.after(delay() + (listings - before) * listingMillis, () -> process.run(reply));
             });
       }
     };
@@ -148,7 +163,7 @@ final class SimStore implements ObjectStore {
   @Override
   public boolean create(String name, ByteString content) throws IOException {
     world.note(() -> "store: create " + name);
-    if (unwritable.test(name)) {
+    if (unwritable.test(name) || (fallible && readOnly)) {
       throw new IOException("the store is full");
     }
     return call(() -> seen.putIfAbsent(name, content) == null);
@@ -174,6 +189,7 @@ final class SimStore implements ObjectStore {
                         .takeWhile(name -> name.startsWith(prefix))
                         .limit(most)
                         .toList());
+    listings += 1 + names.size() / NAMES_A_LISTING;
     longestListing = Math.max(longestListing, names.size());
     return names;
   }

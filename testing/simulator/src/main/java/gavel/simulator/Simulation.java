@@ -1,6 +1,11 @@
 package gavel.simulator;
 
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Command;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -10,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Simulation {
   /** The most simulated time that any step may take once nothing is broken. */
   private static final long TIMEOUT_MILLIS = 60_000;
+
+  /** Within this time of the last fault's end, every sale must have answered a new bid. */
+  private static final long ANSWER_MILLIS = 10_000;
 
   /** Within this time of the last change, every screen must show it. */
   private static final long CURRENT_MILLIS = 5000;
@@ -248,6 +256,7 @@ final class Simulation {
     world.note(() -> "calm");
     faults.repairAll();
     house.end();
+    requireAnswersSoon();
     await(house::isIdle, () -> "a change to the house did not reach every sale");
     await(
         () -> !staff.isBusy() && !saleLives.isBusy() && !lastCalls.isBusy() && clients.isIdle(),
@@ -284,12 +293,31 @@ final class Simulation {
         () -> "a screen is still behind or stale");
     await(() -> cluster.unrest() == null, () -> String.valueOf(cluster.unrest()));
     cluster.requireEqualReplicas();
+    await(() -> cluster.waits().isEmpty(), () -> "replicas still wait: " + cluster.waits());
     if (store != null) {
       auditArchive(store);
     }
     await(
         () -> cluster.gateways.stream().allMatch(Gateway::knowsTheTime),
         () -> "a gateway has the wrong time");
+  }
+
+  /** The bids name no lot, so they change no history. Their refusals must still be committed. */
+  private void requireAnswersSoon() {
+    Set<String> silent = new TreeSet<>();
+    staff.lots().forEach(lot -> silent.add(lot.sale()));
+    for (String sale : List.copyOf(silent)) {
+      Command.Builder bid =
+          Command.newBuilder()
+              .setActor(Messages.actor("b1", Actor.Role.BIDDER))
+              .setSale(sale)
+              .setKey(clients.newKey());
+      bid.getBidBuilder().setLot("none").setAmount(Staff.INCREMENT).setKind(BidKind.EXACT);
+      clients.insist(bid.build(), _ -> silent.remove(sale));
+    }
+    Check.PROGRESS.require(
+        world.poll(silent::isEmpty, ANSWER_MILLIS),
+        () -> silent + " answered no bid soon after the faults had ended: " + cluster.waits());
   }
 
   private void await(BooleanSupplier goal, Supplier<String> otherwise) {

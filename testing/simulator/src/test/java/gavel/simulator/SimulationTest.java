@@ -26,6 +26,12 @@ class SimulationTest {
   }
 
   @Test
+  void clustersRecoverSoonThoughApplyingAndSendingTakeTime() {
+    var faults = Faults.parse("COSTS,BLACKOUT,POWER_LOSS,DISK_WIPE,DISK_STALL,LONG_ABSENCE");
+    assertThat(Seeds.run(0, 30, faults)).filteredOn(Seeds::fails).isEmpty();
+  }
+
+  @Test
   void aLargeClusterFormsAndKeepsThePromises() {
     int nodes = Integer.getInteger("gavel.simulator.nodes", 24);
     Report report = Simulation.runLarge(0, nodes);

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
  * <pre>
  * release-NODE            that node may have made a quorum with the absent
  * claim-NODE-GENERATION   that generation may have been proven without them
+ * probe-NODE              under the id 0, which no absence has: that node could write
  * </pre>
  */
 record AbsenceRecords(ObjectStore store, ObjectNames names, String node) {
@@ -44,8 +45,15 @@ record AbsenceRecords(ObjectStore store, ObjectNames names, String node) {
     return released(query.present(), absence, found);
   }
 
+  /** Fails unless a release could be written now. The object is the same each time. */
+  Controls probe(String storeId) throws IOException {
+    Controls controls = requireOpen(storeId);
+    store.create(names.absence(0) + "probe-" + hex(node), ByteString.EMPTY);
+    return controls;
+  }
+
   /** An empty mount point answers too. */
-  Controls requireOpen(String storeId) throws IOException {
+  private Controls requireOpen(String storeId) throws IOException {
     Controls controls = Controls.read(store, names);
     if (!controls.hasPolicy(storeId) || controls.isSealed()) {
       throw new IOException("this node's --archive is sealed, or is not the cluster's");

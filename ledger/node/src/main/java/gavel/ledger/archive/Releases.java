@@ -72,11 +72,10 @@ public final class Releases {
     this.outlivedBy = outlivedBy;
   }
 
-  /**
-   * Whether this node could not write a release now. It finds out only while a fellow is silent.
-   */
+  /** Whether this node could not write a release now. It tries only while a fellow is stalled. */
   public boolean isStoreSilent() {
     return archive == null
+        || archiver.cannotWrite()
         || !probes.trouble.isEmpty()
         || (probes.calling && silences.now() - probes.calledAt >= Deadlines.ARCHIVE_WAIT);
   }
@@ -84,7 +83,7 @@ public final class Releases {
   /** The id of the store that can witness an absence in a shard that this node owns. */
   public Optional<String> storeOf(Replica replica) {
     return Optional.of(archiver.policyOf(replica).getId())
-        .filter(id -> !id.isEmpty() && !isStoreSilent() && !archiver.cannotWrite());
+        .filter(id -> !id.isEmpty() && !isStoreSilent());
   }
 
   /** Why the store keeps a replica from going on, or "". */
@@ -93,16 +92,17 @@ public final class Releases {
     return shard == null || replica.raft().leader() != null ? "" : shard.calls.trouble;
   }
 
-  public void tick(Replica replica) {
+  /** A node that is shutting down begins no release, which would only hold up its next start. */
+  public void tick(Replica replica, boolean isShuttingDown) {
     if (archive == null || archiver.clusterId().isEmpty()) {
       return;
     }
     Raft raft = replica.raft();
     Absence absence = raft.membership().getAbsence();
     String store = archiver.policyOf(replica).getId();
-    if (!store.isEmpty() && isAnySilent(raft.membership().getVotersList(), Deadlines.STALE)) {
+    if (!store.isEmpty() && longestStall(raft.membership().getVotersList()) >= Deadlines.STALE) {
       AbsenceRecords records = records(archive);
-      call(archive, probes, Deadlines.TAIL_POLL, () -> records.requireOpen(store), _ -> {});
+      call(archive, probes, Deadlines.TAIL_POLL, () -> records.probe(store), _ -> {});
     }
     Optional<ReleaseQuery> query = raft.releaseQuery();
     if (query.isEmpty() && !absence.hasStore()) {
@@ -115,7 +115,7 @@ public final class Releases {
     }
     if (query.isPresent()) {
       claim(archive, replica, shard, query.get());
-    } else if (wantsRelease(raft, shard) || isDueAgain(raft, shard)) {
+    } else if (wantsRelease(raft, shard, isShuttingDown) || isDueAgain(raft, shard)) {
       release(archive, replica, shard, absence);
     }
   }
@@ -126,27 +126,37 @@ public final class Releases {
     return shard;
   }
 
-  private boolean isAnySilent(List<String> nodes, long millis) {
-    return nodes.stream().anyMatch(it -> !it.equals(self) && silences.silentFor(it) >= millis);
+  private long longestStall(List<String> nodes) {
+    return nodes.stream()
+        .filter(it -> !it.equals(self))
+        .mapToLong(silences::stalledFor)
+        .max()
+        .orElse(0);
   }
 
-  /** An absent voter is back, and no present leader is left to end its absence. */
+  /**
+   * An absent voter is back, and no present leader is left to end its absence. One with a slow disk
+   * is back only if a present member is even slower.
+   */
   private boolean isBlocked(Raft raft, Absence absence) {
     String leader = raft.leader();
+    long slowest = Math.max(Deadlines.STALE, longestStall(raft.present()));
     return (leader == null || leader.equals(self) || absence.getAbsentList().contains(leader))
         && absence.getAbsentList().stream()
-            .anyMatch(it -> silences.isHeard(it) && raft.membership().getVotersList().contains(it));
+            .filter(raft.membership().getVotersList()::contains)
+            .anyMatch(it -> silences.isHeard(it) && silences.stalledFor(it) < slowest);
   }
 
   /**
    * It does not wait for the absent to return, since the store may be down by then. A write that
    * failed may have taken effect, so it is finished, and the leader then names a new absence.
    */
-  private boolean wantsRelease(Raft raft, Shard shard) {
+  private boolean wantsRelease(Raft raft, Shard shard, boolean isShuttingDown) {
+    boolean isAlone =
+        silences.now() - shard.unblockedAt >= Deadlines.USUAL_FAILOVER
+            || (raft.leader() == null && longestStall(raft.present()) >= Deadlines.STALE);
     return raft.releasable().isPresent()
-        && (shard.tried == raft.membership().getAbsence().getId()
-            || silences.now() - shard.unblockedAt >= Deadlines.USUAL_FAILOVER
-            || (raft.leader() == null && isAnySilent(raft.present(), Deadlines.STALE)));
+        && (shard.tried == raft.membership().getAbsence().getId() || (isAlone && !isShuttingDown));
   }
 
   /** A store that has lost the release gets it again. */

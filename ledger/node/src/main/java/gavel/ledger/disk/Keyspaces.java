@@ -17,6 +17,9 @@ public final class Keyspaces {
   private static final long IDS_A_MILLI = 10_000;
   private static final long REPLAY_BYTES = 4L << 20;
 
+  /** A JVM that has just started applies about as many in a second, on a third of a core. */
+  private static final long REPLAY_COMMANDS = 500;
+
   /**
    * Changes wait this long, so that a hot row is written once for many bids. It costs no
    * durability, which only {@link #makeDurable} gives.
@@ -45,6 +48,7 @@ public final class Keyspaces {
   private long lastId;
   private long waitingBytes;
   private long undurableBytes;
+  private long undurableCommands;
   private boolean localChanged;
   private boolean writeUnderWay;
   private boolean scheduled;
@@ -125,6 +129,7 @@ public final class Keyspaces {
   /** Runs {@code done} once every change made so far is on disk. */
   public void makeDurable(Runnable done) {
     undurableBytes = 0;
+    undurableCommands = 0;
     localChanged = false;
     awaitingDisk.add(done);
     writeSoon();
@@ -137,9 +142,14 @@ public final class Keyspaces {
 
   /** Saves the local keyspace, which no log covers, and keeps a restart's replay short. */
   public void makeDurableIfWorthwhile() {
-    if (localChanged || undurableBytes > REPLAY_BYTES) {
+    if (localChanged || undurableBytes > REPLAY_BYTES || undurableCommands > REPLAY_COMMANDS) {
       makeDurable(() -> {});
     }
+  }
+
+  /** Counts an entry that a restart would apply again. Its size says little of that work. */
+  public void applied(int commands) {
+    undurableCommands += Math.max(1, commands);
   }
 
   /** Whether the database is so far behind that new work should wait. */

@@ -75,7 +75,8 @@ public final class DiskHealth {
     return isStalled() || outrun || ticksBehind == BEHIND_TICKS;
   }
 
-  private boolean isStalled() {
+  /** Whether the sync under way has taken a second. */
+  public boolean isStalled() {
     return hasBeenInOneSyncFor(STALL_TICKS);
   }
 
@@ -123,7 +124,7 @@ public final class DiskHealth {
 
   public void describe(PeerHeartbeat.Builder heartbeat) {
     heartbeat.setSuspectDisk(isSuspect()).setSyncMillis(syncMillis());
-    heartbeat.setDatabaseBehind(ticksBehind > 0);
+    heartbeat.setDatabaseBehind(ticksBehind > 0).setNeverSynced(!race.hasSynced());
   }
 
   public void heard(String peer, PeerHeartbeat heartbeat) {

@@ -79,6 +79,10 @@ public final class SyncRace {
     return Math.max(thisSync, lastSync);
   }
 
+  boolean hasSynced() {
+    return syncsAtLastTick > 0;
+  }
+
   int ticksInThisSync() {
     return thisSync;
   }

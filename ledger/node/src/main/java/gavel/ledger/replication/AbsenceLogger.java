@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,7 @@ public final class AbsenceLogger {
   private static final Logger LOG = LoggerFactory.getLogger(AbsenceLogger.class);
 
   /** An older node would acknowledge an absence, and not be bound by it. */
-  private static final int FORMAT = 6;
+  public static final int FORMAT = 6;
 
   private final String self;
   private final Silences silences;
@@ -41,12 +42,43 @@ public final class AbsenceLogger {
   }
 
   public void tick(Replica replica) {
-    if (replica.owner() == null || replica.state().format() < FORMAT) {
-      return;
-    }
     Raft raft = replica.raft();
-    Absence wanted = wanted(replica);
-    if (raft.setAbsence(wanted) == ChangeStatus.STARTED) {
+    if (holdsUpASurvey(raft)) {
+      replica.drive(Raft::resign);
+    } else if (replica.owner() != null) {
+      raft.setSettled(!canLog(replica) || step(replica));
+    }
+  }
+
+  static boolean canLog(Replica replica) {
+    return replica.state().format() >= FORMAT;
+  }
+
+  /**
+   * A voter whose disk hangs keeps a leader in office by its heartbeats, yet helps to readmit
+   * nobody. Without a leader, a survey would prove the member that waits.
+   */
+  private boolean holdsUpASurvey(Raft raft) {
+    Absence logged = raft.membership().getAbsence();
+    if (!logged.getConfirmed()) {
+      return false;
+    }
+    List<PeerStatus> voters = raft.peers().stream().filter(PeerStatus::voter).toList();
+    Predicate<PeerStatus> awaitsProof = peer -> peer.active() && !peer.proven();
+    long able =
+        voters.stream().filter(awaitsProof.negate()).filter(peer -> !isStalled(peer)).count();
+    return voters.stream().anyMatch(awaitsProof) && able < (voters.size() + 1) / 2;
+  }
+
+  private boolean isStalled(PeerStatus peer) {
+    return silences.stalledFor(peer.name()) >= Deadlines.ABSENT;
+  }
+
+  /** Moves the log one entry on, and returns whether no absence is left half made or spent. */
+  private boolean step(Replica replica) {
+    Raft raft = replica.raft();
+    ChangeStatus status = raft.setAbsence(wanted(replica));
+    if (status == ChangeStatus.STARTED) {
       replica.wake();
       Absence logged = raft.membership().getAbsence();
       if (logged.getConfirmed() || logged.getAbsentCount() == 0) {
@@ -56,6 +88,10 @@ public final class AbsenceLogger {
             .log("logged who is absent");
       }
     }
+    Absence last = raft.membership().getAbsence();
+    return last.getAbsentCount() == 0
+        || (status == ChangeStatus.ALREADY_SO
+            && last.equals(raft.committedMembership().getAbsence()));
   }
 
   private Absence wanted(Replica replica) {
@@ -87,10 +123,11 @@ public final class AbsenceLogger {
         : Absence.newBuilder().addAllAbsent(others).setLeaver(leaver.get()).build();
   }
 
-  /** One that an earlier owner named stays absent until it is heard. */
+  /** One that an earlier owner named stays absent until it is at work. */
   private boolean isGone(PeerStatus peer, Absence logged, long patience) {
     return silences.silentFor(peer.name()) >= patience
-        || (logged.getAbsentList().contains(peer.name()) && !silences.isHeard(peer.name()));
+        || isStalled(peer)
+        || (logged.getAbsentList().contains(peer.name()) && !silences.isAtWork(peer.name()));
   }
 
   /** Of several, one that is still running comes first, and then the one in the log. */

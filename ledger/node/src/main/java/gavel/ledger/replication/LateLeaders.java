@@ -3,10 +3,13 @@ package gavel.ledger.replication;
 import gavel.consensus.PeerStatus;
 import gavel.consensus.Raft;
 import gavel.ledger.peers.Peers;
+import gavel.ports.Deadlines;
+import gavel.protocol.directory.ReplicaWait.Stage;
 import gavel.protocol.wire.PeerHeartbeat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A new leader cannot serve until it has applied its whole log, which takes seconds on a node that
@@ -26,9 +29,14 @@ final class LateLeaders {
     for (Replica replica : replicas) {
       Raft raft = replica.raft();
       if (replica.owner() == null && raft.canPropose()) {
-        raft.peers().stream()
-            .filter(peer -> isFit(peer, peers))
-            .max(Comparator.comparingLong(PeerStatus::applied))
+        Optional<PeerStatus> furthest =
+            raft.peers().stream()
+                .filter(peer -> isFit(peer, peers))
+                .max(Comparator.comparingLong(PeerStatus::applied));
+        furthest
+            .filter(peer -> isOvertaken(replica, peer))
+            .ifPresent(peer -> raft.transfer(peer.name()));
+        furthest
             .map(peer -> new Lead(raft, peer.name(), raft.unappliedBytes(peer.applied(), enough)))
             .filter(lead -> lead.bytes() > turnBytes)
             .ifPresent(leads::add);
@@ -37,6 +45,12 @@ final class LateLeaders {
     if (!leads.isEmpty() && leads.stream().mapToLong(Lead::bytes).sum() >= enough) {
       leads.forEach(lead -> lead.raft().transfer(lead.voter()));
     }
+  }
+
+  /** Bytes say little of the work on a starved node, so the time that it has taken counts too. */
+  private static boolean isOvertaken(Replica leader, PeerStatus peer) {
+    return leader.progress().millisIn(Stage.APPLYING) >= Deadlines.ELECTION
+        && peer.applied() >= leader.raft().commitIndex();
   }
 
   private static boolean isFit(PeerStatus peer, Peers peers) {

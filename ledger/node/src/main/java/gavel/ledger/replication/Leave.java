@@ -4,6 +4,7 @@ import gavel.ledger.peers.Silences;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import java.util.List;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +35,25 @@ public final class Leave {
     return isShuttingDown;
   }
 
-  /** If this node stops soon, its machine is stopping too. */
-  public void expect() {
+  /**
+   * If this node stops soon, its machine is stopping too.
+   *
+   * @return the members that it would then wait for, since their shards cannot log an absence yet
+   */
+  public List<String> expect() {
     expectedUntil = loop.millis() + Deadlines.LEAVE;
+    return neededAfterReboot(
+        replica -> !AbsenceLogger.canLog(replica), node -> !silences.isAtWork(node));
+  }
+
+  private List<String> neededAfterReboot(Predicate<Replica> in, Predicate<String> among) {
+    return replicas.all().stream()
+        .filter(in)
+        .flatMap(replica -> replica.raft().neededAfterReboot().stream())
+        .filter(node -> !node.equals(self) && among.test(node))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Call as the node stops. Calls back once no shard would wait after a reboot, or time is up. */
@@ -50,13 +67,7 @@ public final class Leave {
   }
 
   private void await(long began, long deadline, Runnable done) {
-    List<String> needed =
-        replicas.all().stream()
-            .flatMap(replica -> replica.raft().neededAfterReboot().stream())
-            .filter(node -> !node.equals(self) && !hasSpokenSince(node, began))
-            .distinct()
-            .sorted()
-            .toList();
+    List<String> needed = neededAfterReboot(_ -> true, node -> !hasWorkedSince(node, began));
     if (!needed.isEmpty() && loop.millis() < deadline) {
       loop.schedule(LOOK_NANOS, () -> await(began, deadline, done));
       return;
@@ -69,7 +80,7 @@ public final class Leave {
     done.run();
   }
 
-  private boolean hasSpokenSince(String node, long began) {
-    return silences.isHeard(node) && silences.now() - silences.silentFor(node) > began;
+  private boolean hasWorkedSince(String node, long began) {
+    return silences.isHeard(node) && silences.now() - silences.stalledFor(node) > began;
   }
 }

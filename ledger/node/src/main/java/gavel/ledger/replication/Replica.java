@@ -64,6 +64,7 @@ public final class Replica {
   private final ShardClock clock;
   private final Application application;
   private final SnapshotReceiver receiver;
+  private final Progress progress;
 
   /** Keyspaces that stay until a save that names their successor is synced. */
   private final List<Keyspace> replaced = new ArrayList<>();
@@ -119,6 +120,7 @@ public final class Replica {
     wasProven = raft.proven();
     hasBeenProven = wasProven;
     receiver = new SnapshotReceiver(shard, services);
+    progress = new Progress(this, raft);
   }
 
   private ShardState open(Keyspace keyspace) {
@@ -234,6 +236,7 @@ public final class Replica {
     raft.setStalled(disk.isInTrouble() && shouldGiveWay(disk));
     receiver.tick(!raft.isSurveying());
     raft.tick();
+    progress.tick(disk.isStalled());
     if (!raft.isQuiet()) {
       drive(_ -> {});
     }
@@ -364,6 +367,7 @@ public final class Replica {
         commandTerm = appliedTerm;
       }
       commands += results.size();
+      services.keyspaces().applied(results.size());
       if (owner != null) {
         answer(owner, entry, results);
       }
@@ -522,6 +526,10 @@ public final class Replica {
 
   public Application application() {
     return application;
+  }
+
+  public Progress progress() {
+    return progress;
   }
 
   public SnapshotReceiver receiver() {

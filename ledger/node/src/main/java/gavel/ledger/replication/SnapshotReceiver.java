@@ -152,6 +152,11 @@ public final class SnapshotReceiver {
     services.peers().send(held.from(), Message.newBuilder().setReplication(replication).build());
   }
 
+  /** Of the last snapshot that it was sent. */
+  int chunksStored() {
+    return stored;
+  }
+
   public boolean isReceiving() {
     return staging != null;
   }
