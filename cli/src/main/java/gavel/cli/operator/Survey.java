@@ -12,6 +12,7 @@ import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -76,7 +77,7 @@ public final class Survey {
     return ownerZone;
   }
 
-  /** Whether every shard has all the replicas that the policy wants, and they are all current. */
+  /** Whether every shard has all the replicas that the policy wants, current and spread. */
   public boolean healthy() {
     return healthy("");
   }
@@ -91,7 +92,34 @@ public final class Survey {
                 shard ->
                     shard.getBehindCount() == 0
                         && shard.getRecord().getVotersCount() >= replicas
-                        && !Shards.moving(shard.getRecord()));
+                        && !Shards.moving(shard.getRecord())
+                        && !isYetToSpread(shard.getRecord()));
+  }
+
+  /** Whether most of its voters share a zone, though a node nearby is in one that has none. */
+  private boolean isYetToSpread(ShardRecord shard) {
+    Map<List<String>, List<NodeRecord>> byZone =
+        shard.getVotersList().stream()
+            .filter(statuses::containsKey)
+            .map(name -> Objects.requireNonNull(statuses.get(name)).getNode())
+            .collect(Collectors.groupingBy(Survey::zoneOf));
+    return byZone.values().stream()
+        .filter(crowd -> crowd.size() > Math.max(1, shard.getVotersCount() / 2))
+        .map(List::getFirst)
+        .anyMatch(
+            crowded ->
+                cluster.getNodesList().stream()
+                    .filter(ClusterStatus.NodeView::getUp)
+                    .map(ClusterStatus.NodeView::getNode)
+                    .filter(node -> !node.getDraining() && !byZone.containsKey(zoneOf(node)))
+                    .anyMatch(
+                        node ->
+                            node.getCell().equals(crowded.getCell())
+                                && node.getRegion().equals(crowded.getRegion())));
+  }
+
+  private static List<String> zoneOf(NodeRecord node) {
+    return List.of(node.getRegion(), node.getZone());
   }
 
   /** The nodes whose copies of the directory lack what its owner has long had. */

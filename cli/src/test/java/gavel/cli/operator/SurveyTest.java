@@ -6,6 +6,7 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ShardRecord;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,32 @@ class SurveyTest {
     var survey = new Survey(List.of(node.build()), directory.build());
 
     assertThat(survey.serving()).isTrue();
+    assertThat(survey.healthy()).isEqualTo(healthy);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a b b c, false", "a b b a, true", "a b c b, true"})
+  void aShardIsNotHealthyWhileItCouldSurviveAZoneAndDoesNot(String zones, boolean healthy) {
+    List<String> voters = List.of("n0", "n1", "n2");
+    Answer.Inspection.Builder directory = Answer.Inspection.newBuilder();
+    List<NodeStatus.Builder> nodes = new ArrayList<>();
+    for (String zone : zones.split(" ", 0)) {
+      var node = directory.addNodesBuilder().setName("n" + nodes.size()).setZone(zone);
+      nodes.add(NodeStatus.newBuilder().setNode(node));
+    }
+    for (int shard = 0; shard < 2; shard++) {
+      var record = directory.addShardsBuilder().setShard(shard).setIndex(1);
+      record.setState(ShardRecord.State.FORMED).addAllVoters(voters).addAllWanted(voters);
+      for (int node = 0; node < voters.size(); node++) {
+        var replica = nodes.get(node).addReplicasBuilder().setShard(shard).setOwner(node == 0);
+        replica.setProven(true).setLeader("n0").addAllVoters(voters);
+        voters.forEach(it -> replica.addPeersBuilder().setName(it).setProven(true).setActive(true));
+      }
+    }
+
+    var survey =
+        new Survey(nodes.stream().map(NodeStatus.Builder::build).toList(), directory.build());
+
     assertThat(survey.healthy()).isEqualTo(healthy);
   }
 

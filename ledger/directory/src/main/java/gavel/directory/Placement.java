@@ -234,13 +234,27 @@ final class Placement {
       boolean tooFew = record.getWantedCount() < policy.getReplicas() && !Shards.moving(record);
       Slot target = leaver != null || tooFew ? newcomer(record, leaver) : null;
       boolean urgent = hasLostVoter(record);
-      if (target != null && !(urgent ? target.repairing : target.receiving)) {
+      if (target != null
+          && !(urgent ? target.repairing : target.receiving)
+          && !awaitsItsZone(record, leaver, target)) {
         repairsLeft -= urgent ? 1 : 0;
         rebuildsLeft -= urgent ? 1 : 0;
         target.repairing |= urgent;
         move(shard, leaver, target);
       }
     }
+  }
+
+  /** A drain does not crowd a zone while a node that would spare it that may soon be back. */
+  private boolean awaitsItsZone(ShardRecord shard, @Nullable String leaver, Slot target) {
+    List<String> wanted = shard.getWantedList();
+    return leaver != null
+        && slot(leaver).member.draining
+        && slots.values().stream()
+            .filter(it -> it.member.health == Health.SILENT && !it.member.draining)
+            .filter(it -> it.isIn(target.member.cell) && mayHold(shard, it))
+            .filter(it -> !wanted.contains(it.member.name))
+            .anyMatch(it -> risk(wanted, leaver, it) < risk(wanted, leaver, target));
   }
 
   /**

@@ -140,6 +140,23 @@ class PlacementTest {
   }
 
   @Test
+  void aDrainWaitsForItsZoneUntilThatIsLost() {
+    growTo(6, 3);
+    settle();
+    String drained = ToyCluster.name(2);
+    members.put(drained, new Member(drained, "z2", "", "", Health.SILENT, true, false, false));
+    set(5, 3, Health.SILENT);
+
+    assertThat(Placement.plan(POLICY, members.values(), shards, _ -> true)).isEmpty();
+
+    set(5, 3, Health.LOST);
+    assertThat(Placement.plan(POLICY, members.values(), shards, _ -> true))
+        .map(Change::getMove)
+        .anyMatch(
+            it -> voters(it.getShard()).contains(drained) && !it.getWantedList().contains(drained));
+  }
+
+  @Test
   void replacesATenthOfAThousandNodes() {
     growTo(1002, 3);
     settle();
