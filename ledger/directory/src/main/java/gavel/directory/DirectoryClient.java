@@ -21,6 +21,7 @@ final class DirectoryClient {
   private final PeerCalls calls;
   private final AddressBook book;
   private @Nullable Node owner;
+  private @Nullable Node helper;
   private String localLeader = "";
   private int turn;
 
@@ -64,6 +65,20 @@ final class DirectoryClient {
             done.accept(
                 ControlAnswers.unavailable("the directory has no owner, or no shard is ready"));
           }
+        });
+  }
+
+  /** Has another node put the question, for when this one's own link to the owner is broken. */
+  void attemptThroughAnother(Ask ask, Consumer<Answer> done) {
+    if (helper == null) {
+      helper = nextContact();
+    }
+    calls.ask(
+        helper,
+        ask,
+        answer -> {
+          helper = decisive(answer) ? helper : null;
+          done.accept(answer);
         });
   }
 

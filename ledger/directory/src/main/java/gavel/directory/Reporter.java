@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -12,6 +13,9 @@ import java.util.function.LongConsumer;
 
 /** Tells the directory's owner how this node is, and passes on the orders that it gets. */
 final class Reporter {
+  /** Once direct reports have failed for so long, they go through another node for as long. */
+  private static final long DETOUR_MILLIS = Deadlines.FAILOVER;
+
   private final Loop loop;
   private final DirectoryRecords copy;
   private final DirectoryClient client;
@@ -23,6 +27,11 @@ final class Reporter {
   private long refusedSince = Long.MAX_VALUE;
   private boolean wasAccepted;
   private long namedAt;
+
+  /** Since when reports that went straight to the owner have failed. */
+  private long cutOffSince = Long.MAX_VALUE;
+
+  private long nextDirect = Long.MIN_VALUE;
 
   Reporter(
       Loop loop,
@@ -57,8 +66,31 @@ final class Reporter {
     lastShape = shape;
     due = loop.millis() + NodeReports.reportPeriodMillis(copy);
     noteName(status.getNode());
-    client.attempt(
-        Ask.newBuilder().setReport(status.toBuilder().setNamedAt(namedAt)).build(), this::answered);
+    Ask report = Ask.newBuilder().setReport(status.toBuilder().setNamedAt(namedAt)).build();
+    if (loop.millis() < nextDirect) {
+      client.attemptThroughAnother(report, this::answeredThroughAnother);
+    } else {
+      client.attempt(report, this::answeredDirectly);
+    }
+  }
+
+  private void answeredDirectly(Answer answer) {
+    long now = loop.millis();
+    boolean failed =
+        answer.getStatus() == Answer.Status.UNAVAILABLE
+            || answer.getStatus() == Answer.Status.NOT_OWNER;
+    cutOffSince = failed ? Math.min(cutOffSince, now) : Long.MAX_VALUE;
+    if (failed && now - cutOffSince >= DETOUR_MILLIS) {
+      nextDirect = now + DETOUR_MILLIS;
+    }
+    answered(answer);
+  }
+
+  private void answeredThroughAnother(Answer answer) {
+    if (answer.getStatus() != Answer.Status.OK) {
+      nextDirect = Long.MIN_VALUE;
+    }
+    answered(answer);
   }
 
   private void noteName(NodeRecord self) {

@@ -384,18 +384,11 @@ class AbsenceTest {
         .allSatisfy(Site::bid);
   }
 
-  /** An open bug: nodes report only straight to the directory's owner, though C reaches both. */
   @Test
-  @Tag("known-limit")
-  void noNewSaleIsPlacedWhileItHearsNone() {
-    Site site =
-        sitesAfterThatStop().filter(AbsenceTest::directoryHearsNoOwner).findFirst().orElseThrow();
-    site.openASale();
-    site.world.run(6 * A_WHILE_MILLIS);
-    assertThat(site.hasASale()).isFalse();
-
-    betweenAAndB(site).forEach(site.cluster.network::mend);
-    site.await(site::hasASale);
+  void otherwiseTheOwnersReportThroughTheNodeThatReachesBoth() {
+    assertThat(sitesAfterThatStop().filter(AbsenceTest::directoryHearsNoOwner).limit(3))
+        .hasSize(3)
+        .allSatisfy(Site::bid);
   }
 
   private static Stream<Site> sitesAfterThatStop() {
