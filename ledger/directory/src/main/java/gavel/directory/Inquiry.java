@@ -93,7 +93,8 @@ final class Inquiry {
 
   private void ask(Node node) {
     if (asking.add(node)) {
-      calls.ask(node, INSPECT, answer -> inspected(node, answer));
+      // An answer counts for good once it has come, so one from a starved node may come late.
+      calls.askAndKeepListening(node, INSPECT, answer -> inspected(node, answer));
     }
   }
 

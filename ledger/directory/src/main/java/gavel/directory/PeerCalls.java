@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Questions to other ledger nodes. Each gets exactly one answer, if only that time ran out. */
+/** Questions to other ledger nodes. Each gets an answer, if only that time ran out. */
 final class PeerCalls {
   private static final int MAX_PENDING = 10_000;
+
+  private static final long LISTEN_NANOS = 10 * Deadlines.PEER_CALL * 1_000_000;
 
   private static final Answer SILENCE = ControlAnswers.unavailable("no answer");
 
@@ -43,6 +45,28 @@ final class PeerCalls {
     // An answer that waited out a pause in a socket's buffer is no longer news.
     pending.put(id, answer -> done.accept(loop.nanos() > deadline ? SILENCE : answer));
     loop.schedule(timeoutNanos, () -> answered(id, SILENCE));
+    sender.accept(to, Control.newBuilder().setId(id).setAsk(ask).build());
+  }
+
+  /**
+   * For a question whose answer is as good however late it comes. {@code done} hears that time has
+   * run out as usual, so that it can ask again, and may then be given the answer too.
+   */
+  void askAndKeepListening(Node to, Ask ask, Consumer<Answer> done) {
+    if (pending.size() >= MAX_PENDING) {
+      loop.execute(() -> done.accept(SILENCE));
+      return;
+    }
+    long id = nextId++;
+    pending.put(id, done);
+    loop.schedule(
+        timeoutNanos,
+        () -> {
+          if (pending.containsKey(id)) {
+            done.accept(SILENCE);
+            loop.schedule(LISTEN_NANOS, () -> pending.remove(id));
+          }
+        });
     sender.accept(to, Control.newBuilder().setId(id).setAsk(ask).build());
   }
 

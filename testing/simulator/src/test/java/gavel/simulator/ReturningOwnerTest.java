@@ -36,6 +36,7 @@ class ReturningOwnerTest {
             .filter(replica -> replica.getOpenLots() > 0)
             .findFirst()
             .orElseThrow();
+    SimDatabase.Contents beforeTheBurst = owner.disk.backUp().state();
     for (int bid = 0; bid < 4000; bid++) {
       sale.bidders.bid(lot);
       sale.world.run(bid % 10 == 0 ? 1 : 0);
@@ -43,6 +44,10 @@ class ReturningOwnerTest {
     sale.world.run(end - 400 - sale.world.time());
 
     Machine survivor = crashWithTheLongestLog(sale, owner, farBehind);
+    if (farBehind) {
+      // The burst may have been made durable meanwhile.
+      owner.disk.restore(new SimDisk.Image(owner.disk.backUp().log(), beforeTheBurst));
+    }
     owner.start();
 
     assertThat(Cluster.replicasOn(owner))

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Command;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ReplicaWait;
 import gavel.protocol.directory.ReplicaWait.Stage;
@@ -15,6 +17,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -294,6 +298,56 @@ class ServingQuorumTest {
 
     trio.assertReceiptWithin(10_000);
     trio.awaitReady(trio.a);
+  }
+
+  /** An open bug: no absence is confirmed while a spent one is being replaced. */
+  @Test
+  @Tag("known-limit")
+  void aNodeThatRebootsAgainBeforeItIsReadyWaitsForTheAbsentOne() {
+    var trio = new Trio(0, ServingQuorumTest::scatter);
+    trio.c.stop(false);
+    trio.run(ABSENT_MILLIS + 2000);
+    trio.a.stop(false);
+    trio.run(3000);
+    trio.a.start();
+    trio.sale.await(() -> Cluster.replicasOn(trio.b).stream().anyMatch(ReplicaStatus::getChanging));
+    assertThat(isReady(trio.a)).isFalse();
+
+    trio.a.stop(false);
+    trio.a.start();
+    trio.run(30_000);
+
+    assertThat(waitsOn(trio.a)).anyMatch(it -> it.getNodesList().contains(trio.c.name));
+    trio.c.start();
+    trio.assertReceiptWithin(10_000);
+  }
+
+  @Test
+  void aLeaveIsRefusedWhileNoAbsenceCanBeLogged() {
+    var trio = new Trio(0, cluster -> cluster.machines.forEach(machine -> machine.format = 5));
+    Ask.Builder leave = Ask.newBuilder().setLeave(Ask.Empty.getDefaultInstance());
+    Supplier<Answer> ask =
+        () -> trio.sale.answer(done -> trio.sale.operator.ask(trio.a.name, leave, done));
+    assertThat(ask.get().getStatus()).isEqualTo(Answer.Status.OK);
+
+    trio.c.stop(false);
+    trio.run(2000);
+
+    assertThat(ask.get().getDetail()).contains("would wait for " + trio.c.name);
+  }
+
+  @Test
+  void afterAPowerCutNodesBelieveEachOthersLateAnswers() {
+    var trio = new Trio(0, ServingQuorumTest::removeArchive);
+    trio.sale.cutPower();
+    for (String from : CALM.ledgers()) {
+      CALM.ledgers().forEach(to -> trio.sale.cluster.network.slow(from, to, 300));
+    }
+
+    trio.sale.machines.forEach(Machine::start);
+    trio.run(8000);
+
+    assertThat(trio.sale.replicas()).isNotEmpty().allMatch(ReplicaStatus::getProven);
   }
 
   @Test

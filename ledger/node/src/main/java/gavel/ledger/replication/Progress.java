@@ -3,7 +3,6 @@ package gavel.ledger.replication;
 import gavel.consensus.PeerStatus;
 import gavel.consensus.Raft;
 import gavel.consensus.RaftRole;
-import gavel.ledger.clocks.Ticker;
 import gavel.ports.Deadlines;
 import gavel.ports.Waits;
 import gavel.protocol.directory.ReplicaWait;
@@ -17,8 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One replica's account of what it awaits on the way from its start to doing its whole part, and of
- * when it last got further. Readiness, the status, the log and late leaders all go by it. It counts
- * ticks, so that a pause of this process is not taken for a wait.
+ * when it last got further. Readiness, the status, the log and late leaders all go by it.
  */
 public final class Progress {
   private static final Logger LOG = LoggerFactory.getLogger(Progress.class);
@@ -48,13 +46,18 @@ public final class Progress {
   private long progressedAt;
   private long logAfter = NOTEWORTHY_MILLIS;
 
-  Progress(Replica replica, Raft raft) {
+  Progress(Replica replica, Raft raft, long now) {
+    this.now = now;
+    stageSince = now;
+    waitingSince = now;
+    progressedAt = now;
     this.replica = replica;
     this.raft = raft;
   }
 
-  void tick(boolean isDiskStalled) {
-    now += Ticker.TICK_MILLIS;
+  /** It takes the time, since a starved node misses most of its ticks. */
+  void tick(long now, boolean isDiskStalled) {
+    this.now = now;
     this.isDiskStalled = isDiskStalled;
     chaseCommit();
     Stage next = stage();
@@ -74,7 +77,7 @@ public final class Progress {
       waitingSince = now;
       logAfter = NOTEWORTHY_MILLIS;
     } else if (now - waitingSince >= logAfter) {
-      logAfter *= 2;
+      logAfter = 2 * (now - waitingSince);
       describe().ifPresent(this::log);
     }
   }

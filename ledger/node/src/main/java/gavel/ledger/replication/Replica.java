@@ -120,7 +120,7 @@ public final class Replica {
     wasProven = raft.proven();
     hasBeenProven = wasProven;
     receiver = new SnapshotReceiver(shard, services);
-    progress = new Progress(this, raft);
+    progress = new Progress(this, raft, services.loop().millis());
   }
 
   private ShardState open(Keyspace keyspace) {
@@ -236,7 +236,7 @@ public final class Replica {
     raft.setStalled(disk.isInTrouble() && shouldGiveWay(disk));
     receiver.tick(!raft.isSurveying());
     raft.tick();
-    progress.tick(disk.isStalled());
+    progress.tick(services.loop().millis(), disk.isStalled());
     if (!raft.isQuiet()) {
       drive(_ -> {});
     }
