@@ -11,5 +11,5 @@ each separator.
 
 **Cost.** Two more threads. A third file waits until one of two has been read.
 
-**Test.** `UploadsTest.aFileIsNotReadByTheWorkersThatOthersNeed`. The time for empty rows is not tested, since it depends on the
+**Test.** `CallMemoryTest.aFileIsNotReadByTheWorkersThatOthersNeed`. The time for empty rows is not tested, since it depends on the
 machine.

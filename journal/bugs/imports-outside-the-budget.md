@@ -14,4 +14,4 @@
 
 **Still outside.** Long answers have 256 MiB of their own, and bids that await a provider's keys 160 MiB.
 
-**Tests.** `UploadsTest.duringAFloodLargeFilesGoOneAtATimeAndSmallOnesStillGo`, and the next.
+**Tests.** `CallMemoryTest.duringAFloodLargeFilesGoOneAtATimeAndSmallOnesStillGo`, and the next.

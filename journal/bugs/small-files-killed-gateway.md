@@ -14,6 +14,6 @@ characters into a row. A file that comes to more than its size suggested takes m
 
 **Cost.** New limits: a million characters in a row, and 64 million in a file.
 
-**Test.** `SizeTest`; `UploadsTest.aSmallFileThatComesToMuchTakesRoomForIt`.
+**Test.** `SizeTest`; `CallMemoryTest.aSmallFileThatComesToMuchTakesRoomForIt`.
 
 **Not done.** Counting every workbook as the largest would have made a small one wait behind two long imports.

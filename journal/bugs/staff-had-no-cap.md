@@ -12,4 +12,4 @@ that bidders may have was compared with what everybody had taken.
 
 **What remains.** This stops a program that loops. New sales and lots [needed another bound](one-house-filled-the-disks.md).
 
-**Tests.** `AnswersTest` and `GatheringsTest`.
+**Tests.** `AnswersTest` and `CallMemoryTest`.

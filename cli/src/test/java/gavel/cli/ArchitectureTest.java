@@ -162,6 +162,38 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** A cache holds a lock while it loads, and a lane that evicts waits for that lock. */
+  @Test
+  void aGatewaysCachesLoadNothingThatCouldBlock() {
+    assertThat(gatewayClassesUsing(".*caffeine.*(Loading|\\.(get|getAll)\\().*"))
+        .as("those whose loaders only make a counter")
+        .isSubsetOf("BidRates", "MailedLinks", "ProviderVerifier")
+        .isNotEmpty();
+  }
+
+  /** That is where a job keeps its call's reservation, and is skipped if its client has gone. */
+  @Test
+  void aRouteLeavesItsLaneOnlyThroughItsCall() {
+    assertThat(gatewayClassesUsing(".*\\.Workers\\.submit\\(.*")).containsOnly("ApiCall");
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("gateway.api"))
+        .and()
+        .doNotHaveSimpleName("Api")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(".*(Thread(?!Local)|Executor|ForkJoin|CompletableFuture).*")
+        .check(CLASSES);
+  }
+
+  private static List<String> gatewayClassesUsing(String target) {
+    return classesUnder("gavel.gateway")
+        .flatMap(type -> type.getAccessesFromSelf().stream())
+        .filter(access -> access.getTarget().getFullName().matches(target))
+        .map(access -> access.getOriginOwner().getName().replaceAll(".*\\.|\\$.*", ""))
+        .toList();
+  }
+
   @Test
   void modulesFormNoCycle() {
     slices().matching("gavel.(*)..").should().beFreeOfCycles().check(CLASSES);

@@ -281,6 +281,10 @@ public final class Gateway implements AutoCloseable {
     return lanes.values().stream().mapToInt(Lane::offer).sum();
   }
 
+  long bodyBytesOfStaff() {
+    return lanes.values().iterator().next().bodyRoom().staff().used();
+  }
+
   long clientBytes() {
     return memory.used();
   }

@@ -1,25 +1,38 @@
 package gavel.gateway;
 
+import gavel.gateway.admission.Places;
 import gavel.gateway.json.Problem;
+import gavel.ports.SharedBytes;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** What one connection's request or answer has taken of the {@link BodyRoom}. */
 final class HeldBody {
+  /** An answer to a command may be this long and be sent without room. */
+  private static final int MOST_OVERDRAWN = 256 << 10;
+
   private final Lane lane;
   private final Channel channel;
-  private @Nullable Semaphore heldIn;
+  private final Places.Place place;
+  private @Nullable SharedBytes heldIn;
+  private Object holder = "";
   private int heldBytes;
+  private int overdrawn;
 
-  HeldBody(Lane lane, Channel channel) {
+  HeldBody(Lane lane, Channel channel, Places.Place place) {
+    this.place = place;
     this.lane = lane;
     this.channel = channel;
   }
 
   static Problem noRoom() {
     return new Problem(503, "overloaded", "this gateway is holding too many large bodies");
+  }
+
+  static Problem noRoomForOutcome() {
+    String why = "this gateway had no room for the answer; ask again with the same Idempotency-Key";
+    return new Problem(503, "outcome_unknown", why);
   }
 
   /** Takes room for a body that has grown to this size; false if there is none. */
@@ -29,11 +42,13 @@ final class HeldBody {
       return true;
     }
     if (heldIn == null) {
-      heldIn = lane.bodyRoom().of(request != null && lane.api().isStaff(request), isAnswer);
+      String house = request == null ? null : lane.api().houseOfStaff(request);
+      heldIn = lane.bodyRoom().of(house != null, isAnswer);
+      holder = house != null ? house : place.sender();
     }
-    Semaphore room = heldIn;
+    SharedBytes room = heldIn;
     boolean forPublic = room.equals(lane.bodyRoom().publicAnswers());
-    while (!room.tryAcquire(more)) {
+    while (!room.take(holder, more)) {
       if (!forPublic || !lane.dropSlowestReader()) {
         return false;
       }
@@ -44,10 +59,21 @@ final class HeldBody {
     return true;
   }
 
+  /** For a command's answer that found no room. Returns whether it may be sent all the same. */
+  boolean overdraw(int bodyBytes) {
+    if (bodyBytes > MOST_OVERDRAWN || !lane.memory.canSpare(bodyBytes)) {
+      return false;
+    }
+    overdrawn = bodyBytes;
+    lane.memory.charge(bodyBytes);
+    return true;
+  }
+
   void giveBack() {
     if (heldIn != null) {
-      heldIn.release(heldBytes);
-      lane.memory.charge(-heldBytes);
+      heldIn.giveBack(holder, heldBytes);
+      lane.memory.charge(-heldBytes - overdrawn);
+      overdrawn = 0;
       lane.sending(this, false);
       heldIn = null;
       heldBytes = 0;

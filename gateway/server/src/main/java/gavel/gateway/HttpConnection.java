@@ -112,7 +112,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     this.place = place;
     this.lane = lane;
     this.channel = channel;
-    held = new HeldBody(lane, channel);
+    held = new HeldBody(lane, channel, place);
     memory = new RequestMemory(lane.memory);
     inlet = new Inlet(lane.scheduler(), this);
     errand = new Errand(this, lane.scheduler());
@@ -431,13 +431,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   private void respond(FullHttpResponse response, boolean keepAlive) {
     held.giveBack();
-    // A command has been carried out by now, so its answer is sent whatever the room.
     boolean isRead = current != null && current.method().equals(HttpMethod.GET);
-    boolean fits = held.growTo(response.content().readableBytes(), current, true);
+    int bytes = response.content().readableBytes();
+    boolean fits = held.growTo(bytes, current, true) || (!isRead && held.overdraw(bytes));
     noteAnswer(response.status().code(), !HttpUtil.isKeepAlive(response));
-    if (!fits && isRead) {
+    if (!fits) {
       response.release();
-      respond(Api.response(HeldBody.noRoom()), keepAlive);
+      respond(Api.response(isRead ? HeldBody.noRoom() : HeldBody.noRoomForOutcome()), keepAlive);
       return;
     }
     boolean stay = decideToStay(keepAlive);

@@ -47,7 +47,9 @@ final class Overtaking {
   void answered(@Nullable HttpRequest request) {
     if (early.isEmpty()) {
       staffWrite = null;
-    } else if (!overtakable.getAsBoolean() && request != null && api.isStaff(request)) {
+    } else if (!overtakable.getAsBoolean()
+        && request != null
+        && api.houseOfStaff(request) != null) {
       staffWrite = request;
     }
     overtakable = () -> true;

@@ -7,13 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.admission.Limits;
+import gavel.gateway.auth.Role;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients make a gateway hold comes out of one budget, and strangers give way. */
 class ClientMemoryTest extends GatewayFixture {
@@ -142,5 +149,53 @@ class ClientMemoryTest extends GatewayFixture {
         .contains("HTTP/1.1 503", "overloaded");
     assertThat(statuses(exchange(httpBid("a") + LAST))).containsExactly("201", "200");
     awaitUsed(used -> used == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void everyMessageAtItsLimitsLeavesNothingChargedThoughHalfGoUnread(int seed) throws Exception {
+    budget(2, 64 << 20);
+    IntStream.range(0, 2_100).forEach(n -> owner.set(lot("" + n, 1)));
+    var random = new Random(seed);
+    for (int n = 0; n < 8; n++) {
+      String token = TOKENS.issue("h", "b" + n, Role.BIDDER, Duration.ofHours(1));
+      BlockingStream stream = stream();
+      if (n == 4) {
+        owner.hold();
+      }
+      String lot = "" + random.nextInt(100);
+      int lots = random.nextBoolean() ? 64 : 2_000;
+      int from = random.nextInt(100);
+      List<String> messages =
+          new ArrayList<>(
+              List.of(
+                  auth(token),
+                  bid(lot, 20 + n),
+                  join("s", from, from + lots),
+                  join("s", from, from + 64).replace("lots", "follow"),
+                  watch(lot),
+                  watch(lot).replace("watch", "unwatch"),
+                  watch("").replace("watch", "watch_sale"),
+                  watch("").replace("watch", "unwatch_sale"),
+                  json("{'type':'read','id':1,'path':'/v1/sales/s/lots/" + lot + "'}"),
+                  json("{'type':'explicit'}"),
+                  json("{'type':'ping','id':1}") + " ".repeat(16_000)));
+      Collections.shuffle(messages, random);
+      messages.add(json("{'type':'ping','id':'last'}"));
+      sendInBackground(stream, messages);
+      // Half read up to the last answer, and half read only the first.
+      String answer;
+      do {
+        answer = stream.receive();
+      } while (n % 2 == 0 && !answer.contains("last"));
+    }
+    awaitUsed(used -> used > 0);
+    for (AutoCloseable client : opened) {
+      client.close();
+    }
+    owner.resume();
+    while (gateway.clientBytes() != 0) {
+      time.passForStreams(Duration.ofSeconds(1));
+    }
   }
 }

@@ -58,6 +58,29 @@ class GatewayLimitsTest extends GatewayFixture {
   }
 
   @Test
+  void oneHousesUnfinishedBodiesLeaveRoomForAnothers() throws Exception {
+    Duration idle = Duration.ofMinutes(5);
+    restart(1, new Limits(99, 1 << 30, 100_000, 1024, 9, 9, 99, 25_000, idle, idle));
+    int charged = 10_000;
+    for (int n = 1; n <= 8; n++) {
+      String whole = listFrom("rival", charged + 1);
+      socket().getOutputStream().write(whole.substring(0, whole.length() - 1).getBytes(UTF_8));
+      while (gateway.bodyBytesOfStaff() < n * charged) {
+        Thread.sleep(5);
+      }
+    }
+    assertThat(statuses(exchange(listFrom("rival", charged)))).containsExactly("503");
+    assertThat(statuses(exchange(listFrom("h", charged)))).containsExactly("403");
+  }
+
+  private static String listFrom(String house, int chargedBytes) {
+    int bytes = HttpConnection.SMALL_BYTES + chargedBytes;
+    return "POST /v1/sales/s/lots HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(
+            TOKENS.issue(house, "a", Role.CLERK, Duration.ofHours(1)), bytes, " ".repeat(bytes));
+  }
+
+  @Test
   void aSlowReaderGivesWayWhenThePublicsAnswersFillTheirRoom() throws IOException {
     // More than the kernel's buffers hold, and room for one.
     int size = 21 << 20;

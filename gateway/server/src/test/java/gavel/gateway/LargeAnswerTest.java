@@ -14,13 +14,7 @@ import org.junit.jupiter.api.Test;
 class LargeAnswerTest extends GatewayFixture {
   @Test
   void aCommandThatWasCarriedOutIsAnsweredThoughThereIsNoRoom() throws IOException {
-    restart(
-        1,
-        new Limits(
-            9, 1 << 30, 0, 1024, 9, 9, 99, 25_000, Duration.ofMinutes(1), Duration.ofMinutes(5)));
-    var sale = Result.newBuilder();
-    sale.getSaleBuilder().getTermsBuilder().setDescription("x".repeat(20_000));
-    owner.result = sale.build();
+    startWithNoRoom(20_000);
     assertThat(ask("GET /v1/sales/s")).startsWith("HTTP/1.1 503");
     assertThat(ask("POST /v1/sales/s/pause")).startsWith("HTTP/1.1 200");
   }
@@ -32,5 +26,23 @@ class LargeAnswerTest extends GatewayFixture {
     Socket socket = socket();
     socket.getOutputStream().write(request.getBytes(UTF_8));
     return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  @Test
+  void oneWhoseAnswerIsVeryLongIsToldToAskAgain() throws IOException {
+    startWithNoRoom(300_000);
+    assertThat(ask("POST /v1/sales/s/pause"))
+        .startsWith("HTTP/1.1 503")
+        .contains("outcome_unknown");
+  }
+
+  private void startWithNoRoom(int answerBytes) throws IOException {
+    restart(
+        1,
+        new Limits(
+            9, 1 << 30, 0, 1024, 9, 9, 99, 25_000, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+    var sale = Result.newBuilder();
+    sale.getSaleBuilder().getTermsBuilder().setDescription("x".repeat(answerBytes));
+    owner.result = sale.build();
   }
 }

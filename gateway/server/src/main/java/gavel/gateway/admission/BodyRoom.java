@@ -1,17 +1,21 @@
 package gavel.gateway.admission;
 
-import java.util.concurrent.Semaphore;
+import gavel.ports.SharedBytes;
 
 /**
- * A permit for each byte of the large HTTP bodies that a whole gateway may hold at once. Anyone can
- * stall a request or an answer, so what the public holds is counted apart from what staff need.
+ * The large HTTP bodies that a whole gateway may have on their way in or out. Anyone can stall a
+ * request or an answer, so what the public holds is counted apart from what staff need. Staff's is
+ * shared by house, and the public's by sender.
  */
-public record BodyRoom(Semaphore staff, Semaphore publicRequests, Semaphore publicAnswers) {
+public record BodyRoom(SharedBytes staff, SharedBytes publicRequests, SharedBytes publicAnswers) {
   public BodyRoom(int staffBytes) {
-    this(new Semaphore(staffBytes), new Semaphore(staffBytes / 16), new Semaphore(staffBytes / 2));
+    this(
+        new SharedBytes(staffBytes),
+        new SharedBytes(staffBytes / 16),
+        new SharedBytes(staffBytes / 2));
   }
 
-  public Semaphore of(boolean isStaff, boolean isAnswer) {
+  public SharedBytes of(boolean isStaff, boolean isAnswer) {
     return isStaff ? staff : isAnswer ? publicAnswers : publicRequests;
   }
 }

@@ -2,9 +2,9 @@ package gavel.gateway.api;
 
 import gavel.gateway.admission.BidRates;
 import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.Workers;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.KeyWait;
-import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.bids.BidEntry;
@@ -14,6 +14,7 @@ import gavel.gateway.json.RenderedAnswer;
 import gavel.gateway.photographs.PhotographStore;
 import gavel.gateway.signin.SignIns;
 import gavel.ports.Loop;
+import gavel.ports.SharedBytes;
 import gavel.routing.Intake;
 import gavel.routing.Router;
 import gavel.routing.Steering;
@@ -24,10 +25,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -41,16 +40,13 @@ public final class Api implements AutoCloseable {
   /** Marks an answer after which a bidder should use another gateway. */
   public static final String RECONNECT = "reconnect";
 
-  private static final int WORKERS = 2;
-
   /** A house's. They mostly wait for its provider or its mail server. */
   private static final int SIGN_IN_THREADS = 32;
 
   /** They mostly wait for the store of photographs. */
-  private static final int STORE_THREADS = 16;
+  private static final int STORE_THREADS = 24;
 
-  private static final int WAITING_JOBS = 256;
-  private static final long GATHERED_BYTES = 256L << 20;
+  private static final int STORE_THREADS_OF_A_PARTY = 16;
 
   /** One sender's share holds a browser's bid from each of a full gateway's connections. */
   static final int KEY_WAIT_BYTES = 160 << 20;
@@ -58,48 +54,47 @@ public final class Api implements AutoCloseable {
   private final GatewayConfig config;
   private final Tokens tokens;
   private final BidRates bidRates;
-  private final Uploads uploads;
+  private final CallMemory memory;
   private final SaveTurns saveTurns = new SaveTurns();
-  private final Gatherings gatherings = new Gatherings(GATHERED_BYTES);
 
-  private final KeyWaitRoom keyWaitRoom = new KeyWaitRoom(KEY_WAIT_BYTES);
+  /** For bids that wait for an identity provider's keys, which anyone can forge. */
+  private final SharedBytes keyWaitRoom = new SharedBytes(KEY_WAIT_BYTES);
 
-  /** Runs whatever would hold up a lane: large bodies, long pages and exports. */
-  private final ExecutorService workers = pool("api-worker-", WORKERS);
+  /** Only {@link Workers} use these, and they limit how many there are. */
+  private final ExecutorService threads =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("api-worker-", 1).daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
-  /** Reads spreadsheets, each of which could keep a worker from everyone else for many seconds. */
-  private final ExecutorService fileReaders = pool("file-reader-", WORKERS);
+  /** Runs whatever would hold up a lane: long pages and exports. */
+  private final Workers workers = new Workers(threads, 2, 2);
 
-  private final List<ExecutorService> signInPools = new CopyOnWriteArrayList<>();
+  /** Reads lists and spreadsheets, each of which may take many seconds. */
+  private final Workers fileReaders = new Workers(threads, 3, 2);
+
   private final SignIns signIns;
-
-  private final ExecutorService photographReaders = pool("photograph-reader-", STORE_THREADS);
-  private final ExecutorService photographUploaders = pool("photograph-upload-", STORE_THREADS);
   private final PhotographStore photographs;
 
-  public Api(GatewayConfig config, Tokens tokens, BidRates bidRates, ClientMemory memory) {
-    uploads = new Uploads(config.limits().clientBytes(), memory);
+  public Api(GatewayConfig config, Tokens tokens, BidRates bidRates, ClientMemory clientMemory) {
+    memory = new CallMemory(config.limits().clientBytes(), clientMemory);
     this.bidRates = bidRates;
     this.config = config;
     this.tokens = tokens;
-    signIns = new SignIns(config.signIns(), this::signInPool, System::nanoTime);
-    photographs = new PhotographStore(config.photographs(), photographReaders, photographUploaders);
+    signIns =
+        new SignIns(
+            config.signIns(),
+            _ -> new Workers(threads, SIGN_IN_THREADS, SIGN_IN_THREADS),
+            System::nanoTime);
+    photographs = new PhotographStore(config.photographs(), storeWorkers(), storeWorkers());
   }
 
-  private Executor signInPool(String house) {
-    ExecutorService pool = pool("sign-in-" + house + "-", SIGN_IN_THREADS);
-    signInPools.add(pool);
-    return pool;
-  }
-
-  private static ExecutorService pool(String name, int threads) {
-    return new ThreadPoolExecutor(
-        threads,
-        threads,
-        0,
-        TimeUnit.SECONDS,
-        new ArrayBlockingQueue<>(WAITING_JOBS),
-        Thread.ofPlatform().name(name, 1).daemon().factory());
+  private Workers storeWorkers() {
+    return new Workers(threads, STORE_THREADS, STORE_THREADS_OF_A_PARTY);
   }
 
   public static FullHttpResponse response(Problem problem) {
@@ -152,9 +147,8 @@ public final class Api implements AutoCloseable {
         new BidEntry(router, tokens, bidRates),
         workers,
         fileReaders,
-        uploads,
+        memory,
         saveTurns,
-        gatherings,
         new CommonReads(loop),
         signIns,
         photographs,
@@ -166,11 +160,7 @@ public final class Api implements AutoCloseable {
 
   @Override
   public void close() {
-    workers.shutdownNow();
-    fileReaders.shutdownNow();
-    photographReaders.shutdownNow();
-    photographUploaders.shutdownNow();
-    signInPools.forEach(ExecutorService::shutdownNow);
+    threads.shutdownNow();
   }
 
   /** The interface as one lane sees it. Used only on that lane's loop. */
@@ -179,11 +169,10 @@ public final class Api implements AutoCloseable {
       Tokens tokens,
       BidRates bidRates,
       BidEntry bids,
-      Executor workers,
-      Executor fileReaders,
-      Uploads uploads,
+      Workers workers,
+      Workers fileReaders,
+      CallMemory memory,
       SaveTurns saveTurns,
-      Gatherings gatherings,
       CommonReads commonReads,
       SignIns signIns,
       PhotographStore photographs,
@@ -208,9 +197,10 @@ public final class Api implements AutoCloseable {
       }
     }
 
-    /** Whether a request bears a good token of a member of staff. */
-    public boolean isStaff(HttpRequest head) {
-      return hasToken(head, Role::isStaff);
+    /** The house, if a request bears a good token of a member of its staff. */
+    public @Nullable String houseOfStaff(HttpRequest head) {
+      Caller caller = goodCaller(head);
+      return caller != null && caller.role().isStaff() ? caller.house() : null;
     }
 
     public boolean isBidder(HttpRequest head) {
@@ -298,11 +288,15 @@ public final class Api implements AutoCloseable {
     }
 
     private boolean hasToken(HttpRequest head, Predicate<Role> ofRole) {
+      Caller caller = goodCaller(head);
+      return caller != null && ofRole.test(caller.role());
+    }
+
+    private @Nullable Caller goodCaller(HttpRequest head) {
       try {
-        Caller caller = verify(head);
-        return caller != null && ofRole.test(caller.role());
+        return verify(head);
       } catch (Problem _) {
-        return false;
+        return null;
       }
     }
 

@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.state.BidRequest;
+import gavel.gateway.admission.Workers;
 import gavel.gateway.auth.KeyWait;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
@@ -26,8 +27,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,6 +43,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Its calls to the ledger share one deadline. Only work that is long by nature puts that off: a
  * step of an import or an erasure, a page of a long answer, and a wait for an import or a worker.
+ *
+ * <p>No handler runs until the call has reserved the heap that its route declares.
  */
 final class ApiCall {
   private static final Logger log = LoggerFactory.getLogger(ApiCall.class);
@@ -51,14 +52,19 @@ final class ApiCall {
   /** A result larger than this is decoded and rendered by a worker. */
   private static final int LANE_BYTES = 8 << 10;
 
+  /** A body of up to this size, as every bid's is, needs no room. */
+  private static final int FREE_BODY_BYTES = 16 << 10;
+
   /** Whoever sent the request: whom it counts against, if they are still there, and the answer. */
   record Client(
       Supplier<Object> sender, BooleanSupplier awaited, Consumer<FullHttpResponse> reply) {}
 
+  final CallMemory.Reservation reservation;
+
   private final Api.Lane lane;
   private final Request request;
   private final Client client;
-  private long gathered;
+  private boolean hasReplied;
 
   /** Takes its answer in place of the client, if that is for {@link CommonReads}. */
   private @Nullable ObjLongConsumer<FullHttpResponse> forMany;
@@ -76,6 +82,7 @@ final class ApiCall {
     this.request = request;
     this.client = client;
     cameAt = lane.router().cameAt();
+    reservation = lane.memory().new Reservation(request.account());
   }
 
   static void start(Api.Lane lane, FullHttpRequest http, Client client) {
@@ -95,14 +102,7 @@ final class ApiCall {
       @Nullable Supplier<Object> sender) {
     try {
       var request = new Request(http, body, lane.tokens());
-      Client told = meetBidder(lane.router(), request, client);
-      if (request.route().maxBody() == Route.LARGE_BODY) {
-        startInTurn(lane, request, told);
-      } else if (request.isLongSave()) {
-        saveInTurn(lane, request, told);
-      } else {
-        request.route().handler().accept(new ApiCall(lane, request, told));
-      }
+      new ApiCall(lane, request, meetBidder(lane.router(), request, client)).begin();
     } catch (Problem problem) {
       if (sender != null && KeyWait.helps(problem) && Api.isDated(http)) {
         int bytes = HttpHeads.heapBytes(http.uri(), http.headers()) + body.length;
@@ -144,39 +144,72 @@ final class ApiCall {
     return new Client(client.sender(), client.awaited(), mark.andThen(client.reply()));
   }
 
-  private static void saveInTurn(Api.Lane lane, Request request, Client client) {
-    var call = new ApiCall(lane, request, client);
-    call.holdClosesIfDated();
+  private void begin() {
+    byte[] body = request.body();
+    if (request.route().takesLargeBodies()) {
+      awaitRoom();
+    } else if (body.length > FREE_BODY_BYTES && !reservation.take(request.route().heapFor(body))) {
+      holdClosesIfDated();
+      reply(Api.response(Problem.of(Failure.OVERLOADED)));
+    } else if (request.isLongSave()) {
+      saveInTurn();
+    } else {
+      try {
+        handle();
+      } catch (RuntimeException e) {
+        endReservation();
+        throw e;
+      }
+    }
+  }
+
+  private void handle() {
+    request.route().handler().accept(this);
+  }
+
+  private void saveInTurn() {
+    holdClosesIfDated();
     lane.saveTurns()
         .take(
             lane.loop(),
             request.caller().house(),
             request.body().length,
-            endTurn -> {
-              call.endTurn = endTurn;
-              call.step(() -> request.route().handler().accept(call));
+            end -> {
+              endTurn = end;
+              step(this::handle);
             },
-            () -> call.reply(Api.response(Problem.of(Failure.OVERLOADED))));
+            () -> reply(Api.response(Problem.of(Failure.OVERLOADED))));
   }
 
-  private static void startInTurn(Api.Lane lane, Request request, Client client) {
-    Consumer<FullHttpResponse> leave = _ -> lane.uploads().leave(request.body());
-    var call =
-        new ApiCall(
-            lane,
-            request,
-            new Client(client.sender(), client.awaited(), leave.andThen(client.reply())));
+  private void awaitRoom() {
     if (ClientBidRoutes.placesFile(request)) {
-      call.hold = StaffHold.begin(lane, request.sale(), request.caller());
+      hold = StaffHold.begin(lane, request.sale(), request.caller());
     }
     Runnable handle =
         () -> {
-          call.renewDeadline();
-          call.step(() -> request.route().handler().accept(call));
+          renewDeadline();
+          requireWanted(hold != null);
+          handle();
         };
-    if (!lane.uploads().enter(request.body(), () -> lane.loop().execute(handle))) {
-      call.releaseCloses(true);
+    byte[] body = request.body();
+    Runnable start = () -> lane.loop().execute(() -> step(handle));
+    if (!reservation.await(request.route().heapFor(body), body.length, start)) {
+      releaseCloses(true);
       throw Problem.of(Failure.OVERLOADED);
+    }
+  }
+
+  /** Throws if the client has gone, unless closes wait for what it sent. For any thread. */
+  private void requireWanted(boolean holdsCloses) {
+    if (!holdsCloses && !isAwaited()) {
+      throw new Problem(503, "overloaded", "the client left before the request's turn came");
+    }
+  }
+
+  private void endReservation() {
+    if (!hasReplied) {
+      hasReplied = true;
+      reservation.release();
     }
   }
 
@@ -204,16 +237,13 @@ final class ApiCall {
   }
 
   void reply(FullHttpResponse response) {
+    endReservation();
     if (forMany != null) {
       forMany.accept(response, cameAt);
       return;
     }
     releaseCloses(StaffHold.earnsTime(response));
     endTurn.run();
-    if (gathered > 0) {
-      lane.gatherings().giveBack(gathered, isStaff());
-      gathered = 0;
-    }
     if (response.status().code() < 300 && request.showsSale() && lane.router().isConnected()) {
       response.headers().set("server-time", lane.router().serverTime(request.sale()));
     }
@@ -226,10 +256,9 @@ final class ApiCall {
 
   /** Takes room, until the reply, for one more part of a long answer that somebody still awaits. */
   void gather(long bytes) {
-    if (!client.awaited().getAsBoolean() || !lane.gatherings().take(bytes, isStaff())) {
+    if (!isAwaited() || !reservation.take(bytes)) {
       throw new Problem(503, "overloaded", "this gateway is making too many long answers");
     }
-    gathered += bytes;
     renewDeadline();
   }
 
@@ -238,7 +267,7 @@ final class ApiCall {
   }
 
   boolean isAwaited() {
-    return client.awaited().getAsBoolean();
+    return forMany != null || client.awaited().getAsBoolean();
   }
 
   void renewDeadline() {
@@ -253,10 +282,6 @@ final class ApiCall {
   void route(Consumer<Router> call) {
     Router router = lane.router();
     router.since(cameAt, () -> request.onItsBehalf(router, () -> call.accept(router)));
-  }
-
-  private boolean isStaff() {
-    return request.caller().role().isStaff();
   }
 
   /** Commits a command, and replies with its refusal or else with what {@code render} makes. */
@@ -373,7 +398,17 @@ final class ApiCall {
 
   /** Asks a query, and leaves its outcome to the caller. */
   void fetch(Query query, Consumer<Outcome<ByteString>> next) {
-    outlast((router, done) -> router.query(query.getSale(), query.toByteString(), done), next);
+    var attempts = new int[1];
+    outlast(
+        (router, done) -> {
+          // An import could otherwise keep any number of abandoned calls waiting.
+          if (attempts[0]++ > 0 && hold == null && !isAwaited()) {
+            done.accept(new Outcome.Failed<>(Failure.OVERLOADED));
+          } else {
+            router.query(query.getSale(), query.toByteString(), done);
+          }
+        },
+        next);
   }
 
   // Never on a worker: a full queue would say "not recorded" of a command that was.
@@ -469,32 +504,36 @@ final class ApiCall {
     return new Problem(503, "upgrading", "this must wait until the ledgers have been upgraded");
   }
 
-  /** Does slow work on a worker, then carries on back on the lane. */
+  /** Does slow work on a worker, unless the client leaves first, then carries on on the lane. */
   <T> void offLane(Supplier<T> work, Consumer<T> next) {
     offLane(lane.workers(), work, next);
   }
 
-  <T> void offLane(Executor threads, Supplier<T> work, Consumer<T> next) {
+  <T> void offLane(Workers workers, Supplier<T> work, Consumer<T> next) {
     long spent = lane.loop().millis() - cameAt;
     Consumer<T> resume =
         value -> {
           cameAt = lane.loop().millis() - spent;
           step(() -> next.accept(value));
         };
+    boolean holdsCloses = hold != null;
     Runnable job =
         () -> {
           try {
+            requireWanted(holdsCloses);
             T value = work.get();
             lane.loop().execute(() -> resume.accept(value));
           } catch (RuntimeException e) {
             lane.loop().execute(() -> reply(failure(e)));
+          } finally {
+            lane.loop().execute(reservation::release);
           }
         };
-    try {
-      threads.execute(job);
-    } catch (RejectedExecutionException e) {
+    boolean isBySender = reservation.account.isPublic() && forMany == null;
+    if (!workers.submit(isBySender ? sender() : reservation.account, job)) {
       throw Problem.of(Failure.OVERLOADED);
     }
+    reservation.retain();
   }
 
   /** A callback for the router that replies with any failure, and otherwise carries on. */

@@ -101,7 +101,7 @@ final class ImportFile {
 
   private Listing<?> read(SaleView sale, Hints how) throws BadFile {
     Listing<?> listing = reader.read(request.body(), sale, how);
-    if (!call.lane().uploads().grow(request.body(), listing.heapBytes())) {
+    if (!call.reservation.growTo(listing.heapBytes())) {
       throw Problem.of(Failure.OVERLOADED);
     }
     return listing;

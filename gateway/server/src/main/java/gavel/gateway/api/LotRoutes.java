@@ -175,6 +175,7 @@ final class LotRoutes {
   /** Sends the list of lots or bidders that a worker reads from the request. */
   static void putList(ApiCall call, Supplier<Command> list) {
     call.offLane(
+        call.lane().fileReaders(),
         () ->
             new Import(
                 call,

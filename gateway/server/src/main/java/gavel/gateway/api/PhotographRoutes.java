@@ -18,6 +18,10 @@ import java.util.function.Consumer;
 /** Matches files to lots, keeps the copies that their sender has resized, and serves them. */
 final class PhotographRoutes {
   static final int MAX_BODY = 8 << 20;
+
+  /** Of an upload: as it came, without its metadata, and on its way to the store. */
+  static final int COPIES = 3;
+
   private static final int MAX_NAMES = 100_000;
 
   /** A folder's name, a slash and a file's name. */

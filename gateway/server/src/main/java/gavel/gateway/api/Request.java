@@ -127,6 +127,12 @@ final class Request {
         : tokens.revocations().whyWithhold(verified, router);
   }
 
+  CallMemory.Account account() {
+    return caller == null
+        ? new CallMemory.Account("", true)
+        : new CallMemory.Account(caller.house(), caller.role() == Role.BIDDER);
+  }
+
   /** Empty on a route that needs no token. */
   String callerName() {
     return caller == null ? "" : caller.name();

@@ -63,14 +63,14 @@ final class Routes {
               .withQuery(ImportRoutes.QUERY)
               .withQuery("same_goods"),
           Route.of(POST, SALE + "/photographs/match", ADMIN, PhotographRoutes::match)
-              .withBodyOf(PhotographRoutes.MAX_BODY),
+              .withBodyOf(PhotographRoutes.MAX_BODY, Route.LIST_GROWTH),
           Route.of(GET, PHOTOGRAPH, ADMIN, PhotographRoutes.inOwnSale(PhotographRoutes::isStored)),
           Route.of(
                   POST,
                   PHOTOGRAPH + "/{size}",
                   ADMIN,
                   PhotographRoutes.inOwnSale(PhotographRoutes::keep))
-              .withBodyOf(PhotographRoutes.MAX_BODY),
+              .withBodyOf(PhotographRoutes.MAX_BODY, PhotographRoutes.COPIES),
           Route.of(
                   POST,
                   LOT + "/photographs",

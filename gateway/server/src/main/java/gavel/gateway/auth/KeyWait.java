@@ -2,6 +2,7 @@ package gavel.gateway.auth;
 
 import gavel.gateway.json.Problem;
 import gavel.ports.Loop;
+import gavel.ports.SharedBytes;
 import gavel.protocol.auction.Actor;
 import gavel.routing.Intake;
 import gavel.routing.Router;
@@ -25,14 +26,14 @@ public final class KeyWait {
   private final Loop loop;
   private final Router router;
   private final Tokens tokens;
-  private final KeyWaitRoom room;
+  private final SharedBytes room;
 
   /** Those of the last pause. Each has one hold, however many bids it stands for. */
   private final Set<Refusal> refusals = new HashSet<>();
 
   private int unleasedHolds;
 
-  public KeyWait(Loop loop, Router router, Tokens tokens, KeyWaitRoom room) {
+  public KeyWait(Loop loop, Router router, Tokens tokens, SharedBytes room) {
     this.loop = loop;
     this.router = router;
     this.tokens = tokens;

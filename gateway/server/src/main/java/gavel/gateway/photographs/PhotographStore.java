@@ -6,13 +6,17 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.UnsafeByteOperations;
 import gavel.auction.state.Records;
+import gavel.gateway.admission.Workers;
 import gavel.gateway.json.Problem;
 import gavel.ports.Background;
 import gavel.ports.ObjectStore;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.concurrent.Executor;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,8 +32,8 @@ public final class PhotographStore {
   private static final int ENTRY_BYTES = 512;
 
   private final @Nullable ObjectStore objects;
-  private final Executor readers;
-  private final Executor uploaders;
+  private final Workers readers;
+  private final Workers uploaders;
   private final Cache<String, byte[]> cache =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_BYTES)
@@ -37,19 +41,21 @@ public final class PhotographStore {
           .executor(Runnable::run)
           .build();
 
-  public PhotographStore(@Nullable ObjectStore objects, Executor readers, Executor uploaders) {
+  private final Map<String, CompletableFuture<byte[]>> beingRead = new ConcurrentHashMap<>();
+
+  public PhotographStore(@Nullable ObjectStore objects, Workers readers, Workers uploaders) {
     this.objects = objects;
     this.readers = readers;
     this.uploaders = uploaders;
   }
 
   /** Where the public's reads wait for the store. */
-  public Executor readers() {
+  public Workers readers() {
     return readers;
   }
 
   /** Where staff's calls do, so that neither keeps the other waiting. */
-  public Executor uploaders() {
+  public Workers uploaders() {
     return uploaders;
   }
 
@@ -85,9 +91,32 @@ public final class PhotographStore {
     return cache.getIfPresent(name(id, size));
   }
 
-  /** A crowd that asks at once shares one read. */
+  /**
+   * A crowd that asks at once shares one read. The cache must not do the loading, since a lane that
+   * evicts would then wait for the store.
+   */
   public byte[] read(String id, Size size) {
-    return cache.get(name(id, size), name -> call(() -> requireStore().get(name).toByteArray()));
+    String name = name(id, size);
+    var own = new CompletableFuture<byte[]>();
+    var shared = beingRead.computeIfAbsent(name, _ -> own);
+    if (shared.equals(own)) {
+      var _ = own.completeAsync(() -> load(name), Runnable::run);
+      beingRead.remove(name);
+    }
+    try {
+      return shared.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof Problem problem ? problem : e;
+    }
+  }
+
+  private byte[] load(String name) {
+    byte[] file = cache.getIfPresent(name);
+    if (file == null) {
+      file = call(() -> requireStore().get(name).toByteArray());
+      cache.put(name, file);
+    }
+    return file;
   }
 
   private static String name(String id, Size size) {

@@ -1,11 +1,11 @@
 package gavel.gateway.signin;
 
+import gavel.gateway.admission.Workers;
 import gavel.gateway.config.HouseSignIn;
 import gavel.gateway.json.Problem;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -15,21 +15,21 @@ import java.util.function.LongSupplier;
  */
 public final class SignIns {
   private final List<HouseSignIn> houses;
-  private final Function<String, Executor> newThreads;
+  private final Function<String, Workers> newThreads;
   private final LongSupplier nanos;
-  private final Map<String, Executor> threads = new ConcurrentHashMap<>();
+  private final Map<String, Workers> threads = new ConcurrentHashMap<>();
   private final Map<String, CodeFlow> flows = new ConcurrentHashMap<>();
   private final Map<String, MailedLinks> links = new ConcurrentHashMap<>();
 
   public SignIns(
-      List<HouseSignIn> houses, Function<String, Executor> newThreads, LongSupplier nanos) {
+      List<HouseSignIn> houses, Function<String, Workers> newThreads, LongSupplier nanos) {
     this.houses = houses;
     this.newThreads = newThreads;
     this.nanos = nanos;
   }
 
   /** Each house has its own, so that a server which hangs delays no other house. */
-  public Executor threadsOf(String house) {
+  public Workers threadsOf(String house) {
     return threads.computeIfAbsent(house, newThreads);
   }
 

@@ -7,8 +7,8 @@ import gavel.gateway.admission.BidRates;
 import gavel.gateway.admission.Client;
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Limits;
+import gavel.gateway.admission.Workers;
 import gavel.gateway.auth.KeyWait;
-import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.bids.BidEntry;
@@ -18,6 +18,7 @@ import gavel.gateway.config.HouseSignIn;
 import gavel.gateway.photographs.PhotographStore;
 import gavel.gateway.signin.SignIns;
 import gavel.ports.ObjectStore;
+import gavel.ports.SharedBytes;
 import gavel.routing.Router;
 import gavel.routing.Steering;
 import io.netty.buffer.Unpooled;
@@ -32,6 +33,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -41,10 +43,10 @@ import tools.jackson.databind.json.JsonMapper;
  * test gets, and every body that was taken, is checked against the OpenAPI document.
  */
 class ApiFixture {
-  static final long GATHERED_BYTES = 64 << 20;
   static final long CLIENT_BYTES = 1 << 30;
 
-  final Gatherings gatherings = new Gatherings(GATHERED_BYTES);
+  ClientMemory clientMemory = new ClientMemory(CLIENT_BYTES);
+  CallMemory memory = new CallMemory(CLIENT_BYTES, clientMemory);
   boolean awaited = true;
 
   static final String NOBODY = "";
@@ -89,6 +91,22 @@ class ApiFixture {
   /** Where files are read. */
   Executor fileReaders = job -> this.ledger.execute(job);
 
+  /** Where the store of photographs, providers and mail servers are called. */
+  Executor outsideCalls = job -> this.ledger.execute(job);
+
+  private Workers outsideCallers() {
+    return new Workers(job -> outsideCalls.execute(job), 24, 16);
+  }
+
+  /** Takes all the room that a house's staff can have. */
+  final CallMemory.Reservation reserveAll(String house) {
+    var all = memory.new Reservation(new CallMemory.Account(house, false));
+    for (long step = CLIENT_BYTES; step > 0; ) {
+      step = all.take(step) ? step : step / 2;
+    }
+    return all;
+  }
+
   final Api.Lane gateway(boolean demo) {
     return gateway(demo, tokens);
   }
@@ -123,15 +141,14 @@ class ApiFixture {
         tokens,
         bidRates,
         new BidEntry(router, tokens, bidRates),
-        ledger::execute,
-        job -> fileReaders.execute(job),
-        new Uploads(CLIENT_BYTES, new ClientMemory(CLIENT_BYTES)),
+        new Workers(ledger::execute, 2, 2),
+        new Workers(job -> fileReaders.execute(job), 3, 2),
+        memory,
         new SaveTurns(),
-        gatherings,
         new CommonReads(ledger),
-        new SignIns(signIns, _ -> ledger::execute, ledger::nanos),
-        new PhotographStore(photographs, ledger::execute, ledger::execute),
-        new KeyWait(ledger, router, tokens, new KeyWaitRoom(Api.KEY_WAIT_BYTES)),
+        new SignIns(signIns, _ -> outsideCallers(), ledger::nanos),
+        new PhotographStore(photographs, outsideCallers(), outsideCallers()),
+        new KeyWait(ledger, router, tokens, new SharedBytes(Api.KEY_WAIT_BYTES)),
         router,
         new Steering(ledger, router, "", "", 1),
         ledger);
@@ -179,9 +196,27 @@ class ApiFixture {
   }
 
   Reply send(String method, String uri, String token, byte[] body, String... headers) {
+    List<FullHttpResponse> responses = start(method, uri, token, body, () -> awaited, headers);
+    ledger.runUntil(() -> !responses.isEmpty());
+    assertThat(responses).hasSize(1);
+    FullHttpResponse response = responses.getFirst();
+    var reply =
+        new Reply(response.status().code(), response.headers(), response.content().toString(UTF_8));
+    check(HttpMethod.valueOf(method), uri, new String(body, UTF_8), reply);
+    return reply;
+  }
+
+  /** Sends a request, and returns the list to which its answer will be added. */
+  List<FullHttpResponse> start(
+      String method,
+      String uri,
+      String token,
+      byte[] body,
+      BooleanSupplier isAwaited,
+      String... headers) {
     var request =
         new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), uri, Unpooled.copiedBuffer(body));
+            HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), uri, Unpooled.wrappedBuffer(body));
     if (!token.isEmpty()) {
       request.headers().set("Authorization", "Bearer " + token);
     }
@@ -189,15 +224,10 @@ class ApiFixture {
       request.headers().add(headers[i], headers[i + 1]);
     }
     List<FullHttpResponse> responses = new ArrayList<>();
-    gateway.handle(request, () -> countedAgainst, () -> awaited, responses::add);
+    Object sender = countedAgainst;
+    gateway.handle(request, () -> sender, isAwaited, responses::add);
     request.release();
-    ledger.runUntil(() -> !responses.isEmpty());
-    assertThat(responses).hasSize(1);
-    FullHttpResponse response = responses.getFirst();
-    var reply =
-        new Reply(response.status().code(), response.headers(), response.content().toString(UTF_8));
-    check(request.method(), uri, new String(body, UTF_8), reply);
-    return reply;
+    return responses;
   }
 
   private static void check(HttpMethod method, String uri, String body, Reply reply) {

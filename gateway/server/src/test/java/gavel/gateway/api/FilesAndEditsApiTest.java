@@ -86,12 +86,17 @@ class FilesAndEditsApiTest extends ApiFixture {
   @Test
   void aDryRunsChangesTakeRoomAsALongAnswerDoes() {
     String file = LOTS.replace("Vase,100", "Vase,300");
-    assertThat(gatherings.take(GATHERED_BYTES - 100, true)).isTrue();
+    // The file itself fits, and its changes do not.
+    var roomForFile = memory.new Reservation(new CallMemory.Account("h", false));
+    assertThat(roomForFile.take((long) Route.LIST_GROWTH * file.length())).isTrue();
+    var others = reserveAll("h");
+    roomForFile.release();
     lots("?dry_run=true", file).is(503, "code=overloaded");
-    gatherings.giveBack(GATHERED_BYTES - 100, true);
+    others.release();
     ledger.pass(11_000);
     lots("?dry_run=true", file).is(200, "changes/0/to=30000");
-    assertThat(gatherings.take(GATHERED_BYTES, true)).as("all is given back").isTrue();
+    ledger.pass(1);
+    assertThat(memory.reserved()).isZero();
   }
 
   @Test

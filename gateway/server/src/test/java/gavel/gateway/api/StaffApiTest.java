@@ -113,13 +113,13 @@ class StaffApiTest extends ApiFixture {
   @Test
   void anExportTakesRoomAsItGrowsAndEndsWhenItsCallerLeaves() {
     timedSale("");
-    assertThat(gatherings.take(GATHERED_BYTES - 10, true)).isTrue();
+    var others = reserveAll("h");
     get(SALE + "/results.csv", admin).is(503, "code=overloaded");
-    gatherings.giveBack(GATHERED_BYTES - 10, true);
+    others.release();
     get(SALE + "/results.csv", admin).is(200);
     awaited = false;
     get(SALE + "/results.csv", admin).is(503);
-    assertThat(gatherings.take(GATHERED_BYTES, true)).as("all is given back").isTrue();
+    assertThat(memory.reserved()).isZero();
   }
 
   @Test

@@ -16,8 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A file of bids that waits for room at a gateway, behind others' imports. */
 class WaitingBidFileTest extends ApiFixture {
   private static final String FILE = "Lot,Bidder,Amount\n1,ada,500\n";
-  private static final byte[] LARGE = new byte[8 << 20];
-  private static final List<byte[]> IMPORTS = List.of(LARGE, LARGE, new byte[(128 << 20) / 100]);
 
   private final List<Watermark> whileItWaited = new ArrayList<>();
 
@@ -62,7 +60,9 @@ class WaitingBidFileTest extends ApiFixture {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void oneThatFindsNoRoomEarnsTimeOnlyInItsOwnHouse(boolean own) {
-    while (gateway.uploads().enter(LARGE, () -> {})) {
+    fillMemory();
+    var house = new CallMemory.Account(own ? "h" : "other", false);
+    while (memory.new Reservation(house).await(1 << 20, 0, () -> {})) {
       // Until even the queue is full.
     }
     send("POST", SALE + "/bids/import", own ? admin : token("other", "kit", Role.CLERK), FILE)
@@ -179,10 +179,14 @@ class WaitingBidFileTest extends ApiFixture {
     return mark.hasLocating() || mark.getUnroutedCount() > 0;
   }
 
+  private List<CallMemory.Reservation> fillMemory() {
+    return List.of(reserveAll("h"), reserveAll("other"));
+  }
+
   private Reply sendAndWait(String token, long millis) {
-    IMPORTS.forEach(body -> gateway.uploads().enter(body, () -> {}));
+    List<CallMemory.Reservation> imports = fillMemory();
     watchFor(millis);
-    ledger.schedule(millis * 1_000_000, () -> IMPORTS.forEach(gateway.uploads()::leave));
+    ledger.schedule(millis * 1_000_000, () -> imports.forEach(CallMemory.Reservation::release));
     return send("POST", SALE + "/bids/import", token, FILE);
   }
 }
