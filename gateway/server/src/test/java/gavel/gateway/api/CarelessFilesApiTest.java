@@ -34,8 +34,13 @@ class CarelessFilesApiTest extends PlatformSaleFixture {
     sellToPlatform("2", 5002);
     file(
             RESULTS,
-            "Lot,Title,Hammer,Premium,Buyer,City\n1,Vase,200,50,N/A,\n2,Desk,200,50,882,Bath\n"
-                + "3,Rug,,,,\nTotal,,400,100,,\n")
+            """
+            Lot,Title,Hammer,Premium,Buyer,City
+            1,Vase,200,50,N/A,
+            2,Desk,200,50,882,Bath
+            3,Rug,,,,
+            Total,,400,100,,
+            """)
         .is(200, "rows=1", "accepted=1", "ignored_rows/0/row=2", "ignored_rows/2/row=5");
     read("/invoices").is(200, "invoices/0/lines/1=", "invoices/1/lines/1=");
   }
