@@ -14,7 +14,9 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.SaleView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Browsing a catalogue, and changing a part of one of its entries. */
 final class CatalogueRoutes {
@@ -104,10 +106,15 @@ final class CatalogueRoutes {
 
   static void edit(ApiCall call) {
     Fields fields = call.request().fields();
-    amend(
+    // An edit that changes nothing is saved too, since only the ledger knows whether it is a retry.
+    withEntry(
         call,
-        (sale, spec) -> LotJson.edited(spec, fields, SaleJson.zone(sale)),
-        (_, lot) -> Responses.ok(out -> LotJson.fullEntry(out, lot)));
+        (sale, lot) ->
+            save(
+                call,
+                sale,
+                LotJson.edited(lot.getSpec(), fields, SaleJson.zone(sale)),
+                saved -> Responses.ok(out -> LotJson.fullEntry(out, saved))));
   }
 
   /**
@@ -118,24 +125,34 @@ final class CatalogueRoutes {
       ApiCall call,
       BiFunction<SaleView, LotSpec, LotSpec> change,
       BiFunction<Boolean, LotEntry, FullHttpResponse> render) {
+    withEntry(
+        call,
+        (sale, lot) -> {
+          LotSpec spec = change.apply(sale, lot.getSpec());
+          if (spec.equals(lot.getSpec())) {
+            call.reply(render.apply(false, lot));
+          } else {
+            save(call, sale, spec, saved -> render.apply(true, saved));
+          }
+        });
+  }
+
+  private static void withEntry(ApiCall call, BiConsumer<SaleView, LotEntry> then) {
     Request request = call.request();
     call.withTerms(
         sale ->
             call.read(
                 request.query(Query.Kind.LOT).setLot(request.lot()),
                 result -> ApiCall.unrefused(result).getLot(),
-                lot -> {
-                  LotSpec spec = change.apply(sale, lot.getSpec());
-                  if (spec.equals(lot.getSpec())) {
-                    call.reply(render.apply(false, lot));
-                    return;
-                  }
-                  var command = request.command().setPutLot(spec);
-                  if (!command.hasBasedOn()) {
-                    command.setBasedOn(sale.getRevision());
-                  }
-                  call.command(
-                      request.readBy(sale, command), saved -> render.apply(true, saved.getLot()));
-                }));
+                lot -> then.accept(sale, lot)));
+  }
+
+  private static void save(
+      ApiCall call, SaleView sale, LotSpec spec, Function<LotEntry, FullHttpResponse> render) {
+    var command = call.request().command().setPutLot(spec);
+    if (!command.hasBasedOn()) {
+      command.setBasedOn(sale.getRevision());
+    }
+    call.command(call.request().readBy(sale, command), saved -> render.apply(saved.getLot()));
   }
 }
