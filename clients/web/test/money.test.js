@@ -104,5 +104,6 @@ test("a sign of another unit is refused, and not dropped", () => {
   assert.equal(money("USD", 2, "en-GB").parse("$5,000"), 500_000);
   assert.equal(money("JPY", 0, "ja").parse("¥500"), 500);
   assert.throws(() => parsePercent("£5"), /is not a percentage/);
+  assert.throws(() => parsePercent("8.375%"), /two decimal places/);
   for (const text of ["25", "25%", " 25 % ", "%25"]) assert.equal(parsePercent(text), 2500);
 });

@@ -191,5 +191,8 @@ export function parseDecimal(text, digits, currency = "XXX") {
  */
 export function parsePercent(text) {
   if (/\p{Sc}/u.test(text)) throw new Error(`“${text}” is not a percentage. Write it like 25`);
+  if (/[.,]\d{3}/.test(text)) {
+    throw new Error(`“${text}” is too precise. A rate may have two decimal places`);
+  }
   return parseDecimal(text.replace(/^\s*[%％]|[%％]\s*$/, ""), 2);
 }
