@@ -97,6 +97,16 @@ public final class Eligibility {
     return room < maximum && cut >= lot.ask(sale) && cut > held ? cut : maximum;
   }
 
+  /** How much of a sealed bid would be played if its lot opened now, or 0. */
+  public long playable(Sale sale, Lot lot, Bidder bidder, long maximum) {
+    long amount = affordable(sale, lot, bidder, maximum);
+    long held = bidder.id.equals(lot.state.getLeader()) ? lot.state.getMaximum() : 0;
+    return check(sale, lot, bidder, amount - held) == null
+            && eitherOrs.check(sale, lot, bidder) == null
+        ? amount
+        : 0;
+  }
+
   /** A lead that rests counts only on its own lot. */
   private static long committed(Lot lot, Bidder bidder) {
     boolean rests = lot.state.getLeadRests() && bidder.id.equals(lot.state.getLeader());

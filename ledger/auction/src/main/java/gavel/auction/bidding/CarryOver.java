@@ -20,6 +20,7 @@ import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.store.StrikeRecord;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -169,6 +170,10 @@ final class CarryOver {
     if (refusal != null || allListed || !progress.getReplaysTheRoom()) {
       return refusal;
     }
+    refusal = workingSet.shard.features().keepsStandings() ? checkUnlistedRaises(named) : null;
+    if (refusal != null) {
+      return refusal;
+    }
     long oldestMoved =
         moved.stream()
             .filter(bid -> bid.getKind() == BidKind.MAX)
@@ -187,14 +192,8 @@ final class CarryOver {
    * may have asked for that.
    */
   private Refusal.@Nullable Builder checkUnlistedLowerings(long oldest) {
-    var reader = new OldMoves(new Carrying(workingSet, sale, old, command, progress.clone()));
-    long unread =
-        Moves.walk(
-            workingSet.history.of(sale, old),
-            Moves.newest(old),
-            Moves.MAX_READ,
-            // The oldest may itself be a raise, of the bid that led before it.
-            move -> reader.gather(move) && (move.getSequence() >= oldest || !tookTheLead(move)));
+    List<Event> bids = new ArrayList<>();
+    long unread = readBack(oldest, bids);
     String remedy = "; strike it, and enter the right bidder's maximum";
     if (unread != 0) {
       return Code.TOO_LARGE.refusal(
@@ -202,7 +201,7 @@ final class CarryOver {
     }
     // By bidder: to whom their later bids go.
     Map<String, Set<String>> later = new HashMap<>();
-    for (Event bid : reader.inHand()) {
+    for (Event bid : bids) {
       String right = rightBidder(bid);
       Set<String> heirs = later.computeIfAbsent(bid.getBidder(), _ -> new HashSet<>());
       boolean stays = right.equals(bid.getBidder());
@@ -217,6 +216,42 @@ final class CarryOver {
       heirs.add(right);
     }
     return null;
+  }
+
+  /**
+   * Refuses to strike a raise and leave the earlier maximum that was lowered only along with it.
+   */
+  private Refusal.@Nullable Builder checkUnlistedRaises(List<Event> named) {
+    List<Event> bids = new ArrayList<>();
+    named.stream()
+        .filter(bid -> struck.contains(bid.getSequence()) && bid.getKind() == BidKind.MAX)
+        .findFirst()
+        .ifPresent(oldest -> readBack(oldest.getSequence(), bids));
+    Set<String> losingARaise = new HashSet<>();
+    for (Event bid : bids) {
+      if (struck.contains(bid.getSequence())) {
+        losingARaise.add(bid.getBidder());
+      } else if (bid.getLoweredWithRaise() && losingARaise.contains(bid.getBidder())) {
+        return Code.LOT_CONFLICT.refusal(
+            "bid %s was lowered along with this raise; strike both, and enter the right maximum afresh"
+                .formatted(Long.toUnsignedString(bid.getSequence())));
+      }
+    }
+    return null;
+  }
+
+  /** Adds the moves from the newest back to this one, and returns where it gave up, or 0. */
+  private long readBack(long oldest, List<Event> into) {
+    var reader = new OldMoves(new Carrying(workingSet, sale, old, command, progress.clone()));
+    long unread =
+        Moves.walk(
+            workingSet.history.of(sale, old),
+            Moves.newest(old),
+            Moves.MAX_READ,
+            // The oldest may itself be a raise, of the bid that led before it.
+            move -> reader.gather(move) && (move.getSequence() >= oldest || !tookTheLead(move)));
+    into.addAll(reader.inHand());
+    return unread;
   }
 
   private static boolean tookTheLead(Event move) {

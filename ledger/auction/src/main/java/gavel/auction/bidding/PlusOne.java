@@ -60,8 +60,14 @@ public final class PlusOne {
             amount,
             bid ->
                 bid.getPlusOneAt() == amount
-                    && mayStep(sale, lot, workingSet.bidder(sale, bid.getBidder()), amount))
+                    && mayStepAtOpening(
+                        sale, lot, workingSet.bidder(sale, bid.getBidder()), amount))
         : null;
+  }
+
+  private boolean mayStepAtOpening(Sale sale, Lot lot, Bidder bidder, long amount) {
+    return mayStep(sale, lot, bidder, amount)
+        && eligibility.playable(sale, lot, bidder, amount) > 0;
   }
 
   /** Notes in a bid who takes an extra increment, so that a paddle's correction repeats that. */

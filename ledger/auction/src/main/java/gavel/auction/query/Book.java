@@ -151,13 +151,38 @@ final class Book {
 
   /** The sealed bid that would take the lead from this maximum, or null. */
   private @Nullable Event leaderAtOpening(Sale sale, Lot lot, long maximum) {
-    Event first =
-        HeldBids.after(workingSet.records, sale, lot, Event.getDefaultInstance(), 1).getFirst();
+    Event first = firstToPlay(sale, lot);
+    if (first == null) {
+      return null;
+    }
     Event stepping = new PlusOne(workingSet).firstHeldToStep(sale, lot, first.getAmount());
     if (first.getAmount() > maximum) {
       return stepping == null ? first : stepping;
     }
     return first.getAmount() == maximum && !PlusOne.leads(lot) ? stepping : null;
+  }
+
+  /** The highest sealed bid that could be played now, as its bidder's limit would cut it. */
+  private @Nullable Event firstToPlay(Sale sale, Lot lot) {
+    Event best = Event.getDefaultInstance();
+    Event bid = best;
+    for (int read = 0; read < Math.min(MAX_MOVES_READ, lot.state.getHeldBids()); read++) {
+      bid = HeldBids.after(workingSet.records, sale, lot, bid, 1).getFirst();
+      if (bid.getAmount() < best.getAmount()) {
+        break;
+      }
+      long amount =
+          eligibility.playable(
+              sale, lot, workingSet.bidder(sale, bid.getBidder()), bid.getAmount());
+      if (amount > best.getAmount()
+          || (amount == best.getAmount() && bid.getSequence() < best.getSequence())) {
+        best = bid.toBuilder().setAmount(amount).build();
+      }
+      if (amount == bid.getAmount()) {
+        break;
+      }
+    }
+    return best.getAmount() == 0 ? null : best;
   }
 
   private static void describe(BookLine.Builder line, Event bid) {

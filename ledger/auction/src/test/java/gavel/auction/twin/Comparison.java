@@ -125,7 +125,11 @@ record Comparison(Saleroom room, Twin sale) {
         .extracting(Call::getBidder)
         .as("the calls of %s", name)
         .isEqualTo(lot.calls);
-    if (lot.price > 0 && (sale.isTimed() || lot.held.isEmpty())) {
+    if (lot.price == 0 && sale.isSealed(lot) && !lot.held.isEmpty()) {
+      assertThat(lines.getFirst().getMaximum())
+          .as("the sealed book of %s", name)
+          .isEqualTo(sale.book.highestToPlay(lot));
+    } else if (lot.price > 0 && (sale.isTimed() || lot.held.isEmpty())) {
       assertThat(lines.getFirst().getMaximum())
           .as("the book of %s", name)
           .isEqualTo(sale.bidding.allowed(lot));

@@ -85,6 +85,17 @@ final class TwinBook {
     bids.clear();
   }
 
+  long highestToPlay(TwinLot lot) {
+    return lot.held.values().stream()
+        .filter(
+            bid ->
+                sale.objection(lot, bid.bidder, sale.bidding.affordable(lot, bid)).isEmpty()
+                    && !sale.hasEnough(lot, bid.bidder))
+        .mapToLong(bid -> sale.bidding.affordable(lot, bid))
+        .max()
+        .orElse(0);
+  }
+
   private long fitting(TwinLot lot, TwinBid bid) {
     long room = sale.room(lot, bid.bidder);
     return room >= bid.amount ? bid.amount : sale.floor(room);

@@ -1,0 +1,286 @@
+package gavel.auction.bidding;
+
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.code;
+import static gavel.auction.Saleroom.pounds;
+import static gavel.auction.Saleroom.query;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.auction.AuctionMachine;
+import gavel.auction.CountingStore;
+import gavel.auction.OwnerCommands;
+import gavel.auction.Saleroom;
+import gavel.auction.state.Cache;
+import gavel.auction.state.Moves;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.BookLine;
+import gavel.protocol.auction.ClientBid;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.LowerMaximum;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Rostrum;
+import gavel.protocol.auction.Rostrum.Action;
+import gavel.protocol.auction.SaleTerms;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the twin does not reach: older formats, long chains and books, and a fallen hammer. */
+class StandingsTest {
+  private Saleroom room = new Saleroom();
+
+  private void open(SaleTerms.Builder terms) {
+    room.open(terms, Saleroom.lot("1").clearEndsAt(), Saleroom.lot("2").clearEndsAt());
+    List.of("ada", "ben", "cy").forEach(id -> accepted(room.put(bidder(id))));
+  }
+
+  private static SaleTerms.Builder live() {
+    return terms().setKind(SaleTerms.Kind.LIVE);
+  }
+
+  private static BidderSpec.Builder bidder(String id) {
+    return BidderSpec.newBuilder().setBidder(id);
+  }
+
+  private static ClientBid.Builder maximum(String client, String lot, long amount) {
+    return ClientBid.newBuilder()
+        .setBidder(client)
+        .setLot(lot)
+        .setAmount(pounds(amount))
+        .setKind(BidKind.MAX);
+  }
+
+  private Result enter(ClientBid.Builder bid) {
+    return accepted(room.send(room.staff().setClientBid(bid)));
+  }
+
+  private Result act(String lot, Action... actions) {
+    Result last = Result.getDefaultInstance();
+    for (Action action : actions) {
+      var rostrum =
+          Rostrum.newBuilder()
+              .setLot(lot)
+              .setAction(action)
+              .setPutBack(action == Action.UNSPECIFIED);
+      last =
+          accepted(
+              room.send(room.staff().setRostrum(rostrum.setVersion(room.view(lot).getVersion()))));
+    }
+    return last;
+  }
+
+  private Result reoffer(Reoffer.Builder reoffer) {
+    return room.send(room.staff().setReoffer(reoffer));
+  }
+
+  private static Reoffer.Builder carry(String lot) {
+    return Reoffer.newBuilder().setLot(lot).setCarryBids(true);
+  }
+
+  private List<Long> bids(String lot) {
+    return room.history(lot).stream()
+        .filter(it -> it.getType() == Event.Type.BID_ACCEPTED)
+        .map(Event::getSequence)
+        .toList();
+  }
+
+  private void assertLeads(String lot, String leader, long price) {
+    assertThat(room.view(lot))
+        .extracting(LotView::getLeader, LotView::getPrice)
+        .containsExactly(leader, pounds(price));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, AuctionMachine.FORMAT})
+  void theUnderbidderBuysALotThatWasPutBackIfItsLeaderHasBoughtAnother(int putBackIn) {
+    room = Saleroom.inFormat(putBackIn);
+    open(live().setSealedBook(true));
+    List.of("1", "2").forEach(lot -> enter(maximum("ada", lot, 300).setEitherOr("chairs")));
+    room.max("ben", "2", 150);
+    act("2", Action.OPEN, Action.UNSPECIFIED);
+    room.upgrade();
+    act("1", Action.OPEN, Action.HAMMER);
+    assertThat(act("2", Action.OPEN).getLot().getView().getLot()).isEqualTo("2-R");
+    assertThat(room.settlement("1").getBuyer()).isEqualTo("ada");
+    assertLeads("2-R", "ben", 100);
+    assertThat(
+            room.ask(query(Query.Kind.REGISTRATION).setBidder("ada"))
+                .getRegistration()
+                .getCommitted())
+        .isEqualTo(pounds(100));
+  }
+
+  @Test
+  void aSealedBidThatALimitCutsToAnEarlierOneLosesTheTie() {
+    open(live().setSealedBook(true));
+    room.max("ben", "1", 240);
+    room.max("ada", "1", 500);
+    room.put(bidder("ada").setLimit(pounds(250)));
+    assertThat(
+            room.ask(query(Query.Kind.BOOK).addLots("1"))
+                .getBook()
+                .getLines(0)
+                .getView()
+                .getLeader())
+        .isEqualTo("ben");
+    act("1", Action.OPEN);
+    assertLeads("1", "ben", 240);
+  }
+
+  @Test
+  void aLongBookIsCarriedInTheOrderOfEntry() {
+    open(live().setSealedBook(true));
+    List<String> bidders = IntStream.range(0, 1_500).mapToObj(n -> "b" + n).toList();
+    var random = new Random(1);
+    bidders.forEach(id -> accepted(room.max(id, "1", 500 + 50L * random.nextInt(10))));
+    reoffer(carry("1"));
+    while (room.machine.isStriking(Saleroom.SALE)) {
+      room.entry(OwnerCommands.carryOn(Saleroom.SALE));
+    }
+    assertThat(
+            room.history("1-R").stream()
+                .filter(it -> it.getType() == Event.Type.BID_HELD)
+                .map(Event::getBidder)
+                .limit(90))
+        .isEqualTo(bidders.subList(0, 90));
+    assertThat(room.ask(query(Query.Kind.BOOK).addLots("1-R")).getBook().getLines(0))
+        .extracting(BookLine::getSealedBids, BookLine::getMaximum)
+        .containsExactly(1_500, pounds(950));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCorrectedPlusOneTakesTheIncrementThatTheWrongLimitDenied(boolean hammered) {
+    open(live());
+    room.put(bidder("cy").setLimit(pounds(500)));
+    room.max("ben", "1", 500);
+    enter(maximum("cy", "1", 500).setPlusOne(true));
+    act("1", hammered ? new Action[] {Action.OPEN, Action.HAMMER} : new Action[] {Action.OPEN});
+    accepted(
+        reoffer(
+            carry("1")
+                .addPaddles(
+                    Reoffer.Paddle.newBuilder().setSequence(bids("1").getLast()).setPaddle(1))));
+    if (hammered) {
+      assertLeads("1-R", "ben", 500);
+      act("1-R", Action.REOPEN);
+    }
+    assertLeads(hammered ? "1-R-R" : "1-R", "ada", 550);
+  }
+
+  @Test
+  void aRaiseThatFormat5LoweredIsStruckOnlyWithTheMaximumBeforeIt() {
+    room = Saleroom.inFormat(5);
+    open(live());
+    enter(maximum("ada", "1", 500));
+    enter(maximum("ada", "1", 900));
+    accepted(
+        room.send(
+            room.staff()
+                .setLowerMaximum(LowerMaximum.newBuilder().setLot("1").setAmount(pounds(200)))));
+    room.upgrade();
+    assertThat(code(reoffer(carry("1").addStrike(bids("1").getLast())))).isEqualTo("lot_conflict");
+    accepted(reoffer(carry("1").addAllStrike(bids("1"))));
+  }
+
+  /**
+   * An open bug: the lowering could not list the earlier maximum, and the strike cannot read it.
+   */
+  @Test
+  @Tag("known-limit")
+  void aMaximumOver25000MovesBeforeAStruckRaiseStillStaysLowered() {
+    var terms = live();
+    terms.addIncrementsBuilder().setStep(1);
+    open(terms);
+    enter(maximum("ada", "1", 900));
+    for (int n = 1; n <= Moves.MAX_READ; n++) {
+      room.send(room.bid("b" + n % 50, "1", pounds(100) + 2L * n, BidKind.MAX));
+    }
+    enter(maximum("ada", "1", 5_000));
+    accepted(
+        room.send(
+            room.staff()
+                .setLowerMaximum(LowerMaximum.newBuilder().setLot("1").setAmount(pounds(700)))));
+    long raise =
+        room.ask(query(Query.Kind.BIDS).setLot("1")).getHistory().getEvents(0).getSequence();
+    reoffer(carry("1").addStrike(raise).setBidsAStep(Moves.A_STEP));
+    while (room.machine.isStriking(Saleroom.SALE)) {
+      room.entry(OwnerCommands.carryOn(Saleroom.SALE));
+    }
+    assertThat(room.ask(query(Query.Kind.BOOK).addLots("1-R")).getBook().getLines(0).getMaximum())
+        .isEqualTo(pounds(700));
+  }
+
+  /** An open bug: a waiting bid counts from when it is placed, and a long strike puts that off. */
+  @Test
+  @Tag("known-limit")
+  void aWaitingBidStillLapsesIfItsLotEndsDuringALongStrike() {
+    long end = room.now + 3_000;
+    room.open(
+        terms().setSoftCloseMs(0),
+        Saleroom.lot("1"),
+        Saleroom.lot("2").setEndsAt(end),
+        Saleroom.lot("3"));
+    room.put(bidder("ada"));
+    List.of("1", "2").forEach(lot -> enter(maximum("ada", lot, 300).setEitherOr("chairs")));
+    IntStream.range(0, 8).forEach(n -> accepted(room.exact("b" + n, "3", 100 + 10L * n)));
+    room.entry(
+        room.bid("ben", "1", pounds(500), BidKind.MAX).build().toByteString(),
+        room.staff().setReoffer(carry("3").setBidsAStep(1)).build().toByteString());
+    while (room.machine.isStriking(Saleroom.SALE)) {
+      room.now += 500;
+      room.entry(OwnerCommands.carryOn(Saleroom.SALE));
+    }
+    room.closeDue();
+    assertThat(room.view("1").getLeader()).isEqualTo("ben");
+    assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.PASSED);
+  }
+
+  /** An open bug: nothing counts the second offers that were made before format 6. */
+  @Test
+  @Tag("known-limit")
+  void aSecondOfferFromFormat5IsStillNotCounted() {
+    room = Saleroom.inFormat(5);
+    open(live());
+    act("1", Action.OPEN, Action.PASS);
+    accepted(reoffer(carry("1")));
+    assertThat(room.upgrade().ask(query(Query.Kind.SALE)).getSale().getSecondOffers()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, AuctionMachine.FORMAT})
+  void outbiddingAnEitherOrClientReadsNoChainOfReoffers(int offeredIn) {
+    var store = new CountingStore();
+    room = new Saleroom(store, new Cache(0));
+    room.entry(OwnerCommands.upgrade(offeredIn));
+    room.open(
+        terms(),
+        IntStream.range(0, 20)
+            .mapToObj(n -> Saleroom.lot(n + "-0"))
+            .toArray(LotSpec.Builder[]::new));
+    room.put(bidder("ada"));
+    for (int n = 0; n < 20; n++) {
+      for (int offer = 0; offer < 50; offer++) {
+        accepted(
+            reoffer(Reoffer.newBuilder().setLot(n + "-" + offer).setNewLot(n + "-" + (offer + 1))));
+      }
+      enter(maximum("ada", n + "-50", 300).setEitherOr("chairs"));
+    }
+    room.upgrade().max("ben", "0-50", 500);
+    store.reset();
+    room.max("ben", "1-50", 500);
+    assertThat(store.reads).isLessThan(1_000);
+    assertLeads("2-50", "ada", 100);
+  }
+}
