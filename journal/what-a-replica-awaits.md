@@ -58,6 +58,7 @@ Every run now demands that each sale answers a new bid within 10 s of the last r
 
 ## Wrong guesses
 
+- The account first counted ticks, so that a pause would not pass for a wait. On a starved core it then logged a wait of 12 s as 3 s.
 - I first let a disk that was 1 s into a sync count as absent beside a leaver, as 1 s of silence does. A slow fellow would then be named with the dead one, the rest would be no quorum, and the leave would name nobody.
 - Having a node with a hung disk fall silent looked simplest, since a dead node is already handled. But if every disk is that slow, all would fall silent. I did not build it.
 - The first bid after the repairs was a real one. It revived finished sales and added to histories, so it now names no lot.
