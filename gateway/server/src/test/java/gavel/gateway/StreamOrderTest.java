@@ -164,6 +164,33 @@ class StreamOrderTest extends GatewayFixture {
   }
 
   @Test
+  void aReadThatOvertakesAnUpdateBindsEveryWatchOfItsLots() throws IOException {
+    for (int listed : new int[] {1, 20}) {
+      String id = "lot" + listed;
+      owner.change(lot(id, 1));
+      owner.set(lot(id, 1).setTurn(listed));
+      BlockingStream reader = watching(watching(stream(), ""), id);
+      BlockingStream byName = watching(stream(), id);
+      BlockingStream asCurrent = watching(stream(), "");
+      owner.set(lot(id, 3).setTurn(listed));
+      var page = Result.newBuilder();
+      for (int i = 0; i < listed; i++) {
+        page.getLotsBuilder().addLotsBuilder().setView(lot(i == 0 ? id : "other" + i, 3));
+      }
+      owner.queryResult = page.build();
+      reader.send(json("{'type':'read','id':1,'path':'/v1/sales/s/lots'}"));
+      assertThat(read(reader).at("/body/lots/0/version").asLong()).isEqualTo(3);
+      owner.push(lot(id, 2));
+      owner.push(lot(id, 2).setTurn(listed));
+      expect(byName, "lot " + id + " v2");
+      assertThat(next(asCurrent)).startsWith("lot " + id);
+      owner.push(lot(id, 3).setTurn(listed));
+      owner.push(lot(id, 3));
+      expect(reader, "lot " + id + " v3", "lot " + id + " v3");
+    }
+  }
+
+  @Test
   void anAnswerAboutALaterLotBindsTheCurrentLotWatch() throws IOException {
     owner.set(lot("1", 1).setTurn(1));
     BlockingStream stream = watching(bidder("a"), "");

@@ -1,7 +1,9 @@
 package gavel.gateway.fanout;
 
+import gavel.gateway.json.ShownLot;
 import gavel.protocol.auction.LotView;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SaleFloors {
   private static final int MAX_LOTS_A_SALE = 256;
+
+  /** Every page of a crowd reads a list, and must not keep a floor for each of its lots. */
+  private static final int MAX_LOTS_A_READ = 8;
 
   private record Sale(Watch current, Map<String, Long> floors) {}
 
@@ -40,14 +45,26 @@ final class SaleFloors {
     if (sale == null) {
       return null;
     }
-    Watch current = sale.current();
     sale.floors().merge(lot, version, Math::max);
     if (sale.floors().size() > MAX_LOTS_A_SALE) {
-      // A fresh confirmation is at least as high as all of them.
-      sale.floors().clear();
-      current.confirmation = current.feed.confirmAfresh();
-      current.wake(Priority.IN_ORDER);
+      confirmAfresh(sale);
     }
-    return current;
+    return sale.current();
+  }
+
+  void read(List<ShownLot> lots) {
+    if (lots.size() <= MAX_LOTS_A_READ) {
+      lots.forEach(shown -> raise(shown.sale(), shown.lot(), shown.version()));
+    } else {
+      sales.values().forEach(SaleFloors::confirmAfresh);
+    }
+  }
+
+  /** A fresh confirmation is at least as high as every floor. */
+  private static void confirmAfresh(Sale sale) {
+    Watch current = sale.current();
+    sale.floors().clear();
+    current.confirmation = current.feed.confirmAfresh();
+    current.wake(Priority.IN_ORDER);
   }
 }

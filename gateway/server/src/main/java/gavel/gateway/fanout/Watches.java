@@ -1,6 +1,7 @@
 package gavel.gateway.fanout;
 
 import gavel.gateway.json.Problem;
+import gavel.gateway.json.ShownLot;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
 import java.util.HashMap;
@@ -128,6 +129,23 @@ public final class Watches {
     Watch current = floors == null ? null : floors.raise(lot.getSale(), lot.getLot(), version);
     if (current != null) {
       current.wake(Priority.FIRST);
+    }
+  }
+
+  /** Notes that a read showed these versions, which may have overtaken the lane's updates. */
+  public void read(List<ShownLot> lots) {
+    for (ShownLot shown : lots) {
+      Feed feed = lane.feeds.find(shown.sale(), shown.lot());
+      LotView view = feed == null ? null : feed.view();
+      // Only a feed that is behind needs a floor, so plain watches nearly always stay so.
+      boolean isBehind = view == null || view.getVersion() < shown.version();
+      Watch watch = feed != null && isBehind ? get(feed.topic) : null;
+      if (watch != null) {
+        watch.floor = Math.max(watch.floor, shown.version());
+      }
+    }
+    if (screen.saleFloors != null) {
+      screen.saleFloors.read(lots);
     }
   }
 

@@ -1,8 +1,10 @@
 package gavel.gateway.session;
 
+import gavel.gateway.fanout.Watches;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.RenderedAnswer;
+import gavel.gateway.json.ShownLot;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -25,11 +27,13 @@ public final class Reads {
 
   private final Http http;
   private final Connection connection;
+  private final Watches watches;
   private int inFlight;
 
-  Reads(Http http, Connection connection) {
+  Reads(Http http, Connection connection, Watches watches) {
     this.http = http;
     this.connection = connection;
+    this.watches = watches;
   }
 
   void start(Fields message, @Nullable String token) {
@@ -69,6 +73,10 @@ public final class Reads {
       boolean isJson = response.headers().get(HttpHeaderNames.CONTENT_TYPE, "").contains("json");
       if (isJson && connection.hasRoomFor(response.content().readableBytes())) {
         byte[] body = ByteBufUtil.getBytes(response.content());
+        // A watch that begins later is confirmed afresh.
+        if (watches.size() > 0) {
+          watches.read(ShownLot.allIn(body));
+        }
         connection.send(Messages.answer(id, response.status().code(), body));
       } else {
         refuse(

@@ -51,7 +51,7 @@ public final class Session {
     signIn = new SignIn(lane, connection, standings);
     seat = lane.invitees == null ? null : lane.invitees.new Seat(screen);
     bids = new StreamBids(lane, connection, signIn, standings, seat);
-    reads = new Reads(http, connection);
+    reads = new Reads(http, connection, screen.watches);
   }
 
   public boolean isSignedIn() {
