@@ -267,7 +267,7 @@ public final class CatalogueEdits {
             : before;
     new ReserveCells(workingSet).edited(lot, before, spec, !row.getMergedWith().isEmpty());
     new Charges(workingSet).replaceCodes(sale, lot, spec);
-    if (retitles(before, spec) || replaced(before, spec) != null) {
+    if (retitles(before, spec) || replaced(before, spec) != null || changesNotice(given, spec)) {
       lot.state
           .setTitleChangedAt(sale.timeOfEdit(workingSet.shard))
           .setTitleEdition(Editions.ofChange(workingSet.shard, sale));
@@ -308,6 +308,11 @@ public final class CatalogueEdits {
 
   private boolean retitles(LotSpec before, LotSpec spec) {
     return workingSet.shard.features().bindsBids() && !spec.getTitle().equals(before.getTitle());
+  }
+
+  private boolean changesNotice(LotSpec before, LotSpec spec) {
+    return workingSet.shard.features().bindsToNotices()
+        && !spec.getNotice().equals(before.getNotice());
   }
 
   private @Nullable String replaced(LotSpec before, LotSpec spec) {

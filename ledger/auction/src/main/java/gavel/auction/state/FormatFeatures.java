@@ -532,6 +532,11 @@ public record FormatFeatures(
     return format >= 7;
   }
 
+  /** A bid is refused if its bidder has not seen the lot's saleroom notice. */
+  public boolean bindsToNotices() {
+    return format >= 7;
+  }
+
   /** A live lot remembers where its leader's bid came from. */
   public boolean keepsLeaderSources() {
     return format >= 6;

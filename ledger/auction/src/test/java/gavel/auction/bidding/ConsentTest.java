@@ -140,6 +140,25 @@ class ConsentTest {
   }
 
   @Test
+  void soDoesASaleroomNoticeWhichLeavesEarlierBidsStanding() {
+    accepted(room.send(bid("1")));
+    for (String notice : new String[] {"Tiny chip", "Broken in two", ""}) {
+      long seen = edition();
+      accepted(room.send(room.staff().setPutLot(lot("1").setNotice(notice))));
+      assertThat(code(bid("1", seen))).isEqualTo("lot_changed");
+      assertThat(code(bid("1", edition()))).isEqualTo("already_leading");
+    }
+  }
+
+  @Test
+  void format6TakesABidPastANotice() {
+    room = Saleroom.inFormat(6).open(premium(10), lot("1"));
+    long seen = edition();
+    accepted(room.send(room.staff().setPutLot(lot("1").setNotice("A reproduction"))));
+    accepted(bid("1", seen));
+  }
+
+  @Test
   void anEditionThatARestoreMayHaveLostIsRefused() {
     long seen = edition();
     assertThat(code(bid("1", seen + 1))).isEqualTo("lot_changed");
