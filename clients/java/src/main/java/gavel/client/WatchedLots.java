@@ -24,12 +24,17 @@ final class WatchedLots {
   /** After a gateway has had no room for a watch. */
   static final Backoff WATCH_AGAIN = new Backoff(Duration.ofSeconds(2), Duration.ofSeconds(16));
 
+  /** A version's bits above these count the cluster's recoveries. */
+  private static final int EPOCH_SHIFT = 32;
+
   private static final class Watch {
     long version = -1;
     @Nullable LotState shown;
 
-    /** Cleared once the re-offer is watched, so that a repeated state cannot undo its unwatch. */
-    boolean awaitsReoffer;
+    boolean follows;
+
+    /** The version that led on to its re-offer, so that a repeated state cannot undo an unwatch. */
+    long followedAt = -1;
 
     /** Whether the gateway has yet to confirm the state. */
     boolean stale;
@@ -77,14 +82,20 @@ final class WatchedLots {
 
   void follow(LotId id) {
     Watch watch = watchOf(id);
-    watch.awaitsReoffer = true;
+    watch.follows = true;
+    watch.followedAt = -1;
     followReoffer(watch);
   }
 
   private void followReoffer(Watch watch) {
     LotState state = watch.shown;
-    if (watch.awaitsReoffer && state != null && state.reofferedAs() != null) {
-      watch.awaitsReoffer = false;
+    // A recovery may have lost the re-offer that was followed, and another may have been made
+    // since.
+    if (watch.follows
+        && state != null
+        && state.reofferedAs() != null
+        && state.version() >> EPOCH_SHIFT != watch.followedAt >> EPOCH_SHIFT) {
+      watch.followedAt = state.version();
       follow(new LotId(state.sale(), state.reofferedAs()));
     }
   }

@@ -75,6 +75,19 @@ class LotStreamTest extends LotStreamFixture {
     assertThat(watchesUpTo(first, "watch 2")).endsWith("watch 1-R", "unwatch 1-R", "watch 2");
   }
 
+  @Test
+  void aReofferThatARecoveryLostIsFollowedWhenItIsMadeAgain() throws Exception {
+    String reoffered = json(",'reoffered_as':'1-R'}");
+    stream.follow("s", "1");
+    send(first, state("1", 7).replace("}", reoffered));
+    watchesUpTo(first, "watch 1-R");
+    send(first, json("{'type':'error','status':404,'code':'no_such_lot','sale':'s','lot':'1-R'}"));
+    send(first, state("1", 7).replace(":7", ":4294967303").replace("}", reoffered));
+    assertThat(take(3)).endsWith("version 4294967303");
+    stream.watch("s", "2");
+    assertThat(watchesUpTo(first, "watch 2")).containsExactly("watch 1-R", "watch 2");
+  }
+
   private static List<String> watchesUpTo(Socket socket, String last) throws IOException {
     List<String> sent = new ArrayList<>();
     while (!sent.contains(last)) {

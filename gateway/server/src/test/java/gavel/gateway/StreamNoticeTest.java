@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.auction.state.Editions;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.DroppedBid;
 import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.LotStatus;
@@ -89,6 +90,21 @@ class StreamNoticeTest extends GatewayFixture {
     assertThat(b.receive()).contains("bid_dropped", json("'amount':30"), json("'code':'struck'"));
     expectNothing(a);
     expectNothing(b);
+  }
+
+  @Test
+  void aStrikeThatARecoveryLostIsToldAgainWhenItIsMadeAgain() throws IOException {
+    BlockingStream b = watching(bidder("b"), "1");
+    for (long version : new long[] {4, Epoch.lift(4, 1)}) {
+      var struck = lot("1", version).setStatus(LotStatus.VOID).setReofferedAs("2");
+      struck.addDroppedBidsBuilder().setBidder("b").setAmount(30).setCode("struck");
+      owner.change(struck.setBidsCarried(true));
+      expect(b, "lot 1 v" + version);
+      assertThat(b.receive()).contains("bid_dropped");
+      owner.change(struck.setVersion(version + 1));
+      expect(b, "lot 1 v" + (version + 1));
+      expectNothing(b);
+    }
   }
 
   @Test

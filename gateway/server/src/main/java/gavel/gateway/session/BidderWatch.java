@@ -4,6 +4,7 @@ import gavel.gateway.fanout.Feed;
 import gavel.gateway.fanout.Priority;
 import gavel.gateway.fanout.Screen;
 import gavel.gateway.fanout.Watch;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.LotView;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,10 @@ final class BidderWatch extends Watch {
   /** Whether the lot has yet to close, and the client has led it or an earlier offering. */
   boolean bidOn;
 
-  /** Whether the bidder has been told what became of their bids at the lot's re-offer. */
-  boolean toldCarried;
+  /**
+   * The version at which the bidder was told what became of their bids at the lot's re-offer, or 0.
+   */
+  long toldCarried;
 
   /** The version of the last receipt or notice that gave the client's standing. */
   long standingVersion;
@@ -59,7 +62,7 @@ final class BidderWatch extends Watch {
     leading = false;
     won = false;
     bidOn = false;
-    toldCarried = false;
+    toldCarried = 0;
     standingVersion = 0;
     standingAdjustments = 0;
   }
@@ -74,12 +77,17 @@ final class BidderWatch extends Watch {
     if (leads || leading || won) {
       standings.notice(this, view, leads);
     }
-    if (view.getBidsCarried() && !toldCarried) {
+    if (view.getBidsCarried() && !isToldOfCarry(view)) {
       standings.followBids(this, view, leads);
     }
     if (bidOn && Feed.isClosed(view) && !standings.areHeldBack()) {
       bidOn = false;
     }
+  }
+
+  /** A recovery may have lost the re-offer of which the bidder was told, and another may follow. */
+  private boolean isToldOfCarry(LotView view) {
+    return toldCarried > 0 && Epoch.of(toldCarried) == Epoch.of(view.getVersion());
   }
 
   /** False if a bidder who does not lead has been told so. */
@@ -113,7 +121,7 @@ final class BidderWatch extends Watch {
         && !leading
         && !won
         && !bidOn
-        && !toldCarried
+        && toldCarried == 0
         && !standings.hasStood(feed.topic);
   }
 

@@ -195,7 +195,7 @@ final class Standings {
         || hasLapsed(screen::append)) {
       return;
     }
-    watch.toldCarried = true;
+    watch.toldCarried = view.getVersion();
     for (DroppedBid bid : view.getDroppedBidsList()) {
       if (bid.getBidder().equals(bidder.name())) {
         screen.append(Messages.bidDropped(view, bid));
