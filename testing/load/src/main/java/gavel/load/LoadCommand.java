@@ -124,11 +124,12 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Where traces and timeline.csv go. Default: a new folder in D/load.")
   private @Nullable Path out;
 
+  /** The default outlasts a crowd's return after a fault, and the grace that follows it. */
   @Option(
       names = "--patience",
       paramLabel = "SECONDS",
       description = "How long after the last bid to wait for answers, closes and settlements.")
-  private int patience = 60;
+  private int patience = 300;
 
   @Option(
       names = "--no-steering",
