@@ -112,9 +112,9 @@ public final class Api implements AutoCloseable {
         && isRouted(head, route -> !route.path().startsWith("/v1/"));
   }
 
-  /** Whether it is a bid, a file of them, or staff's command that counts from when it is read. */
+  /** Whether it is a bid, or staff's command, list or file that no lot may close without. */
   static boolean isDated(HttpRequest head) {
-    return isBid(head) || isRouted(head, "/bids/import") || isRouted(head, Route::isDated);
+    return isBid(head) || isRouted(head, route -> route.isDated() || route.hasRowsThatRaceEnds());
   }
 
   /** For a request that {@link #isDated}, before its token is checked. */

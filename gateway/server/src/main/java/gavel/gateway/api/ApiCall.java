@@ -71,7 +71,10 @@ final class ApiCall {
 
   private Runnable endTurn = () -> {};
 
-  /** Keeps closes waiting for a file of bids or a dated command, until it is routed or refused. */
+  /**
+   * Keeps closes waiting for a file of bids or a dated command, until it is routed or refused. Lots
+   * have no date, so a list or file of them keeps it until it is saved or refused.
+   */
   private Intake.@Nullable Hold hold;
 
   /** The time from which its deadline is counted, on the loop's clock. */
@@ -182,7 +185,7 @@ final class ApiCall {
   }
 
   private void awaitRoom() {
-    if (ClientBidRoutes.placesFile(request)) {
+    if (request.route().hasRowsThatRaceEnds() && !request.flag("dry_run")) {
       hold = StaffHold.begin(lane, request.sale(), request.caller());
     }
     Runnable handle =
@@ -220,7 +223,7 @@ final class ApiCall {
     }
   }
 
-  private void releaseCloses(boolean turnedAway) {
+  void releaseCloses(boolean turnedAway) {
     if (hold != null && turnedAway) {
       hold.turnAway();
     } else if (hold != null) {

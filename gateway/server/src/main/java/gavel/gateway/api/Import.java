@@ -196,6 +196,7 @@ final class Import {
     } else if (steps.size() == 1 || result.hasRefusal()) {
       reply.run();
     } else {
+      call.releaseCloses(false);
       call.fetch(call.request().query(Query.Kind.SUMMARY).build(), _ -> reply.run());
     }
   }

@@ -79,6 +79,12 @@ record Route(
     return (long) body.length * growth * (isZip ? ZIP_GROWTH : 1);
   }
 
+  /** Whether its body is many bids, or many lots, whose ends it may put off. */
+  boolean hasRowsThatRaceEnds() {
+    return takesLargeBodies()
+        && Stream.of("/bids/import", "/catalogue", "/lots").anyMatch(path()::endsWith);
+  }
+
   String path() {
     return "/" + String.join("/", segments);
   }

@@ -59,6 +59,28 @@ class DatedStaffApiTest extends ApiFixture {
     assertThat(holdsUpCloses()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"/lots,true", "/lots?dry_run=true,false", "/catalogue,true"})
+  void aListOrFileOfLotsHoldsClosesUntilItIsSaved(String path, boolean holds) {
+    ledger.delayMillis = 400;
+    List<Boolean> held = sample(400, 700);
+    String list = "[" + ENTRY + ",'lot':'1'}]";
+    post(SALE + path, admin, path.equals("/catalogue") ? "Lot,Title,Opening\n1,Vase,100\n" : list)
+        .is(200);
+    assertThat(held).containsExactly(holds, holds);
+    ledger.pass(400);
+    assertThat(holdsUpCloses()).isFalse();
+    assertThat(ledger.watermark.getKeptOpenCount()).isZero();
+  }
+
+  @Test
+  void aListThatIsNotJudgedEarnsTimeForItsRetry() {
+    ledger.mute = true;
+    post(SALE + "/lots", admin, "[" + ENTRY + ",'lot':'1'}]").is(503);
+    ledger.pass(400);
+    assertThat(ledger.watermark.getKeptOpenCount()).isOne();
+  }
+
   @Test
   void aSaveWhoseSaleCannotBeReadEarnsTimeForItsRetry() {
     ledger.mute = true;

@@ -388,11 +388,10 @@ class LongStrikeTest {
     assertThat(code(room.send(steps.getLast()))).isEqualTo("lot_conflict");
   }
 
-  /** A list is not dated, so no watermark keeps the end open for it. */
+  /** Its gateway's hold keeps the end from becoming final, unless that gateway is lost. */
   @ParameterizedTest
-  @Tag("known-limit")
   @ValueSource(booleans = {false, true})
-  void aLateBidThatIsRefusedJustAfterAStrikeStillDefeatsAListThatWaited(boolean byAClerk) {
+  void aListThatNoGatewayHoldsLosesToARefusalJustAfterAStrike(boolean byAClerk) {
     long end = strikeAtAnothersEnd();
     var later = room.staff().setPutLots(Saleroom.list(lot("2").setEndsAt(end + Saleroom.MINUTE)));
     room.send(later);
