@@ -62,7 +62,7 @@ The version that the refusal names stays good. A withdrawal or lowering now wait
 
 ## Not built
 
-Dating lists and files of lots would hold a sale's closes for the whole import, and then move its ends, which the file's own times would contradict. They count from when they have been checked, so staff who race an end with one should pause first.
+Dating lists and files of lots would hold a sale's closes for the whole import, and then move its ends, which the file's own times would contradict. They later got [a hold without a date](bugs/list-of-lots-lost-to-an-end.md).
 
 ## Cost
 
