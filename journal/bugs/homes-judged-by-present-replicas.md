@@ -9,6 +9,8 @@
 
 **Fix.** From format 7, a bound shard takes a sale of the same home while its replicas lie within it, spread or not, though spread shards are chosen first. It takes one of another home only if it holds both as it stands.
 
+**Cost.** If every shard is away from its home, a house gets 503 for any other home until they have left and its cell has shards of its own. The test that found this expected that home to be taken, and so can no longer judge.
+
 **What remains.** The status does not show a lost spread, and a drain can cause one.
 
 **Tests.** `HomesTest.aShardThatARestoreLeftAbroadTakesNoSaleOfThatRegion` and `aHouseMakesSalesThoughARepairHasEndedItsSpread`.
