@@ -2515,7 +2515,7 @@ components:
               to: {description: Its value after.}
     Rostrum:
       type: object
-      description: The version is the one that the clerk saw. Any other is refused as stale_version.
+      description: The version is the one that the clerk saw. Any other is refused as stale_version. An open or a reopen may place the bids again on a new lot, which the answer names.
       required: [action, version]
       additionalProperties: false
       properties:

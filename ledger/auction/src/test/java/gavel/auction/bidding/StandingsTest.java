@@ -13,15 +13,19 @@ import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.state.Cache;
 import gavel.auction.state.Moves;
+import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.BookLine;
 import gavel.protocol.auction.ClientBid;
+import gavel.protocol.auction.ClientBids;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.LowerMaximum;
+import gavel.protocol.auction.PlatformResults;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
@@ -36,7 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the twin does not reach: older formats, long chains and books, and a fallen hammer. */
+/** What the twin reaches rarely or never, such as older formats, and long chains and books. */
 class StandingsTest {
   private Saleroom room = new Saleroom();
 
@@ -119,6 +123,96 @@ class StandingsTest {
                 .getRegistration()
                 .getCommitted())
         .isEqualTo(pounds(100));
+  }
+
+  /** A premium, a platform, and a fee of 5 for bids from this source. */
+  private static SaleTerms.Builder charging(int percent, BidSource source) {
+    var terms = live();
+    terms.addPremiumBuilder().setBps(100 * percent);
+    terms
+        .addPlatformsBuilder()
+        .setCode("mart")
+        .setTitle("Mart")
+        .setFirstPaddle(5000)
+        .setLastPaddle(5999);
+    terms
+        .addChargesBuilder()
+        .setCode("fee")
+        .setTitle("Fee")
+        .setEveryLot(true)
+        .addSources(source)
+        .setFlat(pounds(5));
+    return terms;
+  }
+
+  private void saveLater(SaleTerms.Builder terms) {
+    room.now++;
+    accepted(room.send(room.staff().setPutSale(terms)));
+    room.now++;
+  }
+
+  private long total(String lot) {
+    return room.settlement(lot).getAmounts().getTotal();
+  }
+
+  @Test
+  void aCommissionFromFormat5PaysNoOnlineFeeAtTheCloseOrInAnAdjustment() {
+    room = Saleroom.inFormat(5);
+    var terms = live();
+    terms.addPremiumBuilder().setBps(3_000);
+    open(terms);
+    enter(maximum("ben", "1", 100));
+    enter(maximum("ada", "1", 300));
+    room.upgrade();
+    saveLater(charging(20, BidSource.INTERNET));
+    act("1", Action.OPEN, Action.HAMMER, Action.CONFIRM);
+    assertThat(total("1")).isEqualTo(pounds(132));
+    accepted(room.send(room.staff().setAdjust(Adjust.newBuilder().setLot("1").setBidder("ben"))));
+    assertThat(total("1")).isEqualTo(pounds(132));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, AuctionMachine.FORMAT})
+  void aPlatformsBuyerKeepsTheTermsOfItsPaddlesBid(int namedIn) {
+    room = Saleroom.inFormat(namedIn);
+    open(charging(20, BidSource.INTERNET));
+    enter(maximum("", "1", 300).setPaddle(5017));
+    saveLater(charging(25, BidSource.INTERNET));
+    act("1", Action.OPEN, Action.HAMMER, Action.CONFIRM);
+    var results = PlatformResults.newBuilder().setPlatform("mart");
+    results.addRowsBuilder().setLot("1").setHammer(pounds(100)).setBuyer("882");
+    assertThat(room.send(room.staff().setPlatformResults(results)).getPlaced().getAccepted())
+        .isOne();
+    accepted(
+        room.upgrade()
+            .send(room.staff().setAdjust(Adjust.newBuilder().setLot("1").setHammer(pounds(90)))));
+    assertThat(total("1")).isEqualTo(pounds(108));
+    var paddle = query(Query.Kind.REGISTRATION).setBidder("platform:mart:paddle:5017");
+    assertThat(room.ask(paddle).getRegistration().getCommitted()).isEqualTo(pounds(90));
+  }
+
+  @Test
+  void aCommissionThatWasEnteredUnderAPlatformsPaddleIsStillOne() {
+    open(charging(20, BidSource.COMMISSION));
+    enter(maximum("", "1", 300).setPaddle(5001));
+    accepted(
+        reoffer(
+            carry("1")
+                .addPaddles(
+                    Reoffer.Paddle.newBuilder().setSequence(bids("1").getLast()).setPaddle(1))));
+    act("1-R", Action.OPEN, Action.HAMMER, Action.CONFIRM);
+    assertThat(total("1-R")).isEqualTo(pounds(125));
+  }
+
+  @Test
+  void aBidThatARowFreesComesBeforeTheNextRow() {
+    room.open(terms(), Saleroom.lot("1"), Saleroom.lot("2"));
+    List.of("ada", "ben", "cy").forEach(id -> accepted(room.put(bidder(id))));
+    List.of("1", "2").forEach(lot -> enter(maximum("ada", lot, 300).setEitherOr("chairs")));
+    var rows =
+        ClientBids.newBuilder().addBids(maximum("ben", "1", 500)).addBids(maximum("cy", "2", 300));
+    accepted(room.send(room.staff().setClientBids(rows)));
+    assertLeads("2", "ada", 300);
   }
 
   @Test

@@ -58,15 +58,15 @@ final class BidDraws {
   }
 
   void online() {
-    online(draws.lot());
+    online(draws.lot(), evening.pick("A", "B", "C", "D"));
   }
 
   /** Returns the bid's standing, or its refusal's code. */
-  String online(TwinLot lot) {
+  String online(TwinLot lot, String bidder) {
     TwinBid bid =
         draw(
             lot,
-            evening.pick("A", "B", "C", "D"),
+            bidder,
             BidSource.INTERNET,
             draws.chance(lot.status == LotStatus.UPCOMING ? 12 : 3));
     sale.person(bid.bidder).registered = true;

@@ -41,8 +41,13 @@ final class CorrectionDraws {
     evening.expect(sale, command, allowed);
   }
 
+  /** Often just after the leader has raised it. */
   void lowerMaximum() {
-    TwinLot lot = draws.lot();
+    List<TwinLot> led = sale.unclosed().stream().filter(it -> !it.leader.isEmpty()).toList();
+    TwinLot lot = led.isEmpty() || draws.chance(3) ? draws.lot() : evening.oneOf(led);
+    if (draws.chance(2) && !lot.leader.isEmpty() && !Twin.isPlatforms(lot.leader)) {
+      bids.online(lot, lot.leader);
+    }
     long amount =
         Math.max(
             1, evening.pick(lot.price, sale.next(lot.price), (long) evening.random.nextInt(300)));
@@ -79,7 +84,8 @@ final class CorrectionDraws {
     TwinLot lot = draws.lot();
     long revision = draws.ask(query(Query.Kind.SUMMARY)).getSummary().getSale().getRevision();
     long version = lot.version;
-    if (!List.of("leading", "outbid", "held").contains(bids.online(lot))) {
+    if (!List.of("leading", "outbid", "held")
+        .contains(bids.online(lot, evening.pick("A", "B", "C", "D")))) {
       return;
     }
     if (sale.clock.leave(lot, TwinClock.TWO_MINUTES)) {
@@ -102,7 +108,29 @@ final class CorrectionDraws {
 
   /** Offers a lot again with all of its bids, or all but one. */
   void strike() {
-    TwinLot lot = draws.chance(2) ? draws.lot() : recentlyClosed();
+    strike(draws.chance(2) ? draws.lot() : recentlyClosed());
+  }
+
+  /** One of a closed lot's bidders is given it and does not pay, so it is offered again. */
+  void failToPay() {
+    TwinLot lot = recentlyClosed();
+    List<String> bidders = Draws.BIDDERS.stream().filter(id -> lot.latestOf(id) != null).toList();
+    if (!bidders.isEmpty()) {
+      reprice(lot, evening.oneOf(bidders));
+      expect(
+          draws.staff().setAdjust(Adjust.newBuilder().setLot(lot.id).setCancel(true)),
+          sale.accounts.cancel(lot));
+      strike(lot);
+    }
+  }
+
+  private void reprice(TwinLot lot, String buyer) {
+    long hammer = 10 + evening.random.nextInt(200);
+    var adjust = Adjust.newBuilder().setLot(lot.id).setBidder(buyer).setHammer(hammer);
+    expect(draws.staff().setAdjust(adjust), sale.accounts.adjust(lot, buyer, hammer));
+  }
+
+  private void strike(TwinLot lot) {
     if (lot.hadAsk) {
       return;
     }
@@ -193,10 +221,8 @@ final class CorrectionDraws {
         sale.accounts.restate(lot, choice == 2, amount);
       }
     } else {
-      adjust
-          .setBidder(choice == 4 || (allowed && draws.chance(3)) ? "" : draws.registered())
-          .setHammer(10 + evening.random.nextInt(200));
-      allowed = sale.accounts.adjust(lot, adjust.getBidder(), adjust.getHammer());
+      reprice(lot, choice == 4 || (allowed && draws.chance(3)) ? "" : draws.registered());
+      return;
     }
     expect(draws.staff().setAdjust(adjust), allowed);
   }
@@ -228,6 +254,9 @@ final class CorrectionDraws {
                   .as("results")
                   .isEqualTo(
                       PlacedBids.newBuilder().setAccepted(1).setUnchanged(unchanged).build()));
+    }
+    if (draws.chance(2)) {
+      reprice(lot, "");
     }
   }
 }

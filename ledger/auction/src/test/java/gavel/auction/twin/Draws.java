@@ -44,7 +44,13 @@ final class Draws {
         corrections::strike,
         corrections::correctPaddle);
     add(3, office::saveTerms, corrections::lowerMaximum, bids::fromPlatform, office::call);
-    add(2, office::register, office::watch, office::edit, corrections::lowerReserve);
+    add(
+        2,
+        corrections::failToPay,
+        office::register,
+        office::watch,
+        office::edit,
+        corrections::lowerReserve);
     add(1, office::pause, office::conditions, office::announce, office::reorder, office::aside);
     add(1, bids::endGroup, corrections::erase, corrections::eraseUnseen, corrections::endSale);
   }
