@@ -201,3 +201,13 @@ test("a re-offer that keeps the lot's number but not its bids does not take its 
     assert.deepEqual([board.latest("1"), board.lastOffering("1")], ["1", "1-R"]);
   }
 });
+
+test("a bid that is missing from the list after a recovery is lost, and only then", () => {
+  const board = new Board();
+  board.takeState(state(1, 0, { status: "upcoming" }));
+  board.takeReceipt(receipt(1, 300, "held"));
+  assert.deepEqual([board.takeMyBids([]), board.standing("1")], [[], "held"]);
+  board.takeState(state(2 ** 32 + 1, 0, { status: "upcoming" }));
+  assert.deepEqual([board.takeMyBids([]), board.standing("1")], [["1"], null]);
+  assert.equal(board.held("1"), undefined);
+});

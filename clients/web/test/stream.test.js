@@ -488,3 +488,20 @@ test("a clock that a slow first pong has set wrong is mended at the next update"
   sockets[0].say({ type: "pong", id: 2000, server_time: "2030-01-01T00:00:02.000Z" });
   assert.equal(stream.clock.now(), TIME + 2000);
 });
+
+for (const status of [400, 403, 429])
+  test(`a renewal that gets ${status} ends the standings that came before it`, (t) => {
+    const { stream, sockets } = connected(t);
+    const signedOut = t.mock.method(stream, "onsignedout");
+    sockets[0].say({ type: "signed_in", bidder: "ada" });
+    sockets[0].say({ type: "standing", lot: "1", version: 8, leads: true });
+    sockets[0].say({ type: "lot", lot: "1", version: 8, status: "open" });
+    assert.equal(stream.board.standing("1"), "leading");
+    stream.renew("bad");
+    sockets[0].say({ type: "error", status, code: "refused" });
+    sockets[0].say({ type: "lot", lot: "1", version: 9, status: "sold" });
+    assert.deepEqual(
+      [stream.board.standing("1"), stream.takesBids, signedOut.mock.callCount()],
+      ["unknown", false, status === 429 ? 0 : 1],
+    );
+  });

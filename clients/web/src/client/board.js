@@ -1,5 +1,8 @@
 /** @import { DroppedBid, LotState, MyBid, Notice, Receipt, Standing, Status, Word } from "./types.js" */
 
+/** A version's high bits count the cluster's recoveries. */
+const epochOf = (version = 0) => Math.floor(version / 2 ** 32);
+
 /** @param {Status} status */
 export function isClosed(status) {
   return !["upcoming", "open", "hammered"].includes(status);
@@ -276,7 +279,8 @@ export class Board {
   }
 
   /**
-   * Takes the whole list. A lot that has left it was given to the bidder by mistake.
+   * Takes the whole list. A lot that has left it was given to the bidder by mistake, or a recovery
+   * has lost their bid. Returns the lots of those lost bids.
    * @param {MyBid[]} bids
    * @param {string[]} sold the lots that were known to be sold when the list was asked for
    */
@@ -286,7 +290,21 @@ export class Board {
     }
     this.#doubted.clear();
     for (const bid of bids) this.takeMyBid(bid);
+    const listed = new Set(bids.flatMap(({ lot }) => this.offerings(lot.lot)));
+    const lost = this.bidOn.filter((lot) => !listed.has(lot) && this.#predatesRecovery(lot));
+    for (const facts of [this.#mine, this.#held, this.#cuts, this.#unplayed, this.#dropped])
+      for (const lot of lost) facts.delete(lot);
     this.onchange();
+    return lost;
+  }
+
+  /**
+   * Whether the bidder's bid was last heard of before a recovery that the lot has been through.
+   * @param {string} lot
+   */
+  #predatesRecovery(lot) {
+    const { version, amount } = this.#mine.get(lot) ?? {};
+    return Boolean(amount) && epochOf(version) < epochOf(this.#lots.get(lot)?.version);
   }
 
   /**

@@ -62,6 +62,8 @@ export class Stream {
   /** @type {Set<() => void>} */
   #waitingBids = new Set();
   #signedOut = false;
+  /** How many tokens that were sent on this connection have yet to be answered. */
+  #signingIn = 0;
   #updatedAt = -Infinity;
   #reads = 0;
   #connections = 0;
@@ -176,7 +178,13 @@ export class Stream {
   renew(token) {
     this.#token = token;
     this.#signedOut = false;
-    if (this.#dialler.isOpen) this.#dialler.send({ type: "auth", token });
+    if (this.#dialler.isOpen) this.#signIn();
+  }
+
+  #signIn() {
+    this.#standings = null;
+    this.#signingIn++;
+    this.#dialler.send({ type: "auth", token: this.#token });
   }
 
   close() {
@@ -245,7 +253,8 @@ export class Stream {
     this.#standings = null;
     this.#leaving = this.#signedOut = false;
     this.#takesBids = true;
-    this.#askAfresh(scouted, this.#token ?? undefined);
+    this.#signingIn = this.#token ? 1 : 0;
+    this.#askAfresh(scouted, this.#token || undefined);
   }
 
   /**
@@ -339,6 +348,8 @@ export class Stream {
       case "stale":
         return this.#watches.takeStale(watch);
       case "signed_in":
+        this.#signingIn = Math.max(0, this.#signingIn - 1);
+        this.#signedOut = false;
         return void (this.#standings = message.bidder ? new Map() : null);
       case "standing":
         this.#standings?.set(watch, message);
@@ -400,18 +411,20 @@ export class Stream {
    * @param {string} watch
    */
   #takeError({ status, code, sale }, watch) {
+    const refusesToken = !sale && this.#signingIn > 0;
+    if (refusesToken) this.#signingIn--;
     if (code === "keys_unavailable") {
       this.#standings = null;
       const liveness = this.#liveness;
-      const signIn = () => this.#dialler.send({ type: "auth", token: this.#token });
-      setTimeout(() => liveness === this.#liveness && signIn(), SIGN_IN_AGAIN_MS);
-    } else if (status === 401) {
-      this.#standings = null;
-      this.#signedOut = true;
-      this.onsignedout();
+      setTimeout(() => liveness === this.#liveness && this.#signIn(), SIGN_IN_AGAIN_MS);
     } else if (status === 400 && !this.connected) {
       // A gateway that has yet to be upgraded does not know the message.
       this.#dialler.drop();
+    } else if (status === 401 || refusesToken) {
+      this.#standings = null;
+      this.#signedOut = true;
+      // A token that there is no room for here still serves over HTTP.
+      if (status < 429) this.onsignedout();
     } else if (sale && status !== 400) {
       this.#watches.takeError(watch, status);
     }
