@@ -182,6 +182,7 @@ export const BINDINGS = {
     await bidUpTo("bob", 3, 300);
     await type("p\ng3\n");
     await sees(clerk, ".block header", /^Lot 3 .*On the block/);
+    await look();
     await type("k");
     await sees(clerk, ".block header", /^Lot 3 .*Coming up/);
     await type("g2\n");

@@ -2,8 +2,12 @@
 
 import assert from "node:assert/strict";
 import { byKeyboard, fits, press, sees, tap } from "./browser.js";
+import { linger } from "./timing.js";
 
 /** @import { World } from "./pages.test.js" */
+
+/** Long enough to be no double tap. */
+const READ_MS = 1000;
 
 export const CONDITIONS = {
   /** @param {World} world */
@@ -45,6 +49,7 @@ export const CONDITIONS = {
     await byKeyboard(ada, ada.getByRole("button", { name: "Read the conditions" }), "\n");
     await sees(ada, "dialog", "<b>As seen.</b>");
     await fits(ada, "conditions");
+    await linger(ada, READ_MS);
     await byKeyboard(ada, ada.getByRole("button", { name: "I accept" }), "\n");
     await tap(ada, "Bid £100");
     await sees(ada, ".standing", "You are leading");
@@ -55,6 +60,7 @@ export const CONDITIONS = {
     await press(ada, "Read the conditions");
     await sees(ada, "dialog", "Second");
     await staff.write("PUT", `${api}/conditions`, { text: "Third" });
+    await linger(ada, READ_MS);
     await press(ada, "I accept");
     await sees(ada, "dialog .fault", "have just changed");
     assert.equal((await staff.get(`${api}/bidders/ada`)).accepted_conditions, 1);

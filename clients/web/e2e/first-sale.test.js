@@ -110,6 +110,7 @@ async function signUpAndBid(world) {
   await byKeyboard(page, page.getByLabel("Name"), "Ada\n");
   await enter(page, "Read the conditions");
   await sees(page, "dialog", "Sold as seen.");
+  await linger(page, 1000);
   await enter(page, "I accept");
   await leaveMaximum(page, "200");
   await sees(page, ".answer", "is saved");

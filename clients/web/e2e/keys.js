@@ -340,14 +340,12 @@ export const KEYS = {
   },
 
   async "a console whose token has expired says so, and shows no old reserve or pause"(world) {
-    const { clerk, api, type } = await atTheRostrum(world, "expired-console", 900);
+    const { clerk, api } = await atTheRostrum(world, "expired-console", 900);
     await world.cluster.staff.write("POST", `${api}/pause`);
     await sees(clerk, ".note", "The sale is paused");
     await clerk.route(/v1\/sales\/expired-console\/(?!stream)/, (route) => route.fulfill(EXPIRED));
-    await sees(clerk, ".banner", "The token has expired");
-    assert.doesNotMatch(await clerk.innerText(".block"), /Reserve £|is paused/);
-    await type("h");
-    await sees(clerk, ".rostrum [role=alert]", "Not done. The token has expired");
+    await sees(clerk, "[role=alert]", "Your sign-in has expired");
+    assert.doesNotMatch(await clerk.innerText("body"), /Reserve £|is paused|Hammer/);
   },
 
   async "a console whose reads go unanswered says that it may be out of date"(world) {

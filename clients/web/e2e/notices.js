@@ -127,8 +127,9 @@ export const NOTICES = {
         : route.continue(),
     );
     await page.getByLabel("Search lots").fill("3");
-    await sees(page, ".lots ul", /^3Lot 3:[^:]*$/);
     await sees(page, ".obstacle", "Your sign-in has expired");
+    await page.getByLabel("Search lots").fill("3");
+    await sees(page, ".lots ul", /^3Lot 3:[^:]*$/);
   },
 
   async "the last of very many listed lots is kept current"(world) {

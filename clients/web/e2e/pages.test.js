@@ -21,6 +21,8 @@ import { COMMISSIONS } from "./commissions.js";
 import { CONDITIONS } from "./conditions.js";
 import { AIDS } from "./aids.js";
 import { PLATFORMS } from "./platforms.js";
+import { HASTE } from "./haste.js";
+import { LEAVINGS } from "./leavings.js";
 import { SEALED } from "./sealed.js";
 import { CONFIRMATIONS } from "./confirmations.js";
 import { PHONES } from "./phones.js";
@@ -246,6 +248,8 @@ for (const group of [
   CONDITIONS,
   PLATFORMS,
   SEALED,
+  HASTE,
+  LEAVINGS,
   AIDS,
   CHARGES,
   OFFICE,

@@ -49,19 +49,17 @@ async function claimNoWinAfterExpiry(world) {
   );
   await sale.open("a", page);
   await sees(page, ".standing", "You are leading, with a maximum of £500");
-  const said = await record(page, ".standing");
   expired = true;
   await page.route(/\/my\//, (route) =>
     route.fulfill({ status: 401, json: EXPIRED, headers: HEADERS }),
   );
   await world.cluster.staff.write("PUT", `${sale.api}/bidders/a`, { limit: 15_000 });
   await sale.bidUpTo("b", 1, 300);
+  await sees(page, ".obstacle", "Your sign-in has expired");
   for (const action of ["hammer", "confirm"]) await sale.rostrum(1, action);
   await page.evaluate(() => (location.hash = "lot=1"));
   await sees(page, ".clock", "Sold");
-  await sees(page, ".standing", "Your sign-in has expired, so this page cannot tell");
-  await sees(page, ".obstacle", "Your sign-in has expired");
-  assert.doesNotMatch(await said(), /You won/);
+  assert.equal(await page.textContent(".standing"), "");
 }
 
 /** @param {World} world */

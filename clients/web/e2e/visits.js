@@ -54,7 +54,7 @@ export async function placeNothingAtSignIn(world) {
   const page = await sale.open("a");
   await refuse(page, /bids$/, 401, { code: "token_expired", detail: "the token has expired" });
   await bidUpTo(page, "200");
-  await sees(page, ".answer", "could not be confirmed");
+  await sees(page, ".obstacle", "could not be confirmed");
   await page.unrouteAll();
   await sale.open("a", page);
   await sees(page, ".answer", /is saved|was not placed/);

@@ -61,3 +61,10 @@ test("under a running order the next lot is the first that is left, and a messag
   await order.readListed(http, sale, []);
   assert.deepEqual([after("4"), reads], [["5", "3", "1"], 1]);
 });
+
+test("a screen that is loaded after a lot was put back names the same next lots", async () => {
+  const upcoming = ["2", "6", "7", "8", "9"];
+  const [old, fresh] = [await opened(9, upcoming), await opened(9, upcoming)];
+  old.after("5");
+  for (const screen of [old, fresh]) assert.deepEqual(screen.after("8"), ["6", "7", "8"]);
+});

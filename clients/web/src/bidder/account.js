@@ -20,7 +20,6 @@ export class Account {
   summary = h("span", { class: "account" });
   obstacle = h("div", { class: "obstacle" });
   refresh = coalesced(() => this.#fetch());
-  onexpired = () => {};
   /** @type {(error: unknown) => void} */
   onunsaved = () => {};
 
@@ -28,7 +27,6 @@ export class Account {
   #registration;
   #step = "";
   #conditions = 0;
-  #expired = false;
   /** Whether someone whose link failed has said that the device's earlier sign-in is theirs. */
   #owned = false;
   #signOut = h("button", { class: "small", onclick: () => this.#askToSignOut() }, "Sign out");
@@ -70,7 +68,7 @@ export class Account {
   /** Whether the obstacle matters even where there is nothing to bid on. */
   get isUrgent() {
     const failed = this.#step === "anonymous" && Boolean(this.#visitor.fault);
-    return failed || ["expired", "doubtful"].includes(this.#step);
+    return failed || this.#step === "doubtful";
   }
 
   /**
@@ -91,14 +89,6 @@ export class Account {
     if (this.#conditions !== (this.#room.sale.conditions_version ?? 0)) this.#draw();
   }
 
-  /** The token no longer works, so the page carries on as a watcher's. */
-  expire() {
-    if (!this.#expired) this.onexpired();
-    this.#expired = true;
-    this.#room.http.token = null;
-    this.#draw();
-  }
-
   #editDetails() {
     editProfile(this.#room.http).catch((error) => alert(explain(error)));
   }
@@ -114,7 +104,7 @@ export class Account {
   }
 
   async #fetch() {
-    if (!this.#room.me || this.#expired) return;
+    if (!this.#room.me) return;
     const before = this.#registration;
     const read = await this.#room.http.get(this.#registering.target).catch((error) => {
       if (error instanceof Problem && error.status === 404) return this.#registering.prepare();
@@ -136,7 +126,7 @@ export class Account {
       h("span", { class: "who" }, me ? (name ?? (hasProfile ? "Signed in" : me.name)) : "Watching"),
       limit !== undefined && h("span", { class: "limit" }, `Limit ${money.short(limit)}`),
       status === "approved" && badge(`Paddle ${paddle}`, "open"),
-      hasProfile && !this.#expired && this.#details,
+      hasProfile && this.#details,
       me && this.#signOut,
     );
     const unlisted = this.#registration === undefined ? "unknown" : "unregistered";
@@ -148,7 +138,7 @@ export class Account {
     const accepting = this.#registration === undefined ? "unknown" : "conditions";
     const due = unaccepted && ["approved", "pending"].includes(admitted) ? accepting : admitted;
     const signedIn = this.#visitor.fault && !this.#owned ? "doubtful" : due;
-    const step = !me ? "anonymous" : this.#expired ? "expired" : signedIn;
+    const step = me ? signedIn : "anonymous";
     // Drawing the same step again would empty a half-filled form.
     if (step !== this.#step || step === "doubtful") fill(this.obstacle, this.#prompt(step));
     this.#step = step;
@@ -176,17 +166,15 @@ export class Account {
     const { fault } = this.#visitor;
     if (step === "doubtful") return this.#askWhose(fault);
     const offered = signInOf(this.#room.sale.house);
-    if (offered && ["anonymous", "expired"].includes(step)) {
-      const why = step === "expired" ? "Your sign-in has expired." : fault;
-      const note = h("p", { class: "note", role: "status", "data-tone": step }, why);
-      return [why && note, signUpForm(this.#room, offered.method)];
+    if (offered && step === "anonymous") {
+      const note = h("p", { class: "note", role: "status", "data-tone": step }, fault);
+      return [fault && note, signUpForm(this.#room, offered.method)];
     }
     /** @type {Record<string, string>} */
     const notes = {
       anonymous: fault
         ? `${fault} To bid, ask the auction house for a new one.`
         : "You are watching. To bid, open the sign-in link from the auction house.",
-      expired: "Your sign-in has expired. To bid, ask the auction house for a new link.",
       pending: "Your registration is waiting for the auction house's approval.",
       declined: "The auction house has declined your registration for this sale.",
       barred: "The auction house is not accepting bids from you.",

@@ -1,5 +1,6 @@
 import { path, Problem } from "../client/http.js";
 import { ask, explain, h } from "../common/dom.js";
+import { Offer } from "./offer.js";
 
 /** @import { Registration } from "../client/types.js" */
 /** @import { Room } from "./main.js" */
@@ -10,7 +11,7 @@ import { ask, explain, h } from "../common/dom.js";
  * @param {Record<string, string>} attributes
  * @param {string} label
  * @param {string} verb
- * @param {(version: number) => unknown} confirm is given the version that was shown
+ * @param {(version: number, offer: Offer) => unknown} confirm is given the version that was shown
  */
 function opener({ http, sale }, attributes, label, verb, confirm) {
   const show = async () => {
@@ -19,7 +20,9 @@ function opener({ http, sale }, attributes, label, verb, confirm) {
     if (document.querySelector("dialog")) return;
     const region = { class: "conditions", role: "region", "aria-label": "Text", tabindex: 0 };
     const body = [h("p", { class: "quiet" }, `Version ${version}`), h("div", region, text)];
-    ask("Conditions of sale", body, verb, () => confirm(version));
+    const offer = new Offer();
+    offer.show(version);
+    ask("Conditions of sale", body, verb, () => confirm(version, offer));
   };
   const onclick = () => show().catch((error) => alert(explain(error)));
   return h("button", { ...attributes, onclick }, label);
@@ -37,14 +40,19 @@ export function conditionsButton(room) {
  * @param {(registration: Registration) => void} done
  */
 export function acceptancePrompt(room, again, done) {
-  /** @param {number} accepts_conditions */
-  const accept = (accepts_conditions) =>
-    room.http
+  /**
+   * @param {number} accepts_conditions
+   * @param {Offer} offer
+   */
+  const accept = (accepts_conditions, offer) => {
+    if (!offer.isTaken) throw new Error("Nothing was accepted yet. Read them, and press again");
+    return room.http
       .write("PUT", path`/v1/sales/${room.sale.sale}/my/registration`, { accepts_conditions })
       .then(done, (error) => {
         if (!(error instanceof Problem) || error.code !== "conditions_changed") throw error;
         throw new Error("The conditions have just changed. Cancel, and read them again");
       });
+  };
   const words = again
     ? "The conditions of sale have changed. Your bids stand. To bid again, accept the new ones."
     : "To bid, accept the conditions of sale.";

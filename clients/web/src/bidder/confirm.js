@@ -1,5 +1,6 @@
 import { ask, fill, h } from "../common/dom.js";
 import { LARGE_JUMP } from "../common/money.js";
+import { noticeLine } from "../common/notice.js";
 import { count, lotNumber, whole } from "../common/words.js";
 import { Offer } from "./offer.js";
 
@@ -16,7 +17,7 @@ const heading = (entry) => `Lot ${lotNumber(entry)}: ${entry.title}`;
  * @param {LotEntry} entry
  * @param {LotState} state
  * @param {Bid} bid
- * @param {(shown: Pick<Bid, "lot" | "total" | "edition">) => void} place
+ * @param {(shown: Pick<Bid, "lot" | "total" | "edition">, notice?: string) => void} place
  */
 export function confirmBid(room, entry, state, { amount, kind }, place) {
   const { money, catalogue, sale, stream } = room;
@@ -58,6 +59,8 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
     };
   };
   let shown = drawSum(entry);
+  const notice = noticeLine();
+  notice.draw(entry);
   const offer = new Offer();
   offer.show(`${shown.total} ${shown.words}`);
   /** @param {HTMLDialogElement} dialog */
@@ -74,6 +77,7 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
     const seen = shown;
     const current = catalogue.entry(offering()) ?? entry;
     shown = drawSum(current);
+    notice.draw(current);
     dialog.ariaLabel = heading(current);
     dialog.querySelector("h2")?.replaceChildren(heading(current));
     offer.show(`${shown.total} ${shown.words}`);
@@ -83,15 +87,13 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
       );
     if (shown.total !== seen.total)
       throw new Error("The charges have just changed. Check the new total, and confirm again");
-    place({ lot: current.lot, total: shown.total, edition: sale.edition });
+    place({ lot: current.lot, total: shown.total, edition: sale.edition }, current.notice);
   };
   const times = Math.floor(amount / state.ask);
   const warning = `Yes, I mean ${money.short(amount)}, which is ${times} times the next bid of ${money.short(state.ask)}.`;
   ask(
     heading(entry),
     [
-      entry.notice &&
-        h("p", { class: "note", "data-tone": "pending" }, `Saleroom notice: ${entry.notice}`),
       sum,
       isMax &&
         h(
@@ -106,6 +108,8 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
           h("input", { type: "checkbox", required: true }),
           warning,
         ),
+      // Beside the button, so that no screen is too small to show both.
+      notice.element,
     ],
     `Confirm ${money.each(amount, entry)}`,
     confirm,

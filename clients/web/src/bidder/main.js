@@ -5,7 +5,16 @@ import { Catalogue } from "../common/catalogue.js";
 import { fill, setText } from "../common/dom.js";
 import { Editions } from "../common/editions.js";
 import { Money } from "../common/money.js";
-import { boot, broadcasters, keepDrawn, masthead, saleId, saleOfPage } from "../common/page.js";
+import {
+  boot,
+  broadcasters,
+  endSignIn,
+  EXPIRED,
+  keepDrawn,
+  masthead,
+  saleId,
+  saleOfPage,
+} from "../common/page.js";
 import { About } from "./about.js";
 import { Account } from "./account.js";
 import { Aftermath } from "./aftermath.js";
@@ -38,6 +47,8 @@ import { WatchList } from "./watch-list.js";
  * @property {WatchList} watchList
  */
 
+const BID_IN_DOUBT = "Your last bid could not be confirmed, and will not be sent again.";
+
 /**
  * Sends word of bids, their answers and the sale's changes to the parts that need it.
  * @param {Room} room
@@ -49,8 +60,9 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
     news.listed(bids);
     account.take(registration);
   };
-  http.onsignedout = stream.onsignedout = () => account.expire();
-  account.onexpired = () => news.signInExpired();
+  mine.onlost = (lot) => news.lost(lot);
+  http.onsignedout = stream.onsignedout = () =>
+    endSignIn(http, outbox.pending.length ? BID_IN_DOUBT : "");
   account.onunsaved = (error) => news.detailsUnsaved(error);
   http.useStream(stream);
   stream.onconnect = () => {
@@ -69,11 +81,11 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
     if (!account.paddle) account.refresh();
   };
   outbox.onproblem = (bid, problem) => {
+    if (problem.status === 401) return endSignIn(http, BID_IN_DOUBT);
     news.refused(bid, problem);
     if (problem.code === "lot_changed") catalogue.refresh(bid.lot);
     if (["conditions_not_accepted", "charges_changed"].includes(problem.code)) account.refresh();
-    if (problem.status === 401) account.expire();
-    else if (problem.status !== 409) mine.refresh();
+    if (problem.status !== 409) mine.refresh();
   };
 
   const charges = () =>
@@ -118,6 +130,7 @@ boot(async (http, demo) => {
 
   const account = new Account(room, visitor);
   const news = new News(room, memory);
+  if (!me && visitor.fault.startsWith(EXPIRED)) news.signInExpired();
   const remind = reminders(room, news.toasts);
   watchList.onrefused = (lot, error) => news.notWatched(lot, error);
   const panel = new Panel(room, account, news);
@@ -167,7 +180,7 @@ boot(async (http, demo) => {
 
   if (me) outbox.resume();
   await list.load();
-  if (visitor.hasLeft()) return;
+  if (visitor.hasLeft() || (me && !http.token)) return;
   if (me) list.offerInWatched(leftStars(watchList, new Memory(visitor.storage, sale.sale, "")));
   watchList.send();
   watchPresses();

@@ -23,8 +23,13 @@ export class Memory {
    * Forgets everyone's news.
    * @param {Storage} storage
    */
-  static erase(storage) {
-    for (const name of Object.keys(storage)) if (name.startsWith(NEWS)) storage.removeItem(name);
+  static erase(storage, prefix = NEWS) {
+    for (const name of Object.keys(storage)) if (name.startsWith(prefix)) storage.removeItem(name);
+  }
+
+  /** Forgets this bidder's. */
+  erase() {
+    Memory.erase(this.#storage, this.#prefix);
   }
 
   /**

@@ -18,6 +18,8 @@ export class MyBids {
   refresh = coalesced(() => this.read());
   /** @type {(bids: MyBid[], registration?: Registration | null) => void} */
   onread = () => {};
+  /** Called for each lot on which a recovery has lost their saved bid. @type {(lot: string) => void} */
+  onlost = () => {};
 
   /** The version of each lot for whose standing they were last read. @type {Map<string, unknown>} */
   #askedAt = new Map();
@@ -93,7 +95,7 @@ export class MyBids {
       this.#watchList.take(first.watching ?? [], since);
       registration = first.registration;
     });
-    this.#board.takeMyBids(bids, sold);
+    for (const lot of this.#board.takeMyBids(bids, sold)) this.onlost(lot);
     this.known = true;
     this.onread(bids, registration);
   }

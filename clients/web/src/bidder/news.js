@@ -141,8 +141,14 @@ export class News {
     const final = problem.code === "abandoned" ? "was not placed" : "was refused";
     const outcome = problem.status === 409 ? final : "could not be confirmed";
     this.answer(bid.lot, `Your ${this.label(bid)} ${outcome}. ${this.#why(problem)}`, "bad");
-    // The next sign-in finds out what became of this one.
-    if (problem.status === 401) this.#memory.forget("answer", bid.lot);
+  }
+
+  /** @param {string} lot */
+  lost(lot) {
+    const words =
+      "The auction house's records have been restored, and your bid was lost. Bid again if you still want to.";
+    this.toasts.withdraw("standing", lot);
+    this.answer(lot, words, "bad");
   }
 
   chargesChanged() {
@@ -186,6 +192,10 @@ export class News {
       const cause =
         standing === "leading" || isSecondOffer ? "It is offered again, with your bid. " : "";
       const words = () => cause + this.standing(/** @type {LotState} */ (board.state(lot)));
+      if (standing === "dropped" && this.answers.get(lot)?.tone === "plain") {
+        this.answers.delete(lot);
+        this.toasts.withdraw("answer", lot);
+      }
       if (isNews) this.toasts.add("standing", lot, words, standing);
       else if (standing === "leading" || standing === "carried")
         this.toasts.withdraw("standing", lot);
@@ -199,7 +209,7 @@ export class News {
    */
   standing(state) {
     const { lot, price, reserve_met } = state;
-    const { http, stream, money, catalogue } = this.#room;
+    const { stream, money, catalogue } = this.#room;
     const highest = stream.board.highest(lot) ?? 0;
     const cut = stream.board.cutTo(lot);
     let spare = highest > (price ?? 0) ? `, with a maximum of ${money.each(highest, state)}` : "";
@@ -239,9 +249,7 @@ export class News {
         return `Your ${this.label(bid)} no longer stands. ${why}`;
       }
       case "unknown":
-        return http.token
-          ? "Checking where you stand…"
-          : "Your sign-in has expired, so this page cannot tell where you stand.";
+        return "Checking where you stand…";
       default:
         return "";
     }
@@ -251,7 +259,6 @@ export class News {
   #why(problem) {
     const { money, sale } = this.#room;
     const { ask, at, ends_at, rung_below, rung_above } = problem.body;
-    if (problem.status === 401) return "Your sign-in has expired, and it will not be sent again.";
     switch (problem.code) {
       case "abandoned":
         return "It did not get through. Bid again if you still want to.";

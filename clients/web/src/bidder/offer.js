@@ -36,7 +36,7 @@ export function watchPresses() {
 }
 
 /**
- * What a button that bids is offering. A press takes it only if the press is a new one, and the
+ * What a button that binds the bidder is offering. A press takes it only if the press is a new one, and the
  * offer had been there long enough to be seen when the finger came down.
  */
 export class Offer {

@@ -27,6 +27,16 @@ import { waitingWords } from "./waiting.js";
 /** @import { News } from "./news.js" */
 /** @import { Topic } from "./toasts.js" */
 
+/**
+ * Whether the whole of a line is on the screen, with nothing over it.
+ * @param {Element} line
+ */
+function isInSight(line) {
+  const { top, bottom, left, width } = line.getBoundingClientRect();
+  const isAt = (/** @type {number} */ y) => document.elementFromPoint(left + width / 2, y) === line;
+  return isAt(top + 1) && isAt(bottom - 1);
+}
+
 /** The lot on show, and the controls to bid on it. */
 export class Panel {
   element = h("section", { class: "panel card", "aria-label": "Lot on show" });
@@ -72,6 +82,8 @@ export class Panel {
    */
   #shown = null;
   #offer = new Offer();
+  /** The notice under which the bidder has confirmed a bid on each lot. @type {Map<string, string | undefined>} */
+  #agreed = new Map();
   #room;
   #account;
   #news;
@@ -145,10 +157,13 @@ export class Panel {
       return false;
     const line =
       topic === "watch" ? this.#title : topic === "standing" ? this.#standing : this.#answer;
-    const { top, bottom, left, width } = line.getBoundingClientRect();
-    const isAt = (/** @type {number} */ y) =>
-      document.elementFromPoint(left + width / 2, y) === line;
-    return isAt(top + 1) && isAt(bottom - 1);
+    return isInSight(line);
+  }
+
+  /** Whether the lot has a saleroom notice that is out of sight, and that no bid has been made under. */
+  get #hidesNotice() {
+    const { lot = "", notice } = this.#shown?.entry ?? {};
+    return Boolean(notice) && this.#agreed.get(lot) !== notice && !isInSight(this.#notice.element);
   }
 
   /** @param {string | undefined} lot */
@@ -212,6 +227,7 @@ export class Panel {
       entry?.lot,
       entry?.title,
       entry?.notice,
+      this.#hidesNotice,
       total,
       this.#tap.offsetTop,
       covers,
@@ -344,7 +360,8 @@ export class Panel {
     const { sale, lot, ask } = state;
     const outdated = edition === undefined || !this.#room.catalogue.isCurrent(lot);
     // A tap must not cost many times the figure on the button.
-    if (!this.#offer.isTaken || outdated || state.quantity) return this.#confirm(ask, "exact");
+    if (!this.#offer.isTaken || outdated || this.#hidesNotice || state.quantity)
+      return this.#confirm(ask, "exact");
     try {
       this.#place({ sale, lot, amount: ask, kind: "exact", total, edition });
     } catch (error) {
@@ -365,7 +382,10 @@ export class Panel {
     const own = standing === "leading" ? (board.cutTo(state.lot) ?? board.highest(state.lot)) : 0;
     if (kind === "max") checkMaximum(this.#room, { ...entry, ...state }, amount, mayLead, own);
     const bid = { sale: state.sale, lot: state.lot, amount, kind };
-    confirmBid(this.#room, entry, state, bid, (shown) => this.#place({ ...bid, ...shown }));
+    confirmBid(this.#room, entry, state, bid, (shown, notice) => {
+      this.#agreed.set(shown.lot, notice);
+      this.#place({ ...bid, ...shown });
+    });
   }
 
   /** @param {Bid} bid */

@@ -2,6 +2,7 @@ import { newKey, path, Problem } from "../client/http.js";
 import { explain, h, setText } from "../common/dom.js";
 import {
   alone,
+  EXPIRED,
   holdsSignIn,
   introduced,
   leave,
@@ -9,6 +10,7 @@ import {
   signIn,
   signInOf,
   takeFragment,
+  takeRefusal,
   useToken,
   peers,
 } from "../common/page.js";
@@ -26,6 +28,7 @@ import {
   TOKENS,
 } from "./device.js";
 import { lastSignIn, noteSignIn } from "./last-sign-in.js";
+import { Memory } from "./memory.js";
 
 /** @import { Http } from "../client/http.js" */
 
@@ -204,7 +207,12 @@ export async function signInBidder(http, sale, demo) {
   if (newcomer) noteSignIn(newcomer);
   let me = await signIn(http, storage, name);
   let { token } = http;
-  if (saved && !me) fault ||= "Your sign-in has expired.";
+  const refusal = takeRefusal(saved);
+  if (saved && !me) {
+    fault ||= refusal || EXPIRED;
+    const holder = bidderOf(saved);
+    if (holder) new Memory(storage, sale, holder.name).erase();
+  }
   if (me?.role !== "bidder") me = http.token = null;
   if (me && token && arrived && !me.sale && signInOf(me.house)) keepForHouse(me, token);
   // A sign-in link may have waited for its press while other tabs signed in.
@@ -215,6 +223,7 @@ export async function signInBidder(http, sale, demo) {
     me = token = http.token = null;
   }
   if (!me) for (const [place, each] of houseTokens()) if (each === saved) storage.removeItem(place);
+  if (me && refusal && !linked) [me, http.token, fault] = [null, null, refusal];
   /** A guest's tab is no concern of the device's. */
   const person = me;
   if (person) noteSignIn(person);

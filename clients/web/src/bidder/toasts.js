@@ -130,12 +130,16 @@ export class Toasts {
 
   /**
    * A lead or a bid that is lost on an open lot can still be put right, and so comes ahead of all
-   * but an expired sign-in. Then come what concerns the sale, answers, and other lots.
+   * but an expired sign-in. Then come what concerns the sale, answers, and other lots. Last is an
+   * answer that later news of its lot has overtaken.
    * @param {Toast} toast
    */
   #rank({ topic, lot, tone }) {
-    const status = this.#board.state(lot)?.status ?? "open";
+    const status = this.#board.state(this.#board.lastOffering(lot))?.status ?? "open";
     if (!lot) return topic === "sign-in" ? 0 : 2;
+    const names = [...this.#toasts.keys()];
+    if (topic === "answer" && names.indexOf(`standing${lot}`) > names.indexOf(topic + lot))
+      return 6;
     const isLoss = topic === "standing" ? tone !== "leading" : tone === "bad";
     if (isLoss && status === "open") return 1;
     if (topic === "answer") return 3;

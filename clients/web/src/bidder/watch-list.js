@@ -210,7 +210,7 @@ export class WatchList {
           this.#note(name, answer.watching);
         }
       } catch (error) {
-        // The next sign-in sends it.
+        // The sign-in has ended, and its changes go with it.
         if (error instanceof Problem && error.status === 401) return;
         this.onrefused(number, error);
       }

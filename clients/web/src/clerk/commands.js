@@ -134,7 +134,9 @@ export class Commands {
       const named = last && this.#pauses.revision !== undefined;
       const guard = named && { last_lot: last.lot, last_version: last.version };
       const after = await this.#write(lot, { action: "open", ...guard });
-      if (last) this.turns.step(last, after);
+      // A price that the book has made is news, as anyone else's bid would be.
+      const seen = last?.lot === lot.lot ? last.price : null;
+      if (last) this.turns.step(last, after.price === seen ? after : { ...after, ...lot });
     });
   }
 

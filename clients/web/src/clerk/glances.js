@@ -19,27 +19,39 @@ import { REACTION_MS } from "../common/dom.js";
 
 const BIDDING = /** @type {const} */ (["lot", "status", "price", "ask", "bids"]);
 
-/** Remembers what the screen has lately shown. */
-export class Glances {
-  /** Oldest first. @type {{at: number, lot: Known}[]} */
-  #drawn = [];
+/**
+ * Only a change in the bidding takes time to notice.
+ * @param {Known} a
+ * @param {Known} b
+ */
+export const isSameBidding = (a, b) => BIDDING.every((part) => a[part] === b[part]);
 
-  /**
-   * Only a change in the bidding takes time to notice.
-   * @param {Known} lot as it is being drawn
-   */
-  note(lot) {
-    this.#forget();
-    const last = this.#drawn.at(-1);
-    if (last && BIDDING.every((part) => last.lot[part] === lot[part])) last.lot = lot;
-    else this.#drawn.push({ at: performance.now(), lot });
+/**
+ * Remembers what a part of the screen has lately shown.
+ * @template [Shown=Known]
+ */
+export class Glances {
+  /** Oldest first. @type {{at: number, shown: Shown}[]} */
+  #drawn = [];
+  #looksSame;
+
+  /** @param {(a: Shown, b: Shown) => boolean} looksSame */
+  constructor(looksSame) {
+    this.#looksSame = looksSame;
   }
 
-  /** @returns {View | undefined} */
+  /** @param {Shown} shown as it is being drawn */
+  note(shown) {
+    this.#forget();
+    const last = this.#drawn.at(-1);
+    if (last && this.#looksSame(last.shown, shown)) last.shown = shown;
+    else this.#drawn.push({ at: performance.now(), shown });
+  }
+
   get view() {
     this.#forget();
     const last = this.#drawn.at(-1);
-    return last && { shown: last.lot, earlier: this.#drawn[0].lot };
+    return last && { shown: last.shown, earlier: this.#drawn[0].shown };
   }
 
   #forget() {

@@ -1,7 +1,7 @@
 import { path } from "../client/http.js";
 import { CURRENT, Stream } from "../client/stream.js";
 import { Catalogue } from "../common/catalogue.js";
-import { badge, explain, fill, h, ignoreDoubleClicks, setText } from "../common/dom.js";
+import { badge, fill, h, ignoreDoubleClicks, setText } from "../common/dom.js";
 import { Editions } from "../common/editions.js";
 import { debt } from "../common/invoice.js";
 import { messagesShowing } from "../common/message-form.js";
@@ -29,6 +29,7 @@ import {
 } from "../common/words.js";
 import { Book } from "./book.js";
 import { noteEarlyKeys } from "./early-keys.js";
+import { NextLots } from "./next-lots.js";
 import { Pauses } from "./pauses.js";
 import { Rostrum } from "./rostrum.js";
 import { RunningOrder } from "./running-order.js";
@@ -71,11 +72,12 @@ boot(async (http) => {
   const rest =
     running.whole || untilAnswered(() => running.read()).then(() => board.onchange(), console.warn);
   const editions = new Editions(stream, sale, catalogue, { inCrowd: false });
+  const nextLots = new NextLots(board);
   const next = () => {
     if (editions.behind) throw new Error("The catalogue is changing. Press N again");
     const lot = running.upcoming(1).at(0);
     if (!lot && !running.whole) throw new Error("The catalogue is being read. Press N again");
-    return lot;
+    return nextLots.seenAt(0, lot);
   };
   const book = new Book(http, api, board, () => running.upcoming(QUEUE).map(({ lot }) => lot));
   const refreshBook = me.role === "viewer" ? () => {} : book.refresh;
@@ -131,7 +133,6 @@ boot(async (http) => {
     else confirmedAt = readAt;
   };
   const doubt = () => {
-    if (pauses.signedOut) return `${explain(pauses.signedOut)} Reload this page.`;
     const reoffer = board.state(board.state(board.current ?? "")?.reoffered_as ?? "");
     if (reoffer?.status === "open") return "The lot has been offered again. Waiting to show it…";
     if (performance.now() - confirmedAt < DOUBT_MS) return "";
@@ -182,17 +183,16 @@ boot(async (http) => {
       step,
       entry?.step && state.status === "open" ? `In steps of ${money.short(entry.step)}` : "",
     );
-    const booked = pauses.signedOut ? [] : book.calls(state);
+    const booked = book.calls(state);
     setText(calls, booked.length ? `Telephones: ${booked.map(whoIsCalled).join("; ")}` : "");
     const line = book.line(state);
-    const spare = line && line.maximum > (state.price ?? 0) && !pauses.signedOut;
+    const spare = line && line.maximum > (state.price ?? 0);
     setText(
       left,
       spare
         ? [`Book ${money.each(line.maximum, state)}`, aboutBid(line)].filter(Boolean).join(" · ")
         : "",
     );
-    reserve.hidden = Boolean(pauses.signedOut);
     const met = state.reserve_met ? "met" : "not met";
     fill(
       reserve,
@@ -205,8 +205,11 @@ boot(async (http) => {
     );
   };
 
-  /** @param {LotState} state */
-  const queued = (state) => {
+  /**
+   * @param {LotState} state
+   * @param {number} place
+   */
+  const queued = (state, place) => {
     const { lot, number = lot, title, price } = state;
     const maximum = book.line(state)?.maximum;
     const booked = book.calls(state).length;
@@ -219,7 +222,7 @@ boot(async (http) => {
             {
               class: "small",
               "aria-label": `Open lot ${number}`,
-              onclick: () => rostrum.open(lot),
+              onclick: () => rostrum.open(() => nextLots.seenAt(place, board.state(lot) ?? state)),
             },
             number,
           )
@@ -246,6 +249,7 @@ boot(async (http) => {
     if (versions !== listed)
       fill(queue, upcoming.length ? upcoming.map(queued) : h("li", { class: "quiet" }, none));
     listed = versions;
+    nextLots.note(upcoming);
     setText(messages, messagesShowing(sale));
     setText(paused, pauses.paused ? "The sale is paused." : "");
     const state = rostrum ? rostrum.show() : board.state(board.current ?? "");

@@ -1,4 +1,3 @@
-import { Problem } from "../client/http.js";
 import { h, setText } from "../common/dom.js";
 import { basedOn, isOvertaken } from "../common/revisions.js";
 
@@ -19,8 +18,6 @@ export class Pauses {
   onread = () => {};
   /** When the last read ended, by the page's stopwatch. */
   readAt = performance.now();
-  /** Why the clerk's token is no longer taken. @type {Problem | undefined} */
-  signedOut;
 
   #shown;
   /** The revision that this console's last pause or resume made, if nothing else came first. */
@@ -46,7 +43,7 @@ export class Pauses {
   }
 
   get paused() {
-    return this.#shown.sale.paused && !this.signedOut;
+    return this.#shown.sale.paused;
   }
 
   /** A sale has none until every ledger knows the newest rules. */
@@ -76,17 +73,16 @@ export class Pauses {
     };
   }
 
-  /** A failure shows in `readAt` and `signedOut`. */
+  /** A failure shows in `readAt`. */
   async read() {
     try {
       const summary = await this.#http.get(`${this.#api}/summary`);
       if (summary.revision < (this.revision ?? 0)) return;
       this.#shown = summary;
       this.readAt = performance.now();
-      this.signedOut = undefined;
       this.onread();
     } catch (error) {
-      if (error instanceof Problem && error.status === 401) this.signedOut = error;
+      console.warn(error);
     }
     this.#draw();
   }

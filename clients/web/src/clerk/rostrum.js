@@ -5,7 +5,7 @@ import { nameOf } from "../common/paddles.js";
 import { Boxes } from "./boxes.js";
 import { Commands } from "./commands.js";
 import { listControls } from "./controls.js";
-import { Glances } from "./glances.js";
+import { Glances, isSameBidding } from "./glances.js";
 import { Log } from "./log.js";
 import { UNANSWERED } from "./turns.js";
 
@@ -51,7 +51,7 @@ export class Rostrum {
   #unused = h("p", { class: "note unused", role: "alert", "data-tone": "bad" });
   /** The sale's revision, as of the view of the command that is being run. @type {number | undefined} */
   #basis;
-  #glances = new Glances();
+  #glances = new Glances(isSameBidding);
   /** What last went otherwise than the clerk expected. */
   #upset = "";
   #dropUntil = -Infinity;
@@ -64,7 +64,6 @@ export class Rostrum {
   #commands;
   #controls;
   #log;
-  #pauses;
 
   /**
    * @param {Http} http
@@ -80,7 +79,6 @@ export class Rostrum {
     this.#board = board;
     this.#catalogue = catalogue;
     this.#boxes = new Boxes(money, sale.currency, this.#glances);
-    this.#pauses = pauses;
     this.#log = new Log(sale.sale);
     this.log = this.#log.element;
     this.#commands = new Commands(http, api, money, board, pauses, this.#log);
@@ -188,10 +186,9 @@ export class Rostrum {
     return state;
   }
 
-  /** @param {string} lot one that the board has */
-  open(lot) {
-    const state = /** @type {LotState} */ (this.#board.state(lot));
-    this.#run({ label: "Open", run: (view) => this.#commands.open(view, state) });
+  /** @param {() => LotState} chosen gives the lot, or throws if that is in doubt */
+  open(chosen) {
+    this.#run({ label: "Open", run: (view) => this.#commands.open(view, chosen()) });
   }
 
   get #dropping() {
@@ -290,7 +287,6 @@ export class Rostrum {
       return false;
     }
     try {
-      if (this.#pauses.signedOut) throw this.#pauses.signedOut;
       const figures = this.#boxes.read(label, takes);
       const view = this.#boxes.begin();
       if (!control.isOfSale && view?.shown.lot !== this.#glances.view?.shown.lot)

@@ -16,9 +16,6 @@ export class RunningOrder {
   /** Those that staff have put first, if the sale has a running order. @type {string[] | undefined} */
   #listed;
   #listedVersion = 0;
-  /** The current lot when last asked, and the last before it that was not put back. */
-  #current = "";
-  #previous = "";
   #catalogue;
   #board;
 
@@ -95,15 +92,16 @@ export class RunningOrder {
     return lot.startsWith(`${earlier}-R`) ? earlier : undefined;
   }
 
-  /** The lot that the sale has reached. One that was put back stays current, but does not count. */
+  /**
+   * The place of the lot that the sale has reached. One that was put back stays current, but gives
+   * way to the last before it that was offered. Every screen can work that out alike.
+   */
   #reached() {
-    const current = this.#board.current ?? "";
-    /** @param {string} lot */
-    const isUpcoming = (lot) => this.#board.state(lot)?.status === "upcoming";
-    const hasMoved = ![current, this.#board.state(current)?.reoffer_of].includes(this.#current);
-    if (hasMoved && !isUpcoming(this.#current)) this.#previous = this.#current;
-    this.#current = current;
-    return isUpcoming(current) ? this.#previous || this.#lots[0] : current;
+    const status = (/** @type {number} */ at) => this.#board.state(this.#lots[at])?.status ?? "";
+    let at = this.#lots.indexOf(this.#board.current ?? "");
+    if (status(at) !== "upcoming") return at;
+    while (at > 0 && ["upcoming", "withdrawn", "void"].includes(status(at))) at--;
+    return at;
   }
 
   /**
@@ -129,8 +127,8 @@ export class RunningOrder {
    */
   upcoming(most) {
     const lots = this.#lots;
-    const current = lots.indexOf(this.#reached());
     if (this.#listed) return this.#upcomingInOrder(this.#listed, most);
+    const current = this.#reached();
     if (!this.whole && current < 0) return [];
     const start = Math.max(0, current);
     const end = this.whole ? start + lots.length : lots.length;

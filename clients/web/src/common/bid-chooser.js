@@ -18,7 +18,8 @@ const MOST_NAMED = 12;
 /**
  * A list of a lot's latest bids and asks. It chooses the last that staff entered on the lot as it was seen,
  * and never one from the internet, which cannot be a clerk's slip. It chooses no ask that a later
- * bid may stand on, and a bid's ask only if that was a rise.
+ * bid may stand on, and a bid's ask only if that was a rise. Once the hammer has fallen, a wrong
+ * paddle is the buyer's, so it chooses no losing bid for that.
  * @param {Http} http
  * @param {Money} money
  * @param {LotEntry} state
@@ -73,6 +74,9 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
     source !== "internet" &&
     source !== "platform" &&
     !(atRostrum && source === "commission");
+  /** @param {Move} move */
+  const hasLost = ({ bidder, source }) =>
+    state.status !== "open" && (bidder ? bidder !== state.leader : source !== state.leader_source);
   /**
    * Returns whether it chose the lot's last move, which made what the screen showed.
    * @param {{events: Move[]}} page
@@ -98,6 +102,7 @@ export function bidChooser(http, money, state, { staffOnly, atRostrum }) {
     prompt.textContent = moves.length ? "Choose a bid" : "There is no such bid";
     fill(chooser, prompt, options.flat(), staffOnly ? [] : allMaximums(moves));
     const at = moves.findIndex(mayBeTheSlip);
+    if (staffOnly && at >= 0 && hasLost(moves[at])) return false;
     const [, ask, earlier] = moves;
     const stood = earlier?.source ? earlier.price : earlier?.amount;
     const rose = (ask?.amount ?? 0) > (stood ?? state.opening);

@@ -163,6 +163,7 @@ export function form(action, ...children) {
       await action();
     } catch (error) {
       fault.textContent = explain(error);
+      fault.scrollIntoView({ block: "nearest" });
       element.dispatchEvent(new Event(FAULT));
     }
     element.ariaBusy = "false";

@@ -9,6 +9,9 @@ import { askWhoNextTime, goToProvider, holdsArrival, takeArrival } from "./provi
 /** @import { Child } from "./dom.js" */
 
 const STAFF_TOKEN = "gavel.staff";
+const REFUSED = "gavel.refused";
+/** A page of staff's may read nothing for hours, and must still learn that its sign-in has ended. */
+const STAFF_CHECK_MS = 15_000;
 const TICK_MS = 200;
 const FIRST_CONTACT_MS = 2000;
 const REFRESH_AGAIN_MS = 5000;
@@ -147,6 +150,33 @@ export function leave(http, title = "Signing in again") {
   location.reload();
 }
 
+export const EXPIRED = "Your sign-in has expired.";
+
+/**
+ * Ends a sign-in whose token was refused. Loading the page again, as nobody's, leaves nothing of
+ * theirs in any part of it.
+ * @param {Http} http
+ * @param {string} [more] to tell whoever is there, without saying anything private
+ */
+export function endSignIn(http, more) {
+  if (!http.token) return;
+  const fault = more ? `${EXPIRED} ${more}` : EXPIRED;
+  sessionStorage.setItem(REFUSED, JSON.stringify({ token: http.token, fault }));
+  leave(http, "You are signed out");
+}
+
+/**
+ * What to say if the tab's last page ended the sign-in of this token, or "". This page must not
+ * use it again, or one server that wrongly refused it would have the tab load for ever.
+ * @param {string | null} token
+ * @returns {string}
+ */
+export function takeRefusal(token) {
+  const refused = JSON.parse(sessionStorage.getItem(REFUSED) ?? "null");
+  sessionStorage.removeItem(REFUSED);
+  return refused && refused.token === token ? refused.fault : "";
+}
+
 /** The token that has just been checked. @type {{token: string | null, me: Me} | undefined} */
 let checked;
 
@@ -223,16 +253,31 @@ export async function signIn(http, storage, name) {
 }
 
 /**
- * Asks for a staff token until it has one. It is kept only for as long as the tab.
+ * Signs a member of staff in, for as long as their token is taken.
  * @param {Http} http
- * @returns {Promise<Me>}
  */
 export async function signInStaff(http) {
   staffHttp = http;
   // The back button can bring a page back, token and all, after another has signed out.
   addEventListener("pageshow", ({ persisted }) => persisted && leave(http));
   addEventListener("hashchange", () => holdsSignIn() && leave(http));
-  const fault = await useToken(http, sessionStorage, STAFF_TOKEN);
+  const me = await identifyStaff(http);
+  http.onsignedout = () => endSignIn(http);
+  const check = () => document.hidden || http.get("/v1/me").catch(console.warn);
+  setInterval(check, STAFF_CHECK_MS);
+  document.addEventListener("visibilitychange", check);
+  return me;
+}
+
+/**
+ * Asks for a staff token until it has one. It is kept only for as long as the tab.
+ * @param {Http} http
+ * @returns {Promise<Me>}
+ */
+async function identifyStaff(http) {
+  const refusal = takeRefusal(sessionStorage.getItem(STAFF_TOKEN));
+  if (refusal) sessionStorage.removeItem(STAFF_TOKEN);
+  const fault = (await useToken(http, sessionStorage, STAFF_TOKEN)) || refusal;
   const known = !fault && (await signIn(http, sessionStorage, STAFF_TOKEN));
   if (known && known.role !== "bidder") return known;
   return new Promise((resolve) => {

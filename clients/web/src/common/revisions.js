@@ -71,7 +71,22 @@ const isSame = (a, b) => JSON.stringify(a) === JSON.stringify(b);
  * @param {Record<string, any>} edits
  * @param {(now: any) => object} [kept] what else must be sent, from the record as it is now
  */
-export async function saveFields(page, target, shown, fields, edits, kept) {
+export function saveFields(page, target, shown, fields, edits, kept) {
+  return unlessChanged(page, target, shown, fields, edits, (revision, now) =>
+    page.http.write("PUT", basedOn(target, revision), { ...kept?.(now), ...edits }),
+  );
+}
+
+/**
+ * Makes a write, based on the newest revision, unless one of these fields has changed since it was shown.
+ * @param {{http: Http, api: string, sale?: Sale}} page
+ * @param {string} target reads the record
+ * @param {Record<string, any>} shown
+ * @param {string[]} fields
+ * @param {Record<string, any>} edits
+ * @param {(revision: number | undefined, now: any) => Promise<any>} write
+ */
+export async function unlessChanged(page, target, shown, fields, edits, write) {
   const { http } = page;
   for (let tries = 1; ; tries++) {
     const revision = await newestRevision(page);
@@ -84,7 +99,7 @@ export async function saveFields(page, target, shown, fields, edits, kept) {
     const changed = fields.filter((name) => !isSame(now[name], shown[name]) && !isAsWanted(name));
     if (changed.length) throw new Clash(changed, now);
     try {
-      return await http.write("PUT", basedOn(target, revision), { ...kept?.(now), ...edits });
+      return await write(revision, now);
     } catch (error) {
       if (!isOvertaken(error) || tries === TRIES) throw error;
     }

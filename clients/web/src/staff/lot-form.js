@@ -1,6 +1,6 @@
 import { path, Problem } from "../client/http.js";
 import { ask, field, h, select } from "../common/dom.js";
-import { basedOn, newestRevision } from "../common/revisions.js";
+import { basedOn, newestRevision, unlessChanged } from "../common/revisions.js";
 
 /** @import { LotEntry } from "../client/types.js" */
 /** @import { Desk } from "./main.js" */
@@ -148,7 +148,8 @@ function entryForm(desk, lot) {
 }
 
 /**
- * Sends only what was changed, and is refused if a colleague has changed the lot since it was shown.
+ * Sends only what was changed, and is refused if a colleague has changed those fields since
+ * they were shown, or the title, which may mean other goods.
  * @param {Desk} desk
  * @param {LotEntry} lot
  */
@@ -162,9 +163,14 @@ export function editLot(desk, lot) {
     " If it has bids, these are the same goods",
   );
   ask(`Edit lot ${lot.lot}`, [fields, vouch], "Save lot", async () => {
-    const target = `${desk.api}${path`/lots/${lot.lot}`}/edit?same_goods=${sameGoods.checked}`;
-    await desk.http.write("POST", basedOn(target, desk.summary.revision), changes());
-    await desk.redraw();
+    const target = desk.api + path`/lots/${lot.lot}`;
+    const edit = `${target}/edit?same_goods=${sameGoods.checked}`;
+    const edits = changes();
+    const compared = [...new Set(["title", ...Object.keys(edits)])];
+    // After a refusal too, so that the next try starts from the lot as it is.
+    await unlessChanged(desk, `${target}/entry`, lot, compared, edits, (revision) =>
+      desk.http.write("POST", basedOn(edit, revision), edits),
+    ).finally(desk.redraw);
   });
 }
 
