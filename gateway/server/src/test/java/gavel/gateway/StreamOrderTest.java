@@ -191,6 +191,21 @@ class StreamOrderTest extends GatewayFixture {
   }
 
   @Test
+  void aNoticeThatComesWithNoStateBindsTheCurrentLotWatch() throws IOException {
+    owner.set(lot("1", 2).setLeader("a"));
+    owner.set(lot("1", 2).setLeader("a").setTurn(1));
+    BlockingStream a = watching(bidder("a"), "");
+    expect(a, "leading 1 v2");
+    BlockingStream other = watching(stream(), "");
+    owner.push(lot("1", 4).setLeader("b"));
+    expect(a, "outbid 1 v4");
+    owner.push(lot("1", 3).setLeader("b").setTurn(1));
+    expect(other, "lot 1 v3");
+    owner.push(lot("1", 4).setLeader("b").setTurn(1));
+    expect(a, "lot 1 v4");
+  }
+
+  @Test
   void anAnswerAboutALaterLotBindsTheCurrentLotWatch() throws IOException {
     owner.set(lot("1", 1).setTurn(1));
     BlockingStream stream = watching(bidder("a"), "");

@@ -149,6 +149,13 @@ public final class Watches {
     }
   }
 
+  /** Notes that a notice or a standing named this version, which may have come with no state. */
+  public void named(LotView view) {
+    if (screen.saleFloors != null) {
+      screen.saleFloors.raise(view.getSale(), view.getLot(), view.getVersion());
+    }
+  }
+
   boolean anyVisible() {
     return visible > 0;
   }

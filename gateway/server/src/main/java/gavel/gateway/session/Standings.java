@@ -144,6 +144,7 @@ final class Standings {
     }
     if (!screen.isJoined() || !watch.isVisible() || stood.contains(watch.feed.topic)) {
       screen.append(Messages.standing(view, bidder.name(), standing));
+      screen.watches.named(view);
     }
   }
 
@@ -211,6 +212,7 @@ final class Standings {
 
   private void tell(BidderWatch watch, String type, LotView view) {
     screen.append(Messages.notice(type, view, reason(view)));
+    screen.watches.named(view);
     watch.standingVersion = view.getVersion();
     watch.standingAdjustments = view.getAdjustments();
   }
