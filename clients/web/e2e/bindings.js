@@ -185,6 +185,7 @@ export const BINDINGS = {
     await look();
     await type("k");
     await sees(clerk, ".block header", /^Lot 3 .*Coming up/);
+    await look();
     await type("g2\n");
     await sees(clerk, ".block header", /^Lot 2 .*On the block/);
     await type("p\nn");

@@ -361,7 +361,9 @@ public final class Bidding {
     if (edition == 0 || !consent.missed(lot.state.getTitleChangedAt(), edition)) {
       return null;
     }
-    String what = workingSet.shard.features().guardsGoods() ? "title or description" : "title";
+    var features = workingSet.shard.features();
+    String goods = features.guardsGoods() ? "title or description" : "title";
+    String what = features.bindsToNotices() ? "title, description or saleroom notice" : goods;
     return Code.LOT_CHANGED.refusal("the lot's " + what + " has changed since the bidder saw it");
   }
 
