@@ -20,7 +20,7 @@ The answer waits until every such shard has the copy. A new sale's answer waits 
 the change, since both read the directory after writing to it. That costs each new sale one more read of the directory.
 
 At first that wait had 10 s of its own. A separately run test with two cells then found eight requests that took over 3 s, because a node outside the directory copies it slowly after a fault.
-The wait now shares the request's deadline, unless a shard is at work on an erasure. A retry without a key used to find its sale already made, and skipped the wait. So any save of a sale that has no lots now waits too.
+The wait now shares the request's deadline, unless a shard is at work on an erasure. A retry without a key used to find its sale already made, and skipped the wait. So any save of a sale that has no lots then waited too. That only delayed the answer, and [the wait now comes before the sale is made](new-sales-await-their-house.md).
 
 **Each change is its own fact,** filed under its author and key. With one fact for each bidder, a gateway's late copy of "approve" could have undone a later bar. The same facts are the history.
 

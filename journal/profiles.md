@@ -28,6 +28,6 @@ On three ledgers as processes, a profile outlasted a backup and its restore, `ga
 
 - A house's profiles share one shard, as a sale's registrations do. Their rate was not measured.
 - A profile's change is in no feed, since each event belongs to a sale. Read it on `bidder_changed`.
-- A shard that is new to a house copies its old erasures. If the house's very first profile is that of someone erased before, it can be emptied once.
+- A shard that is new to a house copies its old erasures, so [the house's first profile waits for them](new-sales-await-their-house.md).
 - The directory counts the place among a shard's sales, and so does the total that `gavel backup` prints.
 - The simulator and the outside checker save no profiles.

@@ -51,7 +51,7 @@ which shows that links were lately asked for it. A request with a token is refus
 The limits are each gateway's own, and many networks together can still keep a mailbox at its limit. Its owner then has a live link from them, which is as good.
 At first `ada+1@` counted against `ada@`, whose owner would have got only links to other accounts. Tags now share an allowance of their own, so only someone who uses a tag can be shut out like that.
 
-**Staff's invitation** is a page over `POST /v1/tokens`. A link that works once needs a sale's log, and staff have no sale. So it stays in the browser's history, and lasts at most a day.
+**Staff's invitation** is a page over `POST /v1/tokens`. A link that works once needs a sale's log, and staff have no sale. So it stayed in the browser's history, until it was [spent among the house's profiles](bugs/invitation-worked-again.md).
 
 ## Limits that trust a token
 

@@ -122,8 +122,17 @@ async function workThroughAProvider({ cluster, browser }) {
   await press(page, "Invite");
   await byKeyboard(page, page.getByLabel("Name", { exact: false }).last(), "bob\n");
   const colleague = await browser.device();
-  await colleague.goto(await page.getByRole("textbox", { name: "Link" }).inputValue());
+  const invitation = await page.getByRole("textbox", { name: "Link" }).inputValue();
+  await colleague.goto(invitation);
+  await sees(colleague, "main", "This link works once");
+  await fits(colleague, "invitation");
+  await press(colleague, "Sign in on this device");
   await colleague.getByTitle("bob, clerk").waitFor();
+  await press(colleague, "Sign out");
+  await sees(colleague, "h1", "Staff sign-in");
+  await colleague.goto(invitation);
+  await press(colleague, "Sign in on this device");
+  await sees(colleague, ".fault", "already been used");
 
   await cluster.staff.write("POST", "/v1/bidders/ada/erase");
   const erased = await cluster.staff.get("/v1/bidders/ada/profile");
@@ -167,6 +176,8 @@ async function shareADeviceAcrossGateways({ cluster, browser }) {
   await signInAtProvider(desk, "Use your account", "kit");
   await press(desk, "Sign out");
   await sees(desk, "h1", "Staff sign-in");
+  // A gateway on another domain would get no cookie from this one.
+  await desk.context().clearCookies({ name: /^gavel/ });
   await desk.goto(`${other}/staff`);
   await isAskedWho(desk, "Use your account");
 }

@@ -296,7 +296,8 @@ async function identifyStaff(http) {
       .filter(({ staff }) => staff)
       .map(({ house }) =>
         form(
-          () => goToProvider(http.gateways, house),
+          // The last person may have signed out on another domain, which leaves no sign here.
+          () => goToProvider(http.gateways, house, true),
           h("button", { class: "primary" }, `Use your account at ${house}`),
         ),
       );

@@ -36,10 +36,11 @@ export function noteAsked(house) {
 /**
  * @param {string[]} gateways
  * @param {string} house
+ * @param {boolean} afresh whether the provider must ask who it is
  */
-export async function goToProvider(gateways, house) {
+export async function goToProvider(gateways, house, afresh = mustAskWho(house)) {
   const device = newKey();
-  const body = { origin: location.origin, device, afresh: mustAskWho(house) };
+  const body = { origin: location.origin, device, afresh };
   const target = path`/v1/houses/${house}/sign-ins/begin`;
   const { url } = await new Http(gateways).write("POST", target, body);
   const back = location.pathname + location.hash;

@@ -261,6 +261,15 @@ public final class Router {
     watermarks.stopping();
   }
 
+  /** Gives a sale a shard and a place in the house's list, and yields no bytes. */
+  public void place(
+      String sale, String house, List<String> home, Consumer<Outcome<ByteString>> done) {
+    Call call = new Call(Call.Kind.QUERY, sale, ByteString.EMPTY, to(done));
+    call.house = house;
+    call.home = home;
+    calls.start(call, permit);
+  }
+
   /** Like {@link #command}, but first gives the sale a shard and a place in the house's list. */
   public void create(
       String sale, String house, ByteString command, Consumer<Outcome<ByteString>> done) {

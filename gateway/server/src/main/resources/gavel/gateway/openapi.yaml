@@ -1906,6 +1906,36 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/SignedIn"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/invitations:
+    post:
+      operationId: invite
+      tags: [Tokens]
+      summary: Make what a member of staff can exchange once for a token
+      description: It and that token end after a day, or with the token that asked for it.
+      security: [bearer: [admin]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/InvitationRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Invitation"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sign-ins:
+    post:
+      operationId: useInvitation
+      tags: [Tokens]
+      summary: Exchange an invitation for a token
+      description: The first device to ask may ask again, and any other gets 409 link_used.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/UseInvitation"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sessions:
     post:
       operationId: beginSession
@@ -3453,6 +3483,26 @@ components:
       additionalProperties: false
       properties:
         token: {type: string}
+    InvitationRequest:
+      type: object
+      required: [staff, role]
+      additionalProperties: false
+      properties:
+        staff: {$ref: "#/components/schemas/Id"}
+        role: {enum: [viewer, clerk, admin]}
+    Invitation:
+      type: object
+      required: [invitation]
+      additionalProperties: false
+      properties:
+        invitation: {type: string}
+    UseInvitation:
+      type: object
+      required: [invitation, device]
+      additionalProperties: false
+      properties:
+        invitation: {type: string}
+        device: {type: string, description: A random id that the caller repeats in any retry.}
     LinkRequest:
       type: object
       required: [bidder]

@@ -354,7 +354,13 @@ final class ApiCall {
   void create(Command command, Function<Result, FullHttpResponse> render) {
     SaleClaim.check(
         this,
-        () -> placeAndSend(command, render),
+        () ->
+            HouseShards.prepare(
+                this,
+                request.sale(),
+                request.caller().house(),
+                HomeRoutes.ofSale(request),
+                () -> placeAndSend(command, render)),
         () -> withSale(sale -> placeAndSend(guarded(command, sale), render)),
         () -> command(command, render));
   }
@@ -369,17 +375,7 @@ final class ApiCall {
     List<String> home = HomeRoutes.ofSale(request);
     outlast(
         (router, done) -> router.create(request.sale(), house, home, command.toByteString(), done),
-        then(
-            bytes -> {
-              Result result = Bids.result(bytes);
-              Runnable answer = () -> reply(respond(result, render));
-              // A retry without a key finds the sale that its first copy made, and must wait too.
-              if (result.getCreated() || (result.hasSale() && result.getSale().getLots() == 0)) {
-                HouseShards.awaitNewSale(this, answer);
-              } else {
-                answer.run();
-              }
-            }));
+        rendering(render));
   }
 
   /** Commits a command that has a deadline of its own, and leaves its outcome to the caller. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
 import gavel.ports.Loop;
+import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Answer;
@@ -72,31 +73,40 @@ final class HouseShards {
   /** Carries on once every shard has copied a change, and has done any erasure that it asks for. */
   static void awaitChange(ApiCall call, HousePage house, HouseChange change, Runnable next) {
     String erased = change.getBidder().getErases() ? change.getBidder().getBidder() : "";
-    var wait = new Wait(call, change.getRevision(), erased);
+    var wait = new Wait(call, change.getHouse(), change.getRevision(), erased, notEverywhereYet());
     wait.start(house.getShardsList().stream().map(HousePage.Shard::getSale).toList(), next);
   }
 
   /**
-   * Carries on once a new sale's shard has all that its house has said. A change that comes later
-   * finds the sale in the directory, and waits for this shard itself.
+   * Gives a shard to a sale that is yet to be made, and carries on once that has all that the house
+   * has said. A change that comes later finds the sale in the directory, and waits for this shard.
    */
-  static void awaitNewSale(ApiCall call, Runnable next) {
-    call.route(
-        router ->
-            router.ask(
-                ask(call, ReadHouse.newBuilder()),
-                outcome ->
-                    call.step(
-                        () -> {
-                          if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))
-                              || answer.getStatus() != Answer.Status.OK) {
-                            throw Problem.of(Failure.OUTCOME_UNKNOWN);
-                          }
-                          long revision = answer.getHouse().getRevision();
-                          List<String> sale =
-                              revision == 0 ? List.of() : List.of(call.request().sale());
-                          new Wait(call, revision, "").start(sale, next);
-                        })));
+  static void prepare(ApiCall call, String sale, String house, List<String> home, Runnable next) {
+    Ask read = Ask.newBuilder().setReadHouse(ReadHouse.newBuilder().setHouse(house)).build();
+    Consumer<Answer> awaitCopy =
+        answer -> {
+          if (answer.getStatus() != Answer.Status.OK) {
+            throw Problem.of(Failure.NO_QUORUM);
+          }
+          long revision = answer.getHouse().getRevision();
+          var behind =
+              new Problem(
+                  503,
+                  "no_quorum",
+                  "its ledgers have yet to copy the house's bars and settings; try again");
+          new Wait(call, house, revision, "", behind)
+              .start(revision == 0 ? List.of() : List.of(sale), next);
+        };
+    Consumer<Outcome<ByteString>> readHouse =
+        call.then(_ -> call.route(router -> router.ask(read, call.then(awaitCopy))));
+    call.route(router -> router.place(sale, house, home, readHouse));
+  }
+
+  /** Asks how a shard's copy of the house stands. It is the gateway's question, whoever calls. */
+  static Query.Builder progressOf(String house, String sale) {
+    var viewer =
+        Actor.newBuilder().setHouse(house).setSubject("gateway").setRole(Actor.Role.VIEWER);
+    return Query.newBuilder().setActor(viewer).setSale(sale).setKind(Query.Kind.HOUSE);
   }
 
   static Problem notEverywhereYet() {
@@ -136,12 +146,16 @@ final class HouseShards {
 
   private static final class Wait {
     private final ApiCall call;
+    private final String house;
     private final long revision;
     private final String erased;
+    private final Problem ifBehind;
     private final long erasingUntil;
     private boolean behind;
 
-    Wait(ApiCall call, long revision, String erased) {
+    Wait(ApiCall call, String house, long revision, String erased, Problem ifBehind) {
+      this.house = house;
+      this.ifBehind = ifBehind;
       this.call = call;
       this.revision = revision;
       this.erased = erased;
@@ -155,7 +169,7 @@ final class HouseShards {
               sales.size(),
               () -> {
                 if (behind) {
-                  throw notEverywhereYet();
+                  throw ifBehind;
                 }
                 next.run();
               });
@@ -164,7 +178,7 @@ final class HouseShards {
 
     private void look(String sale, Runnable done) {
       call.fetch(
-          query(call, sale, Query.Kind.HOUSE).setBidder(erased).build(),
+          progressOf(house, sale).setBidder(erased).build(),
           outcome -> {
             Result result = resultOf(outcome);
             Loop loop = call.lane().loop();

@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
 import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Invitation;
 import gavel.gateway.auth.Lineage;
 import gavel.gateway.auth.NoticeCodes;
 import gavel.gateway.auth.Role;
@@ -45,12 +46,17 @@ final class ProfileRoutes {
     call.fetch(query.build(), outcome -> call.step(() -> call.reply(read(outcome))));
   }
 
-  /** Until the first is saved they have no place, and a ledger of 0.6.0 knows of none. */
-  private static FullHttpResponse read(Outcome<ByteString> outcome) {
+  /** Until the first is saved they have no place, and then the result is empty. */
+  private static Result found(Outcome<ByteString> outcome) {
     if (outcome instanceof Outcome.Failed<ByteString>(Failure why) && why != Failure.NO_SUCH_SALE) {
       throw Problem.of(why);
     }
-    Result result = HouseShards.resultOf(outcome);
+    return HouseShards.resultOf(outcome);
+  }
+
+  /** A ledger of 0.6.0 knows of no profiles. */
+  private static FullHttpResponse read(Outcome<ByteString> outcome) {
+    Result result = found(outcome);
     return result.getRefusal().getCode().equals("no_such_sale")
         ? render(result)
         : ApiCall.respond(result, ProfileRoutes::render);
@@ -107,22 +113,60 @@ final class ProfileRoutes {
     save(call, reader, command, _ -> Responses.ok(out -> out.flag("email_notices", resume)));
   }
 
+  /**
+   * Gives an invitation to the first device that asks, which may then ask again. Staff have no
+   * sale's log, so its use is kept as an empty profile, under its random id.
+   */
+  static void spend(ApiCall call, Invitation invitation, String device, Runnable next) {
+    String house = invitation.holder().house();
+    var spender =
+        new Caller(house, "invitation " + invitation.id(), Role.BIDDER, null, 0, Lineage.UNDATED);
+    Command command =
+        Command.newBuilder()
+            .setActor(spender.actor())
+            .setSale(PLACE + house)
+            .setKey(device)
+            .setBasedOn(0)
+            .setSaveProfile(Profile.getDefaultInstance())
+            .build();
+    commit(
+        call,
+        spender,
+        command,
+        result -> {
+          if (result.getRefusal().getCode().equals("edited_meanwhile")) {
+            throw new Problem(409, "link_used", "this invitation has already been used");
+          }
+          ApiCall.unrefused(result);
+          next.run();
+        });
+  }
+
   private static void save(
       ApiCall call, Caller caller, Command command, Function<Result, FullHttpResponse> render) {
+    commit(call, caller, command, saved -> call.reply(ApiCall.respond(saved, render)));
+  }
+
+  /** The house's first waits until the shard has its erasures, which would otherwise empty it. */
+  private static void commit(ApiCall call, Caller caller, Command command, Consumer<Result> next) {
     call.lane().bidRates().admit(caller, command.getSerializedSize());
     String place = command.getSale();
-    ByteString bytes = command.toByteString();
-    Consumer<Outcome<ByteString>> done =
-        call.then(saved -> call.reply(ApiCall.respond(Bids.result(saved), render)));
-    Consumer<Outcome<ByteString>> placeIfNew =
-        outcome -> {
-          if (outcome.equals(new Outcome.Failed<ByteString>(Failure.NO_SUCH_SALE))) {
-            call.route(router -> router.create(place, caller.house(), bytes, done));
+    Consumer<Outcome<ByteString>> done = call.then(saved -> next.accept(Bids.result(saved)));
+    Runnable send =
+        () ->
+            call.route(
+                router -> router.command(place, caller.name(), command.toByteString(), done));
+    Consumer<Outcome<ByteString>> sendOrPrepare =
+        progress -> {
+          if (found(progress).getHouse().getHasProfiles()) {
+            send.run();
           } else {
-            done.accept(outcome);
+            HouseShards.prepare(call, place, caller.house(), List.of(), send);
           }
         };
-    call.route(router -> router.command(place, caller.name(), bytes, placeIfNew));
+    call.fetch(
+        HouseShards.progressOf(caller.house(), place).build(),
+        progress -> call.step(() -> sendOrPrepare.accept(progress)));
   }
 
   private static FullHttpResponse render(Result result) {

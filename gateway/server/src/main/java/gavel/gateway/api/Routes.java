@@ -180,6 +180,8 @@ final class Routes {
           Route.of(POST, "/v1/houses/{house}/notices", ANYONE, ProfileRoutes::chooseByLink)
               .withQuery("bidder", "code", "resume"),
           Route.of(POST, "/v1/tokens", ADMIN, TokenRoutes::issue),
+          Route.of(POST, "/v1/invitations", ADMIN, TokenRoutes::invite),
+          Route.of(POST, "/v1/sign-ins", ANYONE, TokenRoutes::useInvitation),
           Route.of(POST, "/v1/revocations", ADMIN, RevocationRoutes::revoke).conditional(),
           Route.of(GET, "/v1/revocations", VIEWER, RevocationRoutes::history).paged(),
           Route.of(POST, SALE + "/links", ADMIN, TokenRoutes::link),

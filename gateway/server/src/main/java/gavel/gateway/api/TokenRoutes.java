@@ -2,11 +2,13 @@ package gavel.gateway.api;
 
 import gavel.auction.state.Editions;
 import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Invitation;
 import gavel.gateway.auth.Lineage;
 import gavel.gateway.auth.ProviderSessions;
 import gavel.gateway.auth.Revocations;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.SignInLink;
+import gavel.gateway.config.HouseSignIn;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
@@ -34,9 +36,36 @@ final class TokenRoutes {
   private TokenRoutes() {}
 
   static void issue(ApiCall call) {
-    Caller issuer = call.request().caller();
     Fields fields =
         call.request().fields().only("bidder", "staff", "role", "platform", "sale", "expires_in_s");
+    withHolder(call, fields, holder -> reply(call, holder));
+  }
+
+  static void invite(ApiCall call) {
+    withHolder(
+        call,
+        call.request().fields().only("staff", "role"),
+        holder -> {
+          var invitation = new Invitation(UUID.randomUUID().toString(), holder);
+          String signed = invitation.sign(call.lane().config().tokenSecrets());
+          call.reply(Responses.ok(out -> out.text("invitation", signed)));
+        });
+  }
+
+  static void useInvitation(ApiCall call) {
+    Fields fields = call.request().fields().only("invitation", "device");
+    Invitation invitation =
+        Invitation.verify(
+            fields.text("invitation", Fields.MAX_PROSE_CHARS),
+            call.lane().config().tokenSecrets(),
+            now(call));
+    call.lane().tokens().revocations().check(invitation.holder());
+    ProfileRoutes.spend(
+        call, invitation, fields.id("device"), () -> reply(call, invitation.holder()));
+  }
+
+  private static void withHolder(ApiCall call, Fields fields, Consumer<Caller> next) {
+    Caller issuer = call.request().caller();
     if (Stream.of("bidder", "staff", "platform").filter(fields::has).count() != 1
         || fields.has("role") != fields.has("staff")) {
       throw Problem.invalid("give either bidder, or staff and role, or platform");
@@ -52,7 +81,7 @@ final class TokenRoutes {
         call,
         name,
         role,
-        lineage -> reply(call, new Caller(issuer.house(), name, role, sale, expiresAt, lineage)));
+        lineage -> next.accept(new Caller(issuer.house(), name, role, sale, expiresAt, lineage)));
   }
 
   /** The name of the bidder, member of staff or platform that the fields give. */
@@ -134,6 +163,9 @@ final class TokenRoutes {
             call.request().sale(),
             call.lane().config().tokenSecrets(),
             now);
+    if (link.email() != null && !mailsLinks(call, link.house())) {
+      throw Problem.unauthorized("this house no longer signs people in by email");
+    }
     var command =
         Command.newBuilder()
             .setActor(
@@ -161,6 +193,11 @@ final class TokenRoutes {
               String email = Objects.requireNonNullElse(link.email(), "");
               call.reply(Responses.ok(out -> out.text("token", token).textIfAny("email", email)));
             }));
+  }
+
+  private static boolean mailsLinks(ApiCall call, String house) {
+    return call.lane().config().signIns().stream()
+        .anyMatch(it -> it.house().equals(house) && it.method() instanceof HouseSignIn.ByEmail);
   }
 
   static void session(ApiCall call) {

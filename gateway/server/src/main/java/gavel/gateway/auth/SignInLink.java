@@ -3,15 +3,7 @@ package gavel.gateway.auth;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.JWSObject;
-import com.nimbusds.jose.Payload;
-import com.nimbusds.jose.crypto.MACSigner;
-import com.nimbusds.jose.crypto.MACVerifier;
 import gavel.gateway.json.Problem;
-import java.text.ParseException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -50,13 +42,7 @@ public record SignInLink(
 
   /** Signs with the first of the token secrets. */
   public static String sign(String unsigned, List<String> secrets) {
-    var signed = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload(unsigned));
-    try {
-      signed.sign(new MACSigner(key(secrets.getFirst())));
-    } catch (JOSEException e) {
-      throw new IllegalStateException("HMAC is unavailable", e);
-    }
-    return signed.serialize();
+    return seals(secrets).sign(unsigned);
   }
 
   /**
@@ -65,7 +51,7 @@ public record SignInLink(
    * @throws Problem 401 if it is malformed, forged, expired or for another sale
    */
   public static SignInLink verify(String text, String sale, List<String> secrets, long now) {
-    var link = JsonMapper.shared().readValue(payload(text, secrets), SignInLink.class);
+    var link = JsonMapper.shared().readValue(seals(secrets).open(text), SignInLink.class);
     if (!link.sale.equals(sale)) {
       throw Problem.unauthorized("this sign-in link is for another sale");
     }
@@ -75,22 +61,7 @@ public record SignInLink(
     return link;
   }
 
-  private static String payload(String text, List<String> secrets) {
-    try {
-      JWSObject signed = JWSObject.parse(text);
-      for (String secret : secrets) {
-        if (signed.verify(new MACVerifier(key(secret)))) {
-          return signed.getPayload().toString();
-        }
-      }
-    } catch (ParseException | JOSEException | RuntimeException _) {
-      // Nimbus does not report all malformed input as a ParseException.
-    }
-    throw Problem.unauthorized("this sign-in link is damaged, or is not this cluster's");
-  }
-
-  /** Differs from the tokens' key, so that neither can pass for the other. */
-  private static String key(String secret) {
-    return "link " + secret;
+  private static Seals seals(List<String> secrets) {
+    return new Seals("link", secrets);
   }
 }

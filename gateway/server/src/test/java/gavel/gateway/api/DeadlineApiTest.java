@@ -33,22 +33,23 @@ class DeadlineApiTest extends ApiFixture {
   @CsvSource(
       delimiter = '|',
       value = {
-        "/v1/bidders/cy  | {\"status\":\"barred\"}",
-        "/v1/sales/later | {\"title\":\"U\",\"currency\":\"GBP\"}"
+        "/v1/bidders/cy  | {\"status\":\"barred\"} | outcome_unknown | 200",
+        "/v1/sales/later | {\"title\":\"U\",\"currency\":\"GBP\"} | no_quorum | 201"
       })
-  void aShardThatLacksAHousesChangeCostsOneWaitAndSoDoesARetry(String uri, String body) {
+  void aShardThatLacksAHousesChangeCostsOneWaitAndSoDoesARetry(
+      String uri, String body, String code, int status) {
     timedSale("");
     ledger.stalled = true;
     put("/v1/bidders/ben", admin, "{'status':'barred'}").is(503);
 
     for (int attempt = 0; attempt < 2; attempt++) {
       long sentAt = ledger.millis();
-      put(uri, admin, body).is(503, "code=outcome_unknown");
+      put(uri, admin, body).is(503, "code=" + code);
       assertThat(ledger.millis() - sentAt).isBetween(Deadlines.CALL, Deadlines.ANSWER);
     }
 
     ledger.stalled = false;
-    put(uri, admin, body).is(200);
+    put(uri, admin, body).is(status);
   }
 
   @Test

@@ -83,6 +83,14 @@ class EmailedLinkApiTest extends ApiFixture {
   }
 
   @Test
+  void itEndsWhenItsHouseStopsSigningPeopleInByEmail() throws Exception {
+    ask(ADA).is(200);
+    signIns = List.of();
+    gateway = gateway(false);
+    use(mailed().getFirst(), "phone").refuses(401, "unauthorized", "no longer");
+  }
+
+  @Test
   void itExpires() throws Exception {
     ask(ADA).is(200);
     for (int minute = 0; minute < 30; minute++) {

@@ -39,6 +39,43 @@ class HouseApiTest extends ApiFixture {
   }
 
   @Test
+  void noSaleIsMadeInAShardThatLacksItsHousesBars() {
+    String terms = "{'title':'First','currency':'GBP'}";
+    put(BEN, south, "{'status':'barred'}").is(200);
+    ledger.stalled = true;
+    put("/v1/bidders/eve", south, "{'status':'barred'}").is(200);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      put("/v1/sales/first", south, terms).refuses(503, "no_quorum", "bars");
+      get("/v1/sales/first", south).is(404);
+    }
+    ledger.stalled = false;
+    put("/v1/sales/first", south, terms).is(201);
+  }
+
+  @Test
+  void aHousesFirstProfileIsNotEmptiedByAnEarlierErasure() {
+    String ben = token("south", "ben", Role.BIDDER);
+    ledger.stalled = true;
+    post(BEN + "/erase", south, "").is(200);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      put("/v1/my/profile", ben, "{'name':'Ben'}").is(503, "code=no_quorum");
+    }
+    ledger.stalled = false;
+    put("/v1/my/profile", ben, "{'name':'Ben'}").is(200);
+    ledger.pass(1_000);
+    get("/v1/my/profile", ben).is(200, "name=Ben");
+  }
+
+  @Test
+  void aSaleIsEditedAndALaterProfileSavedWithNoAnswerFromTheDirectory() {
+    put("/v1/sales/empty", admin, "{'title':'T','currency':'GBP'}").is(201);
+    put("/v1/my/profile", bidder("ada"), "{'name':'Ada'}").is(200);
+    ledger.isOld = true;
+    put("/v1/sales/empty", admin, "{'title':'U','currency':'GBP'}").is(200);
+    put("/v1/my/profile", bidder("ben"), "{'name':'Ben'}").is(200);
+  }
+
+  @Test
   void aHomeSaysWhatItSurvives() {
     String home = "/v1/house/home";
     get(home, admin).is(200, "regions=[]");

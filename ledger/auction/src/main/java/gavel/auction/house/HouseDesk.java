@@ -254,6 +254,10 @@ public final class HouseDesk {
         HouseProgress.newBuilder()
             .setRevision(state.getRevision())
             .setErasing(isErasing() && erasures.isPending(house, query.getBidder()))
+            .setHasProfiles(
+                workingSet.records.first(
+                        Keys.profiles(house), ByteString.copyFrom(Keys.profiles(house).bytes()))
+                    != null)
             .setAccountsFailure(state.getAccountsFailure());
     for (Subscription each : state.getWebhooksList()) {
       progress

@@ -399,7 +399,11 @@ public final class Keys {
 
   /** A Profile. */
   public static Keys profile(String house, String bidder) {
-    return new Keys('@').text(house).text(bidder);
+    return profiles(house).text(bidder);
+  }
+
+  public static Keys profiles(String house) {
+    return new Keys('@').text(house);
   }
 
   /** One version of a sale's Conditions. */
