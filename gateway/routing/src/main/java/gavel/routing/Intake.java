@@ -57,6 +57,7 @@ public final class Intake {
     private boolean inDoubt;
     private boolean turnedAway;
     private boolean released;
+    private long delaysClosesFor = Deadlines.CALL;
 
     private Hold(String sale) {
       this.sale = sale;
@@ -105,6 +106,11 @@ public final class Intake {
       inDoubt |= loop.millis() - reading.at() < Deadlines.CALL / 2;
     }
 
+    /** Delays closes until so long after the bid was read, for the sake of its retry. */
+    public void prolong(long millis) {
+      delaysClosesFor = millis;
+    }
+
     /** Call in place of {@link #release} if the bid's sender is told to try again. */
     public void turnAway() {
       turnedAway = true;
@@ -126,7 +132,7 @@ public final class Intake {
 
     /** Whether it delays the sale's closes or moves its ends. */
     public boolean isInForce() {
-      return !released && (!isOver() || movesEnds());
+      return !released && (loop.millis() - reading.at() < delaysClosesFor || movesEnds());
     }
 
     private boolean movesEnds() {

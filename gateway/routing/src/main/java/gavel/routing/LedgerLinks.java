@@ -133,6 +133,11 @@ final class LedgerLinks {
     }
   }
 
+  /** How many nodes its cell has, as far as it has been told. */
+  int homeNodes() {
+    return lastLedgerList.getNodesCount();
+  }
+
   /** The next responsive node in turn, for a question that any can answer. */
   @Nullable Link next() {
     List<Link> links = responsive();

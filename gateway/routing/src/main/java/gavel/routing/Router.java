@@ -373,6 +373,16 @@ public final class Router {
     return wallClock.correction();
   }
 
+  /** Whether that has been settled since the start. */
+  public boolean isClockMeasured() {
+    return wallClock.isMeasured();
+  }
+
+  /** How wrong the wall clock may be until then, by the nodes heard so far. For any thread. */
+  public long firstClockDisagreement() {
+    return wallClock.firstDisagreement();
+  }
+
   /** When a ledger last told its time, on the loop's clock. */
   public long serverTimeHeardAt() {
     return clock.heardAt();
@@ -487,7 +497,7 @@ public final class Router {
   private void actOnSilences() {
     ledgers.tick(shards.lackAnOwner());
     shards.tick();
-    wallClock.tick();
+    wallClock.tick(ledgers.homeNodes());
     calls.tick(isConnected());
     invitations.review();
     subscriptions.tick();

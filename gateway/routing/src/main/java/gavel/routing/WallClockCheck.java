@@ -21,6 +21,8 @@ final class WallClockCheck {
   private long candidate;
   private long candidateSince;
   private long correction;
+  private boolean isMeasured;
+  private volatile long firstDisagreement;
 
   WallClockCheck(Loop loop) {
     this.loop = loop;
@@ -28,6 +30,20 @@ final class WallClockCheck {
 
   void heard(String node, long wallClock) {
     byNode.put(node, new Sample(wallClock - loop.wallMillis(), loop.millis()));
+    long apart = Math.abs(wallClock - loop.wallMillis());
+    if (!isMeasured && apart > Math.max(TOLERATED_MILLIS, firstDisagreement)) {
+      firstDisagreement = apart;
+    }
+  }
+
+  /** Whether enough nodes have ever been heard, for long enough, to settle the correction. */
+  boolean isMeasured() {
+    return isMeasured;
+  }
+
+  /** Until then, the most by which any node has clearly differed. Any thread may ask. */
+  long firstDisagreement() {
+    return firstDisagreement;
   }
 
   /** What to add to the wall clock. It is 0 unless that is clearly wrong. */
@@ -35,7 +51,8 @@ final class WallClockCheck {
     return correction;
   }
 
-  void tick() {
+  /** The cell has so many ledger nodes, of which two can outvote this machine. */
+  void tick(int nodes) {
     long now = loop.millis();
     byNode.values().removeIf(sample -> now - sample.at() > Deadlines.STALE);
     if (byNode.isEmpty()) {
@@ -53,6 +70,7 @@ final class WallClockCheck {
       candidateSince = now;
     } else if (now - candidateSince >= STEADY_MILLIS) {
       correction = Math.abs(candidate) > TOLERATED_MILLIS ? candidate : 0;
+      isMeasured |= byNode.size() >= Math.min(2, nodes);
     }
   }
 }

@@ -5,14 +5,13 @@ import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.routing.Router;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Has tokens dated and checked by most machines' time while this one's clock is wrong. A jump of
  * that clock may have mended it, spoilt it or followed a suspend, so the time is then in doubt
- * until the ledger nodes have been heard again.
+ * until the ledger nodes have been heard again. So it is at the start, if any of them disagrees.
  */
 public final class TokenClock {
   private static final Logger LOG = LoggerFactory.getLogger(TokenClock.class);
@@ -26,8 +25,11 @@ public final class TokenClock {
 
   private final Loop loop;
   private final Tokens tokens;
-  private final LongSupplier measuredCorrection;
-  private final LongSupplier ledgersSilentFor;
+  private final Router router;
+  private final Loop routing;
+
+  /** Whether the tokens have been given the first correction. */
+  private volatile boolean isMeasured;
 
   /** How far the wall clock was ahead of the loop's at the last review. */
   private volatile long wallAhead;
@@ -38,34 +40,34 @@ public final class TokenClock {
   /** For how much longer ledger nodes must be heard. */
   private long doubtMillis;
 
-  TokenClock(
-      Loop loop, Tokens tokens, LongSupplier measuredCorrection, LongSupplier ledgersSilentFor) {
+  private TokenClock(Loop loop, Tokens tokens, Router router, Loop routing) {
     this.loop = loop;
     this.tokens = tokens;
-    this.measuredCorrection = measuredCorrection;
-    this.ledgersSilentFor = ledgersSilentFor;
+    this.router = router;
+    this.routing = routing;
     wallAhead = loop.wallMillis() - loop.millis();
-    tokens.setClockDoubt(() -> jump(loop.wallMillis() - loop.millis()) + jumped.get());
   }
 
   /** The router runs on {@code routing}, which is the same thread as {@code loop}. */
   public static void start(Loop loop, Tokens tokens, Router router, Loop routing) {
-    var clock =
-        new TokenClock(
-            loop,
-            tokens,
-            router::clockCorrection,
-            () -> routing.millis() - router.serverTimeHeardAt());
+    var clock = new TokenClock(loop, tokens, router, routing);
+    tokens.setClockDoubt(clock::doubt);
     loop.execute(() -> loop.every(REVIEW_MILLIS, clock::review));
   }
 
-  void review() {
+  private long doubt() {
+    long atStart = isMeasured ? 0 : router.firstClockDisagreement();
+    return atStart + jump(loop.wallMillis() - loop.millis()) + jumped.get();
+  }
+
+  private void review() {
     long ahead = loop.wallMillis() - loop.millis();
-    correct(measuredCorrection.getAsLong());
+    correct(router.clockCorrection());
+    isMeasured = router.isClockMeasured();
     if (jump(ahead) > 0) {
       jumped.addAndGet(jump(ahead));
       doubtMillis = DOUBT_MILLIS;
-    } else if (ledgersSilentFor.getAsLong() < Deadlines.LATE_HEARTBEAT) {
+    } else if (routing.millis() - router.serverTimeHeardAt() < Deadlines.LATE_HEARTBEAT) {
       doubtMillis = Math.max(0, doubtMillis - REVIEW_MILLIS);
       if (doubtMillis == 0) {
         jumped.set(0);

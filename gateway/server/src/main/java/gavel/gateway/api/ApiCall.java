@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.state.BidRequest;
 import gavel.gateway.admission.Workers;
 import gavel.gateway.auth.KeyWait;
+import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.RenderedAnswer;
@@ -27,6 +28,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -111,7 +113,10 @@ final class ApiCall {
         int bytes = HttpHeads.heapBytes(http.uri(), http.headers()) + body.length;
         Runnable verify = () -> new Request(http, body, lane.tokens());
         Runnable place = () -> start(lane, http, body, client, null);
-        if (lane.keyWait().outlast(Api.saleOfBid(http), sender.get(), bytes, verify, place)) {
+        String token =
+            Objects.requireNonNullElse(Tokens.bearer(http.headers().get("authorization")), "");
+        if (lane.keyWait()
+            .outlast(Api.saleOfBid(http), token, sender.get(), bytes, verify, place)) {
           return;
         }
         lane.turnedAwayUnchecked(http);

@@ -19,6 +19,7 @@ import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.ExpiredJWTException;
@@ -162,6 +163,17 @@ final class ProviderVerifier {
     }
   }
 
+  /** Whether one of its keys signed a token, whatever its dates are. */
+  boolean hasSigned(SignedJWT jwt) throws JOSEException {
+    try {
+      processor.process(jwt, keys);
+      return true;
+    } catch (BadJOSEException e) {
+      // The claims are read only once the signature is good.
+      return e instanceof BadJWTException;
+    }
+  }
+
   /** Nimbus would turn a null into "null", and round a long number into another person's. */
   private static String subjectOf(SignedJWT jwt) {
     return switch (jwt.getPayload().toJSONObject().get("sub")) {
@@ -200,6 +212,16 @@ final class ProviderVerifier {
       fetchUnlessWithin(LEAST_GAP);
       return false;
     };
+  }
+
+  /** The number of the fetch that is under way, or else 0. */
+  synchronized long fetchUnderWay() {
+    return fetching ? fetches : 0;
+  }
+
+  /** The longest that a fetch can take. */
+  long timeoutMillis() {
+    return timeoutMillis;
   }
 
   /** How often good tokens may have become bad, because a key was withdrawn. */

@@ -142,7 +142,9 @@ public final class Tokens {
     clockDoubt = millis;
   }
 
-  /** Whether this machine's clock has just jumped, so that its correction may be out of date. */
+  /**
+   * Whether this machine's clock has just jumped or begun wrong, so that its correction may be too.
+   */
   public boolean isClockInDoubt() {
     return clockDoubt.getAsLong() > 0;
   }
@@ -150,11 +152,13 @@ public final class Tokens {
   /**
    * Call before dating a token, or refusing one for its dates.
    *
-   * @throws Problem 503 while the clock is in doubt
+   * @throws Problem 503 while the clock is in doubt, or no ledger has been heard to check it by
    */
   public void requireClock() {
+    revocations.requireRead();
     if (isClockInDoubt()) {
-      throw KeyWait.problem("this gateway's clock has just jumped, and is being checked");
+      throw KeyWait.problem(
+          "this gateway's clock has just jumped or is wrong, and is being checked");
     }
   }
 
@@ -356,6 +360,23 @@ public final class Tokens {
         unfitted.put(token, new Unfitted(provider, fetch, problem));
       }
       throw problem;
+    }
+  }
+
+  /** The house of a token that is truly signed, if the clock is in doubt. Otherwise null. */
+  @Nullable String houseAwaitingClock(String token) {
+    if (!isClockInDoubt() || token.length() > MAX_TOKEN_CHARS) {
+      return null;
+    }
+    try {
+      SignedJWT jwt = parse(token);
+      ProviderVerifier provider = providerNamedBy(jwt.getJWTClaimsSet());
+      if (provider != null) {
+        return provider.hasSigned(jwt) ? provider.house() : null;
+      }
+      return isSignedHere(jwt) ? jwt.getJWTClaimsSet().getStringClaim("house") : null;
+    } catch (ParseException | JOSEException | Problem _) {
+      return null;
     }
   }
 

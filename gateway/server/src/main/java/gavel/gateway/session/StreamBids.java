@@ -138,7 +138,7 @@ public final class StreamBids implements BidEntry.Stream {
     int bytes = json.length + token.length() + WAITING_BID_BYTES;
     Runnable verify = () -> lane.tokens.verify(token);
     Runnable place = () -> placeAfterWait(token, json);
-    if (!lane.keyWait.outlast(sale, connection.place().sender(), bytes, verify, place)) {
+    if (!lane.keyWait.outlast(sale, token, connection.place().sender(), bytes, verify, place)) {
       lane.keyWait.turnedAway(sale, token);
       throw KeyWait.problem("too many bids are waiting for the identity provider's keys");
     }

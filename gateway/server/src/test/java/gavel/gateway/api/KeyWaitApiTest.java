@@ -9,6 +9,8 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -24,6 +26,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -34,13 +37,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** HTTP bids under a provider that never gives its keys. */
+/** HTTP bids under a provider that is slow to give its keys. */
 class KeyWaitApiTest extends ApiFixture {
   private final List<String> answers = new ArrayList<>();
   private ServerSocket silent;
   private Tokens trusting;
+  private ECKey key;
   private String token;
   private String path = LOT + "/bids";
   private Supplier<Object> sender = () -> "one address";
@@ -52,10 +57,11 @@ class KeyWaitApiTest extends ApiFixture {
     trusting =
         new Tokens(SECRETS, List.of(provider), () -> Instant.ofEpochMilli(ledger.wallMillis()));
     gateway = gateway(false, trusting);
+    key = new ECKeyGenerator(Curve.P_256).generate();
     var claims = new JWTClaimsSet.Builder().issuer("i").audience("a").subject("a");
     claims.claim("exp", ledger.wallMillis() / 1000 + 3600).claim("profile", "x".repeat(900));
     var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
-    jwt.sign(new ECDSASigner(new ECKeyGenerator(Curve.P_256).generate()));
+    jwt.sign(new ECDSASigner(key));
     token = jwt.serialize();
   }
 
@@ -154,6 +160,55 @@ class KeyWaitApiTest extends ApiFixture {
     assertThat(ledger.watermark.getLane()).isNotZero();
     assertThatThrownBy(() -> assertThat(ledger.watermark.getSalesList()).isNotEmpty())
         .isInstanceOf(AssertionError.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"h, 0, 1", "h, 1000, 1", "rival, 0, 0", "forged, 0, 0"})
+  void aTrueTokenThatTheClockKeptOutEarnsItsOwnSaleTime(String house, int crowd, int moved) {
+    ledger.wantsWatermarks = true;
+    timedSale("");
+    sender = Object::new;
+    String timely = path;
+    path = "/v1/sales/crowded/lots/1/bids";
+    offer(crowd, Route.SMALL_BODY);
+    path = timely;
+    String bidder = trusting.issue(house, "ada", Role.BIDDER, Duration.ofHours(1));
+    String own = trusting.issue("h", "eve", Role.BIDDER, Duration.ofHours(1));
+    token = house.equals("forged") ? signedAs(own, bidder) : bidder;
+    trusting.setClockDoubt(() -> 7_200_000);
+    answers.clear();
+    offer(1, Route.SMALL_BODY);
+    assertThat(answers).as("refused at once, for want of room").hasSize(crowd == 0 ? 0 : 1);
+    ledger.pass(crowd == 0 ? 3000 : 500);
+
+    assertThat(answers).singleElement().asString().contains("keys_unavailable");
+    assertThat(ledger.watermark.getKeptOpenCount()).isEqualTo(moved);
+  }
+
+  private static String signedAs(String token, String other) {
+    return token.substring(0, token.lastIndexOf('.')) + other.substring(other.lastIndexOf('.'));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void closesAwaitASlowFetchAndEndsMoveOnlyIfItBringsANewKey(boolean isNew) throws Exception {
+    ledger.wantsWatermarks = true;
+    timedSale("");
+    offer(1, 100);
+    ledger.pass(4000);
+    assertThat(answers).singleElement().asString().contains("keys_unavailable");
+    assertThat(holdsUpCloses()).isTrue();
+    assertThat(ledger.watermark.getKeptOpenCount()).isZero();
+
+    String keys = new JWKSet(isNew ? List.of(key) : List.of()).toString();
+    try (Socket fetch = silent.accept()) {
+      String head = "HTTP/1.1 200 OK\r\nContent-Length: " + keys.length() + "\r\n\r\n";
+      fetch.getOutputStream().write((head + keys).getBytes(UTF_8));
+      KeyFetches.awaitAll();
+    }
+    ledger.pass(500);
+    assertThat(holdsUpCloses()).isFalse();
+    assertThat(ledger.watermark.getKeptOpenCount()).isEqualTo(isNew ? 1 : 0);
   }
 
   @Test

@@ -72,6 +72,8 @@ class NewKeyApiTest extends ApiFixture {
     openSaleWithProviderOf("h");
     bid(forged);
     ledger.pass(3000);
+    KeyFetches.awaitAll();
+    ledger.pass(300);
     answers.clear();
     bid(token);
     ledger.pass(1000);
@@ -98,13 +100,16 @@ class NewKeyApiTest extends ApiFixture {
   }
 
   @Test
-  void forgersAloneMoveNoEnd() {
+  void forgersAloneMoveNoEnd() throws Exception {
     openSaleWithProviderOf("h");
     fillTheRoom();
     for (int step = 0; step < 30; step++) {
       ledger.pass(100);
       assertThat(ledger.watermark.getKeptOpenCount()).isZero();
     }
+    KeyFetches.awaitAll();
+    ledger.pass(300);
+    assertThat(ledger.watermark.getKeptOpenCount()).isZero();
     assertThat(holdsUpCloses()).isFalse();
   }
 
