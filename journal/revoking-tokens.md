@@ -52,7 +52,7 @@ join, so it cannot know the revocations since its backup, and ends every token.
 | A gateway starts | It answers tokens with 503 `keys_unavailable` until it has read the list. Any one ledger node can give it, with no quorum |
 | A gateway is frozen for 3 s or more | When it wakes, requests wait until it has read the list again, for at most 1.8 s. Bids keep their dates |
 | A gateway reaches no ledger node, or only a minority | After about 3 s, a sale's bids, commands and queries wait until the directory's owner has given the list again, and those of a revoked token are never sent. Other reads with a token get 503 until then. Bids keep their dates, and every request is still answered within 3 s. Whatever it issues to a revoked admin is refused by the other gateways |
-| A gateway has reached a sale's ledgers for 1.5 s, but neither it nor they can reach the directory | It goes on with the list that they have. The directory may be down, and that must not stop the bidding |
+| A gateway has reached a sale's ledgers for 1.5 s, but neither it nor they can reach the directory | It goes on with [the list that the sale's owner has](revocations-from-the-owner.md). The directory may be down, and that must not stop the bidding |
 | A gateway reaches ledgers, but none has given it a list for 3 s | Calls with a token are held, and get 503 at their deadlines |
 | The directory has no quorum | Earlier revocations hold, and a new one gets 503. Issuing a token takes a second |
 | Every ledger node and gateway crashes | Until the directory has a quorum again, gateways know only what the running nodes had saved. Most nodes of each of the house's shards have saved any revocation that was confirmed |

@@ -43,6 +43,6 @@ gateways and receivers then delete. So single revocations can simply stop at 10,
 revocation of everyone needs a new token to retry after a 503. A house that controls its provider can make the gateways that it calls remember tokens dated over a day ahead, beyond the cap.
 
 Three ways to keep that bidder out were weighed later, and none is whole. The directory cannot tell whose provider sends no `iat`, so it would have to keep every bidder's revocation, which undoes the cap.
-Keeping only as many as fit lets the rest in. Refusing all undated tokens shuts the provider out for good. `testing/known-issues/revoking_everyone_readmits_a_bidder.py` pins it.
+Keeping only as many as fit lets the rest in. Refusing all undated tokens shuts the provider out for good. [The first was later built](revoking-everyone-readmitted-a-bidder.md), with a cap of its own.
 
 **Tests.** `RevokingTest`, `RevocationFeedTest`, `RevocationApiTest`, `SessionApiTest`, `DirectorySharesTest` and `RevocationIT`.

@@ -15,6 +15,7 @@ from kit import need
 from provider import ISSUER, Key, encoded, openssl
 
 EVERYONE = ("POST", "/v1/revocations", {"everyone": True})
+EVERYONE_AND_THE_LIST = ("POST", "/v1/revocations", {"everyone": True, "forget_bidders": True})
 
 
 def signed(key: Key, name: str, role: str = "bidder") -> str:
@@ -122,7 +123,7 @@ def drill(site: Cluster) -> None:
     time.sleep(1)
     site.send(signal.SIGSTOP, "g2")
     began = time.monotonic()
-    print("Revoking everyone gets", site.call(*EVERYONE, key="all"))
+    print("Revoking everyone gets", site.call(*EVERYONE_AND_THE_LIST, key="all"))
     time.sleep(max(0, began + 6 - time.monotonic()))
     done.set()
     need(len(held) > 10 and links, "the thief issued nothing")

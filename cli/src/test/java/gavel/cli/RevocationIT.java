@@ -80,6 +80,19 @@ class RevocationIT {
     }
   }
 
+  @Test
+  void revokingEveryoneKeepsABiddersRevocationUnlessAskedToForgetIt() throws Exception {
+    for (boolean forget : new boolean[] {false, true}) {
+      var admin = new PatientApi(cluster.gateways().getFirst(), adminOf("west-" + forget));
+      assertThat(admin.sendJson("POST", "/v1/revocations", Map.of("bidder", "ann")).ok()).isTrue();
+      var everyone = Map.of("everyone", true, "forget_bidders", forget);
+      assertThat(admin.sendJson("POST", "/v1/revocations", everyone).ok()).isTrue();
+
+      var next = new PatientApi(cluster.gateways().getFirst(), adminOf("west-" + forget));
+      assertThat(next.get("/v1/revocations").body().get("revocations")).hasSize(forget ? 1 : 2);
+    }
+  }
+
   private String adminOf(String house) throws Exception {
     return gavel("token", "dee", "--role=admin", "--house", house, "--dir", dir)
         .succeeded()

@@ -39,7 +39,7 @@ final class Calls implements Locator.Listener {
   private final BidBatches batches;
   private final ReadBatches reads;
   private final BulkWindow bulk = new BulkWindow();
-  final Rechecks rechecks = new Rechecks(this::permitted, this::revoked);
+  final Rechecks rechecks;
 
   /** In the order made, in which a new owner gets them. A tick finds the old ones. */
   private final Map<Long, Call> bySerial = new LinkedHashMap<>();
@@ -55,7 +55,13 @@ final class Calls implements Locator.Listener {
   /** The links have been read up to this time. Any silence since may be the lane's own. */
   private long tickedAt;
 
-  Calls(Loop loop, LedgerLinks ledgers, ShardRoutes shards, Watermarks watermarks) {
+  Calls(
+      Loop loop,
+      LedgerLinks ledgers,
+      ShardRoutes shards,
+      Watermarks watermarks,
+      Questions questions) {
+    rechecks = new Rechecks(loop, questions, this::permitted, this::revoked);
     this.watermarks = watermarks;
     this.loop = loop;
     this.ledgers = ledgers;
@@ -92,12 +98,10 @@ final class Calls implements Locator.Listener {
     bySerial.put(call.serial, call);
     count(call, 1);
     bytes += call.size();
+    // Those that no longer need wait go first.
+    rechecks.release(now);
     if (permit != null) {
       rechecks.hold(call, permit);
-    }
-    rechecks.release(now);
-    if (call.finished) {
-      return;
     }
     if (shard == null) {
       if (call.isBid) {
@@ -108,6 +112,7 @@ final class Calls implements Locator.Listener {
       route(call, shard, now);
       shards.refresh(call.sale, locator);
     }
+    rechecks.release(now);
   }
 
   @Override
@@ -217,7 +222,7 @@ final class Calls implements Locator.Listener {
     if (!connected) {
       rechecks.disconnectedAt(now);
     }
-    rechecks.release(now);
+    rechecks.releaseAll(now);
     List<Call> overdue = bySerial.values().stream().filter(call -> isOverdue(call, now)).toList();
     overdue.forEach(call -> fail(call, whyOverdue(call)));
     for (Call call : overdue) {

@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Questions for the directory, put to one ledger node after another until one can answer. */
 final class Questions {
@@ -23,9 +25,15 @@ final class Questions {
     final Consumer<Outcome<Answer>> done;
     final long deadline;
     final int format;
+    final Supplier<@Nullable Link> whom;
     long retryAt = Long.MIN_VALUE;
 
-    Question(Control control, Consumer<Outcome<Answer>> done, long deadline) {
+    Question(
+        Control control,
+        Consumer<Outcome<Answer>> done,
+        long deadline,
+        Supplier<@Nullable Link> whom) {
+      this.whom = whom;
       this.control = control;
       this.done = done;
       this.deadline = deadline;
@@ -44,12 +52,21 @@ final class Questions {
   }
 
   void ask(Ask ask, long cameAt, Consumer<Outcome<Answer>> done) {
+    ask(ledgers::next, ask, cameAt, done);
+  }
+
+  void askOnly(Link node, Ask ask, Consumer<Outcome<Answer>> done) {
+    ask(() -> node, ask, loop.millis(), done);
+  }
+
+  private void ask(
+      Supplier<@Nullable Link> whom, Ask ask, long cameAt, Consumer<Outcome<Answer>> done) {
     if (byId.size() >= MAX_QUESTIONS) {
       loop.execute(() -> done.accept(new Outcome.Failed<>(Failure.OVERLOADED)));
       return;
     }
     Control control = Control.newBuilder().setId(++ids).setAsk(ask).build();
-    Question question = new Question(control, done, cameAt + Deadlines.CALL);
+    Question question = new Question(control, done, cameAt + Deadlines.CALL, whom);
     byId.put(control.getId(), question);
     send(question);
   }
@@ -74,7 +91,7 @@ final class Questions {
   }
 
   private void send(Question question) {
-    Link link = ledgers.next();
+    Link link = question.whom.get();
     if (link != null && link.peerFormat() < question.format) {
       var upgrading =
           new Outcome.Failed<Answer>(

@@ -1,7 +1,10 @@
 package gavel.routing;
 
 import gavel.ports.Deadlines;
+import gavel.ports.Link;
+import gavel.ports.Loop;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 
@@ -10,15 +13,18 @@ import java.util.function.Consumer;
  * meanwhile, and bids keep their dates and hold the watermark.
  */
 final class Rechecks {
-  /** A directory that is down must not stop the bidding, so a ledger's copy will do after this. */
+  /** A directory that is down must not stop the bidding, so the owner's copy will do after this. */
   static final long TIMEOUT_MILLIS = Deadlines.SILENCE;
+
+  final OwnersLists ownersLists;
 
   private final SequencedMap<Call, Permit> held = new LinkedHashMap<>();
   private final Consumer<Call> send;
   private final Consumer<Call> refuse;
   private long patientUntil = Long.MIN_VALUE;
 
-  Rechecks(Consumer<Call> send, Consumer<Call> refuse) {
+  Rechecks(Loop loop, Questions questions, Consumer<Call> send, Consumer<Call> refuse) {
+    ownersLists = new OwnersLists(loop, questions, () -> releaseAll(loop.millis()));
     this.send = send;
     this.refuse = refuse;
   }
@@ -45,15 +51,41 @@ final class Rechecks {
     return now < patientUntil;
   }
 
-  /** Lets go of those that need wait no longer, oldest first. */
+  /** Lets go of the oldest, as far as the first that must still wait. */
   void release(long now) {
-    while (!held.isEmpty() && canJudge(held.firstEntry().getValue(), now)) {
-      var oldest = held.pollFirstEntry();
-      (oldest.getValue().isRevoked() ? refuse : send).accept(oldest.getKey());
+    while (!held.isEmpty() && canJudge(held.firstEntry(), now)) {
+      judge(held.firstEntry().getKey());
     }
   }
 
-  private boolean canJudge(Permit permit, long now) {
-    return !permit.isStale() || (!isPatient(now) && !permit.isUnread());
+  /** Lets go of all that need wait no longer, so that one shard's calls hold up no other's. */
+  void releaseAll(long now) {
+    release(now);
+    if (!held.isEmpty() && copiesWillDo(held.firstEntry().getValue(), now)) {
+      held.entrySet().stream()
+          .filter(each -> canJudge(each, now))
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(this::judge);
+    }
+  }
+
+  private void judge(Call call) {
+    Permit permit = held.remove(call);
+    if (permit != null) {
+      (permit.isRevoked() ? refuse : send).accept(call);
+    }
+  }
+
+  private boolean canJudge(Map.Entry<Call, Permit> waiting, long now) {
+    Permit permit = waiting.getValue();
+    ShardRoute shard = waiting.getKey().shard;
+    Link owner = shard == null ? null : shard.owner;
+    return !permit.isStale()
+        || (copiesWillDo(permit, now) && owner != null && ownersLists.hasRead(owner, permit, now));
+  }
+
+  private boolean copiesWillDo(Permit permit, long now) {
+    return !isPatient(now) && !permit.isUnread();
   }
 }

@@ -61,12 +61,12 @@ public final class Router {
     ledgers = new LedgerLinks(loop, network, lane, seeds, cell, this::received, this::closed);
     shards = new ShardRoutes(loop, ledgers, new Ownership());
     watermarks = new Watermarks(loop, lane, gateway, cell, shards);
-    calls = new Calls(loop, ledgers, shards, watermarks);
+    questions = new Questions(loop, ledgers);
+    calls = new Calls(loop, ledgers, shards, watermarks, questions);
     leases = new HeldLeases(loop, cell, shards::get, this::leaseLost);
     visits = new Visits(loop, cell, shards, new Guest());
     invitations = new Invitations(loop, shards, visits, watermarks.intake);
     subscriptions = new Subscriptions(loop, shards, calls);
-    questions = new Questions(loop, ledgers);
     clock = new ClockBounds(loop);
     wallClock = new WallClockCheck(loop);
     loop.execute(
@@ -477,6 +477,7 @@ public final class Router {
 
   private void closed(Link link) {
     shards.closed(link);
+    calls.rechecks.ownersLists.closed(link);
     watermarks.closed(link);
     invitations.fitness.closed(link);
   }

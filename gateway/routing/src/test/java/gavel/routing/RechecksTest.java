@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.ports.Deadlines;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Control;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.Revocation;
 import gavel.protocol.wire.Message;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Calls that a lane takes 6 s into a cut, when its list of revoked tokens is old. */
 class RechecksTest extends RouterFixture {
+  private final List<String> added = new ArrayList<>();
   private boolean listRead;
   private boolean copyRead;
 
@@ -82,15 +88,54 @@ class RechecksTest extends RouterFixture {
   }
 
   @Test
-  void withNoDirectoryALedgersCopyOfTheListWillDo() {
+  void withNoDirectoryTheOwnersCopyOfTheListWillDo() {
     bid("good");
     heal();
     copyRead = true;
     cluster.pass(Rechecks.TIMEOUT_MILLIS + 100);
+    giveList(a);
     a.answer(theRequestAt(a), "receipt");
     assertThat(heard).containsExactly("receipt");
     bid("good");
     assertThat(a.requests()).hasSize(1);
+  }
+
+  @Test
+  void otherNodesCopiesLetNoBidThroughThatTheOwnersWouldStop() {
+    heal();
+    copyRead = true;
+    cluster.pass(Rechecks.TIMEOUT_MILLIS + 100);
+    bid("eve");
+    bid("good");
+    cluster.pass(500);
+    assertThat(a.requests()).isEmpty();
+
+    giveList(a, "eve");
+    assertThat(theRequestAt(a).getCommand().toStringUtf8()).isEqualTo("good");
+    assertThat(heard).containsExactly("REVOKED");
+  }
+
+  @Test
+  void aCallThatFindsNoOwnerHoldsUpNoOther() {
+    heal();
+    copyRead = true;
+    cluster.pass(Rechecks.TIMEOUT_MILLIS + 100);
+    List.of(a, b, c).forEach(node -> node.locates = null);
+    router.provisionally(permit("good"), () -> router.query("far", ByteString.EMPTY, this::hear));
+    bid("good");
+    cluster.pass(100);
+    giveList(a);
+    assertThat(theRequestAt(a).getCommand().toStringUtf8()).isEqualTo("good");
+  }
+
+  private static void giveList(FakeCluster.Ledger node, String... revoked) {
+    Control asked = node.inbox.stream().filter(Message::hasControl).toList().getLast().getControl();
+    var list = Facts.newBuilder();
+    for (String bidder : revoked) {
+      list.addFactsBuilder().getRevocationBuilder().setName(bidder);
+    }
+    var answer = Answer.newBuilder().setFacts(list);
+    node.say(Message.newBuilder().setControl(asked.toBuilder().clearAsk().setAnswer(answer)));
   }
 
   private void heal() {
@@ -118,7 +163,17 @@ class RechecksTest extends RouterFixture {
 
       @Override
       public boolean isRevoked() {
-        return listRead && bidder.equals("revoked");
+        return (listRead && bidder.equals("revoked")) || added.contains(bidder);
+      }
+
+      @Override
+      public long revision() {
+        return 0;
+      }
+
+      @Override
+      public void add(Revocation revocation) {
+        added.add(revocation.getName());
       }
     };
   }

@@ -1788,7 +1788,7 @@ paths:
     get:
       operationId: listRevocations
       tags: [Tokens]
-      summary: The house's revocations since it last revoked everyone, oldest first
+      summary: The house's revocations that have not been cleared, oldest first
       security: [bearer: [viewer]]
       parameters:
         - $ref: "#/components/parameters/after"
@@ -1802,7 +1802,7 @@ paths:
       operationId: revokeTokens
       tags: [Tokens]
       summary: End a person's tokens and links so far, and those that they issued, or everyone's
-      description: Within 5 s they get 401 token_revoked at every gateway, on open streams too. After 503 outcome_unknown it may not hold in every sale yet, so retry with the same key. A house that has 10,000 revocations gets 409 too_many_revocations until it revokes everyone, which is always accepted. based_on is accepted, but never refuses a revocation.
+      description: Within 5 s they get 401 token_revoked at every gateway, on open streams too. After 503 outcome_unknown it may not hold in every sale yet, so retry with the same key. A house that has 10,000 revocations of bidders, or of staff, gets 409 too_many_revocations until it clears them by revoking everyone, which is always accepted. based_on is accepted, but never refuses a revocation.
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/based_on"
@@ -3445,7 +3445,8 @@ components:
         bidder: {$ref: "#/components/schemas/Id"}
         staff: {$ref: "#/components/schemas/Id"}
         platform: {type: string}
-        everyone: {type: boolean, description: "If true, ends all the house's tokens and links so far, the caller's too, and clears its earlier revocations."}
+        everyone: {type: boolean, description: "If true, ends all the house's tokens and links so far, the caller's too, and clears its earlier revocations of staff."}
+        forget_bidders: {type: boolean, description: "With everyone, clears those of bidders too. A revoked bidder whose provider sends no iat can then sign in again."}
         exact_id: {$ref: "#/components/schemas/ExactId"}
     Revocation:
       type: object

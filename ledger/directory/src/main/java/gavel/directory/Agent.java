@@ -298,7 +298,8 @@ public final class Agent {
     } else if (ask.hasListRevocations()
         && !ask.getListRevocations().getConfirmed()
         && copy.policy() != null) {
-      reply.accept(ControlAnswers.of(copy.revocationsSince(ask.getListRevocations().getSince())));
+      Facts news = copy.revocationsSince(ask.getListRevocations().getSince());
+      reply.accept(Answer.newBuilder().setFacts(news).setOutOfTouch(copier.isOutOfTouch()).build());
     } else if (ask.hasSteer() && !ask.getDirect()) {
       targets.serve(ask.getSteer(), reply);
     } else if (Release.neededBy(ask) > Math.max(agreedFormat(), Release.PREVIOUS_FORMAT)) {

@@ -123,9 +123,14 @@ final class Copier {
     return copy.revision() < awaited && clock.getAsLong() - awaitedSince >= millis;
   }
 
+  /** Whether the directory's owner may have recorded things that this node has not heard of. */
+  boolean isOutOfTouch() {
+    return clock.getAsLong() - ownerHeardAt > 2 * NodeReports.reportPeriodMillis(copy);
+  }
+
   /** Copies from another node, unless that is already under way. */
   void pull() {
-    if (clock.getAsLong() - ownerHeardAt > 2 * NodeReports.reportPeriodMillis(copy)) {
+    if (isOutOfTouch()) {
       pullFromNextFellow();
     }
     if (pulling) {

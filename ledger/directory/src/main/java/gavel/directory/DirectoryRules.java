@@ -58,4 +58,9 @@ record DirectoryRules(int format) {
   boolean hasRegions() {
     return format >= Region.FORMAT;
   }
+
+  /** A revocation of everyone can leave bidders' revocations in force. */
+  boolean keepsRevokedBidders() {
+    return format >= 7;
+  }
 }

@@ -91,7 +91,10 @@ final class HouseRequests {
   }
 
   void revoke(Ask ask, Consumer<Answer> reply) {
-    Revocation asked = ask.getRevoke();
+    Revocation given = ask.getRevoke();
+    boolean keepsBidders =
+        given.getEveryone() && !ask.getForgetBidders() && records.rules().keepsRevokedBidders();
+    Revocation asked = keepsBidders ? given.toBuilder().setKeepsBiddersAfter(0).build() : given;
     RevocationRecords revocations = records.revocations();
     admit(
         ask,

@@ -27,9 +27,17 @@ public final class RevocationDates {
     return read(ONLY, recorded, 0);
   }
 
-  /** Whether a revocation of everyone at this date ends every token that it does. */
-  static boolean isSuperseded(Revocation recorded, long voidBefore) {
-    return isSuperseded(recorded.getAt(), onlyDated(recorded), voidBefore);
+  /** The date through which a revocation of everyone supersedes those of single bidders. */
+  public static long biddersForgottenAt(Revocation everyone) {
+    return everyone.hasKeepsBiddersAfter() ? everyone.getKeepsBiddersAfter() : everyone.getAt();
+  }
+
+  /** Whether a revocation of everyone has made it needless. */
+  static boolean isSuperseded(Revocation recorded, Revocation everyone) {
+    long onlyDated = onlyDated(recorded);
+    boolean endsUndated = !recorded.getEveryone() && !recorded.getStaff() && onlyDated == 0;
+    long voidBefore = endsUndated ? biddersForgottenAt(everyone) : everyone.getAt();
+    return isSuperseded(recorded.getAt(), onlyDated, voidBefore);
   }
 
   /** Likewise, by its dates. */

@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The revocations among the directory's facts. A house has at most one of everyone, which
- * supersedes the earlier ones. See journal/bugs/revocations-filled-a-disk.md.
+ * supersedes the earlier ones, though bidders' only on request. See
+ * journal/bugs/revocations-filled-a-disk.md.
  */
 public final class RevocationRecords {
-  /** How many a house may have before it must revoke everyone. */
+  /** How many a house may have of bidders, and of staff, before it must revoke everyone. */
   public static final int MOST = 10_000;
 
   /**
@@ -36,8 +37,15 @@ public final class RevocationRecords {
 
   private final Store store;
 
-  /** By house, for those that have been counted. */
-  private final Map<String, Integer> counts = new HashMap<>();
+  /** Staff have their own, so that a thief can be revoked however many bidders have been. */
+  private record Room(String house, boolean staff) {
+    Room(Revocation of) {
+      this(of.getHouse(), of.getStaff());
+    }
+  }
+
+  /** For those that have been counted. */
+  private final Map<Room, Integer> counts = new HashMap<>();
 
   RevocationRecords(Store store) {
     this.store = store;
@@ -61,13 +69,20 @@ public final class RevocationRecords {
     if (underKeyOf(asked) != null) {
       return null;
     }
-    if (asked.getAt() != 0) {
-      return isSuperseded(asked) ? null : asked;
+    Revocation.Builder dated = asked.toBuilder();
+    if (asked.hasKeepsBiddersAfter()) {
+      // A copy that missed the last one must forget the same bidders.
+      long forgottenAt = RevocationDates.biddersForgottenAt(ofEveryone(asked.getHouse()));
+      dated.setKeepsBiddersAfter(Math.max(asked.getKeepsBiddersAfter(), forgottenAt));
     }
-    long voidBefore = Math.max(everyoneRevokedAt(asked.getHouse()), everyoneRevokedAt(ALL_HOUSES));
+    if (asked.getAt() != 0) {
+      return isSuperseded(asked) ? null : dated.build();
+    }
+    long voidBefore =
+        Math.max(ofEveryone(asked.getHouse()).getAt(), ofEveryone(ALL_HOUSES).getAt());
     long last =
         asked.getEveryone() ? lastAskedAt(asked.getHouse(), stamp) : lastRevokedAt(asked, stamp);
-    return asked.toBuilder().setAt(Math.max(stamp, Math.max(voidBefore, last) + 1)).build();
+    return dated.setAt(Math.max(stamp, Math.max(voidBefore, last) + 1)).build();
   }
 
   /** The date of the same person's last revocation, or 0 if that is before {@code from}. */
@@ -99,19 +114,24 @@ public final class RevocationRecords {
   /** Gateways' own records get as much room again, since they complete confirmed revocations. */
   boolean hasRoomFor(Revocation asked) {
     return asked.getEveryone()
-        || counts.computeIfAbsent(asked.getHouse(), this::count)
+        || counts.computeIfAbsent(new Room(asked), this::count)
             < (asked.getBy().isEmpty() ? 2 * MOST : MOST);
   }
 
-  private int count(String house) {
+  private int count(Room room) {
     int[] count = {0};
-    scan(house, fact -> fact.getRevocation().getEveryone() || ++count[0] < 2 * MOST);
+    scan(
+        room.house(),
+        fact ->
+            fact.getRevocation().getEveryone()
+                || fact.getRevocation().getStaff() != room.staff()
+                || ++count[0] < 2 * MOST);
     return count[0];
   }
 
   /** Whether it must not be stored. A copy may get it after the one that superseded it. */
   boolean isSuperseded(Revocation revocation) {
-    return RevocationDates.isSuperseded(revocation, everyoneRevokedAt(revocation.getHouse()));
+    return RevocationDates.isSuperseded(revocation, ofEveryone(revocation.getHouse()));
   }
 
   /**
@@ -119,14 +139,14 @@ public final class RevocationRecords {
    */
   void adding(Revocation revocation, Consumer<Fact> unlist) {
     if (!revocation.getEveryone()) {
-      counts.computeIfPresent(revocation.getHouse(), (_, count) -> count + 1);
+      counts.computeIfPresent(new Room(revocation), (_, count) -> count + 1);
       return;
     }
     List<Fact> superseded = new ArrayList<>();
     scan(
         revocation.getHouse(),
         fact ->
-            !RevocationDates.isSuperseded(fact.getRevocation(), revocation.getAt())
+            !RevocationDates.isSuperseded(fact.getRevocation(), revocation)
                 || superseded.add(fact));
     for (Fact fact : superseded) {
       store.delete(key(fact.getRevocation()));
@@ -139,9 +159,9 @@ public final class RevocationRecords {
     counts.clear();
   }
 
-  private long everyoneRevokedAt(String house) {
+  private Revocation ofEveryone(String house) {
     Fact fact = read(houseKey(house, 0));
-    return fact == null ? 0 : fact.getRevocation().getAt();
+    return fact == null ? Revocation.getDefaultInstance() : fact.getRevocation();
   }
 
   private void scan(String house, Predicate<Fact> visitor) {

@@ -41,6 +41,16 @@ class RevokingTest {
   }
 
   @Test
+  void aCopySaysWhenItIsOutOfTouchWithTheOwner() {
+    ToyCluster cluster = cluster(Release.FORMAT);
+    assertThat(list(cluster, 0, false).getOutOfTouch()).isFalse();
+    cluster.node(1).up = false;
+    cluster.node(2).up = false;
+    cluster.run(3_000);
+    assertThat(list(cluster, 0, false).getOutOfTouch()).isTrue();
+  }
+
+  @Test
   void aNewRevocationIsDatedWithoutReadingThePersonsPastOnes() {
     var records = new DirectoryRecords(new MemoryStore());
     var past = Revocation.newBuilder().setHouse("h").setName("ann").setKey("k").setAt(5).build();
@@ -195,7 +205,13 @@ class RevokingTest {
     Revocation others = revoke(cluster, alice("more").setHouse("rival")).getRevocation();
     assertThat(revoke(cluster, alice("gateway's").clearBy())).matches(Answer::hasRevocation);
 
-    revoke(cluster, everyone("first"));
+    assertThat(revoke(cluster, alice("thief").setStaff(true))).matches(Answer::hasRevocation);
+
+    var forgetting = Ask.newBuilder().setRevoke(everyone("first")).setForgetBidders(true);
+    owner.received(
+        new ToyCluster.Wire(Link.Role.GATEWAY, Release.FORMAT, "gateway", _ -> {}),
+        Control.newBuilder().setAsk(forgetting).build());
+    cluster.run(1_000);
     Revocation all = revoke(cluster, everyone("second")).getRevocation();
     assertThat(revoke(cluster, everyone("second")).getRevocation()).isEqualTo(all);
     Revocation later = revoke(cluster, "more").getRevocation();
@@ -204,6 +220,34 @@ class RevokingTest {
     for (ToyNode node : cluster.nodes.values()) {
       assertThat(revocations(node.agent.revocationsSince(0))).containsExactly(others, all, later);
     }
+  }
+
+  @Test
+  void revokingEveryoneKeepsBiddersRevokedInEveryCopy() {
+    ToyCluster cluster = cluster(Release.FORMAT);
+    Revocation bidder = revoke(cluster, "bidder").getRevocation();
+    revoke(cluster, alice("staff").setStaff(true));
+    revoke(cluster, everyone("first"));
+    Revocation all = revoke(cluster, everyone("second")).getRevocation();
+    cluster.run(5_000);
+    for (ToyNode node : cluster.nodes.values()) {
+      assertThat(revocations(node.agent.revocationsSince(0))).containsExactly(bidder, all);
+    }
+  }
+
+  @Test
+  void aCopyThatMissedTheForgettingOfBiddersLearnsOfItFromTheNext() {
+    var store = new MemoryStore();
+    var copy = new DirectoryRecords(new MemoryStore());
+    apply(store, 10, changes(alice("forgotten")));
+    copy.merge(new DirectoryRecords(store).since(0));
+    apply(store, 20, changes(everyone("first"), alice("kept")));
+    apply(store, 30, changes(everyone("second").setKeepsBiddersAfter(0)));
+    copy.merge(new DirectoryRecords(store).since(copy.revision()));
+
+    assertThat(revocations(copy.revocationsSince(0)))
+        .map(Revocation::getKey)
+        .containsExactly("kept", "second");
   }
 
   @Test

@@ -25,7 +25,10 @@ final class RevocationRoutes {
 
   static void revoke(ApiCall call) {
     Request request = call.request();
-    Fields fields = request.fields().only("bidder", "staff", "platform", "everyone", "exact_id");
+    Fields fields =
+        request
+            .fields()
+            .only("bidder", "staff", "platform", "everyone", "forget_bidders", "exact_id");
     // A platform's key is named among staff's.
     boolean staff = fields.has("staff") || fields.has("platform");
     boolean everyone = fields.flag("everyone");
@@ -34,6 +37,9 @@ final class RevocationRoutes {
             .count()
         != 1) {
       throw Problem.invalid("give one of bidder, staff and platform, or \"everyone\": true");
+    }
+    if (fields.flag("forget_bidders") && !everyone) {
+      throw Problem.invalid("forget_bidders goes only with \"everyone\": true");
     }
     String name = everyone ? "" : TokenRoutes.holder(fields);
     Ask.Builder ask = HouseChanges.about(name, request, fields);
@@ -50,7 +56,7 @@ final class RevocationRoutes {
             .setBy(request.caller().name())
             .setKey(Objects.requireNonNullElse(request.key(), UUID.randomUUID().toString()))
             .build();
-    ask(call, ask.setRevoke(asked).build());
+    ask(call, ask.setRevoke(asked).setForgetBidders(fields.flag("forget_bidders")).build());
   }
 
   private static void ask(ApiCall call, Ask ask) {
@@ -66,13 +72,13 @@ final class RevocationRoutes {
             new Problem(
                 409,
                 "too_many_revocations",
-                "a house may have %d revocations; send {\"everyone\": true}, which ends all its tokens and clears the list"
+                "a house may have %d revocations of bidders, and as many of staff; {\"everyone\": true} ends all its tokens and clears staff's, and with \"forget_bidders\": true bidders' too"
                     .formatted(RevocationRecords.MOST));
         default -> new Problem(503, "upgrading", "this can be done once the upgrade is complete");
       };
     }
     Revocation first = answer.getRevocation();
-    if (!first.toBuilder().clearAt().build().equals(ask.getRevoke())) {
+    if (!first.toBuilder().clearAt().clearKeepsBiddersAfter().build().equals(ask.getRevoke())) {
       throw new Problem(422, "key_reused", "this key was used to revoke another person's tokens");
     }
     call.lane().tokens().revocations().add(first);

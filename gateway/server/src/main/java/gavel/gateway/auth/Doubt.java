@@ -2,7 +2,9 @@ package gavel.gateway.auth;
 
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import gavel.protocol.directory.Answer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Says when a list of revocations may have missed some, because its process has stood still. That
@@ -54,26 +56,28 @@ final class Doubt {
   }
 
   /**
-   * Call it before a read, and run the result if that succeeds.
+   * Call it before a read, and give the result the last answer if that succeeds.
    *
    * @param confirmed whether the directory's owner answers it. A copy that was cut off may itself
    *     be old, so it can keep a list current but cannot make it so again
    */
-  synchronized Runnable endedByNextRead(boolean confirmed) {
+  synchronized Consumer<Answer> endedByNextRead(boolean confirmed) {
     noticeAnyStall();
     long before = stalls;
     long begunAt = loop.millis();
-    return () -> end(before, begunAt, confirmed);
+    return last -> end(before, begunAt, confirmed, last.getOutOfTouch());
   }
 
-  private synchronized void end(long stallsBeforeTheRead, long begunAt, boolean confirmed) {
-    if (!confirmed && !isConnected.getAsBoolean()) {
-      readAt = Math.min(readAt, loop.millis() - Deadlines.SILENCE);
-    } else {
+  private synchronized void end(
+      long stallsBeforeTheRead, long begunAt, boolean confirmed, boolean outOfTouch) {
+    boolean isMinoritys = !confirmed && !isConnected.getAsBoolean();
+    if (!isMinoritys) {
       copiedAt = Math.max(copiedAt, begunAt);
-      if (confirmed || !isStale()) {
-        readAt = Math.max(readAt, begunAt);
-      }
+    }
+    if (isMinoritys || outOfTouch) {
+      readAt = Math.min(readAt, loop.millis() - Deadlines.SILENCE);
+    } else if (confirmed || !isStale()) {
+      readAt = Math.max(readAt, begunAt);
     }
     if (stalls == stallsBeforeTheRead) {
       until = Long.MIN_VALUE;

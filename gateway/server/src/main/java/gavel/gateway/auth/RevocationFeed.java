@@ -37,7 +37,11 @@ final class RevocationFeed {
   /** Those whose dates the directory may lack: a recovery lost them, or they were raised here. */
   private final SequencedSet<Person> missing = new LinkedHashSet<>();
 
-  private long revision;
+  private volatile long revision;
+
+  /** Whether the last copy to answer was out of touch with the directory's owner. */
+  private boolean outOfTouch;
+
   private boolean confirming;
   private boolean returning;
 
@@ -49,6 +53,11 @@ final class RevocationFeed {
     this.directory = directory;
     this.loop = loop;
     doubt = new Doubt(loop, isConnected);
+  }
+
+  /** The list has every revocation up to this. Any thread may ask. */
+  long revision() {
+    return revision;
   }
 
   /** Asks the directory's owner. Any thread may call it. */
@@ -86,7 +95,7 @@ final class RevocationFeed {
   /** A poll that ran out of time is repeated at once, so a link that returns finds one waiting. */
   void poll() {
     long nextAt = loop.nanos() + POLL_NANOS;
-    if (doubt.isStale()) {
+    if (doubt.isStale() || outOfTouch) {
       read(true, _ -> {});
     }
     read(
@@ -107,7 +116,7 @@ final class RevocationFeed {
 
   /** Reads every new page, and tells whether it reached the last. */
   private void read(boolean confirmed, Consumer<Boolean> done) {
-    Runnable endDoubt = doubt.endedByNextRead(confirmed);
+    Consumer<Answer> endDoubt = doubt.endedByNextRead(confirmed);
     var news = ListRevocations.newBuilder().setSince(revision).setConfirmed(confirmed);
     directory.ask(
         Ask.newBuilder().setListRevocations(news).build(),
@@ -117,10 +126,11 @@ final class RevocationFeed {
             return;
           }
           take(answer.getFacts());
+          outOfTouch = confirmed ? outOfTouch : answer.getOutOfTouch();
           if (answer.getFacts().getMore()) {
             read(confirmed, done);
           } else {
-            endDoubt.run();
+            endDoubt.accept(answer);
             done.accept(true);
           }
         });

@@ -1,5 +1,6 @@
 package gavel.gateway.auth;
 
+import gavel.directory.RevocationDates;
 import gavel.gateway.json.Problem;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Revocation;
@@ -7,6 +8,7 @@ import gavel.routing.Failure;
 import gavel.routing.Permit;
 import gavel.routing.Router;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -31,6 +33,16 @@ public final class Revocations {
     @Override
     public boolean isRevoked() {
       return list.cover(caller);
+    }
+
+    @Override
+    public long revision() {
+      return Objects.requireNonNull(list.feed).revision();
+    }
+
+    @Override
+    public void add(Revocation revocation) {
+      list.add(revocation);
     }
   }
 
@@ -205,6 +217,9 @@ public final class Revocations {
     Revoked before = dates.own(person);
     Revoked after = before.with(Revoked.of(revocation));
     boolean isNews = after.askedAt() > dates.of(person).askedAt() && !revocation.getBy().isEmpty();
+    if (person.isEveryone()) {
+      dates.forgetBidders(person.house(), RevocationDates.biddersForgottenAt(revocation));
+    }
     dates.put(person, after);
     if (isNews && person.isEveryone()) {
       // To raise the house's own date would lock everyone out.

@@ -14,6 +14,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class RevokedPeople {
   private final Map<String, Map<Person, Revoked>> byHouse = new ConcurrentHashMap<>();
 
+  /** By house. A bidder's later revocation stays, since it also ends tokens that have no date. */
+  private final Map<String, Long> biddersForgottenAt = new ConcurrentHashMap<>();
+
   /** Of the revocations that name just this person. */
   Revoked own(Person person) {
     return byHouse.getOrDefault(person.house(), Map.of()).getOrDefault(person, Revoked.NEVER);
@@ -36,6 +39,11 @@ final class RevokedPeople {
     return byHouse.values().stream().flatMap(people -> people.keySet().stream()).toList();
   }
 
+  /** Call before putting the revocation of everyone that says so. */
+  void forgetBidders(String house, long through) {
+    biddersForgottenAt.merge(house, through, Math::max);
+  }
+
   void put(Person person, Revoked revoked) {
     if (isSuperseded(person, revoked, own(Person.everyoneIn(person.house())))) {
       return;
@@ -51,7 +59,10 @@ final class RevokedPeople {
     }
   }
 
-  private static boolean isSuperseded(Person person, Revoked revoked, Revoked everyone) {
-    return RevocationDates.isSuperseded(revoked.at(), person.onlyDated(), everyone.at());
+  private boolean isSuperseded(Person person, Revoked revoked, Revoked everyone) {
+    boolean endsUndated = !person.isEveryone() && !person.staff() && person.onlyDated() == 0;
+    long voidBefore =
+        endsUndated ? biddersForgottenAt.getOrDefault(person.house(), 0L) : everyone.at();
+    return RevocationDates.isSuperseded(revoked.at(), person.onlyDated(), voidBefore);
   }
 }

@@ -1,6 +1,7 @@
 package gavel.gateway.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.directory.RevocationRecords;
 import gavel.gateway.json.Problem;
@@ -9,8 +10,9 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Revocation;
 import gavel.routing.Outcome;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RevocationFeedTest {
@@ -34,6 +36,19 @@ class RevocationFeedTest {
     directory.pass(60_000);
     assertThat(code(list, "alice")).isEqualTo("token_revoked");
     assertThat(code(list, "bob")).isEmpty();
+  }
+
+  @Test
+  void noTokenIsCalledExpiredBeforeAnyLedgerHasBeenHeard() {
+    var tokens = new Tokens(List.of("a secret of more than thirty-two bytes"));
+    String token = tokens.issue("h", "bob", Role.BIDDER, Duration.ofHours(-1));
+    directory.reachable = false;
+    var _ = tokens.revocations().follow(directory::ask, () -> true, directory);
+    directory.pass(5_000);
+    assertThatThrownBy(() -> tokens.verify(token)).hasMessageContaining("yet to be read");
+    directory.reachable = true;
+    directory.pass(2_000);
+    assertThatThrownBy(() -> tokens.verify(token)).hasMessageContaining("expired");
   }
 
   @Test
@@ -104,13 +119,36 @@ class RevocationFeedTest {
     assertThat(code(list, "cleo")).isEqualTo("token_revoked");
   }
 
-  /** Pins a limit: the house's list is cleared, and such a token may be a new one. */
   @Test
-  @Tag("known-limit")
-  void revokingEveryoneStillLetsSuchABidderBackIn() {
+  void revokingEveryoneLetsSuchABidderBackInOnlyIfItForgetsBidders() {
     directory.revoke("alice", 5);
-    directory.revokeEveryone("h", 7);
-    assertThat(started().cover(undated("alice"))).isFalse();
+    Revocations running = started();
+    directory.revokeEveryoneKeepingBiddersAfter(0, 7);
+    directory.pass(500);
+    assertThat(running.cover(undated("alice"))).isTrue();
+    assertThat(started().cover(undated("alice"))).isTrue();
+    assertThat(running.cover(undated("bob"))).isFalse();
+
+    directory.revoke("bob", 9);
+    directory.revokeEveryoneKeepingBiddersAfter(8, 10);
+    directory.pass(500);
+    assertThat(running.cover(undated("alice"))).isFalse();
+    assertThat(running.cover(undated("bob"))).isTrue();
+  }
+
+  @Test
+  void copiesThatAreOutOfTouchKeepTheListReadButNotCurrent() {
+    Revocations list = started();
+    directory.outOfTouch = true;
+    for (int look = 0; look < 100; look++) {
+      directory.pass(100);
+      assertThat(list.isStale()).as("while the directory's owner answers").isFalse();
+    }
+    directory.hasOwner = false;
+    directory.pass(2_000);
+    assertThat(list.isStale()).isTrue();
+    directory.pass(10_000);
+    assertThat(list.isUnread()).isFalse();
   }
 
   private static Caller undated(String bidder) {

@@ -30,6 +30,7 @@ final class ScriptedDirectory implements Loop {
   int factsSent;
   boolean reachable = true;
   boolean hasOwner = true;
+  boolean outOfTouch;
 
   void add(String issuer, String prefix) {
     recorded.addProvidersBuilder().setIssuer(issuer).setPrefix(prefix);
@@ -41,6 +42,11 @@ final class ScriptedDirectory implements Loop {
 
   void revokeEveryone(String house, long at) {
     revocations.add(Revocation.newBuilder().setHouse(house).setEveryone(true).setAt(at).build());
+  }
+
+  void revokeEveryoneKeepingBiddersAfter(long forgottenAt, long at) {
+    var everyone = Revocation.newBuilder().setHouse("h").setEveryone(true).setAt(at);
+    revocations.add(everyone.setKeepsBiddersAfter(forgottenAt).build());
   }
 
   void recoverOnlyTheFirst(int kept) {
@@ -75,6 +81,7 @@ final class ScriptedDirectory implements Loop {
       factsSent++;
     }
     return Answer.newBuilder()
+        .setOutOfTouch(outOfTouch && !ask.getListRevocations().getConfirmed())
         .setFacts(page.setThrough(start + next).setMore(next < revocations.size()));
   }
 
