@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,9 @@ final class Bidders {
 
   /** Runs once, when a bid is next answered. */
   Runnable afterNextAnswer = () -> {};
+
+  /** The lots whose bids may fail although no machine's fault should cause an error. */
+  Predicate<Lot> mayBeUnreadable = _ -> false;
 
   private final World world;
   private final Clients clients;
@@ -194,7 +198,9 @@ final class Bidders {
   private void failed(Bid bid, Command copy, Failure why) {
     world.note(() -> bid.command.getKey() + " failed: " + why);
     Check.RECEIPT_KEPT.require(why != Failure.NO_SUCH_SALE, () -> bid.lot.sale() + " is gone");
-    Check.NO_ERROR.require(errorsExpected, () -> bid.command.getKey() + " got " + why);
+    Check.NO_ERROR.require(
+        errorsExpected || mayBeUnreadable.test(bid.lot),
+        () -> bid.command.getKey() + " got " + why);
     if (why != Failure.OUTCOME_UNKNOWN && why != Failure.NO_LEASE) {
       bid.possiblyRecorded--;
       bid.possiblyPlaced -= copy.getBid().getAbandon() ? 0 : 1;

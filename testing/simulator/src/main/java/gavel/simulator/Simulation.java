@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import gavel.ports.Deadlines;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
@@ -68,6 +69,7 @@ final class Simulation {
   private final House house;
   private final AfterSales afterSales;
   private @Nullable SimStore store;
+  private long storeFailedAt;
   private boolean storming;
   private boolean slipping;
 
@@ -181,17 +183,30 @@ final class Simulation {
       duringStorm(
           STORE_GAP_MILLIS,
           () ->
-              archive.health =
+              setHealth(
+                  archive,
                   world.chance(0.5)
                       ? SimStore.Health.UP
-                      : world.pick(List.of(SimStore.Health.values())));
+                      : world.pick(List.of(SimStore.Health.values()))));
+      // A cold sale's keys are only in the store, so a bid on it needs that as well as a quorum.
+      bidders.mayBeUnreadable =
+          lot ->
+              archive.cold
+                  && cluster.receiver.bookingFor(lot) != null
+                  && (archive.health != SimStore.Health.UP
+                      || world.time() <= storeFailedAt + Deadlines.GAP);
       duringStorm(STORE_GAP_MILLIS, () -> auditArchive(archive));
     }
     world.run(scenario.stormMillis());
     storming = false;
     if (archive != null) {
-      archive.health = SimStore.Health.UP;
+      setHealth(archive, SimStore.Health.UP);
     }
+  }
+
+  private void setHealth(SimStore archive, SimStore.Health health) {
+    storeFailedAt = archive.health == SimStore.Health.UP ? storeFailedAt : world.time();
+    archive.health = health;
   }
 
   private void auditArchive(SimStore archive) {
