@@ -14,9 +14,11 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.PutLots;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,9 @@ final class OtherGoods {
   private @Nullable Set<String> vacated;
 
   private @Nullable Set<String> ordered;
+
+  /** Many lots may be alike, and each search reads the entries of all their rows. */
+  private final Map<List<String>, Boolean> elsewhere = new HashMap<>();
 
   OtherGoods(WorkingSet workingSet, Sale sale, PutLots part) {
     this.workingSet = workingSet;
@@ -146,6 +151,12 @@ final class OtherGoods {
 
   /** Whether a row gives the lot's goods a number that they lack. */
   private boolean isElsewhere(LotSpec before) {
+    return elsewhere.computeIfAbsent(
+        List.of(before.getTitle(), hasDescriptions() ? before.getDescription() : ""),
+        _ -> searchElsewhere(before));
+  }
+
+  private boolean searchElsewhere(LotSpec before) {
     return part.getLotsList().stream()
         .filter(other -> isAlike(other, before))
         .map(other -> CatalogueEdits.lastGiven(workingSet, sale, other.getLot()))
