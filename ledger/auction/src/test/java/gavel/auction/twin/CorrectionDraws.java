@@ -125,7 +125,7 @@ final class CorrectionDraws {
   }
 
   private void reprice(TwinLot lot, String buyer) {
-    long hammer = 10 + evening.random.nextInt(200);
+    long hammer = 10L + evening.random.nextInt(200);
     var adjust = Adjust.newBuilder().setLot(lot.id).setBidder(buyer).setHammer(hammer);
     expect(draws.staff().setAdjust(adjust), sale.accounts.adjust(lot, buyer, hammer));
   }
